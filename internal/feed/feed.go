@@ -1,0 +1,65 @@
+// Package feed describes a room's merged feed: how it is cut into numbered
+// segments and parts, and where the saved bytes of each part are.
+//
+// Time comes from the number. Segment n covers n to n+1 s of the room's media
+// time, whoever mixes it, so any mixer can continue any other.
+package feed
+
+import "time"
+
+const (
+	// SegmentDuration is the length of every segment.
+	SegmentDuration = time.Second
+	// PartsPerSegment is how many LL-HLS parts a segment is cut into.
+	PartsPerSegment = 2
+)
+
+// Part numbers a room's parts from 0, across segments.
+type Part uint64
+
+// FirstPart returns the part that opens a segment.
+func FirstPart(segment uint64) Part { return Part(segment * PartsPerSegment) }
+
+// Segment returns the number of the segment that p belongs to.
+func (p Part) Segment() uint64 { return uint64(p / PartsPerSegment) }
+
+// Index returns p's place within its segment.
+func (p Part) Index() int { return int(p % PartsPerSegment) }
+
+// A Profile names a set of media rates. A room keeps its profile for life.
+type Profile string
+
+// The profiles of docs/scenarios.md.
+const (
+	Standard Profile = "standard"
+	Thin     Profile = "thin"
+)
+
+// Valid reports whether p is a known profile.
+func (p Profile) Valid() bool { return p == Standard || p == Thin }
+
+// FrameRate returns the frames in a second, of speakers and of the feed alike.
+func (p Profile) FrameRate() int {
+	if p == Thin {
+		return 5
+	}
+	return 15
+}
+
+// FirstFrame returns the number of the feed frame that opens a part. Both frame
+// rates are odd, and LL-HLS lets only a segment's last part be short, so the
+// first part gets the extra frame.
+func (p Profile) FirstFrame(part Part) uint64 {
+	return (uint64(part)*uint64(p.FrameRate()) + PartsPerSegment - 1) / PartsPerSegment
+}
+
+// FrameTime returns the media time of a feed frame.
+func (p Profile) FrameTime(frame uint64) time.Duration {
+	return time.Duration(frame) * time.Second / time.Duration(p.FrameRate())
+}
+
+// Start returns the media time at which a part begins, and the one before ends.
+func (p Profile) Start(part Part) time.Duration { return p.FrameTime(p.FirstFrame(part)) }
+
+// Duration returns a part's length.
+func (p Profile) Duration(part Part) time.Duration { return p.Start(part+1) - p.Start(part) }

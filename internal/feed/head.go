@@ -1,0 +1,63 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// A PackID names one immutable pack: the Seq-th that one run of a mixer wrote.
+type PackID struct {
+	Writer uint64
+	Seq    uint64
+}
+
+func (id PackID) String() string { return fmt.Sprintf("%x-%d", id.Writer, id.Seq) }
+
+// A Ref points at saved bytes, and proves them. The zero Ref points at nothing.
+type Ref struct {
+	Pack   PackID
+	Offset uint32
+	Size   uint32
+	CRC    uint32 // CRC-32C
+}
+
+// An Anchor ties media time to the room clock, from one segment on.
+type Anchor struct {
+	Segment uint64
+	At      clock.Time // when the segment's first frame was captured
+}
+
+// A Head is a feed's last commit: everything before Next is saved and may be
+// announced. It holds all that a successor needs to continue.
+type Head struct {
+	Profile Profile
+	Epoch   uint64 // of the only mixer that may commit
+	Next    Part   // the first part that is not saved yet
+	Ended   bool   // no part will follow; Next opens a segment
+
+	// Anchors are in order, the first for segment 0. Another is added only after
+	// an outage too long to fill.
+	Anchors []Anchor
+
+	Init   Ref   // the fMP4 initialization section
+	Recent []Ref // the last parts, ending with Next-1
+	Index  Ref   // the newest index page, which leads to all the parts before Recent
+
+	// Cursors says what was last mixed of each speaker. Only mixers read it.
+	Cursors []byte
+}
+
+// CapturedAt returns the time on the room clock of a part's first frame. The
+// head must have an anchor.
+func (h *Head) CapturedAt(part Part) clock.Time {
+	anchor := h.Anchors[0]
+	for _, a := range slices.Backward(h.Anchors) {
+		if a.Segment <= part.Segment() {
+			anchor = a
+			break
+		}
+	}
+	return anchor.At.Add(h.Profile.Start(part) - h.Profile.Start(FirstPart(anchor.Segment)))
+}

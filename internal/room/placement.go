@@ -1,0 +1,29 @@
+package room
+
+import "kiteline.dev/kiteline/internal/feed"
+
+// A Post is one node's appointment to carry a room. The zero Post is vacant.
+type Post struct {
+	Node string `json:"node"`
+	// Run is the node's incarnation. A node that restarts has lost its posts.
+	Run uint64 `json:"run"`
+	// Epoch is the Placement's version when the post was filled, so a node that
+	// is appointed again holds a different post. The mixer's is the room's epoch.
+	Epoch uint64 `json:"epoch"`
+}
+
+// Vacant reports whether no node holds the post.
+func (p Post) Vacant() bool { return p.Node == "" }
+
+// HeldBy reports whether the post belongs to this incarnation of a node.
+func (p Post) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
+
+// A Placement says which nodes carry a room. It changes apart from the Seats, so
+// that moving a standby never makes a mixer's commit fail.
+type Placement struct {
+	Version uint64       `json:"version"`
+	Profile feed.Profile `json:"profile"`
+	Relay   Post         `json:"relay,omitzero"`
+	Standby Post         `json:"standby,omitzero"`
+	Mixer   Post         `json:"mixer,omitzero"`
+}

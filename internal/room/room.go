@@ -1,0 +1,60 @@
+// Package room is the vocabulary of a live room: who sits where, the one order
+// in which that changes, and which nodes carry it.
+//
+// It is a pure state machine. The ledger decides which change comes next; this
+// package says what the change does, the same way on every node.
+package room
+
+import (
+	"crypto/rand"
+	"strings"
+)
+
+// ID names a room. It is safe in a URL and in a ledger key.
+type ID string
+
+// idLength gives 80 random bits: a feed's URL is public, so it must not be guessable.
+const idLength = 16
+
+// NewID returns a random ID.
+func NewID() ID { return ID(strings.ToLower(rand.Text()[:idLength])) }
+
+// Valid reports whether id could name a room.
+func (id ID) Valid() bool {
+	foreign := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' }
+	return len(id) > 0 && len(id) <= 2*idLength && !strings.ContainsFunc(string(id), foreign)
+}
+
+// Speaker names a person within one room. A number is never given out twice.
+type Speaker uint32
+
+const (
+	// Nobody is the speaker of an empty seat.
+	Nobody Speaker = 0
+	// Host is the first speaker of every room. Guests follow, as they are invited.
+	Host Speaker = 1
+)
+
+const (
+	// MaxSeats counts the host's seat, which is seat 0, and eight for guests.
+	MaxSeats = 9
+	// Slots is how many others a speaker can hear.
+	Slots = MaxSeats - 1
+)
+
+// Slot returns the receive slot in which the speaker at seat listener gets the
+// one at seat source. It never changes, so a seat change needs no new SDP.
+func Slot(listener, source int) int {
+	if source > listener {
+		return source - 1
+	}
+	return source
+}
+
+// SeatInSlot is the inverse of Slot.
+func SeatInSlot(listener, slot int) int {
+	if slot >= listener {
+		return slot + 1
+	}
+	return slot
+}
