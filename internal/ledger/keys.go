@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// The ledger's keys fall under these prefixes. Every node mirrors the state,
+// which changes at the pace of people. Beats and heads change many times a
+// second, and are read only by those who need them.
+const (
+	StatePrefix = "state/"
+	NodesPrefix = StatePrefix + "nodes/"
+	SeatsPrefix = StatePrefix + "seats/"
+	PlacePrefix = StatePrefix + "place/"
+	BeatsPrefix = "beats/"
+	HeadsPrefix = "heads/"
+)
+
+// NodeKey holds a [Node].
+func NodeKey(name string) string { return NodesPrefix + name }
+
+// SeatsKey holds a room's [room.Seats].
+func SeatsKey(id room.ID) string { return SeatsPrefix + string(id) }
+
+// PlaceKey holds a room's [room.Placement].
+func PlaceKey(id room.ID) string { return PlacePrefix + string(id) }
+
+// BeatKey holds a node's last [Beat].
+func BeatKey(name string) string { return BeatsPrefix + name }
+
+// HeadKey holds the head of a room's feed.
+func HeadKey(id room.ID) string { return HeadsPrefix + string(id) }
+
+// PutJSON writes v under key as JSON, the form of all state and of beats, so
+// that an operator can read them with etcd's own tools.
+func PutJSON(key string, v any) Op {
+	value, err := json.Marshal(v)
+	if err != nil {
+		// Only a type that JSON cannot express fails, and it always does.
+		panic(fmt.Sprintf("ledger: encode %s: %v", key, err))
+	}
+	return Put(key, value)
+}
+
+// Decode returns the value that [PutJSON] wrote, or the zero value for an
+// absent key.
+func Decode[T any](e Entry) (T, error) {
+	var v T
+	if e.Rev == 0 {
+		return v, nil
+	}
+	if err := json.Unmarshal(e.Value, &v); err != nil {
+		return *new(T), fmt.Errorf("decode ledger key %s: %w", e.Key, err)
+	}
+	return v, nil
+}

@@ -1,0 +1,262 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Room is the state of one room, with the revisions to compare when acting on
+// it. A revision is 0 where the key is absent.
+type Room struct {
+	ID           room.ID
+	Seats        room.Seats
+	SeatsRev     int64
+	Placement    room.Placement
+	PlacementRev int64
+}
+
+// Mirror is a node's copy of the ledger's state. It always shows the ledger as
+// it was at some one revision, and never goes back. It may be behind, so what
+// is decided from it must be fenced by a compare.
+//
+// A Mirror is safe for concurrent use. What it returns shares memory with it,
+// and must not be changed.
+type Mirror struct {
+	mu       sync.RWMutex
+	rev      int64
+	advanced chan struct{} // Closed and replaced whenever rev grows.
+	nodes    map[string]Node
+	rooms    map[room.ID]Room
+	subs     map[*Subscription]struct{}
+}
+
+// NewMirror returns an empty mirror at revision 0.
+func NewMirror() *Mirror {
+	return &Mirror{
+		advanced: make(chan struct{}),
+		nodes:    map[string]Node{},
+		rooms:    map[room.ID]Room{},
+		subs:     map[*Subscription]struct{}{},
+	}
+}
+
+// Follow keeps the mirror current until ctx is done.
+func (m *Mirror) Follow(ctx context.Context, w Watcher) { w.Watch(ctx, StatePrefix, m.Apply) }
+
+// Rev returns the revision that the mirror shows.
+func (m *Mirror) Rev() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.rev
+}
+
+// WaitFor waits until the mirror has reached rev. That is prompt if rev changed
+// the state, and otherwise takes up to a tenth of a second. Waiting for revision
+// 1 is waiting for the first snapshot.
+func (m *Mirror) WaitFor(ctx context.Context, rev int64) error {
+	for {
+		m.mu.RLock()
+		at, advanced := m.rev, m.advanced
+		m.mu.RUnlock()
+		if at >= rev {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return fmt.Errorf("wait for ledger revision %d, still at %d: %w", rev, at, ctx.Err())
+		}
+	}
+}
+
+// Node returns the node of that name.
+func (m *Mirror) Node(name string) (Node, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	n, ok := m.nodes[name]
+	return n, ok
+}
+
+// Nodes returns the nodes of the given roles, or of all roles if none is given,
+// whatever their state, ordered by name.
+func (m *Mirror) Nodes(roles ...Role) []Node {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var nodes []Node
+	for _, n := range m.nodes {
+		if len(roles) == 0 || slices.Contains(roles, n.Role) {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
+	return nodes
+}
+
+// Room returns the room with that id, if it has seats or a placement.
+func (m *Mirror) Room(id room.ID) (Room, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	r, ok := m.rooms[id]
+	return r, ok
+}
+
+// Rooms returns every room, ordered by id.
+func (m *Mirror) Rooms() []Room {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	rooms := make([]Room, 0, len(m.rooms))
+	for _, id := range slices.Sorted(maps.Keys(m.rooms)) {
+		rooms = append(rooms, m.rooms[id])
+	}
+	return rooms
+}
+
+// Apply advances the mirror by one update of a watch on [StatePrefix].
+func (m *Mirror) Apply(u Update) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if u.Rev <= m.rev {
+		return
+	}
+	if u.Snapshot {
+		for s := range m.subs {
+			s.markAll()
+		}
+		clear(m.nodes)
+		clear(m.rooms)
+	}
+	for _, e := range u.Events {
+		if e.Deleted {
+			e.Entry = Entry{Key: e.Key}
+		}
+		if err := m.set(e.Entry); err != nil {
+			slog.Error("treating a ledger key as absent", "err", err)
+		}
+	}
+	m.rev = u.Rev
+	close(m.advanced)
+	m.advanced = make(chan struct{})
+}
+
+// set records one key, which is absent if its revision is 0.
+func (m *Mirror) set(e Entry) (err error) {
+	if name, ok := strings.CutPrefix(e.Key, NodesPrefix); ok {
+		if m.nodes[name], err = DecodeNode(e); err != nil || e.Rev == 0 {
+			delete(m.nodes, name)
+		}
+		for s := range m.subs {
+			s.markNodes()
+		}
+	} else if id, ok := strings.CutPrefix(e.Key, SeatsPrefix); ok {
+		r := m.rooms[room.ID(id)]
+		r.Seats, r.SeatsRev, err = decodeWithRev[room.Seats](e)
+		m.setRoom(room.ID(id), r)
+	} else if id, ok := strings.CutPrefix(e.Key, PlacePrefix); ok {
+		r := m.rooms[room.ID(id)]
+		r.Placement, r.PlacementRev, err = decodeWithRev[room.Placement](e)
+		m.setRoom(room.ID(id), r)
+	}
+	return err
+}
+
+// decodeWithRev gives a value that cannot be read the revision of an absent
+// key, so that every compare made from it fails.
+func decodeWithRev[T any](e Entry) (T, int64, error) {
+	v, err := Decode[T](e)
+	if err != nil {
+		return v, 0, err
+	}
+	return v, e.Rev, nil
+}
+
+func (m *Mirror) setRoom(id room.ID, r Room) {
+	r.ID = id
+	m.rooms[id] = r
+	if r.SeatsRev == 0 && r.PlacementRev == 0 {
+		delete(m.rooms, id)
+	}
+	for s := range m.subs {
+		s.markRoom(id)
+	}
+}
+
+// Subscription tells one reader which parts of a [Mirror] have changed. Changes
+// to one room merge, so it holds at most an id for each room, and a slow reader
+// delays nobody and misses nothing but states that have already passed.
+type Subscription struct {
+	// C receives when there is something to take.
+	C <-chan struct{}
+
+	mirror *Mirror // Its lock guards the rest.
+	wake   chan struct{}
+	rooms  map[room.ID]struct{}
+	nodes  bool
+}
+
+// Changes says what to look up again in a [Mirror].
+type Changes struct {
+	// Rooms lists, in order of id, the rooms that came, changed or went.
+	Rooms []room.ID
+	// Nodes says that some node's record changed.
+	Nodes bool
+}
+
+// Subscribe starts a subscription, to which all that the mirror holds is new.
+func (m *Mirror) Subscribe() *Subscription {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	wake := make(chan struct{}, 1)
+	s := &Subscription{C: wake, mirror: m, wake: wake, rooms: map[room.ID]struct{}{}}
+	s.markAll()
+	m.subs[s] = struct{}{}
+	return s
+}
+
+// Take returns what has changed since the last call. It does not wait.
+func (s *Subscription) Take() Changes {
+	s.mirror.mu.Lock()
+	defer s.mirror.mu.Unlock()
+	c := Changes{Rooms: slices.Sorted(maps.Keys(s.rooms)), Nodes: s.nodes}
+	clear(s.rooms)
+	s.nodes = false
+	return c
+}
+
+// Close ends the subscription.
+func (s *Subscription) Close() {
+	s.mirror.mu.Lock()
+	defer s.mirror.mu.Unlock()
+	delete(s.mirror.subs, s)
+}
+
+func (s *Subscription) markAll() {
+	s.markNodes()
+	for id := range s.mirror.rooms {
+		s.markRoom(id)
+	}
+}
+
+func (s *Subscription) markNodes() {
+	s.nodes = true
+	signal(s.wake)
+}
+
+func (s *Subscription) markRoom(id room.ID) {
+	s.rooms[id] = struct{}{}
+	signal(s.wake)
+}
+
+// signal wakes the reader of a channel of capacity one, without waiting.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

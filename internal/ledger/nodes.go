@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+)
+
+// Role is the job that a node does.
+type Role string
+
+// The five roles.
+const (
+	Control Role = "control"
+	Relay   Role = "relay"
+	Mixer   Role = "mixer"
+	Store   Role = "store"
+	Edge    Role = "edge"
+)
+
+// State is control's verdict on a node. It guides placement and nothing else:
+// a node that is wrongly thought to be down costs work, never a wrong answer.
+type State string
+
+// A node registers as up. Control marks it down when its beats stop, up when
+// they resume, and draining when the operator asks.
+const (
+	Up       State = "up"
+	Down     State = "down"
+	Draining State = "draining"
+)
+
+// Node is the record of one process of the cell.
+type Node struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	Zone string `json:"zone"`
+	// Addr is the host and port of the node's mesh listener.
+	Addr string `json:"addr"`
+	// URL is where a control node serves the API, or an edge the feeds.
+	URL string `json:"url,omitempty"`
+	// Run names this life of the process. It grows with every restart, whatever
+	// became of the node's disk, and no two nodes of a cell ever share one.
+	Run   uint64 `json:"run"`
+	State State  `json:"state"`
+	// Rev is the revision of the record, to compare when changing it.
+	Rev int64 `json:"-"`
+}
+
+// DecodeNode returns the node that an entry under [NodesPrefix] holds.
+func DecodeNode(e Entry) (Node, error) {
+	n, err := Decode[Node](e)
+	n.Rev = e.Rev
+	return n, err
+}
+
+// Register records n as up under a new Run, and returns the record. It may be
+// called again after an error.
+func Register(ctx context.Context, kv KV, n Node) (Node, error) {
+	// A revision belongs to one transaction, so a write of our own yields a
+	// number that nobody else has or will have.
+	res, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), Beat{}), Get(NodeKey(n.Name))}})
+	if err != nil {
+		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
+	}
+	n.Run, n.State = uint64(res.Rev), Up
+	// The compare keeps a try that timed out from landing after a later one.
+	res, err = kv.Do(ctx, Txn{
+		If:   []Compare{Unchanged(NodeKey(n.Name), res.Ops[1].Entry().Rev)},
+		Then: []Op{PutJSON(NodeKey(n.Name), n)},
+	})
+	if err != nil {
+		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
+	}
+	if !res.OK {
+		return Node{}, fmt.Errorf("register %s: its record changed meanwhile; try again", n.Name)
+	}
+	n.Rev = res.Rev
+	return n, nil
+}
+
+// SetState is the transaction that moves n to state, unless its record has
+// changed since n was read.
+func SetState(n Node, state State) Txn {
+	n.State = state
+	return Txn{
+		If:   []Compare{Unchanged(NodeKey(n.Name), n.Rev)},
+		Then: []Op{PutJSON(NodeKey(n.Name), n)},
+	}
+}
