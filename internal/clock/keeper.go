@@ -1,0 +1,189 @@
+package clock
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Route is where a Keeper tells the time to its peers.
+const Route = "/clock"
+
+const (
+	// period leaves a 500 ppm crystal half a millisecond to stray.
+	period = time.Second
+	// askTimeout is generous, as a slow answer is discounted anyway.
+	askTimeout = 800 * time.Millisecond
+	// stepBeyond is an error that no drift explains: two halves of the cell
+	// started from different wall clocks. Slewing would take minutes.
+	stepBeyond = time.Second
+	// utcPull is how far each period the cell leans towards its wall clocks. It
+	// undoes drift, while a wall clock that steps costs 6 ms a minute.
+	utcPull = 100 * time.Microsecond
+)
+
+// A Keeper holds one node's Clock to the median of the control nodes' clocks.
+type Keeper struct {
+	Clock *Clock
+	Wall  func() time.Time
+	HTTP  *http.Client
+	// Sources are the addresses of the control nodes that keep the time.
+	Sources []string
+	// Source says that this node is one of them.
+	Source bool
+
+	set     atomic.Bool
+	fastest map[string]time.Duration // the least round trip to each peer
+}
+
+// A reading is a peer's answer, as it is sent.
+type reading struct {
+	Set  bool `json:"set"`
+	Room Time `json:"room"`
+	Wall Time `json:"wall"`
+}
+
+// An offset is how far a peer's clocks are ahead of our Clock.
+type offset struct {
+	peer       string
+	set        bool
+	room, wall time.Duration
+	trip       time.Duration
+}
+
+// ServeHTTP tells the time.
+func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(reading{k.set.Load(), k.Clock.Now(), At(k.Wall())})
+}
+
+// Set blocks until the Clock agrees with the cell. A source that finds no other
+// with the time asks the rest of the nodes, whose rooms may be live, and only
+// then starts the clock afresh.
+func (k *Keeper) Set(ctx context.Context, rest []string) error {
+	for {
+		k.ask(ctx, k.Sources) // pays for the handshakes, which would spoil the round trip
+		sources := k.ask(ctx, k.Sources)
+		by, ok := medianOfSet(sources)
+		if !ok && k.Source {
+			k.ask(ctx, rest)
+			if by, ok = medianOfSet(k.ask(ctx, rest)); !ok && len(sources) > 0 {
+				by, ok = medianWall(sources), true
+			}
+		}
+		if ok {
+			k.Clock.steer(by, 0)
+			k.set.Store(true)
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(period / 10):
+		}
+	}
+}
+
+// Keep steers the Clock until ctx ends. With no source in reach it runs free.
+func (k *Keeper) Keep(ctx context.Context) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			k.follow(k.ask(ctx, k.Sources))
+		}
+	}
+}
+
+func (k *Keeper) follow(sources []offset) {
+	if k.fastest == nil {
+		k.fastest = map[string]time.Duration{}
+	}
+	for i, o := range sources {
+		if fastest, ok := k.fastest[o.peer]; !ok || o.trip < fastest {
+			k.fastest[o.peer] = o.trip
+		}
+		// Queueing may have fallen on either leg. Believe only what it cannot explain.
+		sources[i].room -= clamp(o.room, (o.trip-k.fastest[o.peer])/2)
+	}
+	by, ok := medianOfSet(sources)
+	switch {
+	case !ok:
+	case by.Abs() > stepBeyond:
+		slog.Warn("the room clock disagrees with the cell's, and steps", "by", by)
+		k.Clock.steer(by, 0)
+	case k.Source:
+		k.Clock.steer(0, by+clamp(medianWall(sources), utcPull))
+	default:
+		k.Clock.steer(0, by)
+	}
+}
+
+// ask reads the peers' clocks, and leaves out those that do not answer.
+func (k *Keeper) ask(ctx context.Context, peers []string) []offset {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	offsets := make([]offset, len(peers))
+	var all sync.WaitGroup
+	for i, peer := range peers {
+		all.Go(func() {
+			sent := k.Clock.Now()
+			if r, err := k.read(ctx, peer); err == nil {
+				trip := k.Clock.Now().Sub(sent)
+				midway := sent.Add(trip / 2)
+				offsets[i] = offset{peer, r.Set, r.Room.Sub(midway), r.Wall.Sub(midway), trip}
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(offsets, func(o offset) bool { return o.peer == "" })
+}
+
+func (k *Keeper) read(ctx context.Context, peer string) (r reading, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+peer+Route, nil)
+	if err != nil {
+		return r, err
+	}
+	response, err := k.HTTP.Do(request)
+	if err != nil {
+		return r, err
+	}
+	defer response.Body.Close()
+	return r, json.NewDecoder(response.Body).Decode(&r)
+}
+
+func medianOfSet(offsets []offset) (by time.Duration, ok bool) {
+	var set []time.Duration
+	for _, o := range offsets {
+		if o.set {
+			set = append(set, o.room)
+		}
+	}
+	if len(set) == 0 {
+		return 0, false
+	}
+	return median(set), true
+}
+
+func medianWall(offsets []offset) time.Duration {
+	walls := make([]time.Duration, len(offsets))
+	for i, o := range offsets {
+		walls[i] = o.wall
+	}
+	return median(walls)
+}
+
+// median takes the later of two, so that a disagreement moves time forward.
+func median(d []time.Duration) time.Duration {
+	slices.Sort(d)
+	return d[len(d)/2]
+}
+
+func clamp(d, limit time.Duration) time.Duration { return max(-limit, min(limit, d)) }
