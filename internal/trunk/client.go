@@ -1,0 +1,264 @@
+package trunk
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// patience is how long a dial, a write or a silence may last before we start
+	// again. A dead relay sends no reset, and TCP backs off for seconds after a cut.
+	patience = 1500 * time.Millisecond
+	// retry spaces the attempts at a relay that refuses, or does not know a room.
+	retry = 100 * time.Millisecond
+	// overlap is how far before the last tick a subscription resumes. A packet
+	// that came after that tick may have been captured this much earlier.
+	overlap = 500 * time.Millisecond
+	// maxKeyframes bounds the keyframe requests that wait to be written. Further
+	// ones are dropped: whoever needs a keyframe keeps asking.
+	maxKeyframes = 1 << 14
+)
+
+// A Dialer opens mesh streams. It is a *mesh.Mesh.
+type Dialer interface {
+	Dial(ctx context.Context, addr, protocol string) (net.Conn, error)
+}
+
+// A Client holds one node's subscriptions at one relay, on one connection. It
+// connects again by itself, and resumes each subscription where it stood. Its
+// methods, and those of its subscriptions, never wait for the network, and may
+// be called from any goroutine, also from within deliver.
+type Client struct {
+	stop  context.CancelFunc
+	wake  chan struct{}
+	heard atomic.Int64 // the newest tick
+
+	mu        sync.Mutex
+	subs      map[uint32]*Subscription
+	lastID    uint32
+	lanes     *[MaxLanes]atomic.Int64 // this connection's ticks; nil without one
+	outbox    []byte                  // at most two requests for each subscription, and keyframes
+	keyframes int
+	unknown   []*Subscription // to be asked for again
+}
+
+// A Subscription follows one room at one relay.
+type Subscription struct {
+	client  *Client
+	request Request
+	deliver func(Run)
+	lane    atomic.Pointer[atomic.Int64] // nil until the first replay has ended
+}
+
+// Connect returns a client for the relay whose mesh address is addr. It lasts
+// until ctx ends or it is closed.
+func Connect(ctx context.Context, dialer Dialer, addr string) *Client {
+	ctx, stop := context.WithCancel(ctx)
+	c := &Client{stop: stop, wake: make(chan struct{}, 1), subs: map[uint32]*Subscription{}}
+	go func() {
+		for ctx.Err() == nil {
+			err := c.session(ctx, dialer, addr)
+			slog.Debug("lost a trunk", "relay", addr, "err", err)
+			time.Sleep(retry)
+		}
+	}()
+	return c
+}
+
+// Close ends the client and its subscriptions.
+func (c *Client) Close() { c.stop() }
+
+// Heard returns the time of the relay's newest tick, or 0 before the first. A
+// healthy relay ticks at least every 100 ms, with or without subscriptions.
+func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
+
+// Subscribe has deliver called with the packets of a room, from since on. All of
+// a client's deliveries come from one goroutine. A Run points into the read
+// buffer, and is valid only during the call.
+func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, deliver func(Run)) *Subscription {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastID++
+	s := &Subscription{client: c, deliver: deliver}
+	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since}
+	c.subs[c.lastID] = s
+	c.send(s.request)
+	return s
+}
+
+// UpTo returns the moment up to which all that reached the relay has been
+// delivered. It is 0 until the first replay has ended, and stands still while
+// the trunk is down or replays again.
+func (s *Subscription) UpTo() clock.Time {
+	if lane := s.lane.Load(); lane != nil {
+		return clock.Time(lane.Load())
+	}
+	return 0
+}
+
+// RequestKeyframe asks the sender of a stream for a keyframe. The relay merges
+// and paces such requests, so ask again if none has come after a second.
+func (s *Subscription) RequestKeyframe(stream Stream) {
+	c := s.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.keyframes < maxKeyframes {
+		c.keyframes++
+		c.send(Request{Verb: Keyframe, ID: s.request.ID, Stream: stream})
+	}
+}
+
+// Close ends the subscription. One delivery may still be under way.
+func (s *Subscription) Close() {
+	c := s.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.subs, s.request.ID)
+	c.send(Request{Verb: Unsubscribe, ID: s.request.ID})
+}
+
+// send queues r if there is a connection. The caller holds c.mu.
+func (c *Client) send(r Request) {
+	if c.lanes == nil {
+		return
+	}
+	c.outbox = r.Append(c.outbox)
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// resume asks for s again, from where it stood. The caller holds c.mu.
+func (c *Client) resume(s *Subscription) {
+	r := s.request
+	r.Since = max(r.Since, s.UpTo().Add(-overlap))
+	c.send(r)
+}
+
+// session serves one connection until it fails.
+func (c *Client) session(ctx context.Context, dialer Dialer, addr string) error {
+	dialing, cancel := context.WithTimeout(ctx, patience)
+	conn, err := dialer.Dial(dialing, addr, Protocol)
+	cancel()
+	if err != nil {
+		return err
+	}
+	lanes := new([MaxLanes]atomic.Int64)
+	c.restart(lanes)
+	defer c.restart(nil)
+
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
+	writer.Go(func() { c.write(ctx, conn) })
+	return c.read(conn, lanes)
+}
+
+// restart forgets the last connection and, given a new one's lanes, subscribes again.
+func (c *Client) restart(lanes *[MaxLanes]atomic.Int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lanes, c.outbox, c.keyframes, c.unknown = lanes, nil, 0, nil
+	for _, s := range c.subs {
+		c.resume(s)
+	}
+}
+
+// write sends requests until ctx ends or a write fails, and then closes conn.
+func (c *Client) write(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	again := time.NewTicker(retry)
+	defer again.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-again.C:
+			c.askAgain()
+		case <-c.wake:
+			c.mu.Lock()
+			requests := c.outbox
+			c.outbox, c.keyframes = nil, 0
+			c.mu.Unlock()
+			_ = conn.SetWriteDeadline(time.Now().Add(patience)) // fails only where Write does
+			if _, err := conn.Write(requests); err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) askAgain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.unknown {
+		if c.subs[s.request.ID] == s {
+			c.resume(s)
+		}
+	}
+	c.unknown = nil
+}
+
+// read delivers messages from where they were read, and moves only the
+// unfinished one at the buffer's end.
+func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
+	buf := make([]byte, 2*(messageHeader+MaxRun))
+	var m message
+	for held := 0; ; {
+		_ = conn.SetReadDeadline(time.Now().Add(patience)) // fails only where Read does
+		n, err := conn.Read(buf[held:])
+		if err != nil {
+			return err
+		}
+		rest := buf[:held+n]
+		for {
+			size, err := m.read(rest)
+			if err != nil {
+				return err
+			}
+			if size == 0 {
+				break
+			}
+			c.dispatch(&m, lanes)
+			rest = rest[size:]
+		}
+		held = copy(buf, rest)
+	}
+}
+
+func (c *Client) dispatch(m *message, lanes *[MaxLanes]atomic.Int64) {
+	if m.kind == kindTick {
+		lanes[m.small].Store(int64(m.large))
+		c.heard.Store(max(c.heard.Load(), int64(m.large)))
+		return
+	}
+	c.mu.Lock()
+	s := c.subs[m.id]
+	if s != nil && m.kind == kindUnknown {
+		c.unknown = append(c.unknown, s)
+	}
+	c.mu.Unlock()
+
+	switch {
+	case s == nil: // closed, and the relay has not heard yet
+	case m.kind == kindCurrent:
+		lane := &lanes[m.small]
+		lane.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
+		s.lane.Store(lane)
+	case m.kind == kindUnknown:
+		stopped := new(atomic.Int64)
+		stopped.Store(int64(s.UpTo()))
+		s.lane.Store(stopped)
+	default:
+		s.deliver(Run{room.Speaker(m.small), Stream(m.large), m.kind == kindReplay, m.records})
+	}
+}

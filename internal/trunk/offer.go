@@ -1,0 +1,99 @@
+package trunk
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// OfferPath is where a relay takes offers on the mesh.
+const OfferPath = "/relay/offers"
+
+// maxOffer is many times a browser's offer of eighteen m-lines.
+const maxOffer = 1 << 20
+
+// An Offer is a seated speaker's request for a connection to one relay. Control
+// has checked who they are; the relay checks the seat.
+type Offer struct {
+	Room    room.ID      `json:"room"`
+	Speaker room.Speaker `json:"speaker"`
+	// Revision is one at which the ledger showed the seat and the placement. The
+	// relay waits until it has seen that far.
+	Revision int64  `json:"revision"`
+	SDP      string `json:"sdp"`
+}
+
+// Why a relay refuses an offer. Any other error is worth another try.
+var (
+	ErrBadOffer  = errors.New("the offer cannot be used")
+	ErrNotSeated = room.ErrNotSeated
+	ErrNotHere   = errors.New("this relay does not carry the room; read its placement again")
+	ErrBusy      = errors.New("the relay has too many connections to set up; try again shortly")
+)
+
+var refusals = map[int]error{
+	http.StatusBadRequest:         ErrBadOffer,
+	http.StatusForbidden:          ErrNotSeated,
+	http.StatusMisdirectedRequest: ErrNotHere,
+	http.StatusTooManyRequests:    ErrBusy,
+}
+
+// Send passes the offer to the relay at the mesh address addr, and returns its
+// SDP answer. A dead relay is silent, so ctx needs a deadline.
+func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (string, error) {
+	body, err := json.Marshal(o)
+	if err != nil {
+		return "", err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+OfferPath, bytes.NewReader(body))
+	if err != nil {
+		return "", err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return "", fmt.Errorf("pass an offer for room %s to its relay: %w", o.Room, err)
+	}
+	defer resp.Body.Close()
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, maxOffer))
+	if err != nil {
+		return "", fmt.Errorf("read the relay's answer for room %s: %w", o.Room, err)
+	}
+	if resp.StatusCode == http.StatusOK {
+		return string(answer), nil
+	}
+	reason := strings.TrimSpace(string(answer))
+	if refusal, ok := refusals[resp.StatusCode]; ok {
+		return "", fmt.Errorf("%w%s", refusal, strings.TrimPrefix(reason, refusal.Error()))
+	}
+	return "", fmt.Errorf("the relay at %s failed an offer for room %s: %s", addr, o.Room, reason)
+}
+
+// OfferHandler serves OfferPath with answer, whose refusals wrap the errors above.
+func OfferHandler(answer func(context.Context, Offer) (string, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var o Offer
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOffer)).Decode(&o); err != nil {
+			http.Error(w, fmt.Sprintf("%v: %v", ErrBadOffer, err), http.StatusBadRequest)
+			return
+		}
+		sdp, err := answer(r.Context(), o)
+		if err == nil {
+			_, _ = io.WriteString(w, sdp) // if control has gone, the connection expires unused
+			return
+		}
+		status := http.StatusServiceUnavailable
+		for code, refusal := range refusals {
+			if errors.Is(err, refusal) {
+				status = code
+			}
+		}
+		http.Error(w, err.Error(), status)
+	})
+}

@@ -1,0 +1,105 @@
+// Package trunk is the wire between a relay and the nodes that depend on it:
+// the mixer and the room's other relay, which subscribe to a room's packets, and
+// control, which passes on a speaker's offer.
+//
+// A subscription starts with a replay of what the relay holds, from each
+// stream's last keyframe at or before a given time, and then follows. Packets
+// come in the order in which the relay got them, so a resent one comes late. A
+// replay may repeat what an earlier connection, or the other relay, delivered.
+// Ticks say how far the relay has sent, which lets a subscriber tell a silent
+// room from its own lag.
+package trunk
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A Stream names what a speaker sends over one connection. Its sound and its
+// picture each have their own numbering, which means nothing in another stream.
+type Stream uint64
+
+// A Packet is one RTP packet as the relay understood it.
+type Packet struct {
+	Video   bool       // H.264 as in RFC 6184; otherwise sound
+	Marker  bool       // RTP's marker bit: in video, the last packet of a frame
+	Key     bool       // the first packet of a keyframe
+	Seq     int64      // the sequence number, widened so that it never wraps
+	Time    int64      // the RTP timestamp, widened likewise
+	Capture clock.Time // on the room clock
+	Payload []byte     // without padding; empty if the packet was only padding
+}
+
+// RecordHeader is the size of a packet's record without its payload.
+const RecordHeader = 27
+
+const (
+	flagVideo = 1 << iota
+	flagMarker
+	flagKey
+)
+
+// Append appends the packet's record to b. A relay keeps its history in this
+// form, so that serving a subscriber is a plain copy.
+func (p *Packet) Append(b []byte) []byte {
+	var flags byte
+	if p.Video {
+		flags |= flagVideo
+	}
+	if p.Marker {
+		flags |= flagMarker
+	}
+	if p.Key {
+		flags |= flagKey
+	}
+	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
+	b = le.AppendUint64(b, uint64(p.Seq))
+	b = le.AppendUint64(b, uint64(p.Time))
+	b = le.AppendUint64(b, uint64(p.Capture))
+	return append(b, p.Payload...)
+}
+
+// Read sets p from the record that opens b and returns the record's size, or 0
+// if b holds no whole record. The payload is not copied.
+func (p *Packet) Read(b []byte) int {
+	if len(b) < RecordHeader {
+		return 0
+	}
+	size := RecordHeader + int(le.Uint16(b))
+	if len(b) < size {
+		return 0
+	}
+	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
+	p.Seq = int64(le.Uint64(b[3:]))
+	p.Time = int64(le.Uint64(b[11:]))
+	p.Capture = clock.Time(le.Uint64(b[19:]))
+	p.Payload = b[RecordHeader:size:size]
+	return size
+}
+
+// A Run is some packets of one stream.
+type Run struct {
+	Speaker room.Speaker
+	Stream  Stream
+	Replay  bool   // from the relay's history, rather than just arrived
+	Records []byte // see Packet.Append
+}
+
+// Packets yields the run's packets. Their payloads point into Records.
+func (r Run) Packets() iter.Seq[Packet] {
+	return func(yield func(Packet) bool) {
+		var p Packet
+		for b := r.Records; ; {
+			size := p.Read(b)
+			if size == 0 || !yield(p) {
+				return
+			}
+			b = b[size:]
+		}
+	}
+}
+
+var le = binary.LittleEndian
