@@ -1,0 +1,35 @@
+// Kiteline is a live co-hosting service: speakers talk over WebRTC, and viewers
+// watch one merged, saved feed over LL-HLS. This one binary is every node of a
+// cell, and the operator's command line.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type cli struct {
+	Config kong.ConfigFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
+
+	Secret secretCmd `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	command := kong.Parse(new(cli),
+		kong.Name("kiteline"),
+		kong.Description("Live rooms whose feed survives the death of any node. Start with 'kiteline up'."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.DefaultEnvars("KITELINE"),
+		kong.Configuration(kong.JSON),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}

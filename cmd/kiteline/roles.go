@@ -1,0 +1,23 @@
+package main
+
+import (
+	"context"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
+)
+
+// play runs this process as one node, in a role with settings of type C.
+func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
+	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+}
+
+type secretCmd struct {
+	File string `arg:"" type:"path" help:"Where to write it. A secret that is there already is kept."`
+}
+
+func (c *secretCmd) Run() error {
+	_, err := mesh.CreateSecret(c.File)
+	return err
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+)
+
+// Flags are the settings that every role has.
+type Flags struct {
+	Name       string     `required:"" help:"This node's name, unique in the cell, such as relay-0."`
+	Zone       string     `help:"The failure domain that the node is in. By default, one of its own."`
+	Dir        string     `type:"path" help:"The node's own folder. By default, data/NAME."`
+	Listen     string     `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
+	Advertise  string     `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
+	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P and up, one for each of a relay's cores."`
+	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger, in the same order on every node. A control node that is not listed serves the API only."`
+	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
+	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /metrics and /debug/pprof here, in the clear. Keep it private."`
+	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
+	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
+}
+
+// Offsets from Flags.Port. The ledger's member takes the two that follow.
+const publicPort = 1
+
+// maxPort leaves room above Flags.Port for a relay's loops.
+const maxPort = 65535 - 256
+
+// Validate refuses settings that cannot work.
+func (f *Flags) Validate() error {
+	if f.Port < 1 || f.Port > maxPort {
+		return fmt.Errorf("--port must be from 1 to %d, not %d", maxPort, f.Port)
+	}
+	if ip := net.ParseIP(f.Listen); f.Advertise == "" && ip != nil && ip.IsUnspecified() {
+		return errors.New("--listen names every address, so --advertise must say at which one others reach this node")
+	}
+	for _, addr := range f.Join {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--join takes HOST:PORT: %w", err)
+		}
+	}
+	return nil
+}
+
+// Addr returns the address at which other nodes reach this one.
+func (f *Flags) Addr() string { return hostPort(f.Advertise, f.Port) }
+
+func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

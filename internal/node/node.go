@@ -1,0 +1,211 @@
+// Package node is what the five roles have in common: a name, a way to the
+// other nodes, the ledger and a mirror of it, and the room clock.
+//
+// Run sets those up and hands them to a role. The role opens whatever it serves
+// and then calls Announce, so no node is given work that it cannot take yet.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/mesh"
+)
+
+// A Node is one running process of a cell.
+type Node struct {
+	Flags
+	Role ledger.Role
+	// Run names this life of the process. Announce sets it.
+	Run uint64
+
+	Secret  mesh.Secret
+	Mesh    *mesh.Mesh
+	Clock   *clock.Clock
+	Ledger  *ledger.Client
+	Mirror  *ledger.Mirror // has its first snapshot by the time the role starts
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+
+	public   *http.Server // of a control node or an edge
+	gate     gate
+	draining chan struct{}
+}
+
+// Run joins the cell and plays a role until ctx ends or the role returns. It
+// waits for as long as it takes the ledger to have a majority.
+func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.Context, *Node) error) error {
+	n, identity, err := prepare(role, flags)
+	if err != nil {
+		return err
+	}
+	// The runtime outlives ctx, so that a role can still reach its peers as it stops.
+	runtime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+
+	if err := n.listen(runtime); err != nil {
+		return err
+	}
+	if self := n.memberIndex(); self >= 0 {
+		m, err := n.startMember(identity, self)
+		if err != nil {
+			return err
+		}
+		defer m.Close()
+	}
+	endpoints, err := member.Endpoints(n.Join)
+	if err != nil {
+		return err
+	}
+	if n.Ledger, err = ledger.Dial(endpoints, identity.TLS()); err != nil {
+		return err
+	}
+	defer n.Ledger.Close()
+
+	if err = n.catchUp(ctx, runtime); err == nil {
+		err = play(ctx, n)
+	}
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
+	flags.Advertise = cmp.Or(flags.Advertise, flags.Listen)
+	flags.Zone = cmp.Or(flags.Zone, flags.Name)
+	flags.Dir = cmp.Or(flags.Dir, filepath.Join("data", flags.Name))
+	secret, err := mesh.ReadSecret(flags.SecretFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	identity, err := mesh.NewIdentity(secret, flags.Name, flags.Advertise)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := os.MkdirAll(flags.Dir, 0o700); err != nil {
+		return nil, nil, fmt.Errorf("make the folder of %s: %w", flags.Name, err)
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel})).With("node", flags.Name)
+	slog.SetDefault(log)
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return &Node{
+		Flags: flags, Role: role, Secret: secret, Mesh: mesh.New(identity), Clock: clock.New(),
+		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, draining: make(chan struct{}),
+	}, identity, nil
+}
+
+// memberIndex returns this node's place among the ledger's members, or -1.
+func (n *Node) memberIndex() int {
+	if n.Role != ledger.Control {
+		return -1
+	}
+	return slices.Index(n.Join, n.Addr())
+}
+
+func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, error) {
+	files, err := identity.WriteFiles(filepath.Join(n.Dir, "tls"))
+	if err != nil {
+		return nil, fmt.Errorf("write the certificates for etcd: %w", err)
+	}
+	m, err := member.Start(member.Config{
+		Members: n.Join, Self: self, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "kiteline_ledger_leader", Help: "1 if this node's member leads the ledger."},
+		func() float64 {
+			if m.Leads() {
+				return 1
+			}
+			return 0
+		}))
+	return m, nil
+}
+
+// catchUp waits for the ledger's state and the cell's time, and keeps both
+// current for as long as the runtime lives.
+func (n *Node) catchUp(ctx, runtime context.Context) error {
+	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.Join, Source: n.memberIndex() >= 0}
+	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
+	defer time.AfterFunc(5*time.Second, func() {
+		n.Log.Warn("still waiting for a majority of the control nodes; check --join, and that all share one secret", "join", n.Join)
+	}).Stop()
+
+	go n.Mirror.Follow(runtime, n.Ledger)
+	if err := n.Mirror.WaitFor(ctx, 1); err != nil {
+		return err
+	}
+	var mixers []string // their feeds are what a new time base would disturb
+	for _, peer := range n.Mirror.Nodes(ledger.Mixer) {
+		mixers = append(mixers, peer.Addr)
+	}
+	if err := keeper.Set(ctx, mixers); err != nil {
+		return err
+	}
+	go keeper.Keep(runtime)
+	return nil
+}
+
+// Announce enters the node in the ledger, sets Run, and beats with what report
+// returns until ctx ends. report is called from another goroutine.
+func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
+	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr()}
+	if n.public != nil {
+		record.URL = "http://" + hostPort(n.Advertise, n.Port+publicPort)
+	}
+	for {
+		registered, err := ledger.Register(ctx, n.Ledger, record)
+		if err == nil {
+			n.Run = registered.Run
+			go ledger.KeepBeating(ctx, n.Ledger, registered, report)
+			go n.watchForDrain(ctx)
+			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// Draining is closed when the operator asks this node to hand over and stop.
+func (n *Node) Draining() <-chan struct{} { return n.draining }
+
+func (n *Node) watchForDrain(ctx context.Context) {
+	changes := n.Mirror.Subscribe()
+	defer changes.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changes.C:
+			changes.Take()
+		}
+		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.State == ledger.Draining {
+			n.Log.Info("draining")
+			close(n.draining)
+			return
+		}
+	}
+}
