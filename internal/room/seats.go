@@ -75,7 +75,9 @@ type Seats struct {
 	Seat    [MaxSeats]Seat `json:"seats"`
 	Invited []Speaker      `json:"invited,omitempty"` // the guests who may join, oldest first
 	Guests  uint32         `json:"guests,omitempty"`  // how many were ever invited
+	Peak    int            `json:"peak,omitempty"`    // the most seats that were ever taken at once
 	Ended   bool           `json:"ended,omitempty"`
+	History History        `json:"history,omitempty" hidden:"true"`
 }
 
 // Find returns the seat of who, or -1.
@@ -125,6 +127,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	if err != nil {
 		return s, Event{}, err
 	}
+	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }
 

@@ -1,0 +1,106 @@
+// Package api is the public face of a cell: the types that travel over its HTTP
+// API and its signaling, and a client for both.
+//
+// It depends on nothing of the server's. Any control node serves any request,
+// and every change carries an idempotency key, so the client may ask several
+// nodes for the same change and have it happen once.
+package api
+
+import (
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// KeyHeader carries a change's idempotency key.
+const KeyHeader = "Idempotency-Key"
+
+// NewRoom asks for a room. The zero value is a fine request.
+type NewRoom struct {
+	Profile  feed.Profile `json:"profile,omitempty" enum:"standard,thin" doc:"The media rates. The default is standard."`
+	Speakers int          `json:"speakers,omitempty" minimum:"0" maximum:"9" doc:"How many speakers are expected, with the host. Capacity is held for them until they have come. The default is 4."`
+	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
+	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`
+}
+
+// Room is a live room, and the nodes that carry it.
+type Room struct {
+	ID       room.ID      `json:"id"`
+	Profile  feed.Profile `json:"profile"`
+	Relay    string       `json:"relay"`
+	Standby  string       `json:"standby,omitempty" doc:"The relay that speakers move to when the first goes silent."`
+	Mixer    string       `json:"mixer"`
+	Speakers int          `json:"speakers" doc:"How many seats are taken."`
+}
+
+// CreatedRoom is a new room. Its seats are empty: the host joins like anyone else.
+type CreatedRoom struct {
+	Room
+	HostToken string `json:"host_token" doc:"The token of the host, who is speaker 1."`
+}
+
+// RoomDetail is a room with its seats and the places to watch it.
+type RoomDetail struct {
+	Room
+	State room.Seats `json:"state"`
+	Feeds []string   `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
+}
+
+// RoomList holds every live room, ordered by id.
+type RoomList struct {
+	Rooms []Room `json:"rooms"`
+}
+
+// Invitation lets one guest join one room, until that guest is kicked.
+type Invitation struct {
+	room.Event
+	Token string `json:"token" doc:"The guest's token."`
+}
+
+// SeatChange asks for a change of one speaker's seat.
+type SeatChange struct {
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute"`
+	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks."`
+}
+
+// Offer is a seated speaker's WebRTC offer to one of the room's relays.
+type Offer struct {
+	Relay string `json:"relay,omitempty" maxLength:"64" doc:"One of the two relays that signaling names. The default is the primary."`
+	SDP   string `json:"sdp" minLength:"1"`
+}
+
+// Answer is a relay's answer to an Offer.
+type Answer struct {
+	Relay room.Post `json:"relay"`
+	SDP   string    `json:"sdp"`
+}
+
+// Node is one process of the cell.
+type Node struct {
+	Name     string  `json:"name"`
+	Role     string  `json:"role" enum:"control,relay,mixer,store,edge"`
+	Zone     string  `json:"zone"`
+	State    string  `json:"state" enum:"up,down,draining"`
+	URL      string  `json:"url,omitempty"`
+	Rooms    int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
+	Standbys int     `json:"standbys" doc:"The rooms for which a relay stands by."`
+	Fill     float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
+}
+
+// NodeList holds every node that has ever registered, ordered by name.
+type NodeList struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Capacity is how much more the cell will admit.
+type Capacity struct {
+	Rooms     int        `json:"rooms" doc:"The live rooms."`
+	RoomsLeft int        `json:"rooms_left" doc:"How many more rooms like them would be admitted, or -1 if nothing limits that."`
+	Resources []Resource `json:"resources"`
+}
+
+// Resource is one thing that a cell can run out of.
+type Resource struct {
+	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge"`
+	Fill    float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
+	Reserve string  `json:"reserve" doc:"The loss that the reserve covers."`
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"time"
+)
+
+// Code says, for a program, why a request was refused.
+type Code string
+
+// The reasons for a refusal. All but Unavailable mean that nothing was changed.
+const (
+	BadRequest   Code = "bad_request"
+	Unauthorized Code = "unauthorized" // the token is missing, forged or expired
+	Forbidden    Code = "forbidden"    // the token is good, but not for this
+	NotFound     Code = "not_found"
+	KeyReused    Code = "key_reused"  // the idempotency key was used for another change
+	Ended        Code = "ended"       // room.ErrEnded
+	Full         Code = "full"        // room.ErrFull
+	NotInvited   Code = "not_invited" // room.ErrNotInvited
+	Seated       Code = "seated"      // room.ErrSeated
+	NotSeated    Code = "not_seated"  // room.ErrNotSeated
+	Moved        Code = "moved"       // the relay does not carry the room; signaling says which do
+	AtCapacity   Code = "at_capacity" // ask again after RetryAfter, with a new key
+	Unavailable  Code = "unavailable" // the outcome is unknown; ask another node, with the same key
+)
+
+// Status returns the HTTP status that goes with c.
+func (c Code) Status() int {
+	switch c {
+	case BadRequest:
+		return http.StatusBadRequest
+	case Unauthorized:
+		return http.StatusUnauthorized
+	case Forbidden, NotInvited:
+		return http.StatusForbidden
+	case NotFound:
+		return http.StatusNotFound
+	case Ended:
+		return http.StatusGone
+	case KeyReused:
+		return http.StatusUnprocessableEntity
+	case AtCapacity, Unavailable:
+		return http.StatusServiceUnavailable
+	default:
+		return http.StatusConflict
+	}
+}
+
+// Error is the body of every refusal.
+type Error struct {
+	Status int    `json:"status"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,full,not_invited,seated,not_seated,moved,at_capacity,unavailable"`
+	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
+	// RetryAfter travels as the header of that name.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (e *Error) Error() string { return e.Reason }
+
+// GetStatus returns the HTTP status.
+func (e *Error) GetStatus() int { return e.Status }
+
+// CodeOf returns the code of the refusal in err. Any other failure leaves the
+// outcome unknown, so it counts as Unavailable. The code of nil is empty.
+func CodeOf(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Code
+	}
+	return Unavailable
+}

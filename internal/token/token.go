@@ -1,0 +1,108 @@
+// Package token signs and checks the bearer tokens of operators, hosts and guests.
+//
+// A token is a JWT that expires, under a key derived from the cell's secret, so
+// any node can check what any other signed. It says who its holder is. Whether a
+// guest is still welcome is for the room's seats to say: a speaker's number is
+// never given out twice, so a kicked guest's token stays worthless.
+package token
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Role is what a token's holder may do.
+type Role string
+
+// The roles.
+const (
+	Operator Role = "operator" // anything, and in any room as its host
+	Host     Role = "host"     // anything in one room
+	Guest    Role = "guest"    // look after one seat
+)
+
+// Holder is who a token says its bearer is.
+type Holder struct {
+	Role    Role         `json:"role"`
+	Room    room.ID      `json:"room,omitempty"`
+	Speaker room.Speaker `json:"speaker"`
+}
+
+// Speaker returns the holder of a host's or a guest's token.
+func Speaker(id room.ID, who room.Speaker) Holder {
+	if who == room.Host {
+		return Holder{Host, id, who}
+	}
+	return Holder{Guest, id, who}
+}
+
+// ForOperator returns an operator's token for the cell with this secret.
+func ForOperator(secret mesh.Secret, life time.Duration) string {
+	return NewKey(secret).Sign(Holder{Role: Operator, Speaker: room.Host}, time.Now().Add(life))
+}
+
+// A Key signs and checks one cell's tokens.
+type Key struct {
+	id     string // named in each token, so that one of another cell is told apart
+	secret []byte
+}
+
+// NewKey derives the key from the cell's secret.
+func NewKey(secret mesh.Secret) Key {
+	key := secret.Key("tokens")
+	sum := sha256.Sum256(key)
+	return Key{hex.EncodeToString(sum[:4]), key}
+}
+
+type claims struct {
+	Holder
+	jwt.RegisteredClaims
+}
+
+// Sign returns a token for h.
+func (k Key) Sign(h Holder, expires time.Time) string {
+	t := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{h, jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(expires)}})
+	t.Header["kid"] = k.id
+	text, err := t.SignedString(k.secret)
+	if err != nil {
+		panic(err) // HMAC fails only for a key that is not bytes.
+	}
+	return text
+}
+
+// Why a token is refused.
+var (
+	ErrExpired = errors.New("the token has expired; ask for a new one")
+	ErrForged  = errors.New("the token is malformed, or was not signed by this cell")
+)
+
+// Check returns the holder of a token that k signed and that is good at now.
+func (k Key) Check(text string, now time.Time) (Holder, error) {
+	var c claims
+	_, err := jwt.ParseWithClaims(text, &c, k.find,
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+		jwt.WithExpirationRequired(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return Holder{}, ErrExpired
+	case err != nil:
+		return Holder{}, ErrForged
+	}
+	return c.Holder, nil
+}
+
+func (k Key) find(t *jwt.Token) (any, error) {
+	if id, _ := t.Header["kid"].(string); id != k.id {
+		return nil, fmt.Errorf("unknown key %q", id)
+	}
+	return k.secret, nil
+}
