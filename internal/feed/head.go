@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -23,6 +24,14 @@ type Ref struct {
 	CRC    uint32 // CRC-32C
 }
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC that a Ref to data carries.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Proves reports whether data is what r points at.
+func (r Ref) Proves(data []byte) bool { return len(data) == int(r.Size) && Checksum(data) == r.CRC }
+
 // An Anchor ties media time to the room clock, from one segment on.
 type Anchor struct {
 	Segment uint64
@@ -41,9 +50,9 @@ type Head struct {
 	// an outage too long to fill.
 	Anchors []Anchor
 
-	Init   Ref   // the fMP4 initialization section
+	Init   Ref   // the fMP4 initialization section, saved with the first part
 	Recent []Ref // the last parts, ending with Next-1
-	Index  Ref   // the newest index page, which leads to all the parts before Recent
+	Index  []Ref // the index pages that lead to all the parts before Recent
 
 	// Cursors says what was last mixed of each speaker. Only mixers read it.
 	Cursors []byte

@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// HeadsPerTxn is how many rooms one claim or commit may hold. It leaves room
+// within [MaxOps] for what is nested in each, and for the pack's own keys.
+const HeadsPerTxn = 100
+
+// Head is a feed's head as the ledger holds it. Rev is 0 if there is no such
+// room.
+type Head struct {
+	feed.Head
+	Rev int64
+}
+
+// NewFeed is the step that gives a new room its empty feed.
+func NewFeed(id room.ID, profile feed.Profile) Op {
+	return Put(HeadKey(id), (&feed.Head{Profile: profile}).Encode())
+}
+
+func decodeHead(e Entry) (Head, error) {
+	if e.Rev == 0 {
+		return Head{}, nil
+	}
+	h, err := feed.DecodeHead(e.Value)
+	if err != nil {
+		return Head{}, fmt.Errorf("decode ledger key %s: %w", e.Key, err)
+	}
+	return Head{h, e.Rev}, nil
+}
+
+// Heads returns the heads of any number of rooms, in the order of ids. Each
+// shows every commit that was acknowledged before the call.
+func Heads(ctx context.Context, kv KV, ids []room.ID) ([]Head, error) {
+	heads := make([]Head, 0, len(ids))
+	for batch := range slices.Chunk(ids, MaxOps) {
+		gets := make([]Op, len(batch))
+		for i, id := range batch {
+			gets[i] = Get(HeadKey(id))
+		}
+		res, err := kv.Do(ctx, Txn{Then: gets})
+		if err != nil {
+			return nil, fmt.Errorf("read the heads of %d rooms: %w", len(batch), err)
+		}
+		for _, got := range res.Ops {
+			h, err := decodeHead(got.Entry())
+			if err != nil {
+				return nil, err
+			}
+			heads = append(heads, h)
+		}
+	}
+	return heads, nil
+}
+
+// Bid asks for a room's feed, under the epoch of its placement.
+type Bid struct {
+	Room    room.ID
+	Epoch   uint64
+	Profile feed.Profile
+}
+
+// Claim raises the heads of up to [HeadsPerTxn] rooms to the bids' epochs, so
+// that no earlier mixer can commit again, and returns them. A bid has won if its
+// head has its epoch and has not ended. Claim also makes writer known to the
+// stores, and may be called again after an error.
+func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error) {
+	// The first round takes each head for absent, and so reads those that are not.
+	heads := make([]Head, len(bids))
+	for {
+		var open []int
+		var ops []Op
+		for i, bid := range bids {
+			if h := heads[i]; h.Epoch < bid.Epoch && !h.Ended {
+				open, ops = append(open, i), append(ops, claim(bid, h))
+			}
+		}
+		if len(open) == 0 {
+			return heads, nil
+		}
+		res, err := kv.Do(ctx, Txn{Then: append(ops, enrol(writer))})
+		if err != nil {
+			return nil, fmt.Errorf("claim %d rooms: %w", len(open), err)
+		}
+		for k, i := range open {
+			steps := res.Ops[k].Ops
+			if heads[i], err = decodeHead(steps[len(steps)-1].Entry()); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// claim raises a head if it is still as seen, and reads it either way.
+func claim(bid Bid, seen Head) Op {
+	key := HeadKey(bid.Room)
+	seen.Epoch, seen.Profile = bid.Epoch, bid.Profile
+	return Nest(Txn{
+		If:   []Compare{Unchanged(key, seen.Rev)},
+		Then: []Op{Put(key, seen.Encode()), Get(key)},
+		Else: []Op{Get(key)},
+	})
+}
+
+// Advance is one room's share of a commit.
+type Advance struct {
+	Room room.ID
+	// From is the revision of the head that Head continues. Any claim or commit
+	// changes it, so it stands for both the epoch and the last number.
+	From int64
+	// SeatsRev is the revision of the seats under which the new parts were mixed.
+	SeatsRev int64
+	Head     feed.Head
+}
+
+// Verdict is the ledger's answer to an [Advance].
+type Verdict struct {
+	// Committed says that Head is the one that was asked for. If it is false,
+	// either the advance never applies, or a later epoch has built on it.
+	Committed bool
+	// Head and SeatsRev are the room's as of the answer.
+	Head     Head
+	SeatsRev int64
+}
+
+// ErrVoid says that a pack was given up for lost before it was committed. None
+// of its rooms has advanced, or ever will by it.
+var ErrVoid = errors.New("the pack is void")
+
+// Commit announces what a pack holds for up to [HeadsPerTxn] rooms, each of
+// which succeeds or fails alone. The pack must be durable.
+//
+// After any error but [ErrVoid], the caller must repeat the call unchanged until
+// it has an answer. That is safe, and final: revisions only grow, so of all the
+// tries at most one advances a room, and none does after one has been refused.
+func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([]Verdict, error) {
+	ops := make([]Op, len(advances), len(advances)+1)
+	values := make([][]byte, len(advances))
+	for i, a := range advances {
+		head, seats := HeadKey(a.Room), SeatsKey(a.Room)
+		values[i] = a.Head.Encode()
+		ops[i] = Nest(Txn{
+			If:   []Compare{Unchanged(head, a.From), Unchanged(seats, a.SeatsRev)},
+			Then: []Op{Put(head, values[i])},
+			Else: []Op{Get(head), Get(seats)},
+		})
+	}
+	res, err := kv.Do(ctx, Txn{
+		If:   []Compare{Absent(packKey(voidPrefix, pack))},
+		Then: append(ops, Put(packKey(keptPrefix, pack), nil)),
+	})
+	if err == nil && !res.OK {
+		err = ErrVoid
+	}
+	if err != nil {
+		return nil, fmt.Errorf("commit pack %s: %w", pack, err)
+	}
+
+	verdicts := make([]Verdict, len(advances))
+	for i, a := range advances {
+		if res.Ops[i].OK {
+			verdicts[i] = Verdict{true, Head{a.Head, res.Rev}, a.SeatsRev}
+			continue
+		}
+		found, seats := res.Ops[i].Ops[0].Entry(), res.Ops[i].Ops[1].Entry()
+		head, err := decodeHead(found)
+		if err != nil {
+			return nil, err
+		}
+		// Finding the very head that we asked for means that an earlier try got through.
+		verdicts[i] = Verdict{bytes.Equal(found.Value, values[i]), head, seats.Rev}
+	}
+	return verdicts, nil
+}

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// Every pack ends up kept, because a commit may point into it, or void, because
+// none ever can. A commit marks its pack as kept unless it is void, and Settle
+// makes a pack void unless it is marked, so the two exclude each other whatever
+// their timing. Settle also sweeps the marks into one number for each writer,
+// below which all is kept that is not void. What remains grows with restarts
+// and faults, not with time.
+const (
+	settledPrefix = "packs/settled/" // WRITER: how many of its packs are settled
+	keptPrefix    = "packs/kept/"    // WRITER/SEQ
+	voidPrefix    = "packs/void/"    // WRITER/SEQ
+)
+
+// voidsPerTxn keeps Settle within MaxOps.
+const voidsPerTxn = 100
+
+func settledKey(writer uint64) string { return fmt.Sprintf("%s%016x", settledPrefix, writer) }
+
+func packKey(prefix string, id feed.PackID) string {
+	return fmt.Sprintf("%s%016x/%016x", prefix, id.Writer, id.Seq)
+}
+
+func parsePackKey(prefix, key string) (id feed.PackID, err error) {
+	if _, err := fmt.Sscanf(key, prefix+"%x/%x", &id.Writer, &id.Seq); err != nil {
+		return id, fmt.Errorf("decode ledger key %s: %w", key, err)
+	}
+	return id, nil
+}
+
+// enrol lists a writer. The stores leave alone the packs of one that is not
+// listed, so a disk that meets the wrong ledger loses nothing.
+func enrol(writer uint64) Op {
+	key := settledKey(writer)
+	return Nest(Txn{If: []Compare{Absent(key)}, Then: []Op{Put(key, []byte("0"))}})
+}
+
+// Writer is what the ledger knows of the packs of one run of a mixer.
+type Writer struct {
+	ID uint64
+	// Settled counts the packs, from the first, whose fate is final.
+	Settled uint64
+	// Marked lists, in order, the later packs that a commit has marked as kept.
+	Marked []uint64
+
+	rev int64
+}
+
+// Writers returns every writer that has claimed a room, ordered by ID.
+func Writers(ctx context.Context, kv KV) ([]Writer, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetPrefix(settledPrefix), GetPrefix(keptPrefix)}})
+	if err != nil {
+		return nil, fmt.Errorf("list the writers of packs: %w", err)
+	}
+	marked := map[uint64][]uint64{}
+	for _, e := range res.Ops[1].Entries {
+		id, err := parsePackKey(keptPrefix, e.Key)
+		if err != nil {
+			return nil, err
+		}
+		marked[id.Writer] = append(marked[id.Writer], id.Seq)
+	}
+	var writers []Writer
+	for _, e := range res.Ops[0].Entries {
+		w := Writer{rev: e.Rev}
+		if w.ID, err = strconv.ParseUint(e.Key[len(settledPrefix):], 16, 64); err != nil {
+			return nil, fmt.Errorf("decode ledger key %s: %w", e.Key, err)
+		}
+		if w.Settled, err = Decode[uint64](e); err != nil {
+			return nil, err
+		}
+		// A commit that is repeated late marks its pack again.
+		w.Marked = slices.DeleteFunc(marked[w.ID], func(seq uint64) bool { return seq < w.Settled })
+		writers = append(writers, w)
+	}
+	return writers, nil
+}
+
+// Settle makes final the fate of w's packs before keepBefore, as far as it can:
+// an unmarked pack becomes void if it is before voidBefore, and otherwise ends
+// the sweep. It does nothing if a commit or another caller has come between.
+// Any bounds are safe; a pack that is made void too early is mixed again.
+func Settle(ctx context.Context, kv KV, w Writer, keepBefore, voidBefore uint64) error {
+	t := Txn{If: []Compare{Unchanged(settledKey(w.ID), w.rev)}}
+	next := feed.PackID{Writer: w.ID, Seq: w.Settled}
+	for ; next.Seq < keepBefore && len(t.Then) < voidsPerTxn; next.Seq++ {
+		if _, marked := slices.BinarySearch(w.Marked, next.Seq); marked {
+			continue
+		}
+		if next.Seq >= voidBefore {
+			break
+		}
+		t.If = append(t.If, Absent(packKey(keptPrefix, next)))
+		t.Then = append(t.Then, Put(packKey(voidPrefix, next), nil))
+	}
+	if next.Seq == w.Settled {
+		return nil
+	}
+	t.Then = append(t.Then,
+		PutJSON(settledKey(w.ID), next.Seq),
+		DeleteRange(packKey(keptPrefix, feed.PackID{Writer: w.ID}), packKey(keptPrefix, next)))
+	if _, err := kv.Do(ctx, t); err != nil {
+		return fmt.Errorf("settle the packs before %s: %w", next, err)
+	}
+	return nil
+}
+
+// Voids returns, in order, which of a writer's packs in [from, to) are void.
+// Those alone may be deleted.
+func Voids(ctx context.Context, kv KV, writer, from, to uint64) ([]uint64, error) {
+	first, end := feed.PackID{Writer: writer, Seq: from}, feed.PackID{Writer: writer, Seq: to}
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(packKey(voidPrefix, first), packKey(voidPrefix, end), 0)}})
+	if err != nil {
+		return nil, fmt.Errorf("list the void packs from %s: %w", first, err)
+	}
+	var voids []uint64
+	for _, e := range res.Ops[0].Entries {
+		id, err := parsePackKey(voidPrefix, e.Key)
+		if err != nil {
+			return nil, err
+		}
+		voids = append(voids, id.Seq)
+	}
+	return voids, nil
+}
+
+// Disown takes back a pack's mark, so that it can be collected. The caller must
+// have tried to commit the pack exactly once, and been refused for every room.
+func Disown(ctx context.Context, kv KV, pack feed.PackID) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{Delete(packKey(keptPrefix, pack))}}); err != nil {
+		return fmt.Errorf("disown pack %s: %w", pack, err)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A Job is a piece of a publisher's I/O.
+type Job interface {
+	// Run blocks on the ledger or the bucket, and touches nothing of the
+	// publisher's. Its error is only for the log: the publisher tries again.
+	Run(ctx context.Context, kv ledger.KV, b bucket.Bucket) error
+
+	finish(p *Publisher, now clock.Time)
+}
+
+// Finish takes back a job that has run.
+func (p *Publisher) Finish(now clock.Time, job Job) { job.finish(p, now) }
+
+func (p *Publisher) retry(fl *flight, now clock.Time) {
+	fl.running, fl.retryAt = false, now.Add(retryAfter)
+	p.counts.Retried++
+}
+
+type claimJob struct {
+	feeds  []*feedState
+	writer uint64
+	bids   []ledger.Bid
+
+	heads []ledger.Head
+	err   error
+}
+
+func (j *claimJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) error {
+	j.heads, j.err = ledger.Claim(ctx, kv, j.writer, j.bids)
+	return j.err
+}
+
+func (j *claimJob) finish(p *Publisher, now clock.Time) {
+	if j.err != nil {
+		p.unclaimed, p.claimAt = append(p.unclaimed, j.feeds...), now.Add(retryAfter)
+		p.counts.Retried++
+		return
+	}
+	for i, f := range j.feeds {
+		if !p.released(f) {
+			f.head = j.heads[i]
+			p.resume(f, 0)
+		}
+	}
+}
+
+type writeJob struct {
+	flight  *flight
+	pack    pack.Pack
+	buffers [][]byte // the parts within pack
+
+	err error
+}
+
+func (j *writeJob) Run(ctx context.Context, _ ledger.KV, b bucket.Bucket) error {
+	j.err = b.Write(ctx, j.pack)
+	return j.err
+}
+
+func (j *writeJob) finish(p *Publisher, now clock.Time) {
+	if j.err != nil {
+		p.retry(j.flight, now)
+		return
+	}
+	j.flight.job, j.flight.running = nil, false
+}
+
+type commitJob struct {
+	flight   *flight
+	id       feed.PackID
+	advances []ledger.Advance
+
+	tries    int
+	verdicts []ledger.Verdict
+	err      error
+}
+
+func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) error {
+	j.tries++
+	j.verdicts, j.err = ledger.Commit(ctx, kv, j.id, j.advances)
+	if j.err == nil && j.tries == 1 && !slices.ContainsFunc(j.verdicts, func(v ledger.Verdict) bool { return v.Committed }) {
+		// If this fails, a useless pack is kept, and that is all.
+		return ledger.Disown(ctx, kv, j.id)
+	}
+	return j.err
+}
+
+func (j *commitJob) finish(p *Publisher, now clock.Time) {
+	switch {
+	case j.err == nil:
+		p.land(j.flight, j.verdicts)
+	case errors.Is(j.err, ledger.ErrVoid):
+		refusals := make([]ledger.Verdict, len(j.advances))
+		for i, s := range j.flight.shares {
+			refusals[i] = ledger.Verdict{Head: s.feed.head, SeatsRev: j.advances[i].SeatsRev}
+		}
+		p.land(j.flight, refusals)
+	default:
+		// The commit may have applied. Only the same one again can tell.
+		p.retry(j.flight, now)
+	}
+}

@@ -1,0 +1,141 @@
+package publish
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+// A Service runs a [Publisher] in real time. It is safe for concurrent use, and
+// none of its methods waits for I/O but Run.
+type Service struct {
+	kv     ledger.KV
+	bucket bucket.Bucket
+	clock  *clock.Clock
+	poke   chan struct{}
+	warn   rate.Sometimes
+
+	mu        sync.Mutex
+	publisher *Publisher
+}
+
+// NewService returns a service that does nothing until it is run.
+func NewService(kv ledger.KV, b bucket.Bucket, c *clock.Clock, metrics prometheus.Registerer) *Service {
+	// A random writer keeps our packs apart even from those of another cell.
+	s := &Service{
+		kv: kv, bucket: b, clock: c, publisher: New(rand.Uint64()),
+		poke: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Second},
+	}
+	count := func(name, help string, total *uint64) {
+		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "kiteline_mixer_" + name, Help: help}, func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return float64(*total)
+		}))
+	}
+	counts := &s.publisher.counts
+	count("packs_total", "Packs sealed.", &counts.Packs)
+	count("parts_committed_total", "Parts saved and announced.", &counts.Committed)
+	count("commits_refused_total", "Times that the ledger refused a room's parts.", &counts.Refused)
+	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
+	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
+	return s
+}
+
+// Claim is [Publisher.Claim].
+func (s *Service) Claim(bid ledger.Bid, init []byte) {
+	s.change(func(p *Publisher) { p.Claim(bid, init) })
+}
+
+// Add is [Publisher.Add].
+func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) }
+
+// Release is [Publisher.Release].
+func (s *Service) Release(id room.ID) { s.change(func(p *Publisher) { p.Release(id) }) }
+
+// Stalled returns how long the oldest pack that is not durable has waited for the stores.
+func (s *Service) Stalled() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sealed := s.publisher.Unwritten(); sealed != 0 {
+		return s.clock.Now().Sub(sealed)
+	}
+	return 0
+}
+
+func (s *Service) change(apply func(*Publisher)) {
+	s.mu.Lock()
+	apply(s.publisher)
+	s.mu.Unlock()
+	select {
+	case s.poke <- struct{}{}:
+	default:
+	}
+}
+
+// Run publishes until ctx ends. It calls tell with the outcomes, in order and
+// one call at a time. tell may call the service, and must not wait for long.
+func (s *Service) Run(ctx context.Context, tell func([]Outcome)) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.poke:
+		case <-timer.C:
+		}
+		s.mu.Lock()
+		now := s.clock.Now()
+		jobs, wake := s.publisher.Poll(now)
+		outcomes := s.publisher.Outcomes()
+		s.mu.Unlock()
+
+		for _, job := range jobs {
+			running.Go(func() { s.run(ctx, job) })
+		}
+		if wake != 0 {
+			timer.Reset(wake.Sub(now))
+		}
+		if len(outcomes) > 0 {
+			tell(outcomes)
+		}
+	}
+}
+
+func (s *Service) run(ctx context.Context, job Job) {
+	err := job.Run(ctx, s.kv, s.bucket)
+	if err != nil && ctx.Err() == nil {
+		s.warn.Do(func() { slog.Warn("publishing is held up", "err", err) })
+	}
+	if write, ok := job.(*writeJob); ok && err == nil {
+		for _, b := range write.buffers {
+			buffers.Put(&b)
+		}
+	}
+	s.change(func(p *Publisher) { p.Finish(s.clock.Now(), job) })
+}
+
+// Parts are nearly all that a mixer would allocate, so their memory goes round.
+var buffers sync.Pool
+
+// Buffer returns an empty slice to append a part to. It usually has the capacity
+// of an earlier part.
+func Buffer() []byte {
+	if b, ok := buffers.Get().(*[]byte); ok {
+		return (*b)[:0]
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+// Package pack is the format of what is saved: the parts of many rooms, laid
+// end to end in one immutable object.
+//
+//	entry ... entry | table of contents | table's size | table's CRC | magic
+//
+// The table names the pack, and gives each entry's room, size and checksum. So
+// a pack can be verified with nothing else at hand, damage is pinned to single
+// entries, and a room's bytes can be found without the ledger.
+package pack
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// MaxSize bounds a pack, and so the memory that one request can take.
+const MaxSize = 16 << 20
+
+const (
+	magic       = "KLP1"
+	idSize      = 16
+	rowSize     = 18 // without the room's name
+	trailerSize = 8 + len(magic)
+)
+
+var order = binary.BigEndian
+
+// Kind says what an entry holds.
+type Kind uint8
+
+// The kinds of entry.
+const (
+	Part Kind = iota + 1
+	Init
+	IndexPage
+)
+
+// A Label says whose an entry is.
+type Label struct {
+	Room room.ID
+	Kind Kind
+	Part feed.Part // for the kind Part
+}
+
+// An Entry is one row of the table of contents.
+type Entry struct {
+	Label
+	Ref feed.Ref
+}
+
+// A Pack is a finished pack in memory. Its bytes are its chunks, joined.
+type Pack struct {
+	ID     feed.PackID
+	Chunks [][]byte
+}
+
+// Size returns the length of the pack's bytes.
+func (p Pack) Size() int {
+	size := 0
+	for _, chunk := range p.Chunks {
+		size += len(chunk)
+	}
+	return size
+}
+
+// A Builder gathers entries into a pack without copying them.
+type Builder struct {
+	pack  Pack
+	table []byte
+	size  int
+}
+
+// NewBuilder starts an empty pack.
+func NewBuilder(id feed.PackID) *Builder {
+	return &Builder{pack: Pack{ID: id}, table: order.AppendUint64(order.AppendUint64(nil, id.Writer), id.Seq)}
+}
+
+// Add appends an entry. The caller must not change data while the pack is in use.
+func (b *Builder) Add(label Label, data []byte) feed.Ref {
+	ref := feed.Ref{Pack: b.pack.ID, Offset: uint32(b.size), Size: uint32(len(data)), CRC: feed.Checksum(data)}
+	b.pack.Chunks = append(b.pack.Chunks, data)
+	b.size += len(data)
+
+	b.table = append(b.table, byte(len(label.Room)), byte(label.Kind))
+	b.table = order.AppendUint64(b.table, uint64(label.Part))
+	b.table = order.AppendUint32(b.table, ref.Size)
+	b.table = order.AppendUint32(b.table, ref.CRC)
+	b.table = append(b.table, label.Room...)
+	return ref
+}
+
+// Size returns the length of the entries so far.
+func (b *Builder) Size() int { return b.size }
+
+// Finish closes the pack with its table of contents.
+func (b *Builder) Finish() Pack {
+	tail := order.AppendUint32(b.table, uint32(len(b.table)))
+	tail = order.AppendUint32(tail, feed.Checksum(b.table))
+	b.pack.Chunks = append(b.pack.Chunks, append(tail, magic...))
+	return b.pack
+}
+
+// ErrDamaged says that bytes are not the pack that they should be.
+var ErrDamaged = errors.New("damaged")
+
+// Contents returns the table of a pack. It verifies the table, not the entries.
+func Contents(id feed.PackID, data []byte) ([]Entry, error) {
+	table, body, ok := cutTable(data)
+	if !ok || id != (feed.PackID{Writer: order.Uint64(table), Seq: order.Uint64(table[8:])}) {
+		return nil, fmt.Errorf("the table of pack %s is %w", id, ErrDamaged)
+	}
+	var entries []Entry
+	offset := 0
+	for table = table[idSize:]; len(table) >= rowSize && len(table) >= rowSize+int(table[0]); {
+		row := table[:rowSize+int(table[0])]
+		e := Entry{
+			Label{Room: room.ID(row[rowSize:]), Kind: Kind(row[1]), Part: feed.Part(order.Uint64(row[2:]))},
+			feed.Ref{Pack: id, Offset: uint32(offset), Size: order.Uint32(row[10:]), CRC: order.Uint32(row[14:])},
+		}
+		entries, offset, table = append(entries, e), offset+int(e.Ref.Size), table[len(row):]
+	}
+	if len(table) > 0 || offset != body {
+		return nil, fmt.Errorf("the table of pack %s is %w", id, ErrDamaged)
+	}
+	return entries, nil
+}
+
+// cutTable returns a pack's table, and the length of the entries before it.
+func cutTable(data []byte) (table []byte, body int, ok bool) {
+	end := len(data) - trailerSize
+	if end < 0 || string(data[end+8:]) != magic {
+		return nil, 0, false
+	}
+	body = end - int(order.Uint32(data[end:]))
+	if body < 0 || end-body < idSize {
+		return nil, 0, false
+	}
+	return data[body:end], body, feed.Checksum(data[body:end]) == order.Uint32(data[end+4:])
+}
+
+// Verify checks every byte of a pack.
+func Verify(id feed.PackID, data []byte) error {
+	entries, err := Contents(id, data)
+	for _, e := range entries {
+		if !e.Ref.Proves(Slice(data, e.Ref)) {
+			return fmt.Errorf("pack %s is %w in an entry of room %s", id, ErrDamaged, e.Room)
+		}
+	}
+	return err
+}
+
+// Slice returns the bytes of a pack at which ref points, or nil if it is too short.
+func Slice(data []byte, ref feed.Ref) []byte {
+	end := int(ref.Offset) + int(ref.Size)
+	if end > len(data) {
+		return nil
+	}
+	return data[ref.Offset:end]
+}
+
+// Mend makes the best of two copies of a pack, either of which may be damaged,
+// cut short or nil. It changes one of them, and returns it.
+func Mend(id feed.PackID, a, b []byte) []byte {
+	entries, err := Contents(id, a)
+	if err != nil {
+		if entries, err = Contents(id, b); err != nil && len(a) > len(b) {
+			return a
+		}
+		a, b = b, a
+	}
+	for _, e := range entries {
+		if other := Slice(b, e.Ref); e.Ref.Proves(other) {
+			copy(Slice(a, e.Ref), other)
+		}
+	}
+	return a
+}
