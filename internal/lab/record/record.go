@@ -1,0 +1,62 @@
+// Package record holds what the lab's clients sent and got, and what was done to the cluster meanwhile.
+//
+// It holds observations and no verdicts. Every time in it was read from the lab's own clock, at a client; what a
+// server says about time, such as a playlist's dates, is kept as that server's claim. The methods that add to a
+// record are safe for concurrent use. Its fields may be read once all of its clients have stopped.
+package record
+
+import (
+	"math"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+// A Time counts from the end of the ramp, as the times in a scenario do. It is negative during the ramp.
+type Time = time.Duration
+
+// Never is later than everything that happens. It leaves room to add a duration without overflow.
+const Never Time = math.MaxInt64 / 4
+
+// A Clock is the lab's clock. All the processes of a run must use the same Zero.
+type Clock struct {
+	Zero     time.Time     // the end of the ramp
+	Duration time.Duration // how long the run is judged from then
+}
+
+// Now returns the present.
+func (c Clock) Now() Time { return time.Since(c.Zero) }
+
+// Of returns the place of t in the run.
+func (c Clock) Of(t time.Time) Time { return t.Sub(c.Zero) }
+
+// Judged returns the part of the run that is judged.
+func (c Clock) Judged() Span { return Span{0, c.Duration} }
+
+// A Fault is one of a scenario's faults as it was applied, with its nodes resolved to names such as "relay-0".
+type Fault struct {
+	At     Time
+	Undone Time // Never if it stayed; for a node that is restarted, when its process was started
+	Do     scenario.Action
+	Nodes  []string
+	Leader string   // the control node that led when the fault began; needed only if it is among Nodes
+	From   []string // of a cut: nodes, "speakers" and "viewers"; empty means everyone
+}
+
+// Usage is what the processes of one role, or of the lab, cost while the run was judged.
+type Usage struct {
+	Cores     float64   // user and system time over the judged duration
+	RSSMB     float64   // the largest sum of their resident sets
+	PerSecond []float64 // the cores used in each second from the end of the ramp
+}
+
+// A Run is what only the conductor of a run knows.
+type Run struct {
+	Scenario *scenario.Scenario
+	Faults   []Fault
+	Usage    map[string]Usage // by role, and for "lab"
+	// ClockError bounds how far the clocks of the load machines may differ. It is zero on one machine.
+	ClockError time.Duration
+	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.
+	Invalid []string
+}

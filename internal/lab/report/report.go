@@ -1,0 +1,153 @@
+// Package report holds the verdict on a run and its figures, and writes them for scripts, terminals and browsers.
+package report
+
+import (
+	"encoding/json"
+	"io"
+)
+
+// Promises lists the keys of the promises, in the order of docs/scenarios.md.
+var Promises = []string{
+	"saved", "numbers", "content", "seat_order", "absent", "speaker_delay", "mix_complete", "live", "hold", "calm",
+	"capacity",
+}
+
+// A Report is the verdict on a run. docs/scenarios.md defines each figure. Times are in milliseconds.
+type Report struct {
+	Name string `json:"name"`
+	Seed uint64 `json:"seed"`
+
+	Valid    bool                `json:"valid"`
+	Invalid  []string            `json:"invalid,omitempty"` // why not
+	OK       bool                `json:"ok"`                // the run is valid and every promise held
+	Promises map[string]*Promise `json:"promises"`
+
+	Rooms        float64 `json:"rooms"`
+	RoomsRefused int     `json:"rooms_refused"`
+	RoomsPeak    int     `json:"rooms_peak"`
+	Speakers     float64 `json:"speakers"`
+	Viewers      float64 `json:"viewers"`
+
+	SpeakerDelay    Delays  `json:"speaker_delay_ms"`
+	SpeakerGapMax   float64 `json:"speaker_gap_ms_max"`
+	BehindLiveMax   float64 `json:"behind_live_ms_max"`
+	AnnounceGapMax  float64 `json:"announce_gap_ms_max"`
+	HoldMax         float64 `json:"hold_ms_max"`
+	PlayerStallMax  float64 `json:"player_stall_ms_max"`
+	FirstPicture    Spread  `json:"first_picture_ms"`
+	SeatChange      Spread  `json:"seat_change_ms"`
+	JoinReach       Spread  `json:"join_reach_ms"`
+	FeedDateSkewMax float64 `json:"feed_date_skew_ms_max"`
+
+	RepairOverhead       float64 `json:"repair_overhead"`
+	RepairOverheadGood   float64 `json:"repair_overhead_good_links"`
+	KeyframeRequestsMax  int     `json:"keyframe_requests_per_speaker_max"`
+	SignalingRequestsMax int     `json:"signaling_requests_per_s_max"`
+	ForwardedPackets     float64 `json:"forwarded_packets_per_s"`
+
+	Cores        map[string]float64 `json:"cores"`
+	RSSMB        map[string]float64 `json:"rss_mb"`
+	RoomsPerCore *float64           `json:"rooms_per_core"`
+
+	LabSent    float64 `json:"lab_frames_sent"` // the share of those that the profile calls for
+	LabLag     float64 `json:"lab_lag_ms_p99"`  // of the worst process
+	ClockError float64 `json:"clock_error_ms"`
+
+	Groups []Group `json:"groups"`
+	Faults []Fault `json:"faults"`
+	Plots  Plots   `json:"-"`
+}
+
+// A Promise is the verdict on one promise. It counts judgments, such as one for each part or each speaker's floor.
+type Promise struct {
+	OK      bool `json:"ok"`
+	Checked int  `json:"checked"`
+	Broken  int  `json:"broken"`
+	// Excused counts what would have counted against the promise but for a fault: frames, holds or requests.
+	Excused  int       `json:"excused"`
+	Breaches []*Breach `json:"breaches,omitempty"`
+}
+
+// A Breach is the ways in which one clause of a promise was broken.
+type Breach struct {
+	Clause   string    `json:"clause"`
+	Count    int       `json:"count"`
+	Examples []Example `json:"examples"` // a few, from different rooms
+}
+
+// An Example is one case of a breach.
+type Example struct {
+	Room  string  `json:"room,omitempty"`
+	At    float64 `json:"at_s"` // from the end of the ramp
+	What  string  `json:"what"`
+	Fault string  `json:"nearest_fault,omitempty"`
+}
+
+// Delays holds the delay between speakers on good links. A frame that never came counts as 10 s late.
+type Delays struct {
+	Audio Spread `json:"audio"`
+	Video Spread `json:"video"`
+}
+
+// A Spread sums up a distribution.
+type Spread struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+}
+
+// A Group holds the figures of one group of rooms.
+type Group struct {
+	Name         string `json:"name"`
+	SpeakerDelay Delays `json:"speaker_delay_ms"`
+	// Delivery holds, for each path such as "good to poor" or "good to feed", how much got through in time.
+	Delivery []Delivery `json:"delivery"`
+}
+
+// A Delivery counts the frames of one kind on one path.
+type Delivery struct {
+	Path    string `json:"path"`
+	Kind    string `json:"kind"`
+	Due     int    `json:"due"`
+	Missed  int    `json:"missed"`
+	Excused int    `json:"excused"` // missed as well, and counted in neither of the above
+}
+
+// A Fault is one that was applied, with what it cost.
+type Fault struct {
+	What           string   `json:"what"`
+	At             float64  `json:"at_s"`
+	Undone         *float64 `json:"undone_s"`
+	Rooms          int      `json:"rooms_excused"`
+	HoldMax        float64  `json:"hold_ms_max"`
+	PlayerStallMax float64  `json:"player_stall_ms_max"`
+	AnnounceGapMax float64  `json:"announce_gap_ms_max"`
+	SpeakerGapMax  float64  `json:"speaker_gap_ms_max"`
+	Displaced      int      `json:"speakers_displaced"`
+	Signaling      int      `json:"signaling_requests"`
+}
+
+// Plots holds the series that only the page shows.
+type Plots struct {
+	Delay  []Series // the share of frames that took longer than so many milliseconds
+	Behind []Series // seconds behind capture, against seconds into the run
+	Cores  []Series // cores, against seconds into the run
+}
+
+// A Series is one line of a plot.
+type Series struct {
+	Name string
+	X, Y []float64
+}
+
+// WriteJSON writes the report for scripts.
+func (r *Report) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}
+
+// WriteText writes a summary for a terminal.
+func (r *Report) WriteText(w io.Writer) error { panic("unbuilt") }
+
+// WriteHTML writes a page of plots that needs no other file.
+func (r *Report) WriteHTML(w io.Writer) error { panic("unbuilt") }
