@@ -1,0 +1,182 @@
+package rtc
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+	"github.com/pion/logging"
+	"github.com/pion/transport/v5/deadline"
+)
+
+const (
+	// handshakeLife is how long a handshake may take. The accepting end stays for
+	// all of it unless closed, in case its last flight was lost and is asked for again.
+	handshakeLife = 10 * time.Second
+	// flightInterval is the wait before a flight is sent again. DTLS's own second,
+	// doubling, would make one join in five miss its 2 s at 5% loss.
+	flightInterval = 200 * time.Millisecond
+	// inboxSize holds a few flights. On overflow a datagram is dropped, which DTLS repairs.
+	inboxSize = 16
+)
+
+// A Fingerprint is the SHA-256 of a certificate. Signaling vouches for it.
+type Fingerprint [sha256.Size]byte
+
+// An Identity is a self-signed certificate. One serves any number of connections.
+type Identity struct {
+	Fingerprint Fingerprint
+	certificate tls.Certificate
+}
+
+// NewIdentity makes a key and its certificate.
+func NewIdentity() (*Identity, error) {
+	certificate, err := selfsign.GenerateSelfSigned()
+	if err != nil {
+		return nil, fmt.Errorf("making a DTLS certificate: %w", err)
+	}
+	return &Identity{Fingerprint: sha256.Sum256(certificate.Certificate[0]), certificate: certificate}, nil
+}
+
+// A Handshake agrees on SRTP keys by DTLS, on goroutines of its own, which are
+// gone once it is closed or ten seconds old. Nothing of DTLS is kept after that.
+type Handshake struct {
+	inbox chan []byte
+	stop  context.CancelFunc
+}
+
+// Accept starts the passive end of a handshake, which is the relay's. Both
+// callbacks run on other goroutines and must not block: send gets each datagram
+// for the peer, to keep; done gets the outcome, once, even after Close.
+func (id *Identity) Accept(peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
+	return id.start(false, peer, send, done)
+}
+
+// Connect is like Accept for the active end.
+func (id *Identity) Connect(peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
+	return id.start(true, peer, send, done)
+}
+
+// Feed hands over a copy of a DTLS datagram, and reports whether there was room.
+func (h *Handshake) Feed(b []byte) bool {
+	select {
+	case h.inbox <- slices.Clone(b):
+		return true
+	default:
+		return false
+	}
+}
+
+// Close ends the handshake without a word to the peer. The accepting end should
+// call it at the first authentic SRTP or SRTCP, which shows that the peer is done.
+func (h *Handshake) Close() { h.stop() }
+
+func (id *Identity) start(active bool, peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
+	ctx, stop := context.WithTimeout(context.Background(), handshakeLife)
+	h := &Handshake{inbox: make(chan []byte, inboxSize), stop: stop}
+	go func() {
+		defer stop()
+		conn, err := id.open(active, peer, &pipe{ctx: ctx, inbox: h.inbox, send: send, deadline: deadline.New()})
+		if err != nil {
+			done(nil, fmt.Errorf("starting DTLS: %w", err))
+			return
+		}
+		cipher, err := agree(ctx, conn, active)
+		done(cipher, err)
+		if err == nil && !active {
+			<-ctx.Done()
+		}
+		stop() // mutes the pipe: a close_notify would end the peer's SRTP too
+		_ = conn.Close()
+	}()
+	return h
+}
+
+func (id *Identity) open(active bool, peer Fingerprint, p *pipe) (*dtls.Conn, error) {
+	verify := func(chain [][]byte, _ [][]*x509.Certificate) error {
+		if len(chain) == 0 || sha256.Sum256(chain[0]) != peer {
+			return errors.New("the certificate is not the one whose fingerprint is in the SDP")
+		}
+		return nil
+	}
+	shared := []dtls.Option{
+		dtls.WithCertificates(id.certificate),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		dtls.WithInsecureSkipVerify(true), dtls.WithVerifyPeerCertificate(verify), // the fingerprint stands in for a chain
+		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true),
+		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}),
+	}
+	var client []dtls.ClientOption
+	// ICE has proved the peer's address, so the cookie's round trip is not needed.
+	server := []dtls.ServerOption{dtls.WithClientAuth(dtls.RequireAnyClientCert), dtls.WithInsecureSkipVerifyHello(true)}
+	for _, option := range shared {
+		client, server = append(client, option), append(server, option)
+	}
+	if active {
+		return dtls.ClientWithOptions(p, p.LocalAddr(), client...)
+	}
+	return dtls.ServerWithOptions(p, p.LocalAddr(), server...)
+}
+
+func agree(ctx context.Context, conn *dtls.Conn, active bool) (*Cipher, error) {
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("DTLS handshake: %w", err)
+	}
+	if _, ok := conn.SelectedSRTPProtectionProfile(); !ok {
+		return nil, errors.New("DTLS handshake: the peer must offer SRTP_AEAD_AES_128_GCM")
+	}
+	state, _ := conn.ConnectionState()
+	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, len(Secret{}))
+	if err != nil {
+		return nil, fmt.Errorf("exporting SRTP keys: %w", err)
+	}
+	client, server := NewCiphers(Secret(material))
+	if active {
+		return client, nil
+	}
+	return server, nil
+}
+
+// A pipe is the net.PacketConn through which DTLS reaches a loop's socket.
+type pipe struct {
+	ctx      context.Context
+	inbox    <-chan []byte
+	send     func([]byte)
+	deadline *deadline.Deadline
+}
+
+func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
+	select {
+	case datagram := <-p.inbox:
+		return copy(b, datagram), p.LocalAddr(), nil
+	case <-p.deadline.Done():
+		return 0, nil, context.DeadlineExceeded
+	case <-p.ctx.Done():
+		return 0, nil, p.ctx.Err()
+	}
+}
+
+func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
+	if p.ctx.Err() == nil {
+		p.send(slices.Clone(b))
+	}
+	return len(b), nil
+}
+
+func (p *pipe) SetReadDeadline(t time.Time) error {
+	p.deadline.Set(t)
+	return nil
+}
+
+func (p *pipe) SetDeadline(t time.Time) error    { return p.SetReadDeadline(t) }
+func (p *pipe) SetWriteDeadline(time.Time) error { return nil }
+func (p *pipe) LocalAddr() net.Addr              { return &net.UDPAddr{} }
+func (p *pipe) Close() error                     { return nil }

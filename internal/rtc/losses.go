@@ -1,0 +1,275 @@
+package rtc
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+const (
+	// Patience is how long a missing packet is waited for. Nothing later than
+	// this is of use to a listener or to the mix.
+	Patience = time.Second
+
+	// repeatAfter parts the two copies of a request. At 5% loss one request in ten
+	// fails, going or coming, and to wait a round trip to learn that breaks the
+	// promise of delay. Of two, both fail once in a hundred.
+	repeatAfter = 4 * time.Millisecond
+
+	// maxHoles bounds the record of missing packets; the oldest are forgotten.
+	maxHoles = 128
+	// outageGap is the longest run of losses that is asked for. Behind a longer
+	// one, a keyframe costs less than the resends.
+	outageGap = 40
+	// leadIn is how many packets before the first are asked for, in case the
+	// stream's opening was lost. It covers a keyframe of the standard profile.
+	leadIn = 7
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// The wait for a reordered packet grows whenever we asked too soon, and shrinks
+// with every hole. The ratio of the steps settles it where one hole in 50 is
+// asked for in vain.
+const (
+	firstReorderWait = 18 * time.Millisecond
+	minReorderWait   = 3 * time.Millisecond
+	maxReorderWait   = 80 * time.Millisecond
+	reorderStepUp    = 2 * time.Millisecond
+	reorderStepDown  = reorderStepUp / 50
+)
+
+// losses knows which packets of a stream are missing, and when to ask for them.
+//
+// A gap in the numbers shows most losses. The last packet before a pause leaves
+// no gap, so the packet after the newest is always suspected too: at once if the
+// newest did not end its frame, or else when the next frame is overdue. A wrong
+// guess costs one request, which the sender ignores.
+type losses struct {
+	kind    Kind
+	started bool
+	first   Seq
+	newest  Seq
+	next    clock.Time // no request is due before this
+	tail    hole       // the suspicion about newest+1
+	holes   []hole     // in rising order
+
+	cadence     cadence
+	reorderWait time.Duration
+	roundTrip   time.Duration
+
+	// originals counts the expected packets that came without repair.
+	expected, originals int64
+}
+
+type hole struct {
+	seq     Seq
+	noticed clock.Time
+	asked   clock.Time // the first time, or 0
+	due     clock.Time
+	asks    uint8
+	guess   bool // it may never have been sent
+	rebuilt bool // it is not missing, but whether the original arrives is still of interest
+}
+
+func newLosses(kind Kind) losses {
+	return losses{kind: kind, next: never, reorderWait: firstReorderWait}
+}
+
+// arrived notes a packet that came off the wire.
+func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
+	was, ok := l.take(now, h)
+	if !ok {
+		return false, true
+	}
+	// An answer can't come in half a round trip. After a guess, the packet may also
+	// be the first of a new talk spurt.
+	waited := now.Sub(was.asked)
+	repair = was.asked != 0 && waited > l.roundTrip/2 && (!was.guess || waited < 2*l.roundTrip)
+	if !repair && h.Seq >= l.first {
+		l.originals++
+	}
+	if !repair && was.asked != 0 && !was.guess {
+		l.reorderWait = min(maxReorderWait, l.reorderWait+reorderStepUp)
+	}
+	return !was.rebuilt, repair
+}
+
+// rebuilt notes a packet that came from parity or redundancy.
+func (l *losses) rebuilt(now clock.Time, h Header) (fresh bool) {
+	was, ok := l.take(now, h)
+	if ok {
+		i, _ := l.find(h.Seq)
+		l.holes = slices.Insert(l.holes, i, hole{seq: h.Seq, noticed: now, asked: was.asked, due: never, rebuilt: true})
+		l.trim(now)
+	}
+	return ok && !was.rebuilt
+}
+
+// take removes and returns what was known of a packet, unless it is a duplicate
+// or was given up.
+func (l *losses) take(now clock.Time, h Header) (was hole, ok bool) {
+	if !l.started {
+		l.start(now, h.Seq)
+	}
+	if h.Seq > l.newest {
+		return l.advance(now, h), true
+	}
+	i, ok := l.find(h.Seq)
+	if ok {
+		was = l.holes[i]
+		l.holes = slices.Delete(l.holes, i, i+1)
+	}
+	return was, ok
+}
+
+func (l *losses) find(seq Seq) (int, bool) {
+	i := len(l.holes)
+	for i > 0 && l.holes[i-1].seq >= seq {
+		i--
+	}
+	return i, i < len(l.holes) && l.holes[i].seq == seq
+}
+
+func (l *losses) start(now clock.Time, first Seq) {
+	l.started, l.first, l.newest = true, first, first-1
+	for seq := max(0, first-leadIn); seq < first; seq++ {
+		l.holes = append(l.holes, hole{seq: seq, noticed: now, due: now.Add(l.reorderWait), guess: true})
+	}
+	l.next = now.Add(l.reorderWait)
+}
+
+// advance makes h the newest packet, opens holes for those that it skipped, and
+// returns what was suspected of it.
+func (l *losses) advance(now clock.Time, h Header) (was hole) {
+	if h.Seq == l.newest+1 {
+		was = l.tail
+	} else {
+		l.openHoles(now, h.Seq)
+	}
+	l.cadence.observe(now, l.kind, h.Time, h.Seq == l.newest+1)
+	l.expected += int64(h.Seq - l.newest)
+	l.newest = h.Seq
+
+	l.tail = hole{seq: h.Seq + 1, noticed: now, due: l.cadence.overdue(now), guess: true}
+	if l.kind == Video && !h.Marker {
+		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
+		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
+	}
+	l.next = min(l.next, l.tail.due)
+	return was
+}
+
+func (l *losses) openHoles(now clock.Time, before Seq) {
+	due := now.Add(l.reorderWait)
+	if before-l.newest > outageGap {
+		due = never
+	}
+	for seq := max(l.newest+1, before-maxHoles); seq < before; seq++ {
+		h := hole{seq: seq, noticed: now, due: due}
+		switch {
+		case seq != l.tail.seq || due == never:
+		case l.tail.asks == 0:
+			h.due = min(due, l.tail.due)
+		case now.Sub(l.tail.asked) < l.roundTrip:
+			h.asked, h.asks, h.due = l.tail.asked, l.tail.asks, min(l.tail.due, l.tail.asked.Add(l.roundTrip+l.reorderWait))
+		}
+		l.holes, l.next = append(l.holes, h), min(l.next, h.due)
+	}
+	l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
+	l.trim(now)
+}
+
+// trim gives up the holes that are too old or too many.
+func (l *losses) trim(now clock.Time) {
+	n := max(0, len(l.holes)-maxHoles)
+	for n < len(l.holes) && now.Sub(l.holes[n].noticed) > Patience {
+		n++
+	}
+	l.holes = slices.Delete(l.holes, 0, n)
+}
+
+func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
+	l.roundTrip, l.next = roundTrip, never
+	l.trim(now)
+	for i := range l.holes {
+		dst = l.ask(now, &l.holes[i], dst)
+	}
+	return l.ask(now, &l.tail, dst)
+}
+
+// ask appends h if it is due, and plans the next request: in pairs, a round trip
+// apart. A guess gets one pair.
+func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
+	if h.due <= now {
+		dst = append(dst, h.seq)
+		if h.asks++; h.asked == 0 {
+			h.asked = now
+		}
+		switch {
+		case h.asks%2 == 1:
+			h.due = now.Add(repeatAfter)
+		case h.guess || now.Sub(h.noticed) > Patience:
+			h.due = never
+		default:
+			h.due = now.Add(l.roundTrip + l.reorderWait)
+		}
+	}
+	l.next = min(l.next, h.due)
+	return dst
+}
+
+// cadence predicts when a stream's next frame will arrive, much as TCP predicts
+// an acknowledgement.
+type cadence struct {
+	time      uint32     // the newest frame's RTP time
+	arrival   clock.Time // when that frame was to be expected
+	deviation time.Duration
+	// The last two steps between frames. The lesser is the frame interval, even if
+	// one of them spanned a silence.
+	steps [2]time.Duration
+}
+
+const (
+	firstDeviation = 10 * time.Millisecond
+	// slack keeps a perfectly steady stream from being suspected over a tick's delay.
+	slack = 5 * time.Millisecond
+)
+
+func (c *cadence) observe(now clock.Time, kind Kind, rtpTime uint32, consecutive bool) {
+	step := span(kind, int32(rtpTime-c.time))
+	if c.arrival != 0 && step == 0 {
+		return
+	}
+	if c.arrival == 0 {
+		c.deviation = firstDeviation
+	} else if consecutive && step > 0 {
+		c.steps = [2]time.Duration{step, c.steps[0]}
+	}
+	c.time, c.arrival = rtpTime, c.arrival.Add(step)
+
+	// A repaired frame is late by far more than the margin, and must move the
+	// prediction only a little. A frame that is that early, or very late, means
+	// that the source or the path has changed.
+	late, margin := now.Sub(c.arrival), c.margin()
+	if late < -2*margin || late > Patience {
+		c.arrival = now
+		return
+	}
+	late = min(late, margin)
+	c.arrival = c.arrival.Add(late / 8)
+	c.deviation += (late.Abs() - c.deviation) / 16
+}
+
+func (c *cadence) margin() time.Duration { return 3*c.deviation + slack }
+
+// overdue returns when to suspect that the next frame was lost.
+func (c *cadence) overdue(now clock.Time) clock.Time {
+	interval := min(c.steps[0], c.steps[1])
+	if interval == 0 {
+		return never
+	}
+	return max(c.arrival.Add(interval+c.margin()), now.Add(c.margin()))
+}

@@ -1,0 +1,75 @@
+package rtc
+
+import (
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// The SSRCs on which our own speakers send.
+const (
+	AudioSSRC  = 0x4b4c0100
+	VideoSSRC  = 0x4b4c0101
+	ParitySSRC = 0x4b4c0102
+)
+
+// SpeakerFormats are what our own speakers offer. They send at a fixed rate, so
+// they have no use for transport-cc.
+var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, Redundant: 97, Parity: 98}
+
+// SpeakerOffer returns the offer of one of our own speakers: a section to send
+// each kind, then a pair for every slot.
+func SpeakerOffer(ours Credentials, id *Identity) string {
+	const h264 = "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"
+	mids := make([]string, Kinds*room.MaxSeats)
+	for i := range mids {
+		mids[i] = strconv.Itoa(i)
+	}
+	w := beginSession(mids, id)
+	for i, mid := range mids {
+		kind, r, direction := Kind(i%Kinds), downlink, "recvonly"
+		if i < Kinds {
+			r, direction = uplink, "sendonly"
+		}
+		w.section(mid, kind, r, SpeakerFormats, h264)
+		w.transport(ours, "actpass")
+		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
+		if kind == Video {
+			w.line("a=rtcp-fb:%d nack pli", SpeakerFormats.Media[kind])
+		}
+		if r == uplink {
+			w.line("a=ssrc:%d cname:%s", AudioSSRC+uint32(kind), ours.Ufrag)
+		}
+		if r == uplink && kind == Video {
+			w.line("a=ssrc:%d cname:%s\r\na=ssrc-group:FEC-FR %d %[1]d", ParitySSRC, ours.Ufrag, VideoSSRC)
+		}
+	}
+	return w.String()
+}
+
+// An Answer is what a speaker needs of the relay's reply to its offer.
+type Answer struct {
+	Credentials Credentials
+	Fingerprint Fingerprint
+	Addr        netip.AddrPort
+}
+
+// ParseAnswer reads the relay's reply to a SpeakerOffer.
+func ParseAnswer(text string) (Answer, error) {
+	d, err := parseSession(text)
+	if err != nil {
+		return Answer{}, err
+	}
+	candidate := d.attribute("candidate")
+	if fields := strings.Fields(candidate); len(fields) >= 6 {
+		ip, badIP := netip.ParseAddr(fields[4])
+		port, badPort := strconv.ParseUint(fields[5], 10, 16)
+		if badIP == nil && badPort == nil {
+			return Answer{Credentials: d.credentials, Fingerprint: d.fingerprint, Addr: netip.AddrPortFrom(ip, uint16(port))}, nil
+		}
+	}
+	return Answer{}, fmt.Errorf("the answer's candidate %q has no IP address and port", candidate)
+}

@@ -1,0 +1,119 @@
+package rtc
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// A Receiver is the receiving end of one RTP stream. It hands up each packet
+// once, however it came: first time, resent, as redundancy or rebuilt from
+// parity. It does not put them in order.
+type Receiver struct {
+	formats  Formats
+	ssrc     uint32
+	losses   losses
+	recovery *recovery // nil until the first parity packet
+
+	report   NTP // the newest sender report, and when it came
+	reportAt clock.Time
+	// The counts at our last report.
+	expected, lost int64
+}
+
+// NewReceiver returns a Receiver for the first stream that it is given.
+func NewReceiver(kind Kind, formats Formats) *Receiver {
+	return &Receiver{formats: formats, losses: newLosses(kind)}
+}
+
+// SSRC returns the stream's SSRC, or 0 before its first packet.
+func (r *Receiver) SSRC() uint32 { return r.ssrc }
+
+// Receive takes a packet of the Receiver's kind, and calls deliver for each
+// media packet that is new with it. Those are valid only during the call.
+// It reports whether p was repair: parity, a resend or a duplicate.
+func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repair bool) {
+	if r.formats.Parity != 0 && p.Type == r.formats.Parity {
+		if r.recovery == nil {
+			r.recovery = new(recovery)
+		}
+		r.recovery.addParity(p.Payload, r.losses.newest)
+		r.rebuild(now, deliver)
+		return true
+	}
+	if !r.losses.started {
+		r.ssrc = p.SSRC
+	}
+	if p.SSRC != r.ssrc {
+		return true
+	}
+	if r.formats.Redundant != 0 && p.Type == r.formats.Redundant {
+		var earlier Packet
+		if earlier, p = splitRedundant(p); earlier.Payload != nil && r.losses.rebuilt(now, earlier.Header) {
+			deliver(earlier)
+		}
+	}
+	fresh, repair := r.losses.arrived(now, p.Header)
+	if !fresh {
+		return repair
+	}
+	deliver(p)
+	if r.recovery != nil {
+		r.recovery.addMedia(p)
+		r.rebuild(now, deliver)
+	}
+	return repair
+}
+
+func (r *Receiver) rebuild(now clock.Time, deliver func(Packet)) {
+	for r.losses.started {
+		p, ok := r.recovery.rebuild(r.ssrc)
+		if !ok {
+			return
+		}
+		if r.losses.rebuilt(now, p.Header) {
+			deliver(p)
+		}
+	}
+}
+
+// Missing appends the packets to ask for now, in rising order. Call it every
+// tick: it returns at once when nothing is due. The caller must send each
+// call's requests in a datagram of its own, as they are repeated on purpose.
+func (r *Receiver) Missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
+	if now < r.losses.next {
+		return dst
+	}
+	return r.losses.missing(now, roundTrip, dst)
+}
+
+// Due returns the earliest time at which Missing may have something to ask for.
+func (r *Receiver) Due() clock.Time { return r.losses.next }
+
+// NoteReport remembers a sender report, so that our next report can show the
+// sender its round trip.
+func (r *Receiver) NoteReport(now clock.Time, m Message) {
+	if !r.losses.started {
+		r.ssrc = m.SSRC
+	}
+	r.report, r.reportAt = m.Reading.NTP, now
+}
+
+// Report says how the stream has arrived. It is worth sending once SSRC is not 0.
+func (r *Receiver) Report(now clock.Time) Reception {
+	l := &r.losses
+	lost := l.expected - l.originals
+	report := Reception{
+		SSRC: r.ssrc, Lost: int32(lost), Newest: uint32(l.newest),
+		Jitter: uint32(int64(l.cadence.deviation) * rate(l.kind) / int64(time.Second)),
+	}
+	if l.expected > r.expected {
+		report.FractionLost = uint8(max(0, min(255, 256*(lost-r.lost)/(l.expected-r.expected))))
+	}
+	r.expected, r.lost = l.expected, lost
+	if r.reportAt != 0 {
+		report.LastReport = r.report.short()
+		report.SinceReport = uint32(now.Sub(r.reportAt).Microseconds() << 16 / 1e6)
+	}
+	return report
+}

@@ -1,0 +1,211 @@
+// Package rtc is the WebRTC wire, as the relay and the synthetic speakers both
+// use it: batched UDP, ICE-lite, DTLS, SRTP, SDP, and the repair of lost packets.
+//
+// There is no peer connection here. Each part is a small state machine that is
+// handed datagrams and the time, belongs to one goroutine, and allocates nothing
+// per packet. Only a Handshake runs on goroutines of its own.
+package rtc
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+var be = binary.BigEndian
+
+// Kind tells sound from pictures.
+type Kind uint8
+
+// The kinds, usable as indexes.
+const (
+	Audio Kind = iota
+	Video
+	Kinds = 2
+)
+
+// rate returns the RTP clock's ticks in a second.
+func rate(k Kind) int64 {
+	if k == Audio {
+		return 8000
+	}
+	return 90000
+}
+
+// span returns how long a number of RTP ticks lasts.
+func span(k Kind, ticks int32) time.Duration {
+	return time.Duration(int64(ticks) * int64(time.Second) / rate(k))
+}
+
+// Protocol is what a datagram on a WebRTC port holds.
+type Protocol uint8
+
+// The protocols that share a port.
+const (
+	Garbage Protocol = iota
+	STUN
+	DTLS
+	RTP
+	RTCP
+)
+
+// Classify tells the protocols apart by their first bytes (RFC 7983, RFC 5761).
+func Classify(b []byte) Protocol {
+	switch {
+	case len(b) < headerSize:
+		return Garbage
+	case b[0] <= 3:
+		return STUN
+	case b[0] >= 20 && b[0] <= 63:
+		return DTLS
+	case b[0]>>6 != version:
+		return Garbage
+	case b[1] >= 192 && b[1] <= 223:
+		return RTCP
+	}
+	return RTP
+}
+
+// Seq is an RTP sequence number that does not wrap. It is widened once, on entry.
+type Seq int64
+
+// Widen returns the Seq nearest to s that is written as wire.
+func (s Seq) Widen(wire uint16) Seq { return s + Seq(int16(wire-uint16(s))) }
+
+const (
+	// MaxPayload keeps a packet within the smallest MTU that is met in practice.
+	MaxPayload = 1200
+	// MaxDatagram is the largest datagram that is accepted: one Ethernet frame's worth.
+	MaxDatagram = 1500
+	// MaxPadding is the most that RTP can add to a packet.
+	MaxPadding = 255
+	// Overhead is how much longer a sealed packet is than its payload and padding.
+	Overhead = headerSize + tagSize
+
+	headerSize = 12
+	version    = 2
+
+	paddingBit   = 0x20
+	extensionBit = 0x10
+	markerBit    = 0x80
+)
+
+// A Header is what a sender chooses of an RTP packet.
+type Header struct {
+	Seq    Seq
+	Time   uint32
+	SSRC   uint32
+	CSRC   uint32 // the stream that a parity packet protects; 0 for none
+	Type   uint8
+	Marker bool // in video, the last packet of a frame
+}
+
+func (h Header) append(dst []byte, padded bool) []byte {
+	first, second := byte(version<<6), h.Type
+	if padded {
+		first |= paddingBit
+	}
+	if h.CSRC != 0 {
+		first++
+	}
+	if h.Marker {
+		second |= markerBit
+	}
+	dst = be.AppendUint16(append(dst, first, second), uint16(h.Seq))
+	dst = be.AppendUint32(be.AppendUint32(dst, h.Time), h.SSRC)
+	if h.CSRC != 0 {
+		dst = be.AppendUint32(dst, h.CSRC)
+	}
+	return dst
+}
+
+// A Packet is an RTP packet in the clear. It borrows the datagram's memory.
+type Packet struct {
+	Header
+	// Payload is empty in a packet that is only padding. Such a packet still has
+	// its place in the numbering.
+	Payload []byte
+	Padding int
+
+	raw []byte
+}
+
+// headerLength returns where the payload of an RTP packet begins.
+func headerLength(b []byte) (n int, ok bool) {
+	if len(b) < headerSize {
+		return 0, false
+	}
+	n = headerSize + 4*int(b[0]&0x0f)
+	if b[0]&extensionBit != 0 {
+		if len(b) < n+4 {
+			return 0, false
+		}
+		n += 4 + 4*int(be.Uint16(b[n+2:]))
+	}
+	return n, n <= len(b)
+}
+
+// parse reads a packet in the clear, whose sequence number is already widened.
+func parse(b []byte, seq Seq) (Packet, bool) {
+	start, ok := headerLength(b)
+	if !ok {
+		return Packet{}, false
+	}
+	p := Packet{raw: b, Header: Header{
+		Seq: seq, Time: be.Uint32(b[4:]), SSRC: be.Uint32(b[8:]),
+		Type: b[1] &^ markerBit, Marker: b[1]&markerBit != 0,
+	}}
+	if b[0]&paddingBit != 0 {
+		p.Padding = int(b[len(b)-1])
+	}
+	if start+p.Padding > len(b) {
+		return Packet{}, false
+	}
+	p.Payload = b[start : len(b)-p.Padding]
+	return p, true
+}
+
+// Extension returns the header extension with the given id, or nil (RFC 8285).
+func (p Packet) Extension(id uint8) []byte {
+	const oneByteProfile = 0xbede
+	end, ok := headerLength(p.raw)
+	if !ok || id == 0 || p.raw[0]&extensionBit == 0 {
+		return nil
+	}
+	b := p.raw[headerSize+4*int(p.raw[0]&0x0f) : end]
+	oneByte := be.Uint16(b) == oneByteProfile
+	for b = b[4:]; len(b) > 1; {
+		found, start, size := b[0], 2, int(b[1])
+		if oneByte {
+			found, start, size = b[0]>>4, 1, int(b[0]&0x0f)+1
+		}
+		switch {
+		case b[0] == 0:
+			b = b[1:]
+		case start+size > len(b):
+			return nil
+		case found == id:
+			return b[start : start+size]
+		default:
+			b = b[start+size:]
+		}
+	}
+	return nil
+}
+
+// StartsKeyframe reports whether an H.264 payload (RFC 6184) opens a keyframe.
+// WebRTC senders put a sequence parameter set before every one.
+func StartsKeyframe(payload []byte) bool {
+	const typeMask, sequenceParameters, aggregate = 0x1f, 7, 24
+	if len(payload) == 0 {
+		return false
+	}
+	if payload[0]&typeMask != aggregate {
+		return payload[0]&typeMask == sequenceParameters
+	}
+	for b := payload[1:]; len(b) > 2; b = b[min(len(b), 2+int(be.Uint16(b))):] {
+		if b[2]&typeMask == sequenceParameters {
+			return true
+		}
+	}
+	return false
+}

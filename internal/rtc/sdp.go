@@ -1,0 +1,313 @@
+package rtc
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pion/sdp/v3"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	transportCCURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	// maxSections leaves room for a data channel or two, which are turned down.
+	maxSections = Kinds*room.MaxSeats + 2
+
+	// RelaySSRC is the sender of the relay's feedback.
+	RelaySSRC = 0x4b4c00ff
+	// firstSlotSSRC starts the slots' SSRCs. They are the same on every
+	// connection, as each has keys of its own.
+	firstSlotSSRC = 0x4b4c0000
+)
+
+// SlotSSRC returns the SSRC on which the relay sends a slot's audio or video.
+func SlotSSRC(slot int, kind Kind) uint32 { return firstSlotSSRC + uint32(slot)*Kinds + uint32(kind) }
+
+// SlotOf is the inverse of SlotSSRC.
+func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
+	n := ssrc - firstSlotSSRC
+	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
+}
+
+// Formats are the numbers that a connection has agreed on. Those of repair and
+// of transport-cc are for the uplink only, and are 0 where not offered.
+type Formats struct {
+	Media       [Kinds]uint8 // the payload types of PCMU and H.264
+	Redundant   uint8        // the payload type of redundant audio
+	Parity      uint8        // the payload type of FlexFEC for video
+	TransportCC uint8        // the header extension of transport-wide sequence numbers
+}
+
+// KindOf returns the kind of stream that a payload type belongs to.
+func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
+	switch payloadType {
+	case f.Media[Audio], f.Redundant: // PCMU is always 0, as is a format not offered
+		return Audio, true
+	case f.Media[Video], f.Parity:
+		return Video, true
+	}
+	return 0, false
+}
+
+// An Offer is what a speaker proposes: at most one audio and one video section
+// that send, and up to eight of each that only receive, which are its slots.
+type Offer struct {
+	Credentials Credentials
+	Fingerprint Fingerprint
+	Formats     Formats
+	// Slots is how many slots the speaker has for each kind.
+	Slots [Kinds]int
+
+	sections []section
+	h264     string // the chosen format's parameters
+}
+
+// A section is one m-line, as it will be answered.
+type section struct {
+	*sdp.MediaDescription
+	kind Kind
+	role role
+	slot int
+}
+
+type role uint8
+
+const (
+	refused role = iota
+	uplink
+	downlink
+)
+
+// ParseOffer reads a speaker's offer. Its errors are fit to show to the speaker.
+func ParseOffer(text string) (*Offer, error) {
+	d, err := parseSession(text)
+	if err != nil {
+		return nil, err
+	}
+	if d.attribute("setup") == "passive" {
+		return nil, errors.New("the offer must let the speaker start DTLS: use a=setup:actpass")
+	}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint}
+	for _, m := range d.MediaDescriptions {
+		if err := o.add(m); err != nil {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(o.sections, func(s section) bool { return s.role != refused }) {
+		return nil, errors.New("the offer has no audio or video")
+	}
+	return o, nil
+}
+
+func (o *Offer) add(m *sdp.MediaDescription) error {
+	if mid, _ := m.Attribute("mid"); mid == "" {
+		return errors.New("every section of the offer needs an a=mid")
+	}
+	s := section{MediaDescription: m}
+	kind := slices.Index(kindNames[:], m.MediaName.Media)
+	if kind >= 0 && !has(m, "inactive", "") {
+		s.kind = Kind(kind)
+		sending := func(other section) bool { return other.role == uplink && other.kind == s.kind }
+		if !has(m, "recvonly", "") && !slices.ContainsFunc(o.sections, sending) {
+			s.role = uplink
+		} else if !has(m, "sendonly", "") && o.Slots[kind] < room.Slots {
+			s.role, s.slot = downlink, o.Slots[kind]
+			o.Slots[kind]++
+		}
+	}
+	o.sections = append(o.sections, s)
+	if s.role == refused {
+		return nil
+	}
+	return o.chooseFormats(s)
+}
+
+var kindNames = [Kinds]string{Audio: "audio", Video: "video"}
+
+func (o *Offer) chooseFormats(s section) error {
+	f := &o.Formats
+	if s.kind == Video && o.h264 == "" {
+		// Constrained Baseline is what every listener can decode.
+		f.Media[Video], o.h264 = findFormat(s.MediaDescription, "H264/90000", "packetization-mode=1", "profile-level-id=42e0")
+	}
+	offered := slices.Contains(s.MediaName.Formats, strconv.Itoa(int(f.Media[s.kind])))
+	switch {
+	case s.kind == Audio && !offered:
+		return errors.New("every audio section of the offer must list PCMU")
+	case s.kind == Video && (!offered || o.h264 == ""):
+		return errors.New("every video section of the offer must list H.264 Constrained Baseline with packetization-mode=1")
+	case s.role != uplink:
+		return nil
+	case s.kind == Audio:
+		f.Redundant, _ = findFormat(s.MediaDescription, "red/8000")
+	default:
+		f.Parity, _ = findFormat(s.MediaDescription, "flexfec/90000")
+	}
+	for _, a := range s.Attributes {
+		if id, uri, _ := strings.Cut(a.Value, " "); a.Key == "extmap" && uri == transportCCURI {
+			n, _ := strconv.ParseUint(id, 10, 8)
+			f.TransportCC = uint8(n)
+		}
+	}
+	return nil
+}
+
+// findFormat returns the first payload type of a codec that has all the wanted
+// parameters, and its parameters.
+func findFormat(m *sdp.MediaDescription, codec string, wanted ...string) (uint8, string) {
+	for _, a := range m.Attributes {
+		number, name, _ := strings.Cut(a.Value, " ")
+		payloadType, err := strconv.ParseUint(number, 10, 7)
+		if a.Key != "rtpmap" || !strings.EqualFold(name, codec) || err != nil {
+			continue
+		}
+		var parameters string
+		for _, b := range m.Attributes {
+			if rest, ok := strings.CutPrefix(b.Value, number+" "); ok && b.Key == "fmtp" {
+				parameters = rest
+			}
+		}
+		if !slices.ContainsFunc(wanted, func(w string) bool { return !strings.Contains(strings.ToLower(parameters), w) }) {
+			return uint8(payloadType), parameters
+		}
+	}
+	return 0, ""
+}
+
+func has(m *sdp.MediaDescription, key, value string) bool {
+	return slices.Contains(m.Attributes, sdp.Attribute{Key: key, Value: value})
+}
+
+// Answer returns the relay's answer: ICE-lite, with addr as its one candidate.
+func (o *Offer) Answer(ours Credentials, id *Identity, addr netip.AddrPort) string {
+	var mids []string
+	for _, s := range o.sections {
+		if mid, _ := s.Attribute("mid"); s.role != refused {
+			mids = append(mids, mid)
+		}
+	}
+	w := beginSession(mids, id)
+	w.line("a=ice-lite")
+	for _, s := range o.sections {
+		mid, _ := s.Attribute("mid")
+		if s.role == refused {
+			w.line("m=%s 0 %s %s", s.MediaName.Media, strings.Join(s.MediaName.Protos, "/"), strings.Join(s.MediaName.Formats, " "))
+			w.line("c=IN IP4 0.0.0.0")
+			w.line("a=mid:%s", mid)
+			continue
+		}
+		w.section(mid, s.kind, s.role, o.Formats, o.h264)
+		w.transport(ours, "passive")
+		if mid == mids[0] {
+			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", addr.Addr(), addr.Port())
+			w.line("a=end-of-candidates")
+		}
+		o.answerSection(w, s)
+	}
+	return w.String()
+}
+
+func (o *Offer) answerSection(w *writer, s section) {
+	echo := func(key, value string) {
+		if has(s.MediaDescription, key, value) {
+			w.line("a=%s", strings.TrimSuffix(key+":"+value, ":"))
+		}
+	}
+	media := strconv.Itoa(int(o.Formats.Media[s.kind]))
+	echo("rtcp-rsize", "")
+	for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
+		echo("rtcp-fb", media+" "+feedback)
+	}
+	if s.role == uplink {
+		w.line("a=recvonly")
+		echo("rtcp-fb", media+" transport-cc")
+		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
+		return
+	}
+	// A slot's sound and picture share a stream, so that a browser keeps them in step.
+	w.line("a=sendonly")
+	w.line("a=msid:slot%d slot%[1]d-%s", s.slot, kindNames[s.kind])
+	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
+}
+
+// A session is a description whose transport has been read. All its sections
+// are bundled, so the first one's speaks for them all.
+type session struct {
+	sdp.SessionDescription
+	credentials Credentials
+	fingerprint Fingerprint
+}
+
+func parseSession(text string) (*session, error) {
+	d := new(session)
+	if err := d.UnmarshalString(text); err != nil {
+		return nil, fmt.Errorf("the SDP is malformed: %w", err)
+	}
+	if n := len(d.MediaDescriptions); n == 0 || n > maxSections {
+		return nil, fmt.Errorf("the SDP has %d media sections, and must have 1 to %d", n, maxSections)
+	}
+	d.credentials = Credentials{Ufrag: d.attribute("ice-ufrag"), Password: d.attribute("ice-pwd")}
+	if d.credentials.Ufrag == "" || d.credentials.Password == "" || len(d.credentials.Ufrag) > 256 {
+		return nil, errors.New("the SDP needs an a=ice-ufrag and an a=ice-pwd")
+	}
+	hash, digits, _ := strings.Cut(d.attribute("fingerprint"), " ")
+	sum, err := hex.DecodeString(strings.ReplaceAll(digits, ":", ""))
+	if err != nil || !strings.EqualFold(hash, "sha-256") || len(sum) != len(d.fingerprint) {
+		return nil, errors.New("the SDP needs an a=fingerprint of sha-256")
+	}
+	d.fingerprint = Fingerprint(sum)
+	return d, nil
+}
+
+func (d *session) attribute(key string) string {
+	value, ok := d.MediaDescriptions[0].Attribute(key)
+	if !ok {
+		value, _ = d.Attribute(key)
+	}
+	return value
+}
+
+// A writer builds an offer or an answer.
+type writer struct{ strings.Builder }
+
+func (w *writer) line(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\r\n", args...) }
+
+func beginSession(mids []string, id *Identity) *writer {
+	w := new(writer)
+	w.line("v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0")
+	w.line("a=group:BUNDLE %s", strings.Join(mids, " "))
+	w.line("a=fingerprint:sha-256 %s", strings.ReplaceAll(fmt.Sprintf("% X", id.Fingerprint[:]), " ", ":"))
+	return w
+}
+
+func (w *writer) section(mid string, kind Kind, r role, f Formats, h264 string) {
+	media, repair := f.Media[kind], [Kinds]uint8{Audio: f.Redundant, Video: f.Parity}[kind]
+	formats := strconv.Itoa(int(media))
+	if r != uplink {
+		repair = 0
+	}
+	if repair != 0 {
+		formats += " " + strconv.Itoa(int(repair))
+	}
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", kindNames[kind], formats, mid)
+	if kind == Audio {
+		w.line("a=rtpmap:%d PCMU/8000", media)
+	} else {
+		w.line("a=rtpmap:%d H264/90000\r\na=fmtp:%[1]d %s", media, h264)
+	}
+	if repair != 0 && kind == Audio {
+		w.line("a=rtpmap:%d red/8000\r\na=fmtp:%[1]d %d/%[2]d", repair, media)
+	} else if repair != 0 {
+		w.line("a=rtpmap:%d flexfec/90000\r\na=fmtp:%[1]d repair-window=200000", repair)
+	}
+}
+
+func (w *writer) transport(c Credentials, setup string) {
+	w.line("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=setup:%s\r\na=rtcp-mux", c.Ufrag, c.Password, setup)
+}

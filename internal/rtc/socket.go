@@ -1,0 +1,115 @@
+package rtc
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxSegments and MaxTrain bound one Datagram of segments, as the kernel does.
+	MaxSegments = 64
+	MaxTrain    = 65000
+
+	// socketBuffer is asked for each way, and is capped by net.core.rmem_max. A
+	// loop that is busy sending must not lose what arrives meanwhile.
+	socketBuffer = 16 << 20
+	// bufferStride holds the largest read, and is no power of two, so that the
+	// starts of a Batch's buffers do not all compete for the same cache lines.
+	bufferStride = 65536 + 1600
+)
+
+// A Datagram is what is read from, or written to, one address.
+type Datagram struct {
+	Addr netip.AddrPort
+	Data []byte
+	// Segment, if not 0, makes Data a train of datagrams of this size, of which
+	// only the last may be shorter. A train takes one trip through the kernel.
+	Segment int
+}
+
+// A Socket is a UDP socket that never blocks. It is kept out of the runtime's
+// poller: a loop comes to it on every tick, and waking a thread for each
+// datagram would cost more than reading it. It belongs to one goroutine.
+type Socket struct {
+	fd   int
+	addr netip.AddrPort
+	offload
+}
+
+// Listen binds a socket. With port 0 the system chooses one.
+func Listen(addr netip.AddrPort) (*Socket, error) {
+	family := unix.AF_INET6
+	if addr.Addr().Is4() {
+		family = unix.AF_INET
+	}
+	syscall.ForkLock.RLock()
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM, 0)
+	if err == nil {
+		unix.CloseOnExec(fd)
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, fmt.Errorf("opening a UDP socket: %w", err)
+	}
+	s := &Socket{fd: fd}
+	if err := s.bind(addr); err != nil {
+		return nil, errors.Join(fmt.Errorf("listening on UDP %s: %w", addr, err), s.Close())
+	}
+	// Smaller buffers, or no offload, cost only speed.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer)
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
+	s.enableOffload()
+	return s, nil
+}
+
+func (s *Socket) bind(addr netip.AddrPort) error {
+	if err := errors.Join(unix.SetNonblock(s.fd, true), unix.Bind(s.fd, s.sockaddr(addr))); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(s.fd)
+	s.addr = addrPort(bound)
+	return err
+}
+
+// Addr returns the address that the socket is bound to.
+func (s *Socket) Addr() netip.AddrPort { return s.addr }
+
+// Close releases the socket.
+func (s *Socket) Close() error { return unix.Close(s.fd) }
+
+// writeApart sends a datagram, or each of a train, by a call of its own, and
+// returns how many the kernel refused.
+func (s *Socket) writeApart(d Datagram) (dropped int) {
+	for data, to := d.Data, s.sockaddr(d.Addr); len(data) > 0; {
+		n := len(data)
+		if d.Segment > 0 {
+			n = min(n, d.Segment)
+		}
+		if unix.Sendto(s.fd, data[:n], 0, to) != nil {
+			dropped++
+		}
+		data = data[n:]
+	}
+	return dropped
+}
+
+func (s *Socket) sockaddr(a netip.AddrPort) unix.Sockaddr {
+	if a.Addr().Is4() && !s.addr.Addr().Is6() {
+		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
+	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+}
+
+func addrPort(sa unix.Sockaddr) netip.AddrPort {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr).Unmap(), uint16(sa.Port))
+	}
+	return netip.AddrPort{}
+}

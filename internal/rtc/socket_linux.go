@@ -1,0 +1,196 @@
+package rtc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// writeBatch is how many messages go to one sendmmsg. Past it nothing is gained.
+const writeBatch = 128
+
+// mmsghdr is the kernel's struct of that name.
+type mmsghdr struct {
+	unix.Msghdr
+	length uint32
+}
+
+// An envelope is the memory that one mmsghdr points at, apart from the data.
+type envelope struct {
+	iovec   unix.Iovec
+	control struct {
+		unix.Cmsghdr
+		segment [8]byte
+	}
+	name [unix.SizeofSockaddrInet6]byte
+}
+
+// messages is the argument of a recvmmsg or a sendmmsg.
+type messages struct {
+	headers   []mmsghdr
+	envelopes []envelope
+}
+
+func makeMessages(n int) messages { return messages{make([]mmsghdr, n), make([]envelope, n)} }
+
+func (m messages) point(i int, data []byte) (*mmsghdr, *envelope) {
+	h, e := &m.headers[i], &m.envelopes[i]
+	e.iovec.Base = unsafe.SliceData(data)
+	e.iovec.SetLen(len(data))
+	h.Msghdr = unix.Msghdr{Name: &e.name[0], Namelen: uint32(len(e.name)), Iov: &e.iovec, Iovlen: 1}
+	h.Control = (*byte)(unsafe.Pointer(&e.control))
+	h.SetControllen(int(unsafe.Sizeof(e.control)))
+	return h, e
+}
+
+// transfer returns how many of the first n messages the kernel took or filled.
+func (m messages) transfer(call uintptr, fd, n int) int {
+	done, _, errno := unix.Syscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&m.headers[0])), uintptr(n), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(done)
+}
+
+// offload is what a socket keeps for sending in batches.
+type offload struct {
+	out messages
+}
+
+func (s *Socket) enableOffload() { _ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) }
+
+// A Batch is the memory for one Read. Any number of sockets may take turns with it.
+type Batch struct {
+	in        messages
+	buffers   []byte
+	datagrams []Datagram
+}
+
+// NewBatch returns a Batch for size datagrams or trains.
+func NewBatch(size int) *Batch {
+	b := &Batch{in: makeMessages(size), buffers: make([]byte, size*bufferStride)}
+	for i := range size {
+		b.in.point(i, b.buffer(i))
+	}
+	return b
+}
+
+func (b *Batch) buffer(i int) []byte { return b.buffers[i*bufferStride:][:bufferStride] }
+
+// Read returns some of the datagrams that are waiting, or none if none is.
+// Trains come apart. The datagrams are valid until b is used again.
+func (s *Socket) Read(b *Batch) []Datagram {
+	b.datagrams = b.datagrams[:0]
+	for i := range b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers)) {
+		h, e := &b.in.headers[i], &b.in.envelopes[i]
+		from, data, segment := e.address(), b.buffer(i)[:h.length], bufferStride
+		if h.Controllen > 0 && e.control.Type == unix.UDP_GRO {
+			segment = max(1, int(binary.NativeEndian.Uint32(e.control.segment[:])))
+		}
+		for datagram := range slices.Chunk(data, segment) {
+			b.datagrams = append(b.datagrams, Datagram{Addr: from, Data: datagram})
+		}
+		b.in.point(i, b.buffer(i))
+	}
+	return b.datagrams
+}
+
+// Write sends datagrams and trains, and returns how many datagrams the kernel
+// refused. Those are lost, as they might be on any hop.
+func (s *Socket) Write(datagrams []Datagram) (dropped int) {
+	if want := min(len(datagrams), writeBatch); want > len(s.out.headers) {
+		s.out = makeMessages(want)
+	}
+	for len(datagrams) > 0 {
+		n := min(len(datagrams), writeBatch)
+		for i, d := range datagrams[:n] {
+			h, e := s.out.point(i, d.Data)
+			h.Namelen = e.setAddress(d.Addr, s.addr.Addr().Is4())
+			if d.Segment == 0 || d.Segment >= len(d.Data) {
+				h.SetControllen(0)
+				continue
+			}
+			e.control.Level, e.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+			e.control.SetLen(unix.CmsgLen(2))
+			binary.NativeEndian.PutUint16(e.control.segment[:], uint16(d.Segment))
+		}
+		sent := s.out.transfer(unix.SYS_SENDMMSG, s.fd, n)
+		if sent < n {
+			// The route may be one that can't take a train.
+			dropped += s.writeApart(datagrams[sent])
+			sent++
+		}
+		datagrams = datagrams[sent:]
+	}
+	return dropped
+}
+
+func (e *envelope) address() netip.AddrPort {
+	ip := netip.AddrFrom4([4]byte(e.name[4:]))
+	if binary.NativeEndian.Uint16(e.name[:]) == unix.AF_INET6 {
+		ip = netip.AddrFrom16([16]byte(e.name[8:])).Unmap()
+	}
+	return netip.AddrPortFrom(ip, be.Uint16(e.name[2:]))
+}
+
+func (e *envelope) setAddress(a netip.AddrPort, ipv4 bool) (size uint32) {
+	clear(e.name[:])
+	be.PutUint16(e.name[2:], a.Port())
+	if ipv4 && a.Addr().Is4() {
+		binary.NativeEndian.PutUint16(e.name[:], unix.AF_INET)
+		*(*[4]byte)(e.name[4:]) = a.Addr().As4()
+		return unix.SizeofSockaddrInet4
+	}
+	binary.NativeEndian.PutUint16(e.name[:], unix.AF_INET6)
+	*(*[16]byte)(e.name[8:]) = a.Addr().As16()
+	return unix.SizeofSockaddrInet6
+}
+
+// A Poller finds which of many sockets have something to read.
+type Poller struct {
+	fd     int
+	events []unix.EpollEvent
+	ready  []int
+}
+
+// NewPoller returns a Poller that watches nothing yet.
+func NewPoller() (*Poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("creating an epoll instance: %w", err)
+	}
+	return &Poller{fd: fd}, nil
+}
+
+// Add watches s under the given id, until Remove.
+func (p *Poller) Add(s *Socket, id int) error {
+	if err := unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)}); err != nil {
+		return fmt.Errorf("watching UDP %s: %w", s.addr, err)
+	}
+	p.events = append(p.events, unix.EpollEvent{})
+	return nil
+}
+
+// Remove stops watching s.
+func (p *Poller) Remove(s *Socket) {
+	if unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, s.fd, nil) == nil {
+		p.events = p.events[:len(p.events)-1]
+	}
+}
+
+// Ready returns the ids of the sockets that are worth a Read. It does not wait.
+func (p *Poller) Ready() []int {
+	p.ready = p.ready[:0]
+	n, _ := unix.EpollWait(p.fd, p.events, 0) // a call that fails finds nothing
+	for _, e := range p.events[:max(0, n)] {
+		p.ready = append(p.ready, int(e.Fd))
+	}
+	return p.ready
+}
+
+// Close releases the Poller, but not its sockets.
+func (p *Poller) Close() error { return unix.Close(p.fd) }

@@ -1,0 +1,71 @@
+//go:build !linux
+
+package rtc
+
+import (
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// This is the portable twin of socket_linux.go: one system call to a datagram.
+
+type offload struct{}
+
+func (offload) enableOffload() {}
+
+// A Batch is the memory for one Read. Any number of sockets may take turns with it.
+type Batch struct {
+	buffers   []byte
+	datagrams []Datagram
+}
+
+// NewBatch returns a Batch for size datagrams.
+func NewBatch(size int) *Batch { return &Batch{buffers: make([]byte, size*bufferStride)} }
+
+// Read returns some of the datagrams that are waiting, or none if none is. They
+// are valid until b is used again.
+func (s *Socket) Read(b *Batch) []Datagram {
+	b.datagrams = b.datagrams[:0]
+	for buffer := range slices.Chunk(b.buffers, bufferStride) {
+		n, from, err := unix.Recvfrom(s.fd, buffer, 0)
+		if err != nil {
+			break
+		}
+		b.datagrams = append(b.datagrams, Datagram{Addr: addrPort(from), Data: buffer[:n]})
+	}
+	return b.datagrams
+}
+
+// Write sends datagrams and trains, and returns how many datagrams the kernel
+// refused. Those are lost, as they might be on any hop.
+func (s *Socket) Write(datagrams []Datagram) (dropped int) {
+	for _, d := range datagrams {
+		dropped += s.writeApart(d)
+	}
+	return dropped
+}
+
+// A Poller finds which of many sockets have something to read.
+type Poller struct {
+	ids map[*Socket]int
+}
+
+// NewPoller returns a Poller that watches nothing yet.
+func NewPoller() (*Poller, error) { return &Poller{ids: map[*Socket]int{}}, nil }
+
+// Add watches s under the given id, until Remove.
+func (p *Poller) Add(s *Socket, id int) error {
+	p.ids[s] = id
+	return nil
+}
+
+// Remove stops watching s.
+func (p *Poller) Remove(s *Socket) { delete(p.ids, s) }
+
+// Ready returns the ids of the sockets that are worth a Read: here, all of them.
+func (p *Poller) Ready() []int { return slices.Collect(maps.Values(p.ids)) }
+
+// Close releases the Poller, but not its sockets.
+func (p *Poller) Close() error { return nil }

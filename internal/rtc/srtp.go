@@ -1,0 +1,206 @@
+package rtc
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"slices"
+)
+
+const (
+	keySize  = 16
+	saltSize = 12
+	tagSize  = 16
+
+	// rtcpClear is the part of an RTCP datagram that is not encrypted.
+	rtcpClear = 8
+	// encryptedBit is set in the index that ends an SRTCP datagram.
+	encryptedBit = 1 << 31
+	// RTCPOverhead is how much longer RTCP is once sealed.
+	RTCPOverhead = tagSize + 4
+
+	// maxSources bounds what a peer can make us remember. A listener has 16
+	// sources; a browser uses one for each track and one more for its reports.
+	maxSources = 32
+)
+
+// A Cipher seals and opens one connection's packets with AEAD_AES_128_GCM
+// (RFC 7714). It is written on crypto/cipher, and tested against pion/srtp, so
+// that a payload can be sealed for many listeners from where it lies, with no
+// copy and no state per stream.
+type Cipher struct {
+	sealRTP, openRTP, sealRTCP, openRTCP key
+
+	sources   []source
+	rtcpIndex uint32
+	// The nonce and associated data live here because the AEAD would otherwise
+	// move them to the heap on every call.
+	nonce      [saltSize]byte
+	associated [rtcpClear + 4]byte
+}
+
+type key struct {
+	cipher.AEAD
+	salt [saltSize]byte
+}
+
+// A source is what is known of one of the peer's SSRCs.
+type source struct {
+	ssrc      uint32
+	rtcpIndex uint32
+	rtcpSeen  uint64 // bit n stands for rtcpIndex-n
+	newest    Seq    // -1 before its first RTP packet
+}
+
+// A Secret is the keying material that DTLS exports (RFC 5764): both keys, then
+// both salts, the client's first.
+type Secret [2 * (keySize + saltSize)]byte
+
+// NewCiphers returns the two ends of a connection.
+func NewCiphers(secret Secret) (client, server *Cipher) {
+	const rtpLabel, rtcpLabel = 0, 3
+	keys, salts := secret[:2*keySize], secret[2*keySize:]
+	client = &Cipher{
+		sealRTP:  derive(keys[:keySize], salts[:saltSize], rtpLabel),
+		sealRTCP: derive(keys[:keySize], salts[:saltSize], rtcpLabel),
+		openRTP:  derive(keys[keySize:], salts[saltSize:], rtpLabel),
+		openRTCP: derive(keys[keySize:], salts[saltSize:], rtcpLabel),
+	}
+	server = &Cipher{
+		sealRTP: client.openRTP, sealRTCP: client.openRTCP,
+		openRTP: client.sealRTP, openRTCP: client.sealRTCP,
+	}
+	return client, server
+}
+
+// derive makes a session key and its salt (RFC 3711, section 4.3). Neither
+// constructor can fail with a key of this size.
+func derive(masterKey, masterSalt []byte, label byte) (k key) {
+	master, _ := aes.NewCipher(masterKey)
+	draw := func(label byte) []byte {
+		block := make([]byte, aes.BlockSize)
+		copy(block, masterSalt)
+		block[7] ^= label
+		master.Encrypt(block, block)
+		return block
+	}
+	session, _ := aes.NewCipher(draw(label))
+	k.AEAD, _ = cipher.NewGCM(session)
+	copy(k.salt[:], draw(label+2))
+	return k
+}
+
+func (c *Cipher) nonceFor(k *key, ssrc uint32, index uint64) []byte {
+	be.PutUint32(c.nonce[0:], be.Uint32(k.salt[0:])^ssrc>>16)
+	be.PutUint64(c.nonce[4:], be.Uint64(k.salt[4:])^uint64(ssrc)<<48^index&(1<<48-1))
+	return c.nonce[:]
+}
+
+// SealRTP appends an encrypted packet to dst, with up to MaxPadding bytes of
+// padding.
+//
+// A stream's numbering must start below 32768, so that the peer can widen it.
+// An SSRC and Seq make the nonce: to seal the same pair again is safe only with
+// the same header, payload and padding.
+func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []byte {
+	start := len(dst)
+	dst = h.append(slices.Grow(dst, Overhead+4+len(payload)+padding), padding > 0)
+	if padding > 0 {
+		payload = append(dst[len(dst):], payload...)
+		payload = payload[:len(payload)+padding]
+		clear(payload[len(payload)-padding:])
+		payload[len(payload)-1] = byte(padding)
+	}
+	sealed := c.sealRTP.Seal(dst[len(dst):], c.nonceFor(&c.sealRTP, h.SSRC, uint64(h.Seq)), payload, dst[start:])
+	return dst[:len(dst)+len(sealed)]
+}
+
+// OpenRTP authenticates a datagram, decrypts it in place and widens its sequence
+// number. It lets a replayed packet through: a Receiver drops those.
+func (c *Cipher) OpenRTP(b []byte) (Packet, bool) {
+	start, ok := headerLength(b)
+	if !ok || len(b) > MaxDatagram {
+		return Packet{}, false
+	}
+	ssrc, seq := be.Uint32(b[8:]), Seq(be.Uint16(b[2:]))
+	s := c.find(ssrc)
+	if s != nil && s.newest >= 0 {
+		seq = s.newest.Widen(uint16(seq))
+	}
+	body, err := c.openRTP.Open(b[start:start], c.nonceFor(&c.openRTP, ssrc, uint64(seq)), b[start:], b[:start])
+	if err != nil {
+		return Packet{}, false
+	}
+	if s == nil {
+		if s = c.admit(ssrc); s == nil {
+			return Packet{}, false
+		}
+	}
+	s.newest = max(s.newest, seq)
+	return parse(b[:start+len(body)], seq)
+}
+
+// SealRTCP appends one or more RTCP messages to dst, encrypted as one datagram.
+// The messages must not lie in dst's spare capacity.
+func (c *Cipher) SealRTCP(dst, messages []byte) []byte {
+	c.rtcpIndex = (c.rtcpIndex + 1) &^ encryptedBit
+	copy(c.associated[:], messages[:rtcpClear])
+	be.PutUint32(c.associated[rtcpClear:], c.rtcpIndex|encryptedBit)
+	nonce := c.nonceFor(&c.sealRTCP, be.Uint32(messages[4:]), uint64(c.rtcpIndex))
+	dst = c.sealRTCP.Seal(append(dst, messages[:rtcpClear]...), nonce, messages[rtcpClear:], c.associated[:])
+	return append(dst, c.associated[rtcpClear:]...)
+}
+
+// OpenRTCP authenticates a datagram, decrypts it in place, and returns its
+// messages. It refuses a replay.
+func (c *Cipher) OpenRTCP(b []byte) ([]byte, bool) {
+	if len(b) < rtcpClear+RTCPOverhead {
+		return nil, false
+	}
+	end := len(b) - 4
+	ssrc, index := be.Uint32(b[4:]), be.Uint32(b[end:])&^encryptedBit
+	copy(c.associated[:], b[:rtcpClear])
+	copy(c.associated[rtcpClear:], b[end:])
+	nonce := c.nonceFor(&c.openRTCP, ssrc, uint64(index))
+	body, err := c.openRTCP.Open(b[rtcpClear:rtcpClear], nonce, b[rtcpClear:end], c.associated[:])
+	if err != nil {
+		return nil, false
+	}
+	s := c.find(ssrc)
+	if s == nil {
+		s = c.admit(ssrc)
+	}
+	if s == nil || !s.firstSight(index) {
+		return nil, false
+	}
+	return b[:rtcpClear+len(body)], true
+}
+
+func (c *Cipher) find(ssrc uint32) *source {
+	for i := range c.sources {
+		if c.sources[i].ssrc == ssrc {
+			return &c.sources[i]
+		}
+	}
+	return nil
+}
+
+// admit starts to remember an SSRC, or returns nil if the peer has used too many.
+func (c *Cipher) admit(ssrc uint32) *source {
+	if len(c.sources) == maxSources {
+		return nil
+	}
+	c.sources = append(c.sources, source{ssrc: ssrc, newest: -1})
+	return &c.sources[len(c.sources)-1]
+}
+
+// firstSight reports whether an SRTCP index is new, and marks it seen.
+func (s *source) firstSight(index uint32) bool {
+	if index > s.rtcpIndex {
+		s.rtcpSeen <<= index - s.rtcpIndex
+		s.rtcpIndex = index
+	}
+	bit := uint64(1) << (s.rtcpIndex - index) // zero if it is too old to tell
+	fresh := bit&^s.rtcpSeen != 0
+	s.rtcpSeen |= bit
+	return fresh
+}
