@@ -15,6 +15,8 @@ import (
 type cli struct {
 	Config kong.ConfigFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
 
+	Edge edgeCmd `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
+
 	Secret secretCmd `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 
+	"kiteline.dev/kiteline/internal/edge"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
@@ -11,6 +12,15 @@ import (
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
 	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+}
+
+type edgeCmd struct {
+	node.Flags
+	edge.Config
+}
+
+func (c *edgeCmd) Run(ctx context.Context) error {
+	return play(ctx, ledger.Edge, c.Flags, c.Config, edge.Run)
 }
 
 type secretCmd struct {

@@ -18,7 +18,7 @@ type Flags struct {
 	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P and up, one for each of a relay's cores."`
 	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger, in the same order on every node. A control node that is not listed serves the API only."`
 	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
-	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /metrics and /debug/pprof here, in the clear. Keep it private."`
+	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz, /metrics and /debug/pprof here, in the clear. Keep it private."`
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,9 +42,10 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	public   *http.Server // of a control node or an edge
-	gate     gate
-	draining chan struct{}
+	public    *http.Server // of a control node or an edge
+	gate      gate
+	announced atomic.Bool
+	draining  chan struct{}
 }
 
 // Run joins the cell and plays a role until ctx ends or the role returns. It
@@ -176,7 +178,8 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 		registered, err := ledger.Register(ctx, n.Ledger, record)
 		if err == nil {
 			n.Run = registered.Run
-			go ledger.KeepBeating(ctx, n.Ledger, registered, report)
+			n.announced.Store(true)
+			go ledger.KeepBeating(ctx, n.Ledger, registered, withCPU(report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
 			return nil

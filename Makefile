@@ -1,0 +1,42 @@
+# `make run` and `make test` do all their own set-up. They need Go and npm.
+
+LINT := bin/tools/golangci-lint
+LINT_VERSION := v2.15.0
+HLS := web/static/vendor/hls.min.js
+
+.PHONY: help run build test lint unit e2e tools clean
+
+help: ## Show this list
+	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-6s %s\n", $$1, $$2}' Makefile
+
+run: build ## Start a whole cell with a demo room, and print where to watch it
+	@exec bin/kiteline up --demo-rooms 1
+
+build: $(HLS) ## Build bin/kiteline and bin/kitelab
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test: lint unit e2e ## Run everything below
+
+lint: $(LINT) ## Check format and style
+	go mod tidy -diff
+	$(LINT) run ./...
+
+unit: tools ## Test the packages, under the race detector
+	go test -race ./cmd/... ./internal/...
+
+e2e: build tools ## Test real cells, with real clients and faults
+	go test -count=1 -p 1 -timeout 20m ./e2e/...
+
+tools:
+	@scripts/need ffmpeg chromium
+
+clean: ## Remove what was built. Recordings in data/ are kept
+	rm -rf bin web/node_modules web/static/vendor
+
+$(HLS): web/package-lock.json
+	@scripts/need npm
+	cd web && npm ci --no-audit --no-fund
+	mkdir -p $(@D) && cp web/node_modules/hls.js/dist/hls.min.js $@
+
+$(LINT):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

@@ -1,0 +1,67 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+const (
+	// keepUnread covers a new viewer, who starts up to a segment before the hold-back.
+	keepUnread = 5 * time.Second
+	// fetchTimeout is for a cold read from a busy disk. Once a fetch has waited so
+	// long with no other succeeding, the stores are lost, and a viewer should hear
+	// that within lostTimeout and try another edge.
+	fetchTimeout = 1500 * time.Millisecond
+	lostTimeout  = 150 * time.Millisecond
+)
+
+// A cache holds saved bytes. However many ask for the same, it fetches once.
+type cache struct {
+	saved   *otter.Cache[feed.Ref, []byte]
+	fetch   func(context.Context, feed.Ref) ([]byte, error)
+	fetched atomic.Int64
+	lost    atomic.Bool
+}
+
+func newCache(bytes uint64, fetch func(context.Context, feed.Ref) ([]byte, error)) *cache {
+	return &cache{fetch: fetch, saved: otter.Must(&otter.Options[feed.Ref, []byte]{
+		MaximumWeight:    bytes,
+		Weigher:          func(ref feed.Ref, _ []byte) uint32 { return ref.Size },
+		ExpiryCalculator: otter.ExpiryAccessing[feed.Ref, []byte](keepUnread),
+	})}
+}
+
+// read returns what ref points at. The result is shared, and must not be changed.
+func (c *cache) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	return c.saved.Get(ctx, ref, c)
+}
+
+// Load is otter's way to fill a miss. It goes on if the viewer who caused it
+// leaves, since others may be waiting.
+func (c *cache) Load(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	timeout := fetchTimeout
+	if c.lost.Load() {
+		timeout = lostTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	defer cancel()
+
+	before := c.fetched.Load()
+	data, err := c.fetch(ctx, ref)
+	if err != nil {
+		c.lost.Store(ctx.Err() != nil && c.fetched.Load() == before)
+		return nil, fmt.Errorf("this edge cannot read from the stores; try another: %w", err)
+	}
+	c.fetched.Add(1)
+	c.lost.Store(false)
+	return data, nil
+}
+
+// Reload completes otter's Loader. Saved bytes never change.
+func (c *cache) Reload(_ context.Context, _ feed.Ref, old []byte) ([]byte, error) { return old, nil }

@@ -1,0 +1,68 @@
+// Package edge serves feeds to viewers as LL-HLS.
+//
+// An edge announces only what it has read from the ledger, so only what is
+// committed, and it never answers with an older feed than another edge has
+// shown. It fetches a part once and renders a playlist once, however many wait
+// for them, and does nothing for a room that nobody watches. It keeps no state
+// that matters, and its URLs name no viewer, so any CDN can stand in front.
+package edge
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/web"
+)
+
+// Config holds an edge's own flags.
+type Config struct {
+	CacheMB uint64 `default:"1024" help:"The most memory to hold parts in (${default}). A watched room needs about 0.7 MB."`
+}
+
+// Run serves viewers until ctx ends or the node is drained.
+func Run(ctx context.Context, n *node.Node, config Config) error {
+	feeds := &hls{
+		heads: newHeads(n.Ledger, n.Clock.Now),
+		cache: newCache(config.CacheMB<<20, bucket.Open(n).Read),
+	}
+	go feeds.heads.follow(ctx)
+	feeds.register(n.Metrics)
+
+	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{Rooms: feeds.heads.count()} }); err != nil {
+		return err
+	}
+	n.ServePublic(ctx, feeds.routes())
+	return nil
+}
+
+func (s *hls) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /live/{room}/{file}", s)
+	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
+		w.Header().Set("Access-Control-Allow-Headers", "*")
+		w.Header().Set("Access-Control-Max-Age", "86400")
+		w.WriteHeader(http.StatusNoContent)
+	})
+	web.Mount(mux)
+	return mux
+}
+
+func (s *hls) register(metrics prometheus.Registerer) {
+	counter := func(name, help string, read func() int64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	metrics.MustRegister(
+		counter("kiteline_edge_served_total", "Playlists, parts and segments served.", s.served.Load),
+		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
+		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_edge_blocked", Help: "Requests that wait for the next part."},
+			func() float64 { return float64(s.blocked.Load()) }),
+	)
+}

@@ -1,0 +1,260 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// pollTick is how often the rooms whose next part is due are read, all in one
+	// request. On average it adds half of itself to a part's way to the viewer.
+	pollTick = 40 * time.Millisecond
+	// pollGap keeps a crowd that arrives at once from making a read each.
+	pollGap = 5 * time.Millisecond
+	// readTimeout outlasts an election. A ledger that is silent for longer is lost.
+	readTimeout = time.Second
+	// firstLag is the first guess at how long after its capture a part is committed.
+	// Each room's guess then moves by lagStep towards what is seen, up to maxLag.
+	firstLag = 500 * time.Millisecond
+	lagStep  = 5 * time.Millisecond
+	maxLag   = 700 * time.Millisecond
+	// forgetAfter is how long a head that nobody asks for is kept.
+	forgetAfter = 30 * time.Second
+)
+
+var (
+	errNoRoom     = errors.New("there is no such room")
+	errLedgerLost = errors.New("this edge cannot reach the ledger; try another")
+)
+
+// A view is one committed head, with its playlists rendered at most once.
+type view struct {
+	feed.Head
+	live, replay func() []byte
+}
+
+func newView(head feed.Head) *view {
+	v := &view{Head: head}
+	v.live = sync.OnceValue(func() []byte { return livePlaylist(&v.Head) })
+	v.replay = sync.OnceValue(func() []byte { return replayPlaylist(&v.Head) })
+	return v
+}
+
+// heads follows the feeds that viewers wait for. It does not watch the ledger:
+// a feed is regular, so it knows when to look. That keeps no state in etcd, any
+// member can answer, and every answer proves that this edge is current.
+type heads struct {
+	kv   ledger.KV
+	now  func() clock.Time
+	kick chan struct{}
+
+	mu    sync.Mutex
+	rooms map[room.ID]*watched
+	next  chan struct{} // closed when the next read to begin has ended
+	lost  bool          // the last read failed
+}
+
+type watched struct {
+	view    *view
+	changed chan struct{} // closed, and replaced, when the waiters should look again
+	waiters int
+	wanted  bool // someone waits for the next read, due or not
+	lag     time.Duration
+	missed  bool // the next part was looked for too early
+	used    clock.Time
+}
+
+func newHeads(kv ledger.KV, now func() clock.Time) *heads {
+	return &heads{kv: kv, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
+}
+
+// known returns the last view of a room, which may be old, or nil.
+func (h *heads) known(id room.ID) *view {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w := h.rooms[id]; w != nil {
+		return w.view
+	}
+	return nil
+}
+
+// fresh returns a view that was read after the call began, so it is at least as
+// new as anything that the caller has seen at another edge.
+func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := h.watch(id)
+	if w.view != nil && w.view.Ended {
+		return w.view, nil
+	}
+	if h.lost {
+		return nil, errLedgerLost
+	}
+	w.wanted = true
+	select {
+	case h.kick <- struct{}{}:
+	default:
+	}
+	switch err := h.wait(ctx, h.next); {
+	case err != nil:
+		return nil, err
+	case w.view == nil:
+		return nil, errNoRoom
+	}
+	return w.view, nil
+}
+
+// await returns the first view that holds part, or that of a feed that ended
+// without it. The room must exist.
+func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := h.watch(id)
+	w.waiters++
+	defer func() { w.waiters-- }()
+	for w.view == nil || (w.view.Next <= part && !w.view.Ended) {
+		if h.lost {
+			return nil, errLedgerLost
+		}
+		if err := h.wait(ctx, w.changed); err != nil {
+			return nil, err
+		}
+	}
+	return w.view, nil
+}
+
+// wait lets go of the lock until done is closed.
+func (h *heads) wait(ctx context.Context, done <-chan struct{}) error {
+	h.mu.Unlock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+	h.mu.Lock()
+	if h.lost {
+		return errLedgerLost
+	}
+	return ctx.Err()
+}
+
+func (h *heads) watch(id room.ID) *watched {
+	w := h.rooms[id]
+	if w == nil {
+		w = &watched{changed: make(chan struct{}), lag: firstLag}
+		h.rooms[id] = w
+	}
+	w.used = h.now()
+	return w
+}
+
+// follow reads the heads that are due or wanted until ctx ends.
+func (h *heads) follow(ctx context.Context) {
+	ticker := time.NewTicker(pollTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			h.poll(ctx, true)
+		case <-h.kick:
+			h.poll(ctx, false)
+			time.Sleep(pollGap)
+		}
+	}
+}
+
+func (h *heads) poll(ctx context.Context, alsoDue bool) {
+	ids, done := h.choose(alsoDue)
+	defer close(done)
+	if len(ids) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	found, err := ledger.Heads(ctx, h.kv, ids)
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lost = err != nil
+	if h.lost {
+		for _, id := range ids {
+			h.rooms[id].wanted = true // so that we notice its return with nobody waiting
+		}
+		for _, w := range h.rooms {
+			w.wake()
+		}
+		close(h.next) // nor should anyone sit through another read
+		h.next = make(chan struct{})
+		return
+	}
+	for i, id := range ids {
+		if w := h.rooms[id]; found[i].Rev != 0 {
+			w.advance(found[i].Head, h.now())
+		} else if !w.wanted {
+			delete(h.rooms, id)
+		}
+	}
+}
+
+// choose begins a read: it returns the rooms to read and the channel to close after.
+func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := h.now()
+	for id, w := range h.rooms {
+		switch {
+		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
+			ids, w.wanted = append(ids, id), false
+		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
+			delete(h.rooms, id)
+		}
+	}
+	done, h.next = h.next, make(chan struct{})
+	return ids, done
+}
+
+// due reports whether the part after the view's last has probably been committed.
+func (w *watched) due(now clock.Time) bool {
+	if w.view == nil || w.view.Next == 0 {
+		return true
+	}
+	since := now.Sub(w.view.CapturedAt(w.view.Next + 1))
+	// A part that seems far in the future means that our clock is wrong. Then look always.
+	return since >= w.lag || since < -feed.SegmentDuration
+}
+
+// advance takes a head that was just read. The guess at the room's lag settles
+// where the first look finds the part two times in three.
+func (w *watched) advance(head feed.Head, now clock.Time) {
+	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
+		w.missed = w.missed || w.due(now)
+		return
+	}
+	if w.missed {
+		w.lag = min(w.lag+2*lagStep, maxLag)
+	} else {
+		w.lag = max(w.lag-lagStep, 0)
+	}
+	w.view, w.missed = newView(head), false
+	w.wake()
+}
+
+func (w *watched) wake() {
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// count returns how many rooms are being watched.
+func (h *heads) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.rooms)
+}

@@ -1,0 +1,231 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// The files of a feed, beside its segments, N.m4s, and its parts, N.P.m4s.
+const (
+	liveName   = "index.m3u8"
+	replayName = "replay.m3u8"
+	initName   = "init.mp4"
+)
+
+// How long a cache in front of us may keep each kind of answer.
+const (
+	forever = "public, max-age=31536000, immutable"
+	// A blocked reload's URL names a moment, so its answer stays good for a while.
+	briefly = "public, max-age=6"
+	never   = "no-cache"
+)
+
+// blockLimit is three target durations, after which LL-HLS has us give up.
+const blockLimit = 3 * feed.SegmentDuration
+
+var (
+	errNoFile    = errors.New("this feed has no such segment or part")
+	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
+	errStalled   = errors.New("the feed has not advanced for 3 s; ask again")
+)
+
+// An answer is a file of a feed. Its body is shared with other answers.
+type answer struct {
+	contentType, caching string
+	body                 [feed.PartsPerSegment][]byte
+}
+
+func playlist(body []byte, caching string) answer {
+	return answer{"application/vnd.apple.mpegurl", caching, [feed.PartsPerSegment][]byte{body}}
+}
+
+// hls serves feeds as LL-HLS.
+type hls struct {
+	heads *heads
+	cache *cache
+	// served and refused count answers. blocked counts the requests that wait.
+	served, refused, blocked atomic.Int64
+}
+
+func (s *hls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set("Access-Control-Allow-Origin", "*")
+	a, err := s.find(r.Context(), room.ID(r.PathValue("room")), r.PathValue("file"), r.URL)
+	if err != nil {
+		s.refuse(w, err)
+		return
+	}
+	header.Set("Content-Type", a.contentType)
+	header.Set("Cache-Control", a.caching)
+	header.Set("Content-Length", strconv.Itoa(len(a.body[0])+len(a.body[1])))
+	s.served.Add(1)
+	for _, b := range a.body {
+		_, _ = w.Write(b) // the viewer has left
+	}
+}
+
+func (s *hls) refuse(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	switch {
+	case errors.Is(err, errNoRoom), errors.Is(err, errNoFile):
+		status = http.StatusNotFound
+	case errors.Is(err, errBadReload):
+		status = http.StatusBadRequest
+	default:
+		w.Header().Set("Retry-After", "1")
+	}
+	// What is missing now may exist in a moment.
+	w.Header().Set("Cache-Control", "no-store")
+	s.refused.Add(1)
+	http.Error(w, err.Error(), status)
+}
+
+func (s *hls) find(ctx context.Context, id room.ID, file string, u *url.URL) (answer, error) {
+	switch {
+	case !id.Valid():
+		return answer{}, errNoRoom
+	case file == liveName && strings.Contains(u.RawQuery, "_HLS_"):
+		return s.reload(ctx, id, u.Query())
+	case file == liveName, file == replayName:
+		return s.current(ctx, id, file)
+	case file == initName:
+		v, err := s.holding(ctx, id, 0, 0)
+		if err != nil {
+			return answer{}, err
+		}
+		data, err := s.cache.read(ctx, v.Init)
+		return answer{"video/mp4", forever, [feed.PartsPerSegment][]byte{data}}, err
+	}
+	first, last, ok := parseName(file)
+	if !ok {
+		return answer{}, errNoFile
+	}
+	return s.media(ctx, id, first, last)
+}
+
+// current answers with the playlist as it is now. Players take an empty one for
+// an error, so a feed that is about to begin is waited for.
+func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, error) {
+	v, err := s.heads.fresh(ctx, id)
+	if firstSegment := feed.FirstPart(1) - 1; err == nil && v.Next <= firstSegment {
+		v, err = s.block(ctx, id, firstSegment)
+	}
+	switch {
+	case err != nil:
+		return answer{}, err
+	case file == replayName:
+		return playlist(v.replay(), never), nil
+	}
+	return playlist(v.live(), never), nil
+}
+
+// reload answers a blocking reload, once the playlist holds the part it names.
+func (s *hls) reload(ctx context.Context, id room.ID, query url.Values) (answer, error) {
+	part, ok := parseReload(query)
+	if !ok {
+		return answer{}, errBadReload
+	}
+	var err error
+	v := s.heads.known(id)
+	// A player that keeps up asks for our last part or the one after. Any other
+	// may have seen a newer feed at another edge.
+	if v == nil || (part != v.Next && part+1 != v.Next) {
+		if v, err = s.heads.fresh(ctx, id); err != nil {
+			return answer{}, err
+		}
+	}
+	if part >= v.Next && !v.Ended {
+		if part.Segment() > (max(v.Next, 1)-1).Segment()+2 {
+			return answer{}, errBadReload
+		}
+		if v, err = s.block(ctx, id, part); err != nil {
+			return answer{}, err
+		}
+	}
+	return playlist(v.live(), briefly), nil
+}
+
+// media answers with a part, or with a segment, which is its parts joined.
+func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {
+	v, err := s.holding(ctx, id, first, last)
+	a := answer{contentType: "video/mp4", caching: forever}
+	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
+	for part := first; part <= last && err == nil; part++ {
+		var ref feed.Ref
+		if ref, err = feed.Locate(&v.Head, part, read); err == nil {
+			a.body[part-first], err = read(ref)
+		}
+	}
+	return a, err
+}
+
+// holding returns a view in which the parts from first to last are committed. It
+// waits for a single part that the playlist hints at, and for nothing else.
+func (s *hls) holding(ctx context.Context, id room.ID, first, last feed.Part) (v *view, err error) {
+	hinted := func() bool { return first == last && last == v.Next && !v.Ended }
+	if v = s.heads.known(id); v == nil || (last >= v.Next && !hinted()) {
+		if v, err = s.heads.fresh(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	if hinted() {
+		if v, err = s.block(ctx, id, last); err != nil {
+			return nil, err
+		}
+	}
+	if last >= v.Next {
+		return nil, errNoFile
+	}
+	return v, nil
+}
+
+func (s *hls) block(ctx context.Context, id room.ID, part feed.Part) (*view, error) {
+	ctx, cancel := context.WithTimeout(ctx, blockLimit)
+	defer cancel()
+	s.blocked.Add(1)
+	defer s.blocked.Add(-1)
+	v, err := s.heads.await(ctx, id, part)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errStalled
+	}
+	return v, err
+}
+
+// parseName returns the parts that make up the file N.m4s or N.P.m4s.
+func parseName(file string) (first, last feed.Part, ok bool) {
+	stem, isMedia := strings.CutSuffix(file, ".m4s")
+	number, index, isPart := strings.Cut(stem, ".")
+	segment, ok := parseNumber(number)
+	first, last = feed.FirstPart(segment), feed.FirstPart(segment+1)-1
+	if !isPart {
+		return first, last, ok && isMedia
+	}
+	i, indexOK := parseNumber(index)
+	return first + feed.Part(i), first + feed.Part(i), ok && isMedia && indexOK && i < feed.PartsPerSegment
+}
+
+// parseReload returns the part that a blocking reload waits for. With no part
+// named, that is the segment's last; one past its end is the next segment's first.
+func parseReload(query url.Values) (feed.Part, bool) {
+	segment, ok := parseNumber(query.Get("_HLS_msn"))
+	if !query.Has("_HLS_part") {
+		return feed.FirstPart(segment+1) - 1, ok
+	}
+	index, indexOK := parseNumber(query.Get("_HLS_part"))
+	return feed.FirstPart(segment) + feed.Part(min(index, feed.PartsPerSegment)), ok && indexOK
+}
+
+// parseNumber takes only the spelling that our playlists use, so that a cache in
+// front holds each file once. 32 bits of segments last for 136 years.
+func parseNumber(s string) (uint64, bool) {
+	n, err := strconv.ParseUint(s, 10, 32)
+	return n, err == nil && (s == "0" || s[0] != '0')
+}

@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"fmt"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+const (
+	// holdBack is how far behind the playlist's end a player starts. A part is
+	// announced some 0.6 s after its capture, and a stock player adds up to 0.9 s,
+	// so this is the most that keeps it under 4 s behind. It hides a pause of the
+	// feed of 1.6 s: itself, less one part.
+	holdBack = 2200 * time.Millisecond
+	// window is how many segments the live playlist lists. A viewer may be 7 s
+	// behind after a failover, and must still find its place.
+	window = 12
+	// partWindow is how many of those are listed as parts too.
+	partWindow = 4
+)
+
+// livePlaylist renders the LL-HLS playlist of a head. It needs no more than the
+// head's numbers: durations and names all follow from them.
+func livePlaylist(h *feed.Head) []byte {
+	whole := h.Next.Segment()
+	first := whole - min(whole, window)
+	b := fmt.Appendf(make([]byte, 0, 2048), "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n"+
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.1f\n#EXT-X-PART-INF:PART-TARGET=%.5f\n"+
+		"#EXT-X-MEDIA-SEQUENCE:%d\n"+initTag, holdBack.Seconds(), h.Profile.Duration(0).Seconds(), first)
+
+	for part := feed.FirstPart(first); part < h.Next; part++ {
+		if part.Index() == 0 {
+			b = appendDate(b, h, part)
+		}
+		if part.Segment()+partWindow >= whole {
+			b = appendPart(b, h.Profile, part)
+		}
+		if part.Index() == feed.PartsPerSegment-1 {
+			b = appendSegment(b, part.Segment())
+		}
+	}
+	if h.Ended {
+		return append(b, endTag...)
+	}
+	return fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d.m4s\"\n", h.Next.Segment(), h.Next.Index())
+}
+
+// replayPlaylist lists every whole segment from the first.
+func replayPlaylist(h *feed.Head) []byte {
+	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n#EXT-X-PLAYLIST-TYPE:EVENT\n" +
+		"#EXT-X-START:TIME-OFFSET=0\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
+	anchors := h.Anchors
+	for segment := range h.Next.Segment() {
+		if len(anchors) > 0 && anchors[0].Segment <= segment {
+			b, anchors = appendDate(b, h, feed.FirstPart(segment)), anchors[1:]
+		}
+		b = appendSegment(b, segment)
+	}
+	if h.Ended {
+		b = append(b, endTag...)
+	}
+	return b
+}
+
+const (
+	initTag = "#EXT-X-MAP:URI=\"" + initName + "\"\n"
+	endTag  = "#EXT-X-ENDLIST\n"
+)
+
+func appendDate(b []byte, h *feed.Head, part feed.Part) []byte {
+	b = append(b, "#EXT-X-PROGRAM-DATE-TIME:"...)
+	return h.CapturedAt(part).UTC().AppendFormat(b, "2006-01-02T15:04:05.000Z\n")
+}
+
+func appendPart(b []byte, profile feed.Profile, part feed.Part) []byte {
+	b = fmt.Appendf(b, "#EXT-X-PART:DURATION=%.5f,URI=\"%d.%d.m4s\"", profile.Duration(part).Seconds(), part.Segment(), part.Index())
+	if part.Index() == 0 {
+		b = append(b, ",INDEPENDENT=YES"...)
+	}
+	return append(b, '\n')
+}
+
+func appendSegment(b []byte, segment uint64) []byte {
+	return fmt.Appendf(b, "#EXTINF:1.000,\n%d.m4s\n", segment)
+}

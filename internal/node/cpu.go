@@ -1,0 +1,33 @@
+package node
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// cpuWindow spans a feed's whole cycle of parts and keyframes.
+const cpuWindow = time.Second
+
+// withCPU adds to each of a role's beats how many cores the process may use, and
+// how many it has kept busy lately.
+func withCPU(report func() ledger.Beat) func() ledger.Beat {
+	since, used, busy := time.Now(), cpuTime(), 0.0
+	return func() ledger.Beat {
+		if elapsed := time.Since(since); elapsed >= cpuWindow {
+			now := cpuTime()
+			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
+		}
+		beat := report()
+		beat.Cores, beat.Busy = float64(runtime.GOMAXPROCS(0)), busy
+		return beat
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
