@@ -1,0 +1,83 @@
+package link
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+const (
+	// queueLimit is how much a capped link holds before it drops.
+	queueLimit = 200 * time.Millisecond
+	// wireOverhead is the IPv4 and UDP headers, which a cap counts too.
+	wireOverhead = 28
+)
+
+// A Path is one direction of a link. It belongs to one goroutine at a time.
+type Path struct {
+	settings scenario.Link
+	outages  schedule
+	random   *rand.Rand
+
+	// Loss follows a Gilbert chain: each packet's chance depends on whether the
+	// last was lost. With equal chances, losses are independent.
+	lost                   bool
+	afterLoss, afterPassed float64
+
+	free time.Time // when a capped link will have sent all that it holds
+}
+
+func newPath(settings scenario.Link, outages schedule, random *rand.Rand) *Path {
+	p := &Path{settings: settings, outages: outages, random: random, afterLoss: settings.Loss, afterPassed: settings.Loss}
+	if loss, burst := settings.Loss, settings.Burst; burst > 0 && loss < 1 {
+		// Runs can't be so short that the packets between them are fewer than one.
+		burst = max(burst, 1, loss/(1-loss))
+		p.afterLoss, p.afterPassed = 1-1/burst, loss/(1-loss)/burst
+	}
+	return p
+}
+
+// Pass decides the fate of a datagram of size bytes that is sent now: it arrives
+// n times, after these delays.
+func (p *Path) Pass(now time.Time, size int) (delays [2]time.Duration, n int) {
+	if p.outages.remaining(now) > 0 || p.free.Sub(now) > queueLimit {
+		return delays, 0
+	}
+	queued := p.enqueue(now, size+wireOverhead)
+	if p.lose() {
+		return delays, 0
+	}
+	delays[0] = queued + p.flight()
+	if p.settings.Duplicate == 0 || p.random.Float64() >= p.settings.Duplicate {
+		return delays, 1
+	}
+	delays[1] = queued + p.flight()
+	return delays, 2
+}
+
+// enqueue returns how long it takes until size more bytes have left.
+func (p *Path) enqueue(now time.Time, size int) time.Duration {
+	if p.settings.Kbps == 0 {
+		return 0
+	}
+	wait := max(0, p.free.Sub(now)) + time.Duration(float64(8*size)/p.settings.Kbps*float64(time.Millisecond))
+	p.free = now.Add(wait)
+	return wait
+}
+
+func (p *Path) lose() bool {
+	chance := p.afterPassed
+	if p.lost {
+		chance = p.afterLoss
+	}
+	p.lost = chance > 0 && p.random.Float64() < chance
+	return p.lost
+}
+
+func (p *Path) flight() time.Duration {
+	if p.settings.Jitter == 0 {
+		return p.settings.Delay
+	}
+	return p.settings.Delay + time.Duration(p.random.Int64N(int64(p.settings.Jitter)))
+}

@@ -1,0 +1,118 @@
+// Package speaker is a synthetic speaker: a client that sends and receives
+// synthetic media over the same encrypted WebRTC as a browser, and moves between
+// a room's two relays on its own. docs/speakers.md describes that wire.
+//
+// Thousands of speakers share a loop. Each connection has a socket of its own,
+// but no track has a goroutine or a timer.
+package speaker
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// Config describes one speaker. Its seat is taken, and given up, by the caller.
+type Config struct {
+	Control []string // the control nodes' URLs
+	Token   string
+	Room    room.ID
+	Speaker room.Speaker
+	Profile feed.Profile
+
+	// Talking is the share of the time in which the speaker sends audio.
+	Talking float64
+	// Seed fixes the talk spurts, and every wait that is drawn.
+	Seed uint64
+	// Stubborn makes the speaker go on sending when it is muted or kicked.
+	Stubborn bool
+
+	Link     Link     // nil adds nothing to the real network
+	Observer Observer // may be nil
+}
+
+// A Link is an emulated network, and the clock of the device behind it.
+type Link interface {
+	// Send and Receive decide a datagram's fate: it arrives n times, after these delays.
+	Send(now time.Time, size int) (delays [2]time.Duration, n int)
+	Receive(now time.Time, size int) (delays [2]time.Duration, n int)
+	// NextRebind returns when, after t, the speaker's source ports change.
+	NextRebind(t time.Time) (at time.Time, ok bool)
+	Clock() (offset time.Duration, ppm float64)
+	DialSignaling(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Frame names one picture, or one packet of sound. Each speaker numbers each
+// kind by time, so a silence leaves a gap in the numbers.
+type Frame struct {
+	Speaker room.Speaker
+	Kind    rtc.Kind
+	Number  uint32
+}
+
+// An Observer is told what one speaker does and gets. The calls come from the
+// speaker's loop, one at a time, and must be quick; none comes after Speak has
+// returned. Times are the process's, never the speaker's own wrong clock.
+type Observer interface {
+	// Sent is called for every frame from the first connection on, whether or not
+	// a relay still listens. None is skipped: a late loop shows in at less captured.
+	Sent(f Frame, captured, at time.Time)
+	// Played is called once for each frame of another speaker, when it is whole
+	// and decodable. Repair can put frames out of order.
+	Played(f Frame, at time.Time)
+	// Discarded is called instead of Played once signaling has said that the
+	// frame's speaker is muted or gone.
+	Discarded(f Frame, at time.Time)
+	// Told is called for every signal, in order.
+	Told(s api.Signal, at time.Time)
+	// Requested is called for every HTTP request to the control node at host.
+	Requested(host string, at time.Time)
+	// AskedForKeyframe is called for every keyframe request that arrives.
+	AskedForKeyframe(at time.Time)
+	// Moved is called when the speaker starts to send to a relay, the first too.
+	Moved(relay string, at time.Time)
+	// Rebound is called when the speaker's source ports have changed.
+	Rebound(at time.Time)
+	// Counted is called every second with the traffic since the last call.
+	Counted(up, down Traffic, at time.Time)
+}
+
+// Traffic counts RTP payloads: those sent, before the link loses any, or those
+// that arrived.
+type Traffic struct {
+	// Packets and Media are the packets, and their bytes, that were sent for the first time.
+	Packets, Media int
+	// Repair is the bytes of resends, duplicates, parity and redundancy.
+	Repair  int
+	Padding int
+}
+
+// perfect is the Link that adds nothing.
+type perfect struct{}
+
+func (perfect) Send(time.Time, int) (d [2]time.Duration, n int)    { return d, 1 }
+func (perfect) Receive(time.Time, int) (d [2]time.Duration, n int) { return d, 1 }
+func (perfect) NextRebind(t time.Time) (time.Time, bool)           { return t, false }
+func (perfect) Clock() (time.Duration, float64)                    { return 0, 0 }
+
+func (perfect) DialSignaling(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// Unobserved is the Observer that ignores everything. Embed it to observe a part.
+type Unobserved struct{}
+
+func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
+func (Unobserved) Played(Frame, time.Time)             {}
+func (Unobserved) Discarded(Frame, time.Time)          {}
+func (Unobserved) Told(api.Signal, time.Time)          {}
+func (Unobserved) Requested(string, time.Time)         {}
+func (Unobserved) AskedForKeyframe(time.Time)          {}
+func (Unobserved) Moved(string, time.Time)             {}
+func (Unobserved) Rebound(time.Time)                   {}
+func (Unobserved) Counted(Traffic, Traffic, time.Time) {}
