@@ -1,0 +1,203 @@
+// Package cluster runs a scenario's cluster as real kiteline processes, and does its faults to them from outside.
+//
+// What the cluster costs it learns from the kernel. It asks a node only for what the operator could ask: which rooms
+// are where, and who leads. Once Stop has returned, none of its processes is left.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// Config says which cluster to run, and where.
+type Config struct {
+	Scenario *scenario.Scenario
+	Binary   string // kiteline
+	Network  *network.Network
+	Cores    Cores
+	DataDir  string // for the nodes' disks
+	LogDir   string
+}
+
+// Access is what a client needs to know of a cluster. It is the form of the cluster.json of `kiteline up`.
+type Access struct {
+	API        []string `json:"api"`   // of control-0, control-1 and so on
+	Edges      []string `json:"edges"` // of edge-0, edge-1 and so on
+	AdminToken string   `json:"admin_token"`
+}
+
+// A Cluster is a running cluster.
+type Cluster struct {
+	Access Access
+
+	cfg      Config
+	nodes    []*node
+	operator *api.Client
+
+	mu      sync.Mutex // guards what follows, and the state of the nodes
+	active  []*fault
+	crashes []string
+}
+
+// maxMembers is as many etcd members as survive two deaths. Further control nodes only serve the API.
+const maxMembers = 5
+
+// Start starts every node, and returns once the cluster admits rooms.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if err := checkNetwork(cfg.Scenario, cfg.Network); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg}
+	if err := errors.Join(os.MkdirAll(cfg.DataDir, 0o700), os.MkdirAll(cfg.LogDir, 0o755)); err != nil {
+		return nil, err
+	}
+	secret, err := mesh.CreateSecret(c.secretFile())
+	if err != nil {
+		return nil, err
+	}
+	for group, role := range scenario.Roles {
+		for index := range cfg.Scenario.Cluster[role] {
+			n, err := c.newNode(role, group+1, index)
+			if err != nil {
+				return nil, err
+			}
+			c.nodes = append(c.nodes, n)
+		}
+	}
+	c.Access = Access{
+		API: c.urls(scenario.Control), Edges: c.urls(scenario.Edge),
+		AdminToken: token.ForOperator(secret, cfg.Scenario.Ramp+cfg.Scenario.Duration+time.Hour),
+	}
+	c.operator = api.NewClient(c.Access.API, c.Access.AdminToken, &http.Client{Transport: &http.Transport{}})
+	if err := c.boot(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+// checkNetwork refuses faults that the network can't carry out, and warns of those that it weakens.
+func checkNetwork(s *scenario.Scenario, net *network.Network) error {
+	if net.Isolated() {
+		return nil
+	}
+	for _, f := range s.Faults {
+		if f.Do == scenario.Cut || f.Do == scenario.Degrade {
+			return fmt.Errorf("cannot carry out %v: %w", f, network.ErrLoopback)
+		}
+	}
+	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.Kills() }) {
+		slog.Warn("without network namespaces a killed node's peers hear a reset, so its death is easier to notice")
+	}
+	return nil
+}
+
+func (c *Cluster) secretFile() string { return filepath.Join(c.cfg.DataDir, "secret") }
+
+func (c *Cluster) role(role scenario.Role) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role != role })
+}
+
+func (c *Cluster) urls(role scenario.Role) (urls []string) {
+	for _, n := range c.role(role) {
+		urls = append(urls, "http://"+n.host.At(publicPort))
+	}
+	return urls
+}
+
+// bootLimit is generous because etcd's first syncs wait behind all else that a busy disk has to write.
+const bootLimit = 90 * time.Second
+
+// boot starts every node, with no fault left on it, and waits until all are at work.
+func (c *Cluster) boot(ctx context.Context) error {
+	c.mu.Lock()
+	c.active = nil
+	crashes := len(c.crashes)
+	err := c.reconcile()
+	c.mu.Unlock()
+	if err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, bootLimit)
+	defer cancel()
+	for {
+		missing := c.ready(ctx)
+		if crashed := c.Crashes()[crashes:]; len(crashed) > 0 {
+			return errors.New(crashed[0])
+		}
+		if missing == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster did not come up: %w", missing)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+// ready returns what still keeps the cluster from taking load.
+func (c *Cluster) ready(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, n := range c.nodes {
+		if _, err := n.debug(ctx, "/readyz"); err != nil {
+			return fmt.Errorf("%s is not ready: %w", n.name, err)
+		}
+	}
+	capacity, err := c.operator.Capacity(ctx)
+	if err == nil && capacity.Rooms == 0 && capacity.RoomsLeft == 0 {
+		return fmt.Errorf("control would admit no room: %+v", capacity.Resources)
+	}
+	return err
+}
+
+// Restart kills every node at once and starts them all again, on their disks and with every fault undone. What they
+// serve after that, they had saved.
+func (c *Cluster) Restart(ctx context.Context) error {
+	c.Stop()
+	return c.boot(ctx)
+}
+
+// Stop kills every node.
+func (c *Cluster) Stop() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	kill(c.nodes)
+}
+
+// Crashes describes each time that a node stopped without being told to.
+func (c *Cluster) Crashes() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.crashes)
+}
+
+// Usage returns what each role's processes have cost so far, dead ones included.
+func (c *Cluster) Usage() map[string]proc.Usage {
+	usage := map[string]proc.Usage{}
+	for _, n := range c.nodes {
+		if lives := n.lives.Load(); lives != nil {
+			for _, life := range *lives {
+				usage[string(n.role)] = usage[string(n.role)].Add(life.Usage())
+			}
+		}
+	}
+	return usage
+}

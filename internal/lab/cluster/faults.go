@@ -1,0 +1,261 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/link"
+	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+// A fault is one of the scenario's, with its nodes resolved.
+//
+// Faults may overlap in any way, so none is undone by reversing it. The cluster keeps those that are in force, and
+// reconcile makes every node and every path what all of them together call for.
+type fault struct {
+	scenario.Fault
+	draw   *rand.Rand
+	nodes  []*node
+	peers  []*node                    // that a cut parts its nodes from
+	wires  map[*node][2]*network.Wire // of a degrade: out of each node, and into it
+	record record.Fault
+	undo   context.CancelFunc
+}
+
+// A step is the moment at which a fault begins or is undone.
+type step struct {
+	at     time.Duration
+	fault  *fault
+	begins bool
+}
+
+// Play does the scenario's faults, each at its time, and returns them as they were applied. It returns when there
+// is nothing left to do, when ctx ends, or when a fault could not be applied. Faults still in force stay so.
+func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []record.Fault, err error) {
+	var steps []step
+	faults := make([]*fault, len(c.cfg.Scenario.Faults))
+	for i, f := range c.cfg.Scenario.Faults {
+		faults[i] = &fault{Fault: f, draw: rand.New(rand.NewPCG(c.cfg.Scenario.Seed, uint64(i)))}
+		steps = append(steps, step{f.At, faults[i], true})
+		if f.For != nil && f.Do != scenario.Corrupt {
+			steps = append(steps, step{f.At + *f.For, faults[i], false})
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+
+	if reach(ctx, clock, 0) {
+		err = c.snapshot()
+	}
+	for _, s := range steps {
+		if err != nil || s.at > clock.Duration || !reach(ctx, clock, s.at) {
+			break
+		}
+		if s.begins {
+			err = c.begin(ctx, clock, s.fault)
+		} else {
+			err = c.end(clock, s.fault)
+		}
+		if err != nil {
+			err = fmt.Errorf("%v: %w", s.fault, err)
+		}
+	}
+	for _, f := range faults {
+		if f.nodes != nil {
+			applied = append(applied, f.record)
+		}
+	}
+	return applied, err
+}
+
+// reach waits until the run is at a time, and reports whether it got there.
+func reach(ctx context.Context, clock record.Clock, at record.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(at - clock.Now()):
+		return true
+	}
+}
+
+// snapshot saves the disks that a fault may rewind.
+func (c *Cluster) snapshot() error {
+	var saving sync.WaitGroup
+	errs := make([]error, len(c.nodes))
+	for i, n := range c.nodes {
+		freeze := func() (thaw func()) {
+			c.mu.Lock()
+			n.setPaused(true)
+			time.Sleep(time.Millisecond) // for the signal to reach every thread
+			return func() {
+				n.setPaused(false)
+				c.mu.Unlock()
+			}
+		}
+		if c.mayMeet(n, scenario.Rewind) {
+			saving.Go(func() { errs[i] = n.disk.Snapshot(freeze) })
+		}
+	}
+	saving.Wait()
+	return errors.Join(errs...)
+}
+
+func (c *Cluster) begin(ctx context.Context, clock record.Clock, f *fault) error {
+	c.resolve(ctx, f)
+	ctx, f.undo = context.WithCancel(ctx)
+	if f.Do == scenario.Degrade {
+		f.wires = map[*node][2]*network.Wire{}
+		for _, n := range f.nodes {
+			l := link.New(*f.Link, f.draw.Uint64(), time.Now())
+			f.wires[n] = [2]*network.Wire{network.NewWire(l.Up), network.NewWire(l.Down)}
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f.record.At, f.record.Undone, f.record.Do = clock.Now(), record.Never, f.Do
+	if f.Do != scenario.Corrupt {
+		c.active = append(c.active, f)
+	}
+	err := c.reconcile()
+	slog.Info(string(f.Do), "nodes", f.record.Nodes, "at", f.record.At.Round(time.Millisecond))
+	for _, n := range f.nodes {
+		err = errors.Join(err, c.strike(ctx, f, n))
+	}
+	return err
+}
+
+// strike does the part of a fault that happens once, and that no undoing takes back.
+func (c *Cluster) strike(ctx context.Context, f *fault, n *node) error {
+	switch {
+	case f.Do == scenario.PowerLoss && n.role == scenario.Store:
+		return n.disk.LosePower()
+	case f.Do == scenario.Wipe:
+		return n.disk.Wipe()
+	case f.Do == scenario.Rewind:
+		return n.disk.Rewind()
+	case f.Do == scenario.Corrupt:
+		return n.disk.Corrupt(f.draw)
+	case f.Do == scenario.Drain && n.process != nil:
+		n.draining = true
+		go func() {
+			if _, err := c.operator.Drain(ctx, n.name); err != nil && ctx.Err() == nil {
+				slog.Warn("the drain was not accepted", "node", n.name, "err", err)
+			}
+		}()
+	}
+	return nil
+}
+
+func (c *Cluster) end(clock record.Clock, f *fault) error {
+	f.undo()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.active = slices.DeleteFunc(c.active, func(other *fault) bool { return other == f })
+	err := c.reconcile()
+	f.record.Undone = clock.Now()
+	slog.Info("undo "+string(f.Do), "nodes", f.record.Nodes, "at", f.record.Undone.Round(time.Millisecond))
+	return err
+}
+
+// A plight is what the faults in force do to one node.
+type plight struct {
+	dead, drained, paused bool
+	slow, skew            time.Duration
+}
+
+func (c *Cluster) plight(n *node) (p plight) {
+	for _, f := range c.active {
+		switch {
+		case !slices.Contains(f.nodes, n):
+		case f.Do.Kills():
+			p.dead = true
+		case f.Do == scenario.Drain:
+			p.drained = true
+		case f.Do == scenario.Pause:
+			p.paused = true
+		case f.Do == scenario.SlowDisk:
+			p.slow += f.By
+		case f.Do == scenario.Skew:
+			p.skew += f.By
+		}
+	}
+	return p
+}
+
+// reconcile brings paths and nodes in line with the faults in force. The cluster's lock is held.
+func (c *Cluster) reconcile() (err error) {
+	// The paths go first, so that the resets of a dying process reach nobody.
+	if c.cfg.Network.Isolated() {
+		err = c.cfg.Network.Set(c.paths())
+	}
+	kill(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !c.plight(n).dead }))
+	for _, n := range c.nodes {
+		p := c.plight(n)
+		n.disk.Slow(p.slow)
+		err = errors.Join(err, n.setSkew(p.skew))
+		if n.process == nil && !p.dead && !p.drained && !n.crashed {
+			err = errors.Join(err, c.start(n))
+		}
+		n.setPaused(p.paused)
+	}
+	return err
+}
+
+// paths returns the condition of each path that a fault in force touches.
+func (c *Cluster) paths() map[network.Path]network.Condition {
+	paths := map[network.Path]network.Condition{}
+	worsen := func(from, to *network.Host, lost bool, wires ...*network.Wire) {
+		if path := (network.Path{From: from, To: to}); from != to {
+			paths[path] = network.Condition{Lost: paths[path].Lost || lost, Wires: append(paths[path].Wires, wires...)}
+		}
+	}
+	for _, f := range c.active {
+		for _, n := range f.nodes {
+			for _, peer := range c.parted(f, n) {
+				worsen(n.host, peer, true)
+				if !f.OneWay {
+					worsen(peer, n.host, true)
+				}
+			}
+			if wires, degraded := f.wires[n]; degraded {
+				for _, peer := range c.nodes {
+					worsen(n.host, peer.host, false, wires[0])
+					worsen(peer.host, n.host, false, wires[1])
+				}
+			}
+		}
+	}
+	return paths
+}
+
+// parted returns the hosts that a fault keeps one of its nodes from talking to.
+func (c *Cluster) parted(f *fault, n *node) (hosts []*network.Host) {
+	if f.Do != scenario.Cut && !f.Do.Kills() {
+		return nil
+	}
+	// Speakers and viewers share a host, but never a node: only edges hear from viewers.
+	clients := scenario.Selector{Role: scenario.AllSpeakers}
+	if n.role == scenario.Edge {
+		clients.Role = scenario.AllViewers
+	}
+	peers := f.peers
+	if len(f.From) == 0 {
+		peers = c.nodes
+	}
+	for _, peer := range peers {
+		hosts = append(hosts, peer.host)
+	}
+	if len(f.From) == 0 || slices.Contains(f.From, clients) {
+		hosts = append(hosts, c.cfg.Network.Clients)
+	}
+	return hosts
+}

@@ -1,0 +1,139 @@
+// Package network is the network of a lab cluster, on which any path can be cut or degraded from outside.
+//
+// Each node lives in a network namespace of its own, and the lab's clients live in one more. All are on one
+// Ethernet segment of macvlan devices, with fixed neighbour tables. A healthy path is one hop through the kernel.
+// A path is cut by giving its sender a hardware address that nobody has, so no error and no reset ever comes back,
+// and no rule is consulted for the packets of any other path. A degraded path is routed through the lab.
+//
+// Where namespaces are not to be had, Loopback offers addresses alone.
+package network
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+)
+
+// A Network joins hosts. It is not safe for concurrent use.
+type Network struct {
+	// Clients is the host of the calling process, and so of all speakers and viewers.
+	Clients *Host
+
+	hosts   []*Host
+	segment *segment // nil on loopback
+	faulty  map[Path]Condition
+}
+
+// A Host is where one node lives.
+type Host struct {
+	Addr netip.Addr
+	// Port is the first of Ports ports that are the host's to use.
+	Port  int
+	stack *stack // nil on loopback
+}
+
+// Ports leaves a relay one UDP port for each of its cores.
+const Ports = 256
+
+// A Path is one direction between two hosts.
+type Path struct{ From, To *Host }
+
+// A Condition is what befalls the packets of a path. The zero Condition is health.
+type Condition struct {
+	Lost  bool
+	Wires []*Wire // that each packet crosses, in this order
+}
+
+// ErrLoopback is the answer to a fault on a network that has no namespaces.
+var ErrLoopback = errors.New("cut and degrade need network namespaces, which this system does not grant")
+
+// Isolated builds a network around the calling process, which must be alone in a new network namespace; see Ways.
+// The network vanishes with the last process in it.
+func Isolated() (*Network, error) {
+	segment, err := newSegment()
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{segment: segment}
+	n.Clients, err = n.join(netip.AddrFrom4([4]byte{10, 0, 0, 1}), ownStack)
+	return n, err
+}
+
+// Loopback returns a network whose hosts are ranges of ports on 127.0.0.1, and whose paths are always healthy.
+func Loopback() *Network { return &Network{Clients: &Host{Addr: loopback}} }
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Isolated reports whether the network's paths can fail.
+func (n *Network) Isolated() bool { return n.segment != nil }
+
+// Add makes a host. In a namespace its address is 10.0.group.index, and no group may be 0.
+func (n *Network) Add(group, index byte) (*Host, error) {
+	if n.Isolated() {
+		return n.join(netip.AddrFrom4([4]byte{10, 0, group, index}), newStack)
+	}
+	// These ports lie above the defaults of a real cell, and below those that the kernel hands out.
+	const first, last = 16384, 32768
+	for _, slot := range rand.Perm((last - first) / Ports) {
+		host := &Host{Addr: loopback, Port: first + slot*Ports}
+		if slices.ContainsFunc(n.hosts, func(h *Host) bool { return h.Port == host.Port }) {
+			continue
+		}
+		if probe, err := net.Listen("tcp", host.At(0)); err == nil {
+			n.hosts = append(n.hosts, host)
+			return host, probe.Close()
+		}
+	}
+	return nil, fmt.Errorf("found no free ports on loopback for more than %d nodes", len(n.hosts))
+}
+
+func (n *Network) join(addr netip.Addr, open func() (*stack, error)) (host *Host, err error) {
+	host = &Host{Addr: addr, Port: 7000}
+	if host.stack, err = open(); err != nil {
+		return nil, fmt.Errorf("making a network namespace for %v: %w", addr, err)
+	}
+	err = n.segment.plug(host)
+	for _, other := range n.hosts {
+		err = errors.Join(err, n.segment.steer(Path{host, other}, Condition{}), n.segment.steer(Path{other, host}, Condition{}))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connecting %v: %w", addr, err)
+	}
+	n.hosts = append(n.hosts, host)
+	return host, nil
+}
+
+// Set gives each listed path its condition, and heals all others.
+func (n *Network) Set(faulty map[Path]Condition) (err error) {
+	if !n.Isolated() && len(faulty) > 0 {
+		return ErrLoopback
+	}
+	for path, c := range faulty {
+		if was := n.faulty[path]; was.Lost != c.Lost || !slices.Equal(was.Wires, c.Wires) {
+			err = errors.Join(err, n.segment.steer(path, c))
+		}
+	}
+	for path := range n.faulty {
+		if _, still := faulty[path]; !still {
+			err = errors.Join(err, n.segment.steer(path, Condition{}))
+		}
+	}
+	n.faulty = faulty
+	return err
+}
+
+// At returns the host's address with the port that lies offset above its first.
+func (h *Host) At(offset int) string {
+	return netip.AddrPortFrom(h.Addr, uint16(h.Port+offset)).String()
+}
+
+// Enter moves the calling thread to the host, for good. It is a step for proc.Start and proc.OnThread.
+func (h *Host) Enter() error {
+	if h.stack == nil {
+		return nil
+	}
+	return h.stack.enter()
+}

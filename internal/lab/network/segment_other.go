@@ -1,0 +1,20 @@
+//go:build !linux
+
+package network
+
+import "syscall"
+
+// Ways lists the ways to start a process in a network namespace of its own. This system has none.
+func Ways() []*syscall.SysProcAttr { return nil }
+
+type (
+	segment struct{}
+	stack   struct{}
+)
+
+func newSegment() (*segment, error)          { return nil, ErrLoopback }
+func (*segment) plug(*Host) error            { return ErrLoopback }
+func (*segment) steer(Path, Condition) error { return ErrLoopback }
+func ownStack() (*stack, error)              { return nil, ErrLoopback }
+func newStack() (*stack, error)              { return nil, ErrLoopback }
+func (*stack) enter() error                  { return ErrLoopback }

@@ -1,0 +1,74 @@
+package network
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/link"
+)
+
+// A Wire carries packets as one direction of a link does. Several paths may share one, and with it its capacity.
+type Wire struct {
+	mu      sync.Mutex
+	fates   *link.Path
+	flying  []flight // in order of arrival
+	timer   *time.Timer
+	landing sync.Mutex // held while packets are handed on, so that those with one delay keep their order
+}
+
+type flight struct {
+	arrives time.Time
+	deliver func()
+}
+
+// maxFlying bounds a wire to about 100 MB. Like a router, it drops what comes when it is full.
+const maxFlying = 1 << 16
+
+// NewWire returns an empty wire.
+func NewWire(fates *link.Path) *Wire {
+	w := &Wire{fates: fates}
+	w.timer = time.AfterFunc(time.Hour, w.land)
+	w.timer.Stop()
+	return w
+}
+
+func (w *Wire) send(size int, deliver func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.flying) >= maxFlying {
+		return
+	}
+	now := time.Now()
+	delays, copies := w.fates.Pass(now, size)
+	for _, delay := range delays[:copies] {
+		f := flight{now.Add(delay), deliver}
+		at := w.dueBy(f.arrives)
+		if w.flying = slices.Insert(w.flying, at, f); at == 0 {
+			w.timer.Reset(delay)
+		}
+	}
+}
+
+// dueBy counts the packets that arrive no later than t.
+func (w *Wire) dueBy(t time.Time) int {
+	n, _ := slices.BinarySearchFunc(w.flying, t.Add(1), func(f flight, t time.Time) int { return f.arrives.Compare(t) })
+	return n
+}
+
+func (w *Wire) land() {
+	w.landing.Lock()
+	defer w.landing.Unlock()
+
+	w.mu.Lock()
+	n := w.dueBy(time.Now())
+	due := w.flying[:n]
+	if w.flying = w.flying[n:]; len(w.flying) > 0 {
+		w.timer.Reset(time.Until(w.flying[0].arrives))
+	}
+	w.mu.Unlock()
+
+	for _, f := range due {
+		f.deliver()
+	}
+}
