@@ -1,0 +1,76 @@
+package media
+
+import "encoding/binary"
+
+// The feed's tracks, as its initialization section must number them.
+const (
+	VideoTrack = 1
+	AudioTrack = 2
+)
+
+// A Run describes one track's samples in a fragment.
+type Run struct {
+	Track   uint32
+	Start   uint64 // in the track's ticks
+	Samples []Sample
+}
+
+// A Sample describes one encoded frame of a track.
+type Sample struct {
+	Ticks uint32
+	Size  uint32
+	Key   bool
+}
+
+// FragmentHeaderSize returns how many bytes AppendFragmentHeader appends for a
+// number of runs with a number of samples in all.
+func FragmentHeaderSize(runs, samples int) int { return 32 + runs*64 + samples*12 }
+
+// AppendFragmentHeader appends all of an fMP4 fragment that comes before its
+// samples, which follow run by run. An encoder can thus write the samples in
+// place, and the header into the space it left before them. A library that takes
+// the samples and copies them costs more than all the rest of our encoding.
+func AppendFragmentHeader(dst []byte, sequence uint32, runs ...Run) []byte {
+	const (
+		baseIsMoof    = 0x020000
+		version1      = 0x01000000
+		runFields     = 0x000701 // an offset, and each sample's duration, size and flags
+		independent   = 0x02000000
+		needsPrevious = 0x01010000
+	)
+	samples := 0
+	for _, r := range runs {
+		samples += len(r.Samples)
+	}
+	header := uint32(FragmentHeaderSize(len(runs), samples))
+	dst = appendBox(dst, header-8, "moof")
+	dst = appendBox(dst, 16, "mfhd", 0, sequence)
+	offset := header
+	for _, r := range runs {
+		n := uint32(len(r.Samples))
+		dst = appendBox(dst, 64+12*n, "traf")
+		dst = appendBox(dst, 16, "tfhd", baseIsMoof, r.Track)
+		dst = appendBox(dst, 20, "tfdt", version1, uint32(r.Start>>32), uint32(r.Start))
+		dst = appendBox(dst, 20+12*n, "trun", runFields, n, offset)
+		for _, s := range r.Samples {
+			flags := uint32(needsPrevious)
+			if s.Key {
+				flags = independent
+			}
+			dst = appendWords(dst, s.Ticks, s.Size, flags)
+			offset += s.Size
+		}
+	}
+	return appendBox(dst, 8+offset-header, "mdat")
+}
+
+func appendBox(dst []byte, size uint32, name string, words ...uint32) []byte {
+	return appendWords(append(appendWords(dst, size), name...), words...)
+}
+
+func appendWords(dst []byte, words ...uint32) []byte {
+	for _, w := range words {
+		dst = binary.BigEndian.AppendUint32(dst, w)
+	}
+	return dst
+}

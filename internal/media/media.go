@@ -1,0 +1,108 @@
+// Package media is all that the mixer knows of codecs: an Engine decodes what
+// speakers send, and encodes what the mixer has composed of it.
+//
+// The mixer decides who is seen and heard, and when. The engine decides how
+// that looks and sounds. Neither can see into the other, so alignment, commits
+// and failover are the same whichever engine a room runs on.
+package media
+
+import (
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// Kind tells a speaker's two tracks apart.
+type Kind uint8
+
+// The kinds, in the order of a speaker's offer.
+const (
+	Audio Kind = iota
+	Video
+	// Kinds counts them, for arrays with one element to a kind.
+	Kinds = 2
+)
+
+func (k Kind) String() string {
+	if k == Audio {
+		return "audio"
+	}
+	return "video"
+}
+
+// An Engine is one set of codecs, at one profile. It may be shared. Each of its
+// decoders and encoders belongs to one room.
+type Engine interface {
+	// Init returns the feed's fMP4 initialization section. It is the same on every mixer.
+	Init() []byte
+	// SampleRate is that of every Sound, of speakers' RTP audio clocks, and of the feed.
+	SampleRate() int
+
+	NewVideoDecoder() VideoDecoder
+	NewAudioDecoder() AudioDecoder
+	// NewEncoder returns an encoder whose first frame is a keyframe, wherever in
+	// a segment it falls.
+	NewEncoder() Encoder
+}
+
+// A VideoDecoder follows one camera.
+type VideoDecoder interface {
+	// Decode takes the RTP payloads of one whole frame, and keeps none of them.
+	// The caller gives frames in order with none left out, starting at a
+	// keyframe, and after an error starts at a keyframe again.
+	Decode(payloads [][]byte) (Picture, error)
+}
+
+// An AudioDecoder follows one microphone.
+type AudioDecoder interface {
+	// Decode takes one RTP payload, and does not keep it. Packets may be missing.
+	Decode(payload []byte) (Sound, error)
+}
+
+// An Encoder writes one feed.
+type Encoder interface {
+	// Encode appends a part to dst as one fMP4 fragment, whose timestamps follow
+	// from its number. The caller gives parts in order with none left out.
+	Encode(dst []byte, c *Composition) []byte
+}
+
+// A Picture is a decoded frame, which only its engine can look into. It never changes.
+type Picture any
+
+// A Sound is a decoded packet. It never changes.
+type Sound struct {
+	PCM []int16
+	// Origin is the engine's own note of where the sound came from.
+	Origin any
+}
+
+// A Composition is what one part of a feed shall hold.
+type Composition struct {
+	Part feed.Part
+	// At is the time of the part's first frame and first sample.
+	At clock.Time
+	// Frames has the tiles of each of the part's frames, in the order of their seats.
+	Frames [][]Tile
+	// Spans are added up to make the part's sound. Where there is none, it is silent.
+	Spans []Span
+}
+
+// A Tile is one speaker's place in one frame of the feed.
+type Tile struct {
+	Seat    int
+	Picture Picture
+	// Held says that the frame before showed the same picture.
+	Held bool
+}
+
+// A Span lays a stretch of one speaker's sound on a part's samples.
+type Span struct {
+	Seat  int
+	Sound Sound
+	// The Len samples at From in the sound go to Offset in the part.
+	From, Len, Offset int
+}
+
+// FirstSample returns the number of the feed's sample at which a frame begins.
+func FirstSample(p feed.Profile, sampleRate int, frame uint64) uint64 {
+	return frame * uint64(sampleRate) / uint64(p.FrameRate())
+}

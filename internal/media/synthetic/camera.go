@@ -1,0 +1,149 @@
+package synthetic
+
+import (
+	"encoding/binary"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// maxPayload leaves a byte of the profiles' 1,200 for appendSEI's rounding.
+const maxPayload = 1199
+
+// A camera's note opens with one of these.
+const onlyPadding, stamped = 0, 1
+
+// A Shot is what a camera's frame says of itself.
+type Shot struct {
+	Stamp
+	Key bool
+}
+
+// Follows reports whether s can be decoded when last was the last frame decoded.
+func (s Shot) Follows(last Shot) bool {
+	return s.Key || s.Source == last.Source && s.Index == last.Index+1
+}
+
+// A Camera films one speaker, at exactly its profile's rate.
+type Camera struct {
+	painter   painter
+	sps       []byte
+	deltaSize int
+	next      Shot
+
+	// These are scratch space.
+	slice, buf []byte
+	note       note
+	payloads   [][]byte
+}
+
+// NewCamera returns the camera of a source, which must not be 0.
+func NewCamera(p feed.Profile, source uint32) *Camera {
+	r := ratesOf(p)
+	deltaSize := divideUp(keyInterval*r.cameraBits/8, keyInterval*p.FrameRate()-1+keyWeight)
+	return &Camera{
+		painter:   painter{stage: &r.camera, frameRate: p.FrameRate()},
+		sps:       sequenceParameters(r.camera.width, r.camera.height),
+		deltaSize: deltaSize,
+		next:      Shot{Stamp{Source: source}, true},
+	}
+}
+
+// RequestKeyframe makes the next frame a keyframe.
+func (c *Camera) RequestKeyframe() { c.next.Key = true }
+
+// Capture returns the next frame as H.264 RTP payloads, valid until the next
+// call. Frames are numbered from 0, and a keyframe comes 2 s after the last.
+func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
+	shot := c.next
+	shot.Captured = captured
+	c.painter.compose([]Stamp{shot.Stamp})
+	c.slice = c.painter.paint(c.slice[:0], shot.Key, uint64(shot.Index))
+	c.next.Index++
+	c.next.Key = c.painter.depth+1 == keyInterval*c.painter.frameRate
+
+	size := c.deltaSize
+	if shot.Key {
+		size *= keyWeight
+	}
+	c.buf, c.payloads = c.buf[:0], c.payloads[:0]
+	c.note = c.note[:0].add(stamped).addStamp(shot.Stamp).add(bit(shot.Key))
+	if len(c.slice) < maxPayload/2 {
+		c.aggregate(size, shot.Key, c.slice)
+	} else {
+		fragments := divideUp(len(c.slice)-1, maxPayload-2)
+		c.aggregate(size-(len(c.slice)-1+2*fragments), shot.Key, nil)
+		c.fragment(fragments)
+	}
+	return shot, c.payloads
+}
+
+// aggregate adds size bytes in STAP-A payloads of even size. The first has the
+// stamp, after a keyframe's parameters. The last ends with slice, if there is one.
+func (c *Camera) aggregate(size int, key bool, slice []byte) {
+	for left := divideUp(size, maxPayload); left > 0; left-- {
+		start := len(c.buf)
+		c.buf = append(c.buf, nalReference|nalSTAP)
+		if key && start == 0 {
+			c.buf = appendUnit(appendUnit(c.buf, c.sps), pictureParameters)
+		}
+		last := left == 1 && slice != nil
+		sei := len(c.buf) + 2
+		space := size/left - (sei - start)
+		if last {
+			space -= 2 + len(slice)
+		}
+		c.buf = c.note.appendSEI(append(c.buf, 0, 0), space)
+		binary.BigEndian.PutUint16(c.buf[sei-2:], uint16(len(c.buf)-sei))
+		if last {
+			c.buf = appendUnit(c.buf, slice)
+		}
+		c.payloads = append(c.payloads, c.buf[start:])
+		c.note = c.note[:0].add(onlyPadding)
+		size -= len(c.buf) - start
+	}
+}
+
+func appendUnit(dst, nal []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(dst, uint16(len(nal))), nal...)
+}
+
+// fragment adds the slice in n FU-A payloads of even size.
+func (c *Camera) fragment(n int) {
+	const first, last = 0x80, 0x40
+	rest := c.slice[1:]
+	for left := n; left > 0; left-- {
+		header := c.slice[0] & nalTypeMask
+		if left == n {
+			header |= first
+		}
+		if left == 1 {
+			header |= last
+		}
+		start, size := len(c.buf), len(rest)/left
+		c.buf = append(append(c.buf, nalReference|nalFU, header), rest[:size]...)
+		c.payloads = append(c.payloads, c.buf[start:])
+		rest = rest[size:]
+	}
+}
+
+// ReadShot reads the first RTP payload of a synthetic frame. It reports false
+// for any other payload.
+func ReadShot(payload []byte) (Shot, bool) {
+	if len(payload) == 0 || payload[0]&nalTypeMask != nalSTAP {
+		return Shot{}, false
+	}
+	for rest := payload[1:]; len(rest) > 2; {
+		end := 2 + int(binary.BigEndian.Uint16(rest))
+		if end > len(rest) {
+			break
+		}
+		if r := openNote(rest[2:end]); r.number() == stamped {
+			shot := Shot{r.stamp(), r.upTo(1) == 1}
+			return shot, !r.bad && shot.Source != 0
+		}
+		rest = rest[end:]
+	}
+	return Shot{}, false
+}
+
+func divideUp(a, b int) int { return (a + b - 1) / b }

@@ -1,0 +1,149 @@
+package synthetic
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// partShares is the percentage of a segment's bytes that each part is padded to.
+// The first has the keyframe. Fixed shares keep a segment at its profile's rate
+// even when two mixers wrote it.
+var partShares = [feed.PartsPerSegment]int{72, 28}
+
+func leastSize(p feed.Profile, part feed.Part) int {
+	return ratesOf(p).feedBits / 8 * partShares[part.Index()] / 100
+}
+
+type encoder struct {
+	profile feed.Profile
+	painter painter
+	started bool
+
+	// These are scratch space.
+	frame        Frame
+	note         note
+	slice        []byte
+	video, audio []media.Sample
+}
+
+func newEncoder(p feed.Profile) *encoder {
+	return &encoder{profile: p, painter: painter{stage: &ratesOf(p).feed, frameRate: p.FrameRate()}}
+}
+
+func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
+	first := e.profile.FirstFrame(c.Part)
+	start := len(dst)
+	dst = append(dst, make([]byte, media.FragmentHeaderSize(2, 2*len(c.Frames)))...)
+	full := len(dst) + leastSize(e.profile, c.Part)
+
+	var samples [longestPart]int16
+	mix(samples[:], c.Spans)
+	dst, e.audio = appendSound(dst, e.audio[:0], e.profile, c.Part, samples[:])
+
+	e.video = e.video[:0]
+	ticks := uint32(VideoClockRate / e.profile.FrameRate())
+	for i := range c.Frames {
+		before, padTo := len(dst), 0
+		if i == len(c.Frames)-1 {
+			padTo = full
+		}
+		dst = e.appendFrame(dst, c, i, padTo)
+		e.video = append(e.video, media.Sample{Ticks: ticks, Size: uint32(len(dst) - before), Key: e.frame.Key})
+	}
+
+	media.AppendFragmentHeader(dst[:start], uint32(c.Part)+1,
+		media.Run{Track: media.AudioTrack, Start: firstSample(e.profile, first), Samples: e.audio},
+		media.Run{Track: media.VideoTrack, Start: first * uint64(ticks), Samples: e.video})
+	return dst
+}
+
+// appendFrame appends the part's i-th frame: a note, then a slice. If padTo is
+// not 0, the note is padded to make dst that long.
+func (e *encoder) appendFrame(dst []byte, c *media.Composition, i, padTo int) []byte {
+	first := e.profile.FirstFrame(c.Part)
+	f := &e.frame
+	f.Number = first + uint64(i)
+	f.At = c.At.Add(e.profile.FrameTime(f.Number) - e.profile.FrameTime(first))
+	f.Inputs = f.Inputs[:0]
+	for _, tile := range c.Frames[i] {
+		p := tile.Picture.(*picture)
+		f.Inputs = append(f.Inputs, Input{Seat: tile.Seat, Stamp: p.Stamp, Held: tile.Held, depth: p.depth, work: p.work})
+	}
+	moved := e.painter.compose(f.stamps(make([]Stamp, 0, room.MaxSeats)))
+	f.Key = !e.started || !moved || i == 0 && c.Part.Index() == 0
+	f.work = encodeWork(f)
+	e.started = true
+
+	e.note = e.note[:0].addFrame(f)
+	if i == 0 {
+		e.note = e.note.addPart(e.profile, c)
+	}
+	if padTo == 0 {
+		dst = appendSized(dst, func(b []byte) []byte { return e.note.appendSEI(b, 0) })
+		return appendSized(dst, func(b []byte) []byte { return e.painter.paint(b, f.Key, f.Number) })
+	}
+	e.slice = e.painter.paint(e.slice[:0], f.Key, f.Number)
+	dst = appendSized(dst, func(b []byte) []byte { return e.note.appendSEI(b, padTo-len(b)-4-len(e.slice)) })
+	return appendSized(dst, func(b []byte) []byte { return append(b, e.slice...) })
+}
+
+// appendSized appends a NAL unit the way MP4 has them, after its length.
+func appendSized(dst []byte, appendNAL func([]byte) []byte) []byte {
+	start := len(dst)
+	dst = appendNAL(append(dst, 0, 0, 0, 0))
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-4))
+	return dst
+}
+
+// mix adds the spans to out in their order, clipping as it goes.
+func mix(out []int16, spans []media.Span) {
+	const loudest = math.MaxInt16 &^ (1<<wastedBits - 1)
+	for _, s := range spans {
+		in := s.Sound.PCM[s.From : s.From+s.Len]
+		sum := out[s.Offset:][:len(in)]
+		for i, v := range in {
+			sum[i] = int16(max(math.MinInt16, min(loudest, int32(sum[i])+int32(v))))
+		}
+	}
+}
+
+// appendSound appends a part's samples as FLAC, one frame beside each picture,
+// and describes the frames in run.
+func appendSound(dst []byte, run []media.Sample, p feed.Profile, part feed.Part, samples []int16) ([]byte, []media.Sample) {
+	for frame := p.FirstFrame(part); frame < p.FirstFrame(part+1); frame++ {
+		first, before := firstSample(p, frame), len(dst)
+		n := firstSample(p, frame+1) - first
+		dst = appendFLAC(dst, first, samples[:n])
+		run = append(run, media.Sample{Ticks: uint32(n), Size: uint32(len(dst) - before), Key: true})
+		samples = samples[n:]
+	}
+	return dst, run
+}
+
+func firstSample(p feed.Profile, frame uint64) uint64 { return media.FirstSample(p, SampleRate, frame) }
+
+// profiles numbers the profiles in a note.
+var profiles = []feed.Profile{feed.Standard, feed.Thin}
+
+// addFrame names a frame's inputs. noteReader.frame reads it.
+func (n note) addFrame(f *Frame) note {
+	n = n.add(f.Number, uint64(f.At), f.work, uint64(len(f.Inputs)))
+	for _, in := range f.Inputs {
+		n = n.add(uint64(in.Seat)).addStamp(in.Stamp).add(bit(in.Held), uint64(in.depth), in.work)
+	}
+	return n
+}
+
+// addPart names a part's sound, after its first frame's inputs. noteReader.part reads it.
+func (n note) addPart(p feed.Profile, c *media.Composition) note {
+	n = n.add(uint64(slices.Index(profiles, p)), uint64(c.Part), uint64(len(c.Spans)))
+	for _, s := range c.Spans {
+		n = n.add(uint64(s.Seat)).addStamp(s.Sound.Origin.(Stamp)).add(uint64(s.Offset), uint64(s.From), uint64(s.Len))
+	}
+	return n
+}

@@ -1,0 +1,92 @@
+package synthetic
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/flac"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+)
+
+const (
+	// longestFrame is the samples in a frame of the feed, in the thin profile.
+	longestFrame = SampleRate / 5
+	// longestPart is the samples in a part, likewise.
+	longestPart = 3 * longestFrame
+	// longestPacket is the most samples that fit an RTP payload.
+	longestPacket = 1500
+)
+
+type engine struct {
+	profile feed.Profile
+	init    []byte
+}
+
+// NewEngine returns the engine that mixes synthetic speakers. It takes others
+// too: their G.711 is mixed, and their camera is shown as a silhouette.
+func NewEngine(p feed.Profile) media.Engine {
+	r := ratesOf(p)
+	sound := &flac.StreamInfo{MinBlockSize: 16, MaxBlockSize: longestFrame, SampleRate: SampleRate, ChannelCount: 1, BitDepth: 16}
+	init := fmp4.Init{Tracks: []*fmp4.InitTrack{
+		{ID: media.VideoTrack, TimeScale: VideoClockRate, Codec: &codecs.H264{
+			SPS: sequenceParameters(r.feed.width, r.feed.height),
+			PPS: pictureParameters,
+		}},
+		{ID: media.AudioTrack, TimeScale: SampleRate, Codec: &codecs.FLAC{StreamInfo: sound}},
+	}}
+	var buf seekablebuffer.Buffer
+	if err := init.Marshal(&buf); err != nil {
+		panic(fmt.Sprintf("synthetic: our own constants make no initialization section: %v", err))
+	}
+	return &engine{p, buf.Bytes()}
+}
+
+func (e *engine) Init() []byte                        { return e.init }
+func (e *engine) SampleRate() int                     { return SampleRate }
+func (e *engine) NewVideoDecoder() media.VideoDecoder { return &videoDecoder{} }
+func (e *engine) NewAudioDecoder() media.AudioDecoder { return audioDecoder{} }
+func (e *engine) NewEncoder() media.Encoder           { return newEncoder(e.profile) }
+
+// A picture is a decoded frame. Its pixels follow from the stamp.
+type picture struct {
+	Stamp
+	depth int // frames since the keyframe
+	work  uint64
+}
+
+type videoDecoder struct{ last picture }
+
+var errBrokenChain = errors.New("a delta frame does not follow the frame before it")
+
+func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
+	shot, ok := ReadShot(payloads[0])
+	if !ok {
+		// A stranger's frames are counted, so that the silhouette moves while they come.
+		shot = Shot{Stamp{Index: d.last.Index + 1}, true}
+	}
+	if !shot.Follows(Shot{Stamp: d.last.Stamp}) {
+		return nil, errBrokenChain
+	}
+	p := picture{Stamp: shot.Stamp}
+	if !shot.Key {
+		p.depth, p.work = d.last.depth+1, d.last.work
+	}
+	p.work = decodeWork(p.work, p.Source, p.Index)
+	d.last = p
+	return &p, nil
+}
+
+type audioDecoder struct{}
+
+func (audioDecoder) Decode(payload []byte) (media.Sound, error) {
+	if len(payload) == 0 || len(payload) > longestPacket {
+		return media.Sound{}, fmt.Errorf("%d bytes are no G.711 packet", len(payload))
+	}
+	stamp, _ := ReadSound(payload)
+	return media.Sound{PCM: expand(payload), Origin: stamp}, nil
+}

@@ -1,0 +1,158 @@
+package synthetic
+
+import (
+	"image"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A painter encodes a stage, frame after frame. A keyframe draws the faces in raw
+// macroblocks on flat ones. A delta frame only moves them from where they were,
+// so it is of no use without every frame since the keyframe.
+type painter struct {
+	*stage
+	frameRate int
+	shown     []figure // in the last frame
+	next      []figure
+	depth     int // frames since the keyframe
+}
+
+// widestStage is in macroblocks.
+const widestStage = 43
+
+// compose sets the next frame's figures, and reports whether they are those of
+// the last, merely moved. Only then can a delta frame show them.
+func (p *painter) compose(stamps []Stamp) (moved bool) {
+	p.next = p.arrange(p.next[:0], stamps, p.frameRate)
+	return slices.EqualFunc(p.shown, p.next, func(a, b figure) bool { return a.look == b.look && a.tile == b.tile })
+}
+
+// paint appends the composed frame as one NAL unit.
+func (p *painter) paint(dst []byte, key bool, number uint64) []byte {
+	var w nalWriter
+	if key {
+		p.depth = 0
+		w = newNAL(dst, nalKey)
+		w.keyHeader(uint8(number))
+		for y := range p.height {
+			p.drawRow(&w, y)
+		}
+	} else {
+		p.depth++
+		w = newNAL(dst, nalDelta)
+		w.deltaHeader(p.depth)
+		p.move(&w)
+	}
+	p.shown, p.next = p.next, p.shown
+	return w.finish()
+}
+
+// A cell is what a keyframe has in one macroblock: part of a face, or only a wall.
+type cell struct {
+	wall colour
+	face *figure
+}
+
+func (p *painter) row(y int) (cells [widestStage]cell) {
+	for x := range p.width {
+		cells[x].wall = backdrop
+	}
+	for i := range p.next {
+		f := &p.next[i]
+		if y < f.tile.Min.Y || y >= f.tile.Max.Y {
+			continue
+		}
+		face := f.blocks()
+		for x := f.tile.Min.X; x < f.tile.Max.X; x++ {
+			cells[x].wall = walls[f.look]
+			if image.Pt(x, y).In(face) {
+				cells[x].face = f
+			}
+		}
+	}
+	return cells
+}
+
+func (p *painter) drawRow(w *nalWriter, y int) {
+	above, row := p.row(y-1), p.row(y)
+	for x, c := range row[:p.width] {
+		switch {
+		case c.face != nil:
+			w.rawMacroblock()
+			w.buf = c.face.appendSamples(w.buf, x, y)
+		case x > 0 && row[x-1].face == nil:
+			w.flatMacroblock(fromLeft, row[x-1].wall, c.wall, above[x].face != nil)
+		case y > 0:
+			w.flatMacroblock(fromAbove, above[x].wall, c.wall, x > 0)
+		default:
+			w.flatMacroblock(fromGrey, colour{128, 128, 128}, c.wall, false)
+		}
+	}
+}
+
+// appendSamples appends the macroblock at x, y, which the face touches.
+func (f *figure) appendSamples(dst []byte, x, y int) []byte {
+	const half, size = mbSize / 2, mbSize * mbSize * 3 / 2
+	img := f.portrait()
+	at := image.Pt(x+1, y+1).Mul(mbSize).Sub(f.face.Min)
+	luma, chroma := img.YOffset(at.X, at.Y), img.COffset(at.X, at.Y)
+
+	dst = slices.Grow(dst, size)[:len(dst)+size]
+	out := (*[size]byte)(dst[len(dst)-size:])
+	for i := range mbSize {
+		*(*[mbSize]byte)(out[i*mbSize:]) = [mbSize]byte(img.Y[luma+i*img.YStride:])
+	}
+	for i := range half {
+		*(*[half]byte)(out[mbSize*mbSize+i*half:]) = [half]byte(img.Cb[chroma+i*img.CStride:])
+		*(*[half]byte)(out[mbSize*mbSize+(half+i)*half:]) = [half]byte(img.Cr[chroma+i*img.CStride:])
+	}
+	return dst
+}
+
+// A motion is what a delta frame does for one figure. Each macroblock under the
+// face copies from where the face was, and each that the face has left copies the
+// bare corner of its tile.
+type motion struct {
+	changed, face image.Rectangle
+	corner        image.Point
+	shift         vector
+}
+
+func (m *motion) at(x, y int) vector {
+	if image.Pt(x, y).In(m.face) {
+		return m.shift
+	}
+	return vector{int16((m.corner.X - x) * mbSize), int16((m.corner.Y - y) * mbSize)}
+}
+
+// move writes a delta frame's macroblocks. Those it skips stand still, since no
+// two figures are near enough to pass a vector on to one.
+func (p *painter) move(w *nalWriter) {
+	motions := make([]motion, 0, room.MaxSeats)
+	for i, is := range p.next {
+		was := p.shown[i]
+		if d := was.face.Min.Sub(is.face.Min); d != (image.Point{}) {
+			face := is.blocks()
+			motions = append(motions, motion{face.Union(was.blocks()), face, is.tile.Min, vector{int16(d.X), int16(d.Y)}})
+		}
+	}
+	var rows [2][widestStage]vector
+	written := 0
+	for y := range p.height {
+		row, above := &rows[y&1], &rows[y&1^1]
+		clear(row[:])
+		for i := range motions {
+			m := &motions[i]
+			if y < m.changed.Min.Y || y >= m.changed.Max.Y {
+				continue
+			}
+			for x := m.changed.Min.X; x < m.changed.Max.X; x++ {
+				row[x] = m.at(x, y)
+				w.movedMacroblock(y*p.width+x-written, row[x], row[x-1], above[x], above[x+1])
+				written = y*p.width + x + 1
+			}
+		}
+	}
+	w.unsigned(p.width*p.height - written)
+}
