@@ -10,10 +10,14 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"kiteline.dev/kiteline/internal/up"
 )
 
 type cli struct {
 	Config kong.ConfigFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
+
+	Up up.Command `cmd:"" help:"Run a whole cell on this machine."`
 
 	Edge edgeCmd `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 

@@ -49,7 +49,7 @@ func livePlaylist(h *feed.Head) []byte {
 // replayPlaylist lists every whole segment from the first.
 func replayPlaylist(h *feed.Head) []byte {
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n#EXT-X-PLAYLIST-TYPE:EVENT\n" +
-		"#EXT-X-START:TIME-OFFSET=0\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
+		"#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
 	anchors := h.Anchors
 	for segment := range h.Next.Segment() {
 		if len(anchors) > 0 && anchors[0].Segment <= segment {

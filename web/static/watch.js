@@ -9,7 +9,7 @@ const { feed, badge, behind, other, status } = Object.fromEntries(
 
 function play() {
   // By default hls.js never wins back the time that a stall cost.
-  const hls = new Hls(replay ? {} : { maxLiveSyncPlaybackRate: 1.2 });
+  const hls = new Hls(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2 });
   let live = false;
 
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {

@@ -1,0 +1,170 @@
+// Package e2e tests real cells, as `kiteline up` starts them, with clients that
+// we did not write. It needs `make build` first, and ffmpeg and Chromium.
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/up"
+)
+
+const (
+	kiteline = "../bin/kiteline"
+	kitelab  = "../bin/kitelab"
+)
+
+// A cell is one `kiteline up`, with a demo room.
+type cell struct {
+	up.Cluster
+	t        *testing.T
+	dir      string
+	port     int
+	cmd      *exec.Cmd
+	operator *api.Client
+	demo     room.ID
+}
+
+// startCell starts a cell that lives as long as the test.
+func startCell(t *testing.T) *cell {
+	t.Helper()
+	c := &cell{t: t, dir: t.TempDir(), port: freePorts()}
+	t.Cleanup(func() {
+		c.stop()
+		if t.Failed() {
+			c.showLogs()
+		}
+	})
+	c.start()
+	return c
+}
+
+// freePorts picks a cell's first port, below the range of outgoing connections.
+func freePorts() int {
+	for {
+		port := 17_000 + 1200*rand.N(12) + 10*rand.N(6)
+		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			l.Close()
+			return port
+		}
+	}
+}
+
+func (c *cell) start() {
+	c.t.Helper()
+	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port), "--demo-rooms", "1")
+	c.cmd.Stdout, c.cmd.Stderr = c.t.Output(), c.t.Output()
+	if err := c.cmd.Start(); err != nil {
+		c.t.Fatalf("run `make build` first: %v", err)
+	}
+	eventually(c.t, "the cell to come up", c.reread)
+	c.operator = api.NewClient(c.API, c.AdminToken, nil)
+	c.demo = must(c.operator.Rooms(c.t.Context()))[0].ID
+}
+
+// reread refreshes the Cluster from the cell's file, and reports whether it is there.
+func (c *cell) reread() bool {
+	text, err := os.ReadFile(filepath.Join(c.dir, up.FileName))
+	return err == nil && json.Unmarshal(text, &c.Cluster) == nil
+}
+
+// stop presses Ctrl-C.
+func (c *cell) stop() {
+	if c.cmd.Process == nil || c.cmd.ProcessState != nil {
+		return
+	}
+	_ = c.cmd.Process.Signal(os.Interrupt)
+	if err := c.cmd.Wait(); err != nil {
+		c.t.Errorf("kiteline up: %v", err)
+	}
+}
+
+func (c *cell) pid(name string) int {
+	c.reread()
+	for _, n := range c.Nodes {
+		if n.Name == name {
+			return n.PID
+		}
+	}
+	panic("no node is called " + name)
+}
+
+func (c *cell) kill(name string) {
+	c.t.Logf("killing %s", name)
+	if err := syscall.Kill(c.pid(name), syscall.SIGKILL); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// file returns the URL of one file of a room's feed.
+func (c *cell) file(id room.ID, name string) string {
+	return fmt.Sprintf("%s/live/%s/%s", c.Edges[0], id, name)
+}
+
+func (c *cell) showLogs() {
+	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "*.log"))) {
+		text := must(os.ReadFile(path))
+		c.t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-2000):])
+	}
+}
+
+// download returns the body at url, which must be there.
+func download(t *testing.T, url string) []byte {
+	t.Helper()
+	status, body := request(t, http.MethodGet, url, "", "")
+	if status != http.StatusOK {
+		t.Fatalf("GET %s: %d %s", url, status, body)
+	}
+	return body
+}
+
+func request(t *testing.T, method, url, token, body string) (status int, answer []byte) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	r := must(http.NewRequestWithContext(ctx, method, url, bytes.NewReader([]byte(body))))
+	if token != "" {
+		r.Header.Set("Authorization", "Bearer "+token)
+	}
+	if body != "" {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	response, err := http.DefaultClient.Do(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	return response.StatusCode, must(io.ReadAll(response.Body))
+}
+
+// eventually waits for something that must happen, however slow the machine is.
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

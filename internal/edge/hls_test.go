@@ -1,0 +1,273 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+)
+
+// An origin is the ledger and the stores of one room, "r", in virtual time.
+type origin struct {
+	t      *testing.T
+	ledger *memory.Ledger
+	head   feed.Head
+	saved  sync.Map // feed.Ref to []byte
+	packs  uint64
+
+	reads, fetches       atomic.Int64
+	ledgerCut, storesCut atomic.Bool
+}
+
+func withOrigin(t *testing.T, test func(*origin)) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // lets what is in flight end
+		o := &origin{t: t, ledger: memory.New()}
+		o.head = feed.Head{Profile: feed.Standard, Anchors: []feed.Anchor{{At: clock.At(time.Now())}}, Init: o.save([]byte("init"))}
+		o.commit()
+		test(o)
+	})
+}
+
+func (o *origin) save(data []byte) feed.Ref {
+	o.packs++
+	ref := feed.Ref{Pack: feed.PackID{Writer: 1, Seq: o.packs}, Size: uint32(len(data))}
+	o.saved.Store(ref, data)
+	return ref
+}
+
+func (o *origin) commit() {
+	_, _ = o.ledger.Do(o.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("r"), o.head.Encode())}})
+}
+
+// mix commits some parts, each when a mixer would.
+func (o *origin) mix(parts int) {
+	for range parts {
+		time.Sleep(time.Until(o.head.CapturedAt(o.head.Next + 1).Add(550 * time.Millisecond).UTC()))
+		if page := o.head.NextPage(); page != nil {
+			o.head.Fold(o.save(page))
+		}
+		o.head.Recent = append(o.head.Recent, o.save(fmt.Appendf(nil, "<%d>", o.head.Next)))
+		o.head.Next++
+		o.commit()
+	}
+}
+
+// travel takes a millisecond, or for ever across a cut.
+func travel(ctx context.Context, cut *atomic.Bool) error {
+	for time.Sleep(time.Millisecond); cut.Load() && ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
+	o.reads.Add(1)
+	if err := travel(ctx, &o.ledgerCut); err != nil {
+		return ledger.Result{}, err
+	}
+	return o.ledger.Do(ctx, t)
+}
+
+func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	o.fetches.Add(1)
+	data, _ := o.saved.Load(ref)
+	return data.([]byte), travel(ctx, &o.storesCut)
+}
+
+type reply struct {
+	*httptest.ResponseRecorder
+	took time.Duration
+}
+
+// edge starts an edge, and returns a way to get files from under /live/.
+func (o *origin) edge() func(path string) reply {
+	s := &hls{heads: newHeads(o, func() clock.Time { return clock.At(time.Now()) }), cache: newCache(1<<20, o.fetch)}
+	go s.heads.follow(o.t.Context())
+	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
+	routes := s.routes()
+	return func(path string) reply {
+		w, start := httptest.NewRecorder(), time.Now()
+		routes.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/live/"+path, nil))
+		return reply{w, time.Since(start)}
+	}
+}
+
+func (o *origin) expect(r reply, status int, body string) {
+	o.t.Helper()
+	if r.Code != status || !strings.Contains(r.Body.String(), body) {
+		o.t.Errorf("want %d with %q, got %d after %v:\n%s", status, body, r.Code, r.took, r.Body)
+	}
+}
+
+func TestTheLivePlaylist(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(3)
+		const want = `#EXTM3U
+#EXT-X-VERSION:9
+#EXT-X-TARGETDURATION:1
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=2.2
+#EXT-X-PART-INF:PART-TARGET=0.53333
+#EXT-X-MEDIA-SEQUENCE:0
+#EXT-X-MAP:URI="init.mp4"
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:00.000Z
+#EXT-X-PART:DURATION=0.53333,URI="0.0.m4s",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.46667,URI="0.1.m4s"
+#EXTINF:1.000,
+0.m4s
+#EXT-X-PROGRAM-DATE-TIME:2000-01-01T00:00:01.000Z
+#EXT-X-PART:DURATION=0.53333,URI="1.0.m4s",INDEPENDENT=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="1.1.m4s"
+`
+		if diff := cmp.Diff(want, o.edge()("r/index.m3u8").Body.String()); diff != "" {
+			o.t.Error(diff)
+		}
+	})
+}
+
+func TestAnEndedRoomReplaysFromItsFirstSegment(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(100)
+		o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: 50, At: o.head.Anchors[0].At.Add(time.Hour)})
+		o.mix(100)
+		o.head.Ended = true
+		o.commit()
+
+		get := o.edge()
+		for file, segments := range map[string]int{"index.m3u8": window, "replay.m3u8": 100} {
+			var list m3u8.Media
+			if err := list.Unmarshal(get("r/" + file).Body.Bytes()); err != nil || !list.Endlist || len(list.Segments) != segments {
+				o.t.Fatalf("%s has %d segments, ended %v: %v", file, len(list.Segments), list.Endlist, err)
+			}
+			for i, segment := range list.Segments {
+				n := list.MediaSequence + i
+				o.expect(get("r/"+segment.URI), 200, fmt.Sprintf("<%d><%d>", 2*n, 2*n+1))
+			}
+		}
+		o.expect(get("r/replay.m3u8"), 200, "T01:00:00.000Z\n#EXTINF:1.000,\n50.m4s")
+		o.expect(get("r/index.m3u8?_HLS_msn=100&_HLS_part=0"), 200, endTag)
+		o.expect(get("r/100.0.m4s"), 404, "")
+	})
+}
+
+func TestStatusAndCaching(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(10)
+		get := o.edge()
+		for path, want := range map[string]string{
+			"r/index.m3u8":                        "200 " + never,
+			"r/replay.m3u8":                       "200 " + never,
+			"r/index.m3u8?_HLS_msn=4":             "200 " + briefly,
+			"r/init.mp4":                          "200 " + forever,
+			"r/4.m4s":                             "200 " + forever,
+			"r/4.1.m4s":                           "200 " + forever,
+			"r/index.m3u8?_HLS_msn=7&_HLS_part=0": "400 no-store",
+			"r/index.m3u8?_HLS_part=0":            "400 no-store",
+			"r/index.m3u8?_HLS_msn=-1":            "400 no-store",
+			"r/5.m4s":                             "404 no-store",
+			"r/5.1.m4s":                           "404 no-store",
+			"r/4.2.m4s":                           "404 no-store",
+			"r/04.m4s":                            "404 no-store",
+			"r/.m4s":                              "404 no-store",
+			"other/index.m3u8":                    "404 no-store",
+			"other/0.m4s":                         "404 no-store",
+			"R%2F/index.m3u8":                     "404 no-store",
+			"r/index.m3u8?_HLS_msn=6&_HLS_part=1": "503 no-store", // the feed has stalled
+			"r/5.0.m4s":                           "503 no-store",
+		} {
+			r := get(path)
+			if got := fmt.Sprint(r.Code, " ", r.Header().Get("Cache-Control")); got != want || r.Header().Get("Access-Control-Allow-Origin") != "*" {
+				o.t.Errorf("%s: want %s, got %d %v", path, want, r.Code, r.Header())
+			}
+		}
+	})
+}
+
+func TestACrowdCostsTheOriginWhatOneViewerDoes(t *testing.T) {
+	const parts = 60
+	for _, viewers := range []int{0, 1, 200} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			var crowd sync.WaitGroup
+			for range viewers {
+				crowd.Go(func() {
+					for part := range feed.Part(parts) {
+						o.expect(get(fmt.Sprintf("r/%d.%d.m4s", part.Segment(), part.Index())), 200, fmt.Sprintf("<%d>", part))
+						if late := time.Since(time.Date(2000, 1, 1, 0, 0, 0, 550e6, time.UTC).Add(feed.Standard.Start(part + 1))); late > 2*pollTick {
+							o.t.Errorf("part %d came %v after its commit", part, late)
+						}
+					}
+				})
+			}
+			o.mix(parts)
+			crowd.Wait()
+			watched := int64(min(viewers, 1))
+			if fetches, reads := o.fetches.Load(), o.reads.Load(); fetches != watched*parts || reads > watched*3*parts {
+				o.t.Errorf("%d viewers caused %d fetches and %d reads of the ledger", viewers, fetches, reads)
+			}
+		})
+	}
+}
+
+func TestAViewerWhoChangesEdgeSeesNoOlderFeed(t *testing.T) {
+	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=0", "r/replay.m3u8", "r/index.m3u8?_HLS_msn=9&_HLS_part=1"} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.mix(6)
+			o.expect(get("r/index.m3u8"), 200, "\n2.m4s")
+			o.mix(14) // watched elsewhere
+			o.expect(get(path), 200, "\n9.m4s")
+		})
+	}
+}
+
+func TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce(t *testing.T) {
+	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=2&_HLS_part=0", "r/1.m4s"} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.mix(4)
+			o.expect(get("r/index.m3u8"), 200, "")
+			o.ledgerCut.Store(true)
+			o.storesCut.Store(true)
+			o.mix(1)
+			o.expect(get(path), 503, "try another")
+			if again := get(path); again.Code != 503 || again.took > 200*time.Millisecond {
+				o.t.Errorf("%s: the next viewer got %d after %v", path, again.Code, again.took)
+			}
+
+			o.ledgerCut.Store(false)
+			o.storesCut.Store(false)
+			time.Sleep(2 * pollTick)
+			o.expect(get(path), 200, "")
+		})
+	}
+}
+
+func FuzzParseName(f *testing.F) {
+	f.Add("12.1.m4s")
+	f.Add("0.m4s")
+	f.Fuzz(func(t *testing.T, file string) {
+		first, last, ok := parseName(file)
+		want := fmt.Sprintf("%d.m4s", first.Segment())
+		if first == last {
+			want = fmt.Sprintf("%d.%d.m4s", first.Segment(), first.Index())
+		}
+		if ok && file != want {
+			t.Errorf("%q is a second name for %q", file, want)
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package room
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestAnEveningInARoom(t *testing.T) {
+	const ann, bob Speaker = 2, 3
+	var seats Seats
+	for i, step := range []struct {
+		by   Speaker
+		op   Op
+		who  Speaker
+		seat int
+		err  error
+	}{
+		{by: ann, op: Join, who: ann, err: ErrNotInvited},
+		{by: Host, op: Invite, seat: -1},
+		{by: Host, op: Invite, seat: -1},
+		{by: bob, op: Join, who: bob, seat: 1}, // the host's seat is kept for the host
+		{by: bob, op: Join, who: bob, err: ErrSeated},
+		{by: Host, op: Join, who: Host, seat: 0},
+		{by: Host, op: Mute, who: ann, err: ErrNotSeated},
+		{by: ann, op: Join, who: ann, seat: 2},
+
+		{by: ann, op: Kick, who: bob, err: ErrForbidden},
+		{by: ann, op: Mute, who: bob, err: ErrForbidden},
+		{by: ann, op: Invite, who: ann, err: ErrForbidden},
+		{by: ann, op: End, who: ann, err: ErrForbidden},
+
+		{by: ann, op: Mute, who: ann, seat: 2},
+		{by: ann, op: Unmute, who: ann, seat: 2},
+		{by: Host, op: Mute, who: ann, seat: 2},
+		{by: ann, op: Mute, who: ann, seat: 2}, // does not make the mute her own
+		{by: ann, op: Unmute, who: ann, err: ErrForbidden},
+
+		{by: bob, op: Leave, who: bob, seat: 1},
+		{by: bob, op: Join, who: bob, seat: 1},
+		{by: Host, op: Kick, who: bob, seat: 1},
+		{by: bob, op: Join, who: bob, err: ErrNotInvited},
+		{by: Host, op: Kick, who: Host, err: ErrKickHost},
+
+		{by: Host, op: End, seat: -1},
+		{by: Host, op: Join, who: Host, err: ErrEnded},
+	} {
+		next, event, err := seats.Apply(Change{Op: step.op, Speaker: step.who, By: step.by})
+		if !errors.Is(err, step.err) || event.Seat != step.seat {
+			t.Fatalf("step %d, %+v: got seat %d, %v", i, step, event.Seat, err)
+		}
+		seats = next
+	}
+}
+
+func TestATenthSpeakerIsRefused(t *testing.T) {
+	var seats Seats
+	for guests := 1; guests <= MaxSeats; guests++ {
+		invited, event, _ := seats.Apply(Change{Op: Invite, By: Host})
+		var err error
+		seats, _, err = invited.Apply(Change{Op: Join, Speaker: event.Speaker, By: event.Speaker})
+		if full := errors.Is(err, ErrFull); full != (guests == MaxSeats) {
+			t.Fatalf("guest %d: %v", guests, err)
+		}
+	}
+}
+
+func TestInvitationsLapseButNeverASeatedGuests(t *testing.T) {
+	seats, first, _ := Seats{}.Apply(Change{Op: Invite, By: Host})
+	seats, _, _ = seats.Apply(Change{Op: Join, Speaker: first.Speaker, By: first.Speaker})
+	for range 2 * MaxInvited {
+		seats, _, _ = seats.Apply(Change{Op: Invite, By: Host})
+	}
+	if len(seats.Invited) != MaxInvited || !seats.Admits(first.Speaker) || seats.Admits(first.Speaker+1) {
+		t.Fatalf("invited: %v", seats.Invited)
+	}
+}
+
+// Speakers rebuild the seats from the events, and the desk keeps old states.
+func TestEventsReplayAndOldStatesStayValid(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var seats, replayed Seats
+		for range rapid.IntRange(1, 200).Draw(t, "changes") {
+			before := seats
+			before.Invited = slices.Clone(seats.Invited)
+			next, event, err := seats.Apply(Change{
+				Op:      rapid.SampledFrom([]Op{Invite, Join, Join, Leave, Kick, Mute, Unmute}).Draw(t, "op"),
+				Speaker: Speaker(rapid.IntRange(0, 12).Draw(t, "speaker")),
+				By:      Speaker(rapid.IntRange(1, 2).Draw(t, "by")),
+			})
+			if !slices.Equal(seats.Invited, before.Invited) {
+				t.Fatalf("Apply changed the old state from %v to %v", before, seats)
+			}
+			if err == nil {
+				replayed, _, _ = replayed.Apply(event.Change())
+			}
+			if seats = next; !reflect.DeepEqual(seats, replayed) {
+				t.Fatalf("replay gives %+v, not %+v", replayed, seats)
+			}
+		}
+	})
+}
+
+func TestEveryOtherSeatHasASlotOfItsOwn(t *testing.T) {
+	for listener := range MaxSeats {
+		for slot := range Slots {
+			if source := SeatInSlot(listener, slot); source == listener || Slot(listener, source) != slot {
+				t.Errorf("seat %d gets seat %d in slot %d", listener, source, slot)
+			}
+		}
+	}
+}

@@ -1,0 +1,247 @@
+// Package up runs a whole cell on one machine, each node a process of its own,
+// for trying Kiteline out and for testing it.
+package up
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// Command is `kiteline up`.
+type Command struct {
+	Dir       string `default:"data" type:"path" help:"Where the cell keeps its disks, logs and cluster.json (${default})."`
+	DemoRooms int    `help:"Open this many rooms of synthetic speakers."`
+	Port      int    `default:"7000" help:"The first port (${default}). Each node takes the next hundred."`
+}
+
+// shape is the least that survives the death of any one node.
+var shape = []struct {
+	role  ledger.Role
+	count int
+}{{ledger.Control, 3}, {ledger.Relay, 2}, {ledger.Mixer, 2}, {ledger.Store, 3}, {ledger.Edge, 2}}
+
+const (
+	host         = "127.0.0.1"
+	portsPerNode = 100
+	// startTimeout is for a laptop that is busy with other things.
+	startTimeout = 90 * time.Second
+	// tokenLife is long, as the token lies beside the secret that could make another.
+	tokenLife = 365 * 24 * time.Hour
+)
+
+// FileName is the file, in the cell's folder, that holds its Cluster.
+const FileName = "cluster.json"
+
+// Cluster tells scripts how to reach a running cell.
+type Cluster struct {
+	API        []string `json:"api"`
+	Edges      []string `json:"edges"`
+	AdminToken string   `json:"admin_token"`
+	Nodes      []Node   `json:"nodes"`
+}
+
+// Node is one process of a Cluster.
+type Node struct {
+	Name string      `json:"name"`
+	Role ledger.Role `json:"role"`
+	PID  int         `json:"pid"`
+}
+
+// Validate refuses settings that cannot work.
+func (c *Command) Validate() error {
+	if c.DemoRooms < 0 {
+		return errors.New("--demo-rooms cannot be negative")
+	}
+	return nil
+}
+
+// Run keeps the cell running until ctx ends, and then leaves nothing running.
+func (c *Command) Run(ctx context.Context) error {
+	unlock, err := lock(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	secret, err := mesh.CreateSecret(c.secretFile())
+	if err != nil {
+		return err
+	}
+	cell := c.plan(token.ForOperator(secret, tokenLife))
+	_ = os.Remove(cell.file) // of a run that was killed
+	defer os.Remove(cell.file)
+
+	fmt.Fprintf(os.Stderr, "Starting %d nodes. Their disks and logs are in %s\n", len(cell.processes), c.Dir)
+	starting, failed := context.WithCancelCause(ctx)
+	defer failed(nil)
+	defer cell.start(failed)()
+
+	demo, err := c.open(starting, cell)
+	defer demo.close()
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := cell.publish(); err != nil {
+		return err
+	}
+	if len(demo.rooms) > 0 {
+		fmt.Printf("\nWatch the demo room at %s/watch/%s\n\n", cell.Edges[0], demo.rooms[0])
+	}
+	fmt.Fprintf(os.Stderr, "The cell is up. %s says how to reach it. Ctrl-C stops it.\n", cell.file)
+	<-ctx.Done()
+	return nil
+}
+
+// open waits for every node, and starts the demo rooms.
+func (c *Command) open(ctx context.Context, cell *cell) (*demo, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the cell did not come up in %v; see the logs in %s", startTimeout, c.Dir))
+	defer cancel()
+	d := newDemo(cell.Cluster, c.Dir)
+	err := poll(ctx, func() bool { return cell.ready(ctx, d.operator) })
+	if err == nil {
+		err = d.open(ctx, c.DemoRooms)
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return d, err
+}
+
+func (c *Command) secretFile() string { return filepath.Join(c.Dir, "secret") }
+
+// lock claims a cell's folder. The kernel lets go when the process ends.
+func lock(dir string) (unlock func() error, err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("another `kiteline up` is using %s; stop it, or choose another --dir", dir)
+	}
+	return f.Close, nil
+}
+
+// A cell is the processes that one Command looks after.
+type cell struct {
+	processes []*process
+	file      string
+
+	mu sync.Mutex
+	Cluster
+	published bool
+}
+
+func (c *Command) plan(adminToken string) *cell {
+	cl := &cell{file: filepath.Join(c.Dir, FileName), Cluster: Cluster{AdminToken: adminToken}}
+	var join []string
+	for _, s := range shape {
+		for i := range s.count {
+			name, port := fmt.Sprintf("%s-%d", s.role, i), c.Port+portsPerNode*len(cl.Nodes)
+			public := fmt.Sprintf("http://%s:%d", host, port+1)
+			switch s.role {
+			case ledger.Control:
+				cl.API, join = append(cl.API, public), append(join, fmt.Sprintf("%s:%d", host, port))
+			case ledger.Edge:
+				cl.Edges = append(cl.Edges, public)
+			}
+			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role})
+			debug := fmt.Sprintf("%s:%d", host, port+portsPerNode-1)
+			cl.processes = append(cl.processes, &process{name: name, debug: debug, log: filepath.Join(c.Dir, name+".log"), args: []string{
+				string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
+				"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
+			}})
+		}
+	}
+	for _, p := range cl.processes {
+		p.args = append(p.args, "--join", strings.Join(join, ","))
+	}
+	return cl
+}
+
+// start runs every process until the returned function is called. exited hears
+// of each one that ends before that.
+func (c *cell) start(exited func(error)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var all sync.WaitGroup
+	for i, p := range c.processes {
+		all.Go(func() { p.supervise(ctx, func(pid int) { c.started(i, pid) }, exited) })
+	}
+	return func() {
+		cancel()
+		all.Wait()
+	}
+}
+
+func (c *cell) started(i, pid int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Nodes[i].PID = pid
+	if c.published {
+		if err := c.write(); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
+	}
+}
+
+// ready reports whether every node answers, and control knows that it is up.
+// The ledger alone would not do: it remembers the nodes of the last run.
+func (c *cell) ready(ctx context.Context, operator *api.Client) bool {
+	if slices.ContainsFunc(c.processes, func(p *process) bool { return !p.ready(ctx) }) {
+		return false
+	}
+	nodes, err := operator.Nodes(ctx)
+	return err == nil && len(nodes) >= len(c.processes) &&
+		!slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State != string(ledger.Up) })
+}
+
+// publish writes the cell's file, and keeps it current from then on.
+func (c *cell) publish() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.published = true
+	return c.write()
+}
+
+func (c *cell) write() error {
+	text, err := json.MarshalIndent(c.Cluster, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.file+".new", append(text, '\n'), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(c.file+".new", c.file)
+}
+
+// poll returns once done reports true, or ctx has ended.
+func poll(ctx context.Context, done func() bool) error {
+	for !done() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	return nil
+}
