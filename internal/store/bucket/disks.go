@@ -2,23 +2,241 @@ package bucket
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// Disks is the Bucket that a cell's store nodes make together.
-type Disks struct{}
+// Disks is the [Bucket] that a cell's store nodes make together. A store that is
+// dead or slow costs a few calls one hedge, and is then passed over.
+type Disks struct {
+	mesh          *mesh.Mesh
+	mirror        *ledger.Mirror
+	writes, reads patience
+
+	mu    sync.Mutex
+	peers map[string]*peer
+}
 
 // Open returns a node's way to the stores. A node needs only one.
-func Open(n *node.Node) *Disks { return &Disks{} }
+func Open(n *node.Node) *Disks {
+	hedges := promauto.With(n.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "kiteline_bucket_hedges_total", Help: "Calls that went to another store because the first was late.",
+	}, []string{"call"})
+	return &Disks{
+		mesh: n.Mesh, mirror: n.Mirror, peers: map[string]*peer{},
+		// A viewer's buffer hides about 1.4 s, so both fit in it with ease. A write
+		// has two syncs in it, and is dear to repeat.
+		writes: patience{least: 150 * time.Millisecond, most: time.Second, hedges: hedges.WithLabelValues("write")},
+		reads:  patience{least: 50 * time.Millisecond, most: 400 * time.Millisecond, hedges: hedges.WithLabelValues("read")},
+	}
+}
 
-// Write implements [Bucket].
-func (d *Disks) Write(ctx context.Context, p pack.Pack) error { panic("unbuilt") }
+// patience says how long to wait for one store before trying the next. It
+// follows the usual time of a call, so that when every store is slow, hedging
+// does not double their load.
+type patience struct {
+	least, most time.Duration
+	usual       atomic.Int64
+	hedges      prometheus.Counter
+}
+
+func (p *patience) limit() time.Duration {
+	return min(p.most, max(p.least, 3*time.Duration(p.usual.Load())))
+}
+
+func (p *patience) note(took time.Duration) { p.usual.Add((int64(took) - p.usual.Load()) / 8) }
+
+func (d *Disks) peer(store ledger.Node) *peer {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p := d.peers[store.Name]
+	if p == nil || p.run < store.Run {
+		if p != nil {
+			p.retire()
+		}
+		p = newPeer(d.mesh, store)
+		d.peers[store.Name] = p
+	}
+	return p
+}
+
+// lineUp returns every store in the order in which to try them for a pack: those
+// that are up and trusted, the doubted, and last those that are not up, of which
+// it also returns the count.
+func (d *Disks) lineUp(id feed.PackID) (line []*peer, notUp int) {
+	var tiers [3][]ledger.Node
+	for _, s := range d.mirror.Nodes(ledger.Store) {
+		switch p := d.peer(s); {
+		case s.State != ledger.Up:
+			tiers[2] = append(tiers[2], s)
+		case !p.trusted():
+			tiers[1] = append(tiers[1], s)
+		default:
+			tiers[0] = append(tiers[0], s)
+		}
+	}
+	for _, tier := range tiers {
+		for _, s := range rank(id, tier) {
+			line = append(line, d.peer(s))
+		}
+	}
+	return line, len(tiers[2])
+}
+
+var errNoStores = errors.New("no store has joined the cell")
+
+// Write implements [Bucket]. It sends the pack once, to a store that passes it on
+// to the other two, because a mixer's CPU is the scarcest in the cell.
+func (d *Disks) Write(ctx context.Context, pk pack.Pack) error {
+	line, notUp := d.lineUp(pk.ID)
+	if len(line) == 0 {
+		return fmt.Errorf("write pack %s: %w", pk.ID, errNoStores)
+	}
+	need := min(Quorum, len(line))
+	homes := line[:max(need, min(Copies, len(line)-notUp))]
+
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var saved holders
+	err := d.writes.hedge(ctx, line, &tries, func(i int) (bool, error) {
+		if saved.has(line[i].name) {
+			return false, nil
+		}
+		var onward []string
+		for _, p := range homes[min(i+1, len(homes)):] {
+			onward = append(onward, p.name)
+		}
+		// A quorum may be put together from the answers of several tries.
+		told := 0
+		err := line[i].write(ctx, pk, onward, need, func(store string) {
+			if told++; saved.add(store) >= need && told < need {
+				cancel()
+			}
+		})
+		return saved.count() >= need, err
+	})
+	if count := saved.count(); count < need {
+		return fmt.Errorf("pack %s is on %d of the %d stores that it needs: %w", pk.ID, count, need, err)
+	}
+	return nil
+}
+
+// holders is the set of stores that have synced a pack.
+type holders struct {
+	mu    sync.Mutex
+	names []string
+}
+
+func (h *holders) add(name string) (count int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Contains(h.names, name) {
+		h.names = append(h.names, name)
+	}
+	return len(h.names)
+}
+
+func (h *holders) has(name string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Contains(h.names, name)
+}
+
+func (h *holders) count() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.names)
+}
 
 // Read implements [Bucket].
-func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) { panic("unbuilt") }
+func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	line, _ := d.lineUp(ref.Pack)
+	if len(line) == 0 {
+		return nil, fmt.Errorf("read from pack %s: %w", ref.Pack, errNoStores)
+	}
+	var found atomic.Pointer[[]byte]
+	// A late answer is cheaper to let in than a new stream is to open.
+	unhurried := context.WithoutCancel(ctx)
+	err := d.reads.hedge(ctx, line, new(sync.WaitGroup), func(i int) (bool, error) {
+		data, err := line[i].ask(unhurried, request{Verb: verbRead, Ref: ref})
+		if err != nil {
+			return false, err
+		}
+		if !ref.Proves(data) {
+			return false, fmt.Errorf("%s sent the wrong bytes", line[i].name)
+		}
+		found.Store(&data)
+		return true, nil
+	})
+	if data := found.Load(); data != nil {
+		return *data, nil
+	}
+	return nil, fmt.Errorf("no store can give %d bytes of pack %s now: %w", ref.Size, ref.Pack, err)
+}
 
-// Unreachable names the stores that have failed to answer lately.
-func (d *Disks) Unreachable() []string { panic("unbuilt") }
+// hedge calls try for one store of the line after another, each as soon as the
+// one before has failed or is late, until one reports that the work is done.
+func (p *patience) hedge(ctx context.Context, line []*peer, tries *sync.WaitGroup, try func(i int) (done bool, err error)) error {
+	type result struct {
+		done bool
+		err  error
+	}
+	results := make(chan result, len(line))
+	late := time.NewTimer(p.limit())
+	defer late.Stop()
+	var failures error
+	for started, ended := 0, 0; ended < len(line); {
+		if i := started; i < len(line) {
+			started++
+			late.Reset(p.limit())
+			tries.Go(func() {
+				began := time.Now()
+				done, err := try(i)
+				if done {
+					p.note(time.Since(began))
+				}
+				results <- result{done, err}
+			})
+		}
+		select {
+		case r := <-results:
+			if r.done {
+				return nil
+			}
+			ended, failures = ended+1, errors.Join(failures, r.err)
+		case <-late.C:
+			line[started-1].doubt()
+			p.hedges.Inc()
+		case <-ctx.Done():
+			return errors.Join(failures, ctx.Err())
+		}
+	}
+	return failures
+}
+
+// Unreachable names the stores that are up, yet do not answer this node.
+func (d *Disks) Unreachable() []string {
+	var names []string
+	for _, s := range d.mirror.Nodes(ledger.Store) {
+		if d.peer(s).unreachable() && s.State == ledger.Up {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}

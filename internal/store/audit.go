@@ -1,0 +1,211 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/disk"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// absentAfter is how long a store may be down before others take over its
+	// packs. A restart or an upgrade should move nothing.
+	absentAfter = 30 * time.Second
+	// restoreRate, in bytes a second, refills a disk several times faster than a
+	// busy cell filled it, and leaves it time for the packs that viewers wait for.
+	restoreRate = 200 << 20
+	// restorers keep the disk busy through each other's syncs.
+	restorers = 8
+)
+
+// An auditor brings the disk in line with the ledger, which says what is kept,
+// and with the packs' homes, which say where.
+type auditor struct {
+	*store
+	pace      *rate.Limiter
+	downSince map[string]time.Time
+	present   []ledger.Node
+}
+
+func newAuditor(s *store) *auditor {
+	return &auditor{store: s, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}}
+}
+
+func (a *auditor) audit(ctx context.Context) error {
+	writers, err := ledger.Writers(ctx, a.kv)
+	if err != nil {
+		return err
+	}
+	a.rollCall(time.Now())
+	wanting := 0
+	for _, w := range writers {
+		for first := uint64(0); first < w.Settled && ctx.Err() == nil; first += pack.ShelfSize {
+			shelf, end := pack.Shelf{Writer: w.ID, First: first}, min(first+pack.ShelfSize, w.Settled)
+			if !a.stock.startAudit(shelf, end) {
+				continue
+			}
+			missing, failure := a.auditShelf(ctx, shelf, end)
+			if wanting += missing; failure != nil {
+				a.stock.auditAgain(shelf)
+				err = cmp.Or(err, failure)
+			}
+		}
+	}
+	a.metrics.wanting.Set(float64(wanting))
+	return err
+}
+
+// rollCall finds the stores that count as homes.
+func (a *auditor) rollCall(now time.Time) {
+	present := slices.DeleteFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool {
+		if s.State != ledger.Down {
+			delete(a.downSince, s.Name)
+			return false
+		}
+		a.downSince[s.Name] = cmp.Or(a.downSince[s.Name], now)
+		return now.Sub(a.downSince[s.Name]) >= absentAfter
+	})
+	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
+		a.stock.auditAllAgain()
+	}
+	a.present = present
+}
+
+// auditShelf deals with the packs of a shelf before end, which are settled. It
+// returns how many it should have and could not get.
+func (a *auditor) auditShelf(ctx context.Context, shelf pack.Shelf, end uint64) (int, error) {
+	voids, err := ledger.Voids(ctx, a.kv, shelf.Writer, shelf.First, end)
+	if err != nil {
+		return 0, err
+	}
+	held, err := a.disk.List(shelf)
+	if err != nil {
+		return 0, err
+	}
+	var wanted, surplus []feed.PackID
+	for seq := shelf.First; seq < end; seq++ {
+		id := shelf.Pack(seq)
+		switch here := has(held, seq); {
+		case has(voids, seq):
+			if here {
+				err = errors.Join(err, a.delete(id, a.metrics.collected))
+			}
+		case a.stock.isDamaged(id):
+			wanted = append(wanted, id)
+		case here && !a.isHome(id):
+			surplus = append(surplus, id)
+		case !here && a.isHome(id):
+			wanted = append(wanted, id)
+		}
+	}
+	missing, failure := a.restoreAll(ctx, wanted)
+	return missing, errors.Join(err, failure, a.shed(ctx, shelf, surplus))
+}
+
+func has(sorted []uint64, seq uint64) bool {
+	_, found := slices.BinarySearch(sorted, seq)
+	return found
+}
+
+func (a *auditor) isHome(id feed.PackID) bool {
+	return slices.ContainsFunc(bucket.Homes(id, a.present), func(s ledger.Node) bool { return s.Name == a.name })
+}
+
+// restoreAll returns how many of the packs could not be restored, and the first reason.
+func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
+	var restored atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(restorers)
+	for _, id := range ids {
+		group.Go(func() error {
+			if err := a.restore(ctx, id); err != nil {
+				return fmt.Errorf("restore pack %s: %w", id, err)
+			}
+			restored.Add(1)
+			return nil
+		})
+	}
+	err := group.Wait()
+	if n := restored.Load(); n > 0 {
+		a.log.Info("restored packs from other stores", "packs", n, "first", ids[0])
+	}
+	return len(ids) - int(restored.Load()), err
+}
+
+func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
+	if free, _, err := a.disk.Space(); err == nil && free < pack.MaxSize {
+		return disk.ErrFull
+	}
+	data, err := a.peers.Fetch(ctx, id)
+	if err != nil {
+		return err
+	}
+	save := a.disk.Put
+	if a.stock.isDamaged(id) {
+		save = a.disk.Replace
+	}
+	if err := save(id, data); err != nil {
+		return err
+	}
+	a.stock.cleared(id)
+	a.metrics.restored.Inc()
+	return a.pace.WaitN(ctx, len(data))
+}
+
+// shed deletes the copies that were made while a home was away, or before it
+// joined. Stores may disagree on who is present, so one yields only to three
+// that hold the pack and outweigh it. The three weightiest holders never do.
+func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	holdings := a.survey(ctx, shelf)
+	var err error
+	for _, id := range ids {
+		homes := bucket.Homes(id, a.present)
+		lighter := func(s ledger.Node) bool { return bucket.Weight(id, s.Name) <= bucket.Weight(id, a.name) }
+		lacking := func(s ledger.Node) bool { return !has(holdings[s.Name], id.Seq) }
+		switch {
+		case len(homes) < bucket.Copies || slices.ContainsFunc(homes, lighter):
+		case slices.ContainsFunc(homes, lacking):
+			a.stock.auditAgain(shelf)
+		default:
+			err = errors.Join(err, a.delete(id, a.metrics.shed))
+		}
+	}
+	return err
+}
+
+// survey returns what each other store that is up and answers has on a shelf.
+func (s *store) survey(ctx context.Context, shelf pack.Shelf) map[string][]uint64 {
+	holdings := map[string][]uint64{}
+	for _, other := range s.mirror.Nodes(ledger.Store) {
+		if other.Name != s.name && other.State == ledger.Up {
+			if seqs, err := s.peers.List(ctx, other, shelf); err == nil {
+				holdings[other.Name] = seqs
+			}
+		}
+	}
+	return holdings
+}
+
+func (a *auditor) delete(id feed.PackID, count interface{ Inc() }) error {
+	if err := a.disk.Delete(id); err != nil {
+		return err
+	}
+	a.stock.cleared(id)
+	count.Inc()
+	return nil
+}

@@ -1,0 +1,51 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// These are the calls that stores make to each other.
+
+// Pass saves a pack on the named store.
+func (d *Disks) Pass(ctx context.Context, name string, pk pack.Pack) error {
+	store, ok := d.mirror.Node(name)
+	if !ok {
+		return fmt.Errorf("pass pack %s on: there is no store %s", pk.ID, name)
+	}
+	return d.peer(store).write(ctx, pk, nil, 1, func(string) {})
+}
+
+// List returns the sequence numbers of the packs that a store has on a shelf.
+func (d *Disks) List(ctx context.Context, store ledger.Node, shelf pack.Shelf) ([]uint64, error) {
+	body, err := d.peer(store).ask(ctx, request{Verb: verbList, Ref: feed.Ref{Pack: shelf.Pack(shelf.First)}})
+	var seqs []uint64
+	for ; len(body) >= 8; body = body[8:] {
+		seqs = append(seqs, order.Uint64(body))
+	}
+	return seqs, err
+}
+
+// Fetch returns a whole pack, verified. If every copy is damaged, it puts one
+// together from the entries that are sound in each.
+func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
+	line, _ := d.lineUp(id)
+	var best []byte
+	var failures error
+	for _, p := range line {
+		data, err := p.ask(ctx, request{Verb: verbFetch, Ref: feed.Ref{Pack: id}})
+		if err == nil {
+			best = pack.Mend(id, data, best)
+			if err = pack.Verify(id, best); err == nil {
+				return best, nil
+			}
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, fmt.Errorf("no store has a sound copy of pack %s now: %w", id, failures)
+}

@@ -1,0 +1,189 @@
+// Package disk keeps packs in a folder, a file for each:
+//
+//	packs/WRITER-FIRST/SEQ
+//
+// A file gets its name only after its bytes are synced, so a pack that is listed
+// is whole. There is no other state: a folder that comes back old or empty is
+// just a folder with fewer packs.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/singleflight"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// ErrFull says that a pack was refused for lack of space.
+var ErrFull = errors.New("the disk is full; free some space, or add a store")
+
+// A Disk is safe for concurrent use.
+type Disk struct {
+	packs, incoming string
+	keepFree        float64
+	puts            singleflight.Group
+	built           sync.Map // the shelves whose folders are known to be durable
+}
+
+// Open prepares dir. Packs are refused once under keepFree, a share of the file
+// system, is left.
+func Open(dir string, keepFree float64) (*Disk, error) {
+	d := &Disk{packs: filepath.Join(dir, "packs"), incoming: filepath.Join(dir, "incoming"), keepFree: keepFree}
+	err := errors.Join(
+		os.RemoveAll(d.incoming), os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700),
+		syncDir(dir), syncDir(filepath.Dir(dir)))
+	if err != nil {
+		return nil, fmt.Errorf("prepare %s for packs: %w", dir, err)
+	}
+	return d, nil
+}
+
+const shelfName = "%016x-%d"
+
+func (d *Disk) folder(s pack.Shelf) string {
+	return filepath.Join(d.packs, fmt.Sprintf(shelfName, s.Writer, s.First))
+}
+
+// Path returns the name of a pack's file.
+func (d *Disk) Path(id feed.PackID) string {
+	return filepath.Join(d.folder(pack.ShelfOf(id)), strconv.FormatUint(id.Seq, 10))
+}
+
+// Put returns nil once the pack would survive a loss of power. A copy that is
+// already there is left as it is.
+func (d *Disk) Put(id feed.PackID, data []byte) error {
+	_, err, _ := d.puts.Do(id.String(), func() (any, error) {
+		if _, err := os.Stat(d.Path(id)); err == nil {
+			// Whoever named it may have died before the name was synced.
+			return nil, d.syncShelf(pack.ShelfOf(id))
+		}
+		return nil, d.Replace(id, data)
+	})
+	return err
+}
+
+// Replace is Put for a pack whose copy is damaged. That stays until the new one is whole.
+func (d *Disk) Replace(id feed.PackID, data []byte) error {
+	if free, _, err := d.Space(); err == nil && free < int64(len(data)) {
+		return ErrFull
+	}
+	temp, err := d.writeTemp(data)
+	if err == nil {
+		defer os.Remove(temp) //nolint:errcheck // it is gone unless the rename failed
+		err = d.shelve(temp, id)
+	}
+	if errors.Is(err, syscall.ENOSPC) {
+		return ErrFull
+	}
+	return err
+}
+
+func (d *Disk) writeTemp(data []byte) (path string, err error) {
+	f, err := os.CreateTemp(d.incoming, "")
+	if err != nil {
+		return "", err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return "", errors.Join(err, os.Remove(f.Name()))
+	}
+	return f.Name(), nil
+}
+
+func (d *Disk) shelve(temp string, id feed.PackID) error {
+	shelf := pack.ShelfOf(id)
+	if err := os.MkdirAll(d.folder(shelf), 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(temp, d.Path(id)); err != nil {
+		return err
+	}
+	return d.syncShelf(shelf)
+}
+
+// syncShelf makes the names on a shelf durable, and the shelf's own.
+func (d *Disk) syncShelf(s pack.Shelf) error {
+	if _, ok := d.built.Load(s); !ok {
+		if err := syncDir(d.packs); err != nil {
+			return err
+		}
+		d.built.Store(s, true)
+	}
+	return syncDir(d.folder(s))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// ReadAt fills buf from a pack, unverified.
+func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
+	f, err := os.Open(d.Path(id))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = f.ReadAt(buf, int64(offset))
+	return err
+}
+
+// Get returns a whole pack, unverified.
+func (d *Disk) Get(id feed.PackID) ([]byte, error) { return os.ReadFile(d.Path(id)) }
+
+// Delete removes a pack. A loss of power may bring it back.
+func (d *Disk) Delete(id feed.PackID) error { return os.Remove(d.Path(id)) }
+
+// Shelves returns the shelves that have ever held a pack.
+func (d *Disk) Shelves() ([]pack.Shelf, error) {
+	entries, err := os.ReadDir(d.packs)
+	var shelves []pack.Shelf
+	for _, e := range entries {
+		var s pack.Shelf
+		if _, err := fmt.Sscanf(e.Name(), shelfName, &s.Writer, &s.First); err == nil {
+			shelves = append(shelves, s)
+		}
+	}
+	return shelves, err
+}
+
+// List returns, in order, the sequence numbers of the packs on a shelf.
+func (d *Disk) List(s pack.Shelf) ([]uint64, error) {
+	entries, err := os.ReadDir(d.folder(s))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var seqs []uint64
+	for _, e := range entries {
+		if seq, err := strconv.ParseUint(e.Name(), 10, 64); err == nil {
+			seqs = append(seqs, seq)
+		}
+	}
+	slices.Sort(seqs)
+	return seqs, err
+}
+
+// Space returns how many more bytes of packs fit, and the file system's size.
+func (d *Disk) Space() (free, size int64, err error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(d.packs, &stat); err != nil {
+		return 0, 0, fmt.Errorf("find the free space of %s: %w", d.packs, err)
+	}
+	size = int64(stat.Blocks * uint64(stat.Bsize))
+	return max(0, int64(stat.Bavail*uint64(stat.Bsize))-int64(d.keepFree*float64(size))), size, nil
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// A disk that syncs a pack within easyLag is far from its limit, and is
+	// believed to manage headroom times its load, whatever the first trial said.
+	easyLag  = 100 * time.Millisecond
+	headroom = 1.5
+	// smoothing is the weight of one beat's figures, which makes them about two
+	// seconds' average.
+	smoothing = 0.25
+)
+
+// A gauge follows how hard the disk works. Rates are in bytes a second.
+type gauge struct {
+	mu             sync.Mutex
+	capacity, load float64
+	lag            time.Duration
+
+	since        time.Time
+	bytes, packs int
+	spent        time.Duration
+}
+
+func (g *gauge) note(bytes int, took time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.bytes, g.packs, g.spent = g.bytes+bytes, g.packs+1, g.spent+took
+}
+
+func (g *gauge) read(now time.Time) ledger.Beat {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if elapsed := now.Sub(g.since); elapsed >= ledger.Store.BeatInterval()/2 {
+		g.load += smoothing * (float64(g.bytes)/elapsed.Seconds() - g.load)
+		g.lag += time.Duration(smoothing * float64(g.spent/time.Duration(max(g.packs, 1))-g.lag))
+		g.since, g.bytes, g.packs, g.spent = now, 0, 0, 0
+	}
+	if g.lag < easyLag {
+		g.capacity = max(g.capacity, headroom*g.load)
+	}
+	return ledger.Beat{Capacity: g.capacity, Load: g.load, Lag: g.lag}
+}
+
+// report returns the store's beat. A disk that cannot say how full it is counts as full.
+func (s *store) report() ledger.Beat {
+	beat := s.gauge.read(time.Now())
+	beat.DiskFree, beat.DiskSize, _ = s.disk.Space()
+	beat.Unreachable = s.peers.Unreachable()
+	s.metrics.free.Set(float64(beat.DiskFree))
+	return beat
+}
+
+type metrics struct {
+	saved, served, scrubbed   prometheus.Counter
+	refused, damaged          prometheus.Counter
+	restored, collected, shed prometheus.Counter
+	wanting, free             prometheus.Gauge
+	syncs                     prometheus.Histogram
+}
+
+func newMetrics(r prometheus.Registerer) metrics {
+	const prefix = "kiteline_store_"
+	with := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	return metrics{
+		saved:     counter("saved_bytes", "Bytes of new packs synced."),
+		served:    counter("served_bytes", "Bytes read for edges."),
+		scrubbed:  counter("scrubbed_bytes", "Bytes read back to look for damage."),
+		refused:   counter("refused_packs", "Packs refused because the disk was full, failing or too far behind."),
+		damaged:   counter("damaged_packs", "Packs found damaged on the disk."),
+		restored:  counter("restored_packs", "Missing or damaged packs copied from other stores."),
+		collected: counter("collected_packs", "Packs deleted because they can never be committed."),
+		shed:      counter("shed_packs", "Surplus copies deleted because three other stores hold them."),
+		wanting:   gauge("wanting_packs", "Committed packs that belong here and could not be restored in the last audit."),
+		free:      gauge("free_bytes", "Space left for packs."),
+		syncs: with.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "save_seconds", Help: "Time to write and sync a pack.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
+		}),
+	}
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// Rot comes in company, so the scrubber strolls until it or a read meets some,
+// and then goes over the whole disk at a run. Both are in bytes a second. The
+// stroll covers 0.7 TB a day, and costs too little to measure.
+const (
+	strollRate = 8 << 20
+	runRate    = 400 << 20
+)
+
+// A scrubber reads the disk over and over, for damage that no viewer has met yet.
+type scrubber struct {
+	*store
+	pace *rate.Limiter
+	// finds is the stock's count of damage when the last pass began.
+	finds int
+}
+
+func newScrubber(s *store) *scrubber {
+	return &scrubber{store: s, pace: rate.NewLimiter(strollRate, pack.MaxSize)}
+}
+
+// scrub makes one pass, at a run if damage has been found since the last began.
+func (s *scrubber) scrub(ctx context.Context) error {
+	finds := s.stock.damageFound()
+	running := finds > s.finds
+	s.finds = finds
+	if s.pace.SetLimit(strollRate); running {
+		s.pace.SetLimit(runRate)
+	}
+	shelves, err := s.disk.Shelves()
+	if err != nil {
+		return err
+	}
+	for _, shelf := range shelves {
+		seqs, err := s.disk.List(shelf)
+		if err != nil {
+			return err
+		}
+		for _, seq := range seqs {
+			if err := s.pace.WaitN(ctx, min(s.check(shelf.Pack(seq)), pack.MaxSize)); err != nil {
+				return err
+			}
+			if !running && s.stock.damageFound() > finds {
+				return nil
+			}
+		}
+		// This is how a file that has vanished from under us is noticed.
+		s.stock.auditAgain(shelf)
+	}
+	return nil
+}
+
+// check verifies a pack on the disk, leaves it to the auditor if it is damaged,
+// and returns how many bytes it read.
+func (s *store) check(id feed.PackID) int {
+	if s.stock.isDamaged(id) {
+		return 0
+	}
+	data, err := s.disk.Get(id)
+	if err == nil {
+		err = pack.Verify(id, data)
+	}
+	s.metrics.scrubbed.Add(float64(len(data)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.stock.spoiled(id) {
+		s.metrics.damaged.Inc()
+		s.warn("found a damaged pack, and will restore it; if this goes on, replace the disk", err)
+	}
+	return len(data)
+}

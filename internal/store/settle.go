@@ -1,0 +1,47 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// graceRounds is how long a pack may stay uncommitted, at least, before it is
+// made void. A mixer needs a tenth of a second. Rounds count only while the
+// ledger answers, and if the guess is wrong the parts are mixed again.
+const graceRounds = 5
+
+// A settler has the ledger decide the fate of the packs that it knows of. Every
+// store has one, and whichever comes first does the work.
+type settler struct {
+	*store
+	// sightings holds, for each writer with unsettled packs, how far they reached
+	// in the last rounds, oldest first.
+	sightings map[uint64][]uint64
+}
+
+func newSettler(s *store) *settler { return &settler{s, map[uint64][]uint64{}} }
+
+func (s *settler) settle(ctx context.Context) error {
+	writers, err := ledger.Writers(ctx, s.kv)
+	for _, w := range writers {
+		reach := s.stock.reachOf(w.ID)
+		if n := len(w.Marked); n > 0 {
+			reach = max(reach, w.Marked[n-1]+1)
+		}
+		if reach <= w.Settled {
+			delete(s.sightings, w.ID)
+			continue
+		}
+		seen := s.sightings[w.ID]
+		if seen == nil {
+			seen = make([]uint64, graceRounds)
+		}
+		// Even a marked pack waits a round. By then its third copy has landed, or its
+		// writer has disowned it.
+		err = errors.Join(err, ledger.Settle(ctx, s.kv, w, seen[graceRounds-1], seen[0]))
+		s.sightings[w.ID] = append(seen[1:], reach)
+	}
+	return err
+}
