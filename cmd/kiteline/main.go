@@ -19,7 +19,8 @@ type cli struct {
 
 	Up up.Command `cmd:"" help:"Run a whole cell on this machine."`
 
-	Edge edgeCmd `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
+	Store storeCmd `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
+	Edge  edgeCmd  `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 
 	Secret secretCmd `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
 }

@@ -7,11 +7,21 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store"
 )
 
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
 	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+}
+
+type storeCmd struct {
+	node.Flags
+	store.Config
+}
+
+func (c *storeCmd) Run(ctx context.Context) error {
+	return play(ctx, ledger.Store, c.Flags, c.Config, store.Run)
 }
 
 type edgeCmd struct {

@@ -18,7 +18,13 @@ func (d *Disks) Pass(ctx context.Context, name string, pk pack.Pack) error {
 	if !ok {
 		return fmt.Errorf("pass pack %s on: there is no store %s", pk.ID, name)
 	}
-	return d.peer(store).write(ctx, pk, nil, 1, func(string) {})
+	var holder string
+	err := d.peer(store).write(ctx, pk, nil, 1, func(store string) { holder = store })
+	if err == nil && holder != name {
+		// One disk must never count as two.
+		return fmt.Errorf("pass pack %s on: the address of %s now belongs to %s", pk.ID, name, holder)
+	}
+	return err
 }
 
 // List returns the sequence numbers of the packs that a store has on a shelf.

@@ -27,7 +27,7 @@ const (
 // A peer is the way to one run of one store.
 type peer struct {
 	name, addr string
-	run        int64
+	run        uint64
 	mesh       *mesh.Mesh
 	places     chan struct{}
 	// retired ends with the store's run, and every call with it.
