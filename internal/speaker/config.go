@@ -47,8 +47,8 @@ type Link interface {
 	DialSignaling(ctx context.Context, network, address string) (net.Conn, error)
 }
 
-// A Frame names one picture, or one packet of sound. Each speaker numbers each
-// kind by time, so a silence leaves a gap in the numbers.
+// A Frame names one picture, or one packet of sound, by the Index of its stamp.
+// Sound is numbered by time, so a silence leaves a gap in the numbers.
 type Frame struct {
 	Speaker room.Speaker
 	Kind    rtc.Kind

@@ -1,15 +1,115 @@
 package speaker
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
 
-// A Pool runs speakers on a few loops.
-type Pool struct{}
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/rtc"
+)
 
-// NewPool starts loops goroutines. One carries some hundreds of speakers.
-func NewPool(loops int) (*Pool, error) { panic("unbuilt") }
+// A Pool runs speakers on a few loops. It is safe for concurrent use.
+type Pool struct {
+	loops []*loop
+	stop  chan struct{}
+	ended sync.WaitGroup
 
-// Speak runs one speaker until ctx ends.
-func (p *Pool) Speak(ctx context.Context, cfg Config) error { panic("unbuilt") }
+	mu sync.Mutex // guards each loop's load
+}
 
-// Close stops the loops.
-func (p *Pool) Close() { panic("unbuilt") }
+// NewPool starts loops goroutines, or one. Each can carry about 800 speakers of
+// the standard profile.
+func NewPool(loops int) (*Pool, error) {
+	identity, err := rtc.NewIdentity()
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{stop: make(chan struct{})}
+	for range max(1, loops) {
+		l, err := newLoop(identity, p.stop)
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
+		p.loops = append(p.loops, l)
+		p.ended.Go(l.run)
+	}
+	return p, nil
+}
+
+// Close stops the loops, and with them every speaker.
+func (p *Pool) Close() {
+	close(p.stop)
+	p.ended.Wait()
+}
+
+// Speak runs one speaker, who must have a seat. It returns nil when ctx ends or
+// the Pool closes, and also, unless the speaker is stubborn, when it is kicked or
+// the room ends. It returns an error if signaling refuses the token, or if no
+// socket can be had. It rides out every other failure.
+func (p *Pool) Speak(ctx context.Context, cfg Config) error {
+	if len(cfg.Control) == 0 || !cfg.Profile.Valid() {
+		return fmt.Errorf("speaker %d of room %s needs a control node's URL and a profile", cfg.Speaker, cfg.Room)
+	}
+	cfg.Link, cfg.Observer = cmp.Or[Link](cfg.Link, perfect{}), cmp.Or[Observer](cfg.Observer, Unobserved{})
+	running, end := context.WithCancelCause(ctx)
+	l := p.lease()
+	defer p.release(l)
+	s := newSpeaker(running, end, l, cfg)
+
+	l.post(func() { l.add(s) })
+	err := s.control.Follow(running, cfg.Room, func(signal api.Signal) { s.post(func() { s.hear(signal) }) })
+	if cfg.Stubborn && (err == nil || api.CodeOf(err) == api.NotInvited) {
+		<-running.Done()
+	}
+	end(cmp.Or(err, errStopped))
+	l.call(func() { l.remove(s) })
+
+	if err = context.Cause(running); ctx.Err() != nil || errors.Is(err, errStopped) {
+		return nil
+	}
+	return fmt.Errorf("speaker %d of room %s: %w", cfg.Speaker, cfg.Room, err)
+}
+
+var errStopped = errors.New("stopped")
+
+func (p *Pool) lease() *loop {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := slices.MinFunc(p.loops, func(a, b *loop) int { return a.load - b.load })
+	l.load++
+	return l
+}
+
+func (p *Pool) release(l *loop) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.load--
+}
+
+// signaling carries one speaker's HTTP over its link, and tells its observer.
+type signaling struct {
+	http.Transport
+	speaker *speaker
+}
+
+func newSignaling(s *speaker) *http.Client {
+	return &http.Client{Transport: &signaling{speaker: s, Transport: http.Transport{
+		DialContext: s.Link.DialSignaling,
+		// Offers are rare, and a connection kept for the next would take a file at both ends.
+		DisableKeepAlives: true,
+		ReadBufferSize:    1 << 10,
+		WriteBufferSize:   1 << 10,
+	}}}
+}
+
+func (t *signaling) RoundTrip(r *http.Request) (*http.Response, error) {
+	s := t.speaker
+	s.post(func() { s.Observer.Requested(r.URL.Host, s.loop.wall) })
+	return t.Transport.RoundTrip(r)
+}

@@ -6,8 +6,9 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 )
 
-// maxPayload leaves a byte of the profiles' 1,200 for appendSEI's rounding.
-const maxPayload = 1199
+// maxPayload leaves, of the profiles' 1,200 bytes, one for appendSEI's rounding and
+// twelve for the head of a parity packet.
+const maxPayload = 1187
 
 // A camera's note opens with one of these.
 const onlyPadding, stamped = 0, 1

@@ -1,0 +1,246 @@
+package speaker
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// consentInterval is the wait between checks while all is well.
+	consentInterval = 2500 * time.Millisecond
+	// probeInterval is the wait when a check is unanswered, or when we are away from
+	// the primary and want to know how it is.
+	probeInterval = 200 * time.Millisecond
+	// unsteadyGap is a silence that restarts the primary's probation.
+	unsteadyGap = 5 * probeInterval
+	// abandonAfter is the silence after which the relay is sent a new offer. It is
+	// longer than the pauses and cuts that a connection can simply outlast.
+	abandonAfter = 12 * time.Second
+	// A failed offer is retried within a time that doubles between these.
+	minBackoff, maxBackoff = 500 * time.Millisecond, 8 * time.Second
+)
+
+// A connection is one attempt to reach one relay: an offer, a check, a handshake,
+// then media. When it fails, a new one takes its place.
+type connection struct {
+	speaker *speaker
+	post    room.Post
+	offerAt clock.Time
+	backoff time.Duration
+	closed  bool
+
+	ours      rtc.Credentials
+	relay     rtc.Answer
+	socket    *rtc.Socket // nil until the relay has answered the offer
+	id        int         // the socket's, at the loop's poller
+	handshake *rtc.Handshake
+	cipher    *rtc.Cipher // nil until the handshake is done
+
+	checkAt   clock.Time
+	roundTrip time.Duration
+	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
+	heard, fed                      clock.Time
+	steadySince, promotedAt, leftAt clock.Time
+
+	uplink   uplink
+	downlink downlink
+}
+
+func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
+	return &connection{speaker: s, post: post, offerAt: offerAt, backoff: minBackoff, uplink: newUplink(s.random)}
+}
+
+// later is speaker.post for work that dies with the connection.
+func (c *connection) later(f func(now clock.Time)) {
+	c.speaker.post(func() {
+		if !c.closed {
+			f(c.speaker.loop.now)
+		}
+	})
+}
+
+func (c *connection) close() {
+	c.closed = true
+	c.speaker.loop.shut(c)
+	if c.handshake != nil {
+		c.handshake.Close()
+	}
+}
+
+// fail replaces the connection with a fresh attempt, after a wait that is drawn,
+// so that speakers who failed together do not return together.
+func (c *connection) fail(now clock.Time, err error) {
+	s := c.speaker
+	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.post.Node, "err", err)
+	c.close()
+	retry := newConnection(s, c.post, now.Add(c.backoff/2+s.within(c.backoff/2)))
+	retry.backoff = min(2*c.backoff, maxBackoff)
+	for i := range s.conns {
+		if s.conns[i] == c {
+			s.conns[i] = retry
+		}
+	}
+}
+
+func (c *connection) step(now clock.Time) (next clock.Time) {
+	switch {
+	case c.socket == nil && c.offerAt <= now:
+		c.offerAt = never
+		c.offer()
+		return never
+	case c.socket == nil:
+		return c.offerAt
+	case now.Sub(c.heard) > abandonAfter:
+		c.fail(now, errors.New("it has stopped answering"))
+		return now
+	case c.checkAt <= now:
+		c.check(now)
+	}
+	next = c.checkAt
+	if c.cipher != nil {
+		next = min(next, c.askForRepair(now))
+	}
+	if c == c.speaker.active {
+		next = min(next, c.report(now))
+	}
+	return next
+}
+
+func (c *connection) offer() {
+	s := c.speaker
+	if s.seats.Find(s.Speaker) < 0 && s.dismissed(s.Speaker) {
+		return
+	}
+	go func() {
+		ours := rtc.NewCredentials()
+		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, rtc.SpeakerOffer(ours, s.loop.identity))
+		var relay rtc.Answer
+		if err == nil && answer.Relay != c.post {
+			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another post than signaling names"}
+		}
+		if err == nil {
+			relay, err = rtc.ParseAnswer(answer.SDP)
+		}
+		c.later(func(now clock.Time) {
+			if err != nil {
+				c.fail(now, err)
+				return
+			}
+			c.ours, c.relay, c.heard, c.steadySince = ours, relay, now, now
+			c.bind(now)
+		})
+	}()
+}
+
+func (c *connection) bind(now clock.Time) {
+	c.checkAt = now
+	if err := c.speaker.loop.open(c); err != nil {
+		c.speaker.end(err)
+	}
+}
+
+// promoted waives the probation of a relay that the placement has just made primary.
+func (c *connection) promoted(now clock.Time) {
+	c.checkAt, c.promotedAt = now, now
+}
+
+// trusted reports whether a primary has earned our return: it has answered all
+// through its probation, or once since it was promoted, if we have not left it since.
+func (c *connection) trusted() bool {
+	return c.heard.Sub(c.steadySince) >= probation || c.heard > c.promotedAt && c.promotedAt > c.leftAt
+}
+
+// check sends a binding request. Its transaction is the time, so the answer shows
+// the round trip and nothing has to be remembered.
+func (c *connection) check(now clock.Time) {
+	var id rtc.Transaction
+	binary.BigEndian.PutUint64(id[:], uint64(now))
+	c.send(rtc.Check(c.ours, c.relay.Credentials, id))
+	c.checkAt = now.Add(probeInterval)
+}
+
+func (c *connection) checked(now clock.Time, id rtc.Transaction) {
+	s := c.speaker
+	trip := now.Sub(clock.Time(binary.BigEndian.Uint64(id[:])))
+	if c.handshake == nil {
+		c.roundTrip = trip
+		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
+	}
+	c.roundTrip += (trip - c.roundTrip) / 4
+
+	if now.Sub(c.heard) > unsteadyGap {
+		c.steadySince = now
+	}
+	c.heard = now
+	if c == s.active || c.post != s.relays.Primary {
+		c.checkAt = now.Add(consentInterval - s.within(consentInterval/5))
+	}
+	s.loop.wake(s, now)
+}
+
+func (c *connection) sendFlight(datagram []byte) { c.later(func(clock.Time) { c.send(datagram) }) }
+
+func (c *connection) secured(cipher *rtc.Cipher, err error) {
+	c.later(func(now clock.Time) {
+		if err != nil {
+			c.fail(now, err)
+			return
+		}
+		c.cipher, c.heard, c.backoff = cipher, now, minBackoff
+	})
+}
+
+func (c *connection) send(datagram []byte) { c.speaker.loop.send(c, datagram) }
+
+func (c *connection) sendRTCP(messages []byte) {
+	l := c.speaker.loop
+	l.sealed = c.cipher.SealRTCP(l.sealed[:0], messages)
+	c.send(l.sealed)
+}
+
+func (c *connection) receive(now clock.Time, datagram []byte) {
+	switch protocol := rtc.Classify(datagram); {
+	case protocol == rtc.STUN:
+		if id, ok := rtc.Checked(datagram, c.relay.Credentials); ok {
+			c.checked(now, id)
+		}
+	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
+		c.handshake.Feed(datagram)
+	case protocol == rtc.RTP && c.cipher != nil:
+		if p, ok := c.cipher.OpenRTP(datagram); ok {
+			c.heard, c.fed = now, now
+			c.receiveMedia(now, p)
+		}
+	case protocol == rtc.RTCP && c.cipher != nil:
+		if messages, ok := c.cipher.OpenRTCP(datagram); ok {
+			c.heard, c.fed = now, now
+			c.receiveMessages(now, messages)
+		}
+	}
+}
+
+func (c *connection) receiveMessages(now clock.Time, messages []byte) {
+	s := c.speaker
+	for m := range rtc.Messages(messages) {
+		switch m.Type {
+		case rtc.Nack:
+			c.resend(m)
+		case rtc.KeyframeRequest:
+			s.Observer.AskedForKeyframe(s.loop.wall)
+			s.studio.camera.RequestKeyframe()
+		case rtc.ReceiverReport:
+			c.uplink.learn(m.Reception)
+		case rtc.SenderReport:
+			if slot, kind, ok := rtc.SlotOf(m.SSRC); ok {
+				c.track(slot, kind).receiver.NoteReport(now, m)
+			}
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package speaker
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// tick is the grain of the emulated links. Nothing is delivered early, so each
+	// passage is on average half a tick longer than was asked for.
+	tick = time.Millisecond
+	// wheelSize covers any but an absurd delay. A longer one goes round again.
+	wheelSize = 2048
+	// inboxSize is how many signals, answers and handshake flights may wait for the
+	// loop. Their goroutines wait for room.
+	inboxSize = 1024
+	// readBatch is more than a relay sends one listener in a tick.
+	readBatch = 8
+	// clockEvery is how many datagrams are handled between readings of the clock,
+	// so that a busy tick does not stamp its last as early as its first.
+	clockEvery = 32
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// A loop owns speakers, their sockets, and the datagrams that are on their
+// links. Other goroutines reach these only through post.
+type loop struct {
+	identity *rtc.Identity
+	inbox    chan func()
+	stop     <-chan struct{}
+	stopped  chan struct{}
+	load     int
+
+	// now and wall are the same moment.
+	now        clock.Time
+	wall, born time.Time
+
+	speakers []*speaker
+	wakes    []clock.Time // when each speaker is next to be stepped
+
+	poller  *rtc.Poller
+	batch   *rtc.Batch
+	watched []*connection // by the id that the poller knows
+	freeIDs []int
+
+	wheel   [wheelSize][]passage
+	turned  int64 // the last tick whose passages have been delivered
+	buffers [][]byte
+
+	// These are scratch space.
+	sealed, plain []byte
+	missing       []rtc.Seq
+	receptions    []rtc.Reception
+}
+
+// A passage is a datagram on its way through a link.
+type passage struct {
+	conn    *connection
+	data    []byte
+	tick    int64
+	inbound bool
+}
+
+func newLoop(identity *rtc.Identity, stop <-chan struct{}) (*loop, error) {
+	poller, err := rtc.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	l := &loop{
+		identity: identity, inbox: make(chan func(), inboxSize), stop: stop, stopped: make(chan struct{}),
+		born: time.Now(), poller: poller, batch: rtc.NewBatch(readBatch),
+	}
+	l.readClock()
+	l.turned = int64(l.now) / int64(tick)
+	return l, nil
+}
+
+func (l *loop) readClock() {
+	age := time.Since(l.born)
+	l.now, l.wall = clock.At(l.born).Add(age), l.born.Add(age)
+}
+
+func (l *loop) wallAt(t clock.Time) time.Time { return l.wall.Add(t.Sub(l.now)) }
+
+// post runs f on the loop, unless that has stopped.
+func (l *loop) post(f func()) {
+	select {
+	case l.inbox <- f:
+	case <-l.stopped:
+	}
+}
+
+// call is like post, and waits for f.
+func (l *loop) call(f func()) {
+	done := make(chan struct{})
+	l.post(func() { f(); close(done) })
+	select {
+	case <-done:
+	case <-l.stopped:
+	}
+}
+
+func (l *loop) run() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			l.turn()
+		case <-l.stop:
+			l.close()
+			return
+		}
+	}
+}
+
+func (l *loop) close() {
+	for len(l.speakers) > 0 {
+		l.remove(l.speakers[0])
+	}
+	_ = l.poller.Close()
+	close(l.stopped)
+}
+
+func (l *loop) turn() {
+	l.readClock()
+	for range len(l.inbox) {
+		(<-l.inbox)()
+	}
+	for _, id := range l.poller.Ready() {
+		c := l.watched[id]
+		datagrams := c.socket.Read(l.batch)
+		l.readClock()
+		for _, d := range datagrams {
+			if d.Addr == c.relay.Addr {
+				delays, n := c.speaker.Link.Receive(l.wall, len(d.Data))
+				l.launch(c, d.Data, true, delays[:n])
+			}
+		}
+	}
+	for last := int64(l.now) / int64(tick); l.turned < last; {
+		l.turned++
+		l.deliver()
+	}
+	for i, wake := range l.wakes {
+		if wake <= l.now {
+			l.readClock()
+			l.wakes[i] = l.speakers[i].step(l.now)
+		}
+	}
+}
+
+// send puts a copy of a datagram on the connection's link.
+func (l *loop) send(c *connection, data []byte) {
+	delays, n := c.speaker.Link.Send(l.wall, len(data))
+	l.launch(c, data, false, delays[:n])
+}
+
+func (l *loop) launch(c *connection, data []byte, inbound bool, delays []time.Duration) {
+	for _, delay := range delays {
+		var buffer []byte
+		if n := len(l.buffers) - 1; n >= 0 {
+			buffer, l.buffers = l.buffers[n], l.buffers[:n]
+		}
+		due := max(l.turned+1, int64(l.now.Add(delay+tick-1))/int64(tick))
+		slot := &l.wheel[due%wheelSize]
+		*slot = append(*slot, passage{c, append(buffer[:0], data...), due, inbound})
+	}
+}
+
+// deliver ends the passages of the tick l.turned.
+func (l *loop) deliver() {
+	slot := &l.wheel[l.turned%wheelSize]
+	for i := 0; i < len(*slot); i++ {
+		if i%clockEvery == 0 {
+			l.readClock()
+		}
+		switch p := (*slot)[i]; {
+		case p.tick > l.turned:
+			continue
+		case p.conn.socket == nil:
+		case p.inbound:
+			p.conn.receive(l.now, p.data)
+		default:
+			p.conn.socket.Write([]rtc.Datagram{{Addr: p.conn.relay.Addr, Data: p.data}})
+		}
+		l.buffers = append(l.buffers, (*slot)[i].data)
+	}
+	*slot = slices.DeleteFunc(*slot, func(p passage) bool { return p.tick <= l.turned })
+}
+
+func (l *loop) add(s *speaker) {
+	s.index = len(l.speakers)
+	l.speakers, l.wakes = append(l.speakers, s), append(l.wakes, never)
+	s.start(l.now)
+}
+
+func (l *loop) remove(s *speaker) {
+	last := len(l.speakers) - 1
+	l.speakers[last].index = s.index
+	l.speakers[s.index], l.wakes[s.index] = l.speakers[last], l.wakes[last]
+	l.speakers, l.wakes = slices.Delete(l.speakers, last, last+1), l.wakes[:last]
+	s.close()
+}
+
+// wake has s stepped by t.
+func (l *loop) wake(s *speaker, t clock.Time) { l.wakes[s.index] = min(l.wakes[s.index], t) }
+
+// open gives a connection a socket on a fresh port.
+func (l *loop) open(c *connection) error {
+	local := netip.IPv6Unspecified()
+	if c.relay.Addr.Addr().Is4() {
+		local = netip.IPv4Unspecified()
+	}
+	socket, err := rtc.Listen(netip.AddrPortFrom(local, 0))
+	if err != nil {
+		return err
+	}
+	l.shut(c)
+	if len(l.freeIDs) == 0 {
+		l.freeIDs, l.watched = append(l.freeIDs, len(l.watched)), append(l.watched, nil)
+	}
+	last := len(l.freeIDs) - 1
+	c.socket, c.id, l.freeIDs = socket, l.freeIDs[last], l.freeIDs[:last]
+	l.watched[c.id] = c
+	return l.poller.Add(socket, c.id)
+}
+
+// shut closes a connection's socket, if it has one.
+func (l *loop) shut(c *connection) {
+	if c.socket != nil {
+		l.poller.Remove(c.socket)
+		_ = c.socket.Close()
+		c.socket, l.watched[c.id], l.freeIDs = nil, nil, append(l.freeIDs, c.id)
+	}
+}

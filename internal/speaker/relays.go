@@ -1,0 +1,107 @@
+package speaker
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// silence is how long the relay that we send to may send nothing. It sends at
+	// least every 60 ms, so this is five losses in a row.
+	silence = 300 * time.Millisecond
+	// probation is how long the primary must answer before we go back to it, so
+	// that one that comes and goes does not cost a keyframe each time.
+	probation = 2 * time.Second
+	// offerSpread spreads the offers that one change of placement causes, when a
+	// failed relay's thousands of speakers all hear of it at once.
+	offerSpread = 1500 * time.Millisecond
+)
+
+// place starts a connection to each relay that we have none to.
+func (s *speaker) place(now clock.Time, relays api.Relays) {
+	first := len(s.conns) == 0
+	if c := s.connection(relays.Primary); c != nil && relays.Primary != s.relays.Primary {
+		c.promoted(now)
+	}
+	s.relays = relays
+	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
+		if post.Vacant() || s.connection(post) != nil {
+			continue
+		}
+		offerAt := now
+		if !first || post != relays.Primary {
+			offerAt = now.Add(s.within(offerSpread))
+		}
+		s.conns = append(s.conns, newConnection(s, post, offerAt))
+	}
+}
+
+func (s *speaker) connection(post room.Post) *connection {
+	for _, c := range s.conns {
+		if c.post == post {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *speaker) placed(c *connection) bool {
+	return c.post == s.relays.Primary || c.post == s.relays.Standby
+}
+
+// chooseRelay moves to another relay if there is reason to, and returns when to
+// look again. It needs no signaling and nobody's agreement.
+func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
+	// A relay that is no longer named serves until another can.
+	s.conns = slices.DeleteFunc(s.conns, func(c *connection) bool {
+		if s.placed(c) || c == s.active {
+			return false
+		}
+		c.close()
+		return true
+	})
+
+	stranded := s.active == nil || s.silentAt() <= now || !s.placed(s.active)
+	primary, standby := s.connection(s.relays.Primary), s.connection(s.relays.Standby)
+	switch {
+	case s.mayTake(primary, now) && (stranded || primary.trusted()):
+		s.move(now, primary)
+	case s.mayTake(standby, now) && stranded && (s.active != nil || now.Sub(standby.steadySince) > probation):
+		// At the start the standby may merely have won the race to connect.
+		s.move(now, standby)
+	}
+	if s.active == nil || s.silentAt() <= now {
+		return now.Add(probeInterval) // an answer from any relay wakes us sooner
+	}
+	return s.silentAt()
+}
+
+// silentAt returns when the active relay counts as silent. It can't know of a
+// move before our first packet reaches it.
+func (s *speaker) silentAt() clock.Time {
+	return max(s.active.fed, s.movedAt.Add(s.active.roundTrip)).Add(silence)
+}
+
+// mayTake reports whether c is worth moving to. One that we left must have been
+// heard since: when it is our own link that is out, moving to and fro is no use.
+func (s *speaker) mayTake(c *connection, now clock.Time) bool {
+	return c != nil && c != s.active && c.cipher != nil && c.heard > c.leftAt && now.Sub(c.heard) < 2*consentInterval
+}
+
+// move sends all later frames to c, opening with a keyframe. The old connection
+// goes on receiving and resending, so a planned move loses nothing.
+func (s *speaker) move(now clock.Time, c *connection) {
+	if old := s.active; old != nil {
+		old.leftAt, old.steadySince, old.checkAt = now, now, now
+	} else {
+		s.studio.start(now)
+	}
+	s.active, s.movedAt = c, now
+	c.uplink.resume(now)
+	s.studio.camera.RequestKeyframe()
+	s.Observer.Moved(c.post.Node, s.loop.wall)
+}

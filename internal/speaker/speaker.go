@@ -1,0 +1,168 @@
+package speaker
+
+import (
+	"context"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// Source returns what stamps a speaker's synthetic media. A room's sources are
+// consecutive, so its faces differ.
+func Source(id room.ID, who room.Speaker) uint32 {
+	return crc32.ChecksumIEEE([]byte(id))>>1 + uint32(who)
+}
+
+// A speaker is one client's state. It belongs to its loop.
+type speaker struct {
+	Config
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	loop    *loop
+	index   int // in the loop's lists
+	closed  bool
+	control *api.Client
+	random  *rand.Rand
+	sources uint32 // the room's Source of Nobody
+
+	seats room.Seats
+	gone  []room.Speaker // the last few who left or were kicked
+
+	relays api.Relays
+	conns  []*connection
+	active *connection // where media goes; nil until one is ready
+	// movedAt is when active was chosen.
+	movedAt, rebindAt clock.Time
+
+	studio   studio
+	played   [room.Slots][rtc.Kinds]window
+	up, down Traffic
+	countAt  clock.Time
+}
+
+func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg Config) *speaker {
+	s := &speaker{
+		Config: cfg, ctx: ctx, end: end, loop: l, sources: Source(cfg.Room, room.Nobody),
+		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Speaker))),
+	}
+	s.control = api.NewClient(cfg.Control, cfg.Token, newSignaling(s)).Via(s.random.IntN(len(cfg.Control)))
+	s.studio = newStudio(cfg, s.random.Uint64())
+	return s
+}
+
+// post runs f on the loop, unless the speaker has gone by then.
+func (s *speaker) post(f func()) {
+	s.loop.post(func() {
+		if !s.closed {
+			f()
+			s.loop.wake(s, s.loop.now)
+		}
+	})
+}
+
+func (s *speaker) start(now clock.Time) {
+	s.countAt = now.Add(time.Second)
+	s.planRebind(now)
+}
+
+func (s *speaker) close() {
+	s.end(errStopped)
+	s.count()
+	for _, c := range s.conns {
+		c.close()
+	}
+	s.closed = true
+}
+
+// step does whatever is due, and returns when something next is.
+func (s *speaker) step(now clock.Time) (next clock.Time) {
+	if s.rebindAt <= now {
+		s.rebind(now)
+	}
+	if s.countAt <= now {
+		s.countAt = now.Add(time.Second)
+		s.count()
+	}
+	next = min(s.rebindAt, s.countAt, s.chooseRelay(now))
+	if s.active != nil {
+		next = min(next, s.capture(now))
+	}
+	for _, c := range s.conns {
+		next = min(next, c.step(now))
+	}
+	return next
+}
+
+func (s *speaker) count() {
+	s.Observer.Counted(s.up, s.down, s.loop.wall)
+	s.up, s.down = Traffic{}, Traffic{}
+}
+
+func (s *speaker) planRebind(now clock.Time) {
+	s.rebindAt = never
+	if at, ok := s.Link.NextRebind(s.loop.wall); ok {
+		s.rebindAt = now.Add(at.Sub(s.loop.wall))
+	}
+}
+
+// rebind moves every connection to a new port. A device knows when its network
+// has changed, so each is checked at once, which tells the relay.
+func (s *speaker) rebind(now clock.Time) {
+	for _, c := range s.conns {
+		if c.socket != nil {
+			c.bind(now)
+		}
+	}
+	s.Observer.Rebound(s.loop.wall)
+	s.planRebind(now)
+}
+
+func (s *speaker) hear(signal api.Signal) {
+	s.Observer.Told(signal, s.loop.wall)
+	wasLive := s.live()
+	switch {
+	case signal.Seats != nil:
+		s.seats = *signal.Seats
+	case signal.Event != nil:
+		s.apply(*signal.Event)
+	case signal.Relays != nil:
+		s.place(s.loop.now, *signal.Relays)
+	}
+	if s.live() && !wasLive {
+		s.studio.camera.RequestKeyframe()
+	}
+}
+
+func (s *speaker) apply(e room.Event) {
+	s.seats, _, _ = s.seats.Apply(e.Change()) // it happened, so it can't be refused
+	s.gone = slices.DeleteFunc(s.gone, func(who room.Speaker) bool { return who == e.Speaker && e.Op == room.Join })
+	if e.Op == room.Leave || e.Op == room.Kick {
+		s.gone = append(s.gone[max(0, len(s.gone)-room.MaxInvited):], e.Speaker)
+	}
+}
+
+// live reports whether, as far as we have been told, we are seated and unmuted.
+func (s *speaker) live() bool {
+	seat := s.seats.Find(s.Speaker)
+	return seat >= 0 && s.seats.Seat[seat].Live()
+}
+
+// dismissed reports whether we have been told not to play who. Media may well
+// come before the news of a join, and is played.
+func (s *speaker) dismissed(who room.Speaker) bool {
+	if seat := s.seats.Find(who); seat >= 0 {
+		return !s.seats.Seat[seat].Live()
+	}
+	return s.seats.Ended || slices.Contains(s.gone, who)
+}
+
+// within draws a wait of up to d.
+func (s *speaker) within(d time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(d) + 1))
+}

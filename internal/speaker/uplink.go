@@ -1,0 +1,168 @@
+package speaker
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// historySize holds more than rtc.Patience of either kind.
+	historySize = 64
+	// parityGroup is how many packets one parity packet covers: a delta frame of
+	// the standard profile. A group never spans frames, so it waits for nothing.
+	parityGroup = 2
+
+	// Parity and redundancy are sent while the uplink loses more than protectAbove.
+	// Below that, resends alone keep the promise of delay.
+	protectAbove = 0.004
+	// lossMemory is the number of packets over which loss is averaged, and firstLoss
+	// what is assumed at the start. On a clean link protection stops after 3 s.
+	lossMemory = 200
+	firstLoss  = 0.0065
+
+	// reportInterval is the wait between sender reports. The first few follow closely,
+	// as the relay needs one to place the stream in time, and any may be lost.
+	reportInterval = time.Second
+	firstReports   = 60 * time.Millisecond
+)
+
+// An uplink is what one connection sends.
+type uplink struct {
+	streams   [rtc.Kinds]stream
+	parity    rtc.Parity
+	paritySeq rtc.Seq
+
+	lastSound     []byte
+	lastSoundTime uint32
+
+	loss     float64
+	reported rtc.Reception // the relay's last word on our video
+
+	reportAt  clock.Time
+	reportGap time.Duration
+}
+
+type stream struct {
+	next           rtc.Seq
+	packets, bytes uint32
+	// history keeps the sealed datagrams, so a resend can't differ from the original.
+	history [][]byte
+}
+
+func newUplink(random *rand.Rand) uplink {
+	u := uplink{loss: firstLoss}
+	for kind := range u.streams {
+		u.streams[kind].next = rtc.Seq(random.IntN(1 << 15))
+	}
+	return u
+}
+
+func (u *uplink) resume(now clock.Time) { u.reportAt, u.reportGap = now, firstReports }
+
+func (u *uplink) protected() bool { return u.loss > protectAbove }
+
+// learn takes the relay's report on one of our streams.
+func (u *uplink) learn(r rtc.Reception) {
+	packets := int32(r.Newest - u.reported.Newest)
+	if r.SSRC != rtc.VideoSSRC || packets <= 0 {
+		return
+	}
+	if u.reported.SSRC != 0 {
+		// A packet that was only late is taken back by the next report.
+		u.loss += (float64(r.Lost-u.reported.Lost) - u.loss*float64(min(packets, lossMemory))) / lossMemory
+	}
+	u.reported = r
+}
+
+func (c *connection) sendPicture(rtpTime uint32, payloads [][]byte) {
+	u, s := &c.uplink, c.speaker
+	for i, payload := range payloads {
+		last := i == len(payloads)-1
+		h := c.sendMedia(rtc.Video, rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Video], Time: rtpTime, Marker: last}, payload)
+		s.up.Media += len(payload)
+		if !u.protected() {
+			continue
+		}
+		if u.parity.Add(h, payload); last || (i+1)%parityGroup == 0 {
+			c.sendParity(rtpTime)
+		}
+	}
+}
+
+func (c *connection) sendParity(rtpTime uint32) {
+	u, l := &c.uplink, c.speaker.loop
+	payload := u.parity.Take()
+	h := rtc.Header{Type: rtc.SpeakerFormats.Parity, Seq: u.paritySeq, Time: rtpTime, SSRC: rtc.ParitySSRC, CSRC: rtc.VideoSSRC}
+	u.paritySeq++
+	l.sealed = c.cipher.SealRTP(l.sealed[:0], h, payload, 0)
+	c.send(l.sealed)
+	c.speaker.up.Repair += len(payload)
+}
+
+func (c *connection) sendSound(rtpTime uint32, sound []byte) {
+	u, s := &c.uplink, c.speaker
+	follows := len(u.lastSound) > 0 && rtpTime == u.lastSoundTime+uint32(len(u.lastSound))
+	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, sound
+	if follows && u.protected() {
+		s.loop.plain = rtc.AppendRedundant(s.loop.plain[:0], h.Type, sound, u.lastSound, rtpTime-u.lastSoundTime)
+		h.Type, payload = rtc.SpeakerFormats.Redundant, s.loop.plain
+	}
+	c.sendMedia(rtc.Audio, h, payload)
+	s.up.Media += len(sound)
+	s.up.Repair += len(payload) - len(sound)
+	u.lastSound, u.lastSoundTime = append(u.lastSound[:0], sound...), rtpTime
+}
+
+// sendMedia gives a packet its place in its stream, and returns the whole header.
+func (c *connection) sendMedia(kind rtc.Kind, h rtc.Header, payload []byte) rtc.Header {
+	st := &c.uplink.streams[kind]
+	if st.history == nil {
+		st.history = make([][]byte, historySize)
+	}
+	h.SSRC, h.Seq = rtc.AudioSSRC+uint32(kind), st.next
+	kept := &st.history[h.Seq%historySize]
+	*kept = c.cipher.SealRTP((*kept)[:0], h, payload, 0)
+	c.send(*kept)
+	st.next, st.packets, st.bytes = st.next+1, st.packets+1, st.bytes+uint32(len(payload))
+	c.speaker.up.Packets++
+	return h
+}
+
+func (c *connection) resend(nack rtc.Message) {
+	kind := nack.SSRC - rtc.AudioSSRC
+	if kind >= rtc.Kinds {
+		return
+	}
+	st := &c.uplink.streams[kind]
+	seq := st.next.Widen(nack.Seq)
+	if seq < st.next && seq >= st.next-rtc.Seq(min(st.packets, historySize)) {
+		datagram := st.history[seq%historySize]
+		c.send(datagram)
+		c.speaker.up.Repair += len(datagram) - rtc.Overhead
+	}
+}
+
+// report sends our sender and receiver reports if they are due, and returns when they next are.
+func (c *connection) report(now clock.Time) clock.Time {
+	u, l := &c.uplink, c.speaker.loop
+	if u.reportAt > now {
+		return u.reportAt
+	}
+	l.plain = l.plain[:0]
+	for kind := range rtc.Kind(rtc.Kinds) {
+		reading := c.speaker.studio.reading(kind, now)
+		reading.Packets, reading.Bytes = u.streams[kind].packets, u.streams[kind].bytes
+		l.plain = rtc.AppendSenderReport(l.plain, rtc.AudioSSRC+uint32(kind), reading)
+	}
+	l.receptions = l.receptions[:0]
+	for _, t := range c.downlink.tracks {
+		l.receptions = append(l.receptions, t.receiver.Report(now))
+	}
+	l.plain = rtc.AppendReceiverReport(l.plain, rtc.AudioSSRC, l.receptions...)
+	c.sendRTCP(l.plain)
+	u.reportAt, u.reportGap = now.Add(u.reportGap), min(2*u.reportGap, reportInterval)
+	return u.reportAt
+}
