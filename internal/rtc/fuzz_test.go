@@ -1,0 +1,81 @@
+package rtc
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+// FuzzDatagram is anyone's garbage on the port.
+func FuzzDatagram(f *testing.F) {
+	client, server := NewCiphers(testSecret())
+	credentials := NewCredentials()
+	f.Add(Check(credentials, credentials, Transaction{}))
+	f.Add(client.SealRTP(nil, Header{SSRC: 1}, []byte("payload"), 4))
+	f.Add(client.SealRTCP(nil, AppendKeyframeRequest(nil, 1, 2)))
+	f.Fuzz(func(_ *testing.T, b []byte) {
+		Classify(b)
+		Checked(slices.Clone(b), credentials)
+		if binding, ok := ParseBinding(slices.Clone(b)); ok {
+			binding.Answer(credentials, netip.MustParseAddrPort("192.0.2.1:1"))
+		}
+		server.OpenRTP(slices.Clone(b))
+		server.OpenRTCP(slices.Clone(b))
+	})
+}
+
+// FuzzPackets is a seated speaker's garbage, which has the right keys.
+func FuzzPackets(f *testing.F) {
+	media, second := Header{Seq: 1, SSRC: 1, Type: 96}, Header{Seq: 2, SSRC: 1, Type: 96}
+	var parity Parity
+	parity.Add(media, []byte("one"))
+	parity.Add(second, []byte("two"))
+	f.Add(clearPacket(Header{Type: 98}, parity.Take()).raw, clearPacket(media, []byte("one")).raw,
+		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRedundant(nil, 0, []byte("now"), []byte("then"), 4)).raw)
+	f.Fuzz(func(t *testing.T, a, b, c []byte) {
+		var arrivals Arrivals
+		r, now, seen := NewReceiver(Video, SpeakerFormats), epoch, map[Seq]bool{}
+		for _, raw := range [][]byte{a, b, c, b, a} {
+			if len(raw) < headerSize {
+				continue
+			}
+			p, ok := parse(raw, Seq(be.Uint16(raw[2:])))
+			if now = now.Add(30 * ms); !ok {
+				continue
+			}
+			arrivals.Record(now, p, 1)
+			r.Receive(now, p, func(p Packet) {
+				if seen[p.Seq] {
+					t.Errorf("packet %d came up twice", p.Seq)
+				}
+				seen[p.Seq] = true
+				StartsKeyframe(p.Payload)
+			})
+			missing := r.Missing(now, 50*ms, nil)
+			if !slices.IsSorted(missing) || len(missing) > maxHoles+1 {
+				t.Errorf("asked for %v", missing)
+			}
+			AppendNack(AppendReceiverReport(arrivals.AppendFeedback(nil, 1, 2), 1, r.Report(now)), 1, 2, missing)
+		}
+	})
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(AppendNack(AppendReceiverReport(AppendSenderReport(nil, 1, Reading{}), 1, Reception{}), 1, 2, []Seq{1, 3}))
+	f.Fuzz(func(_ *testing.T, b []byte) {
+		for m := range Messages(b) {
+			m.Reception.RoundTrip(epoch)
+		}
+	})
+}
+
+func FuzzOffer(f *testing.F) {
+	id, credentials := testIdentity(f), NewCredentials()
+	f.Add(SpeakerOffer(credentials, id))
+	f.Fuzz(func(_ *testing.T, text string) {
+		_, _ = ParseAnswer(text)
+		if offer, err := ParseOffer(text); err == nil {
+			offer.Answer(credentials, id, netip.MustParseAddrPort("192.0.2.1:1"))
+		}
+	})
+}
