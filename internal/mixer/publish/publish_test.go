@@ -1,0 +1,330 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A world is a ledger and a bucket that fail when they are told to.
+type world struct {
+	t      *testing.T
+	ledger *memory.Ledger
+	packs  map[feed.PackID][]byte
+	now    clock.Time
+
+	storesDown bool
+	// The next transaction's answer is lost, or the transaction is delayed into late.
+	loseAnswer, delay bool
+	late              ledger.Txn
+}
+
+var errTimeout = errors.New("timed out")
+
+func newWorld(t *testing.T) *world {
+	return &world{t: t, ledger: memory.New(), packs: map[feed.PackID][]byte{}, now: 1}
+}
+
+func (w *world) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
+	if w.delay {
+		w.delay, w.late = false, t
+		return ledger.Result{}, errTimeout
+	}
+	res, err := w.ledger.Do(ctx, t)
+	if w.loseAnswer {
+		w.loseAnswer = false
+		return ledger.Result{}, errTimeout
+	}
+	return res, err
+}
+
+func (w *world) Write(_ context.Context, p pack.Pack) error {
+	if w.storesDown {
+		return errTimeout
+	}
+	w.packs[p.ID] = bytes.Join(p.Chunks, nil)
+	return nil
+}
+
+func (w *world) Read(_ context.Context, ref feed.Ref) ([]byte, error) {
+	if data := pack.Slice(w.packs[ref.Pack], ref); ref.Proves(data) {
+		return data, nil
+	}
+	return nil, errors.New("announced, but not saved")
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) changeSeats(id room.ID) {
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil)}})
+	w.must(err)
+}
+
+// wantFeed checks what a viewer would get of a room.
+func (w *world) wantFeed(id room.ID, want string) ledger.Head {
+	w.t.Helper()
+	heads, err := ledger.Heads(w.t.Context(), w.ledger, []room.ID{id})
+	w.must(err)
+	read := func(ref feed.Ref) ([]byte, error) { return w.Read(w.t.Context(), ref) }
+	got, err := read(heads[0].Init)
+	w.must(err)
+	got = bytes.Clone(got)
+	for part := range heads[0].Next {
+		ref, err := feed.Locate(&heads[0].Head, part, read)
+		w.must(err)
+		data, err := read(ref)
+		w.must(err)
+		got = append(got, data...)
+	}
+	if string(got) != want {
+		w.t.Fatalf("the feed of %s is %q, want %q", id, got, want)
+	}
+	return heads[0]
+}
+
+// A mixer keeps what each of its rooms was last told.
+type mixer struct {
+	*Publisher
+	w    *world
+	next map[room.ID]Part
+}
+
+func (w *world) mixer(writer, epoch uint64, rooms ...room.ID) *mixer {
+	m := &mixer{New(writer), w, map[room.ID]Part{}}
+	for _, id := range rooms {
+		m.Claim(ledger.Bid{Room: id, Epoch: epoch, Profile: feed.Standard}, []byte("^"))
+	}
+	return m
+}
+
+// add adds a part for each letter. A full stop ends the feed.
+func (m *mixer) add(id room.ID, letters string) {
+	for _, letter := range letters {
+		part := m.next[id]
+		if part.Last = letter == '.'; !part.Last {
+			part.Data = []byte{byte(letter)}
+		}
+		if part.Number == 0 {
+			part.Anchor = 1
+		}
+		m.Add(part)
+		m.next[id] = Part{Room: id, Turn: part.Turn, SeatsRev: part.SeatsRev, Number: part.Number + 1}
+	}
+}
+
+func (m *mixer) poll() []Job {
+	m.w.now = m.w.now.Add(packInterval)
+	jobs, _ := m.Poll(m.w.now)
+	return jobs
+}
+
+func (m *mixer) run(jobs ...Job) {
+	for _, job := range jobs {
+		_ = job.Run(m.w.t.Context(), m.w, m.w)
+		m.Finish(m.w.now, job)
+	}
+}
+
+// settle runs jobs for a while, and returns the outcomes as a transcript.
+func (m *mixer) settle() string {
+	for range 10 {
+		m.run(m.poll()...)
+	}
+	var lines []string
+	for _, o := range m.Outcomes() {
+		if o.Kind == Resume {
+			m.next[o.Room] = Part{Room: o.Room, Turn: o.Turn, SeatsRev: o.SeatsRev, Number: o.Head.Next}
+		}
+		lines = append(lines, fmt.Sprint(o.Room, [...]string{Resume: " resume ", Committed: " committed ", Deposed: " deposed "}[o.Kind], o.Head.Next))
+	}
+	return strings.Join(lines, ", ")
+}
+
+func (m *mixer) want(transcript string) {
+	m.w.t.Helper()
+	if got := m.settle(); got != transcript {
+		m.w.t.Fatalf("outcomes: %q, want %q", got, transcript)
+	}
+}
+
+func started(t *testing.T) (*world, *mixer) {
+	w := newWorld(t)
+	m := w.mixer(1, 1, "red", "blue")
+	m.want("red resume 0, blue resume 0")
+	return w, m
+}
+
+func TestNothingIsAnnouncedUntilItIsDurable(t *testing.T) {
+	w, m := started(t)
+	w.storesDown = true
+	m.add("red", "ab")
+	m.want("")
+	w.wantFeed("red", "")
+	if m.Unwritten() == 0 {
+		t.Error("the publisher does not say that it waits for the stores")
+	}
+	w.storesDown = false
+	m.want("red committed 2")
+	w.wantFeed("red", "^ab")
+}
+
+func TestAPackWaitsOnlyForItsOwnRoomsEarlierPacks(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	slow := m.poll()
+	m.add("red", "b")
+	m.want("")
+	m.add("blue", "x")
+	m.want("blue committed 1")
+	m.run(slow...)
+	m.want("red committed 1, red committed 2")
+	w.wantFeed("red", "^ab")
+}
+
+func TestASeatChangeRefusesOneRoomAndAllBehindIt(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.add("blue", "x")
+	first := m.poll()
+	m.add("red", "b")
+	m.add("blue", "y")
+	second := m.poll()
+	m.add("red", "c")
+	w.changeSeats("red")
+	m.run(append(first, second...)...)
+	m.want("red resume 0, blue committed 1, blue committed 2")
+	m.add("red", "AB")
+	m.want("red committed 2")
+	w.wantFeed("red", "^AB")
+	w.wantFeed("blue", "^xy")
+}
+
+func TestADeposedMixerPublishesNothingAndItsPackIsCollected(t *testing.T) {
+	w, old := started(t)
+	old.add("red", "a")
+	old.want("red committed 1")
+	old.add("red", "b")
+
+	successor := w.mixer(2, 2, "red")
+	successor.want("red resume 1")
+	old.want("red deposed 1")
+	w.mixer(3, 1, "red").want("red deposed 1")
+	successor.add("red", "B")
+	successor.want("red committed 2")
+	w.wantFeed("red", "^aB")
+
+	writers, err := ledger.Writers(t.Context(), w)
+	w.must(err)
+	w.must(ledger.Settle(t.Context(), w, writers[0], 2, 2))
+	if voids, err := ledger.Voids(t.Context(), w, 1, 0, 2); fmt.Sprint(voids, err) != "[1] <nil>" {
+		t.Errorf("the void packs are %v, %v; want the second", voids, err)
+	}
+}
+
+func TestACommitThatTimedOutIsReadBack(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	w.loseAnswer = true
+	m.run(m.poll()...)
+	w.changeSeats("red")
+	m.want("red committed 1")
+	w.wantFeed("red", "^a")
+}
+
+func TestATimedOutCommitKeepsItsPackWhenTheRoomIsLost(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	w.loseAnswer = true
+	m.run(m.poll()...)
+	w.mixer(2, 2, "red").want("red resume 1")
+	m.want("red deposed 1")
+	if writers, err := ledger.Writers(t.Context(), w); err != nil || len(writers[0].Marked) != 1 {
+		t.Errorf("the pack that holds an announced part is not marked: %+v, %v", writers, err)
+	}
+}
+
+func TestACommitThatArrivesLateChangesNothing(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	w.delay = true
+	m.want("red committed 1")
+	m.add("red", "b")
+	m.want("red committed 2")
+	_, err := w.ledger.Do(t.Context(), w.late)
+	w.must(err)
+	w.wantFeed("red", "^ab")
+}
+
+func TestAPackGivenUpForLostIsMixedAgain(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	writers, err := ledger.Writers(t.Context(), w)
+	w.must(err)
+	w.must(ledger.Settle(t.Context(), w, writers[0], 1, 1))
+	m.want("red resume 0")
+	m.add("red", "A")
+	m.want("red committed 1")
+	w.wantFeed("red", "^A")
+}
+
+func TestPartsBeyondTheWindowAreDropped(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "abcdefghij")
+	m.want("red committed 8, red resume 8")
+	w.wantFeed("red", "^abcdefgh")
+}
+
+func TestALongFeedIsFoldedAcrossMixersAndEnds(t *testing.T) {
+	w := newWorld(t)
+	want := "^"
+	var m *mixer
+	for epoch := range uint64(5) {
+		m = w.mixer(epoch, epoch+1, "red")
+		m.settle()
+		for _, letters := range []string{"a", "bcdefgh", "ij", "klmnopqr", "stu", "vwxyz"} {
+			m.add("red", letters)
+			m.settle()
+			want += letters
+		}
+	}
+	m.add("red", ".")
+	m.want("red committed 130")
+	if h := w.wantFeed("red", want); !h.Ended || len(h.Recent) > 3*Window {
+		t.Errorf("ended is %v, with %d parts in the head", h.Ended, len(h.Recent))
+	}
+	w.mixer(9, 9, "red").want("red deposed 130")
+}
+
+func TestManyRoomsAreSplitToFitTheLedger(t *testing.T) {
+	var rooms []room.ID
+	for i := range 250 {
+		rooms = append(rooms, room.ID(fmt.Sprint(i)))
+	}
+	m := newWorld(t).mixer(1, 1, rooms...)
+	m.settle()
+	for _, id := range rooms {
+		m.add(id, "a")
+	}
+	m.settle()
+	if want := (Counts{Packs: 3, Committed: 250}); m.Counts() != want {
+		t.Errorf("counts are %+v, want %+v", m.Counts(), want)
+	}
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+func TestCellsOfEverySizeKeepUpToThreeCopies(t *testing.T) {
+	for _, stores := range []int{1, 2, 3, 5} {
+		c := newCell(t, stores)
+		c.save(8)
+		c.readAll()
+		c.converge(func(uint64) int { return min(3, stores) })
+	}
+}
+
+func TestASilentStoreStopsNeitherWritesNorReads(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(6)
+	c.silence(0)
+	c.readAll()
+	c.client = bucket.Open(c.node("a mixer that has not noticed", ""))
+	c.save(12)
+	c.readAll()
+
+	c.start(0, c.stores[0].dir, Config{})
+	c.converge(three)
+}
+
+func TestOneCopyIsNotEnough(t *testing.T) {
+	c := newCell(t, 3)
+	c.stores[0].stop()
+	c.stores[1].stop()
+	for _, m := range c.stores[:2] {
+		c.listenAs(m.name).Close()
+	}
+	if err := c.client.Write(t.Context(), c.nextPack()); err == nil {
+		t.Error("a pack was acknowledged by one store of three")
+	}
+}
+
+func TestADiskThatFallsBehindStillPassesPacksOn(t *testing.T) {
+	c := newCell(t, 3)
+	c.must(c.stores[0].unsynced.Acquire(t.Context(), maxUnsynced))
+	c.save(12)
+	c.stores[0].unsynced.Release(maxUnsynced)
+	c.converge(three)
+}
+
+func TestFullDisksRefuseClearlyAndLoseNothing(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(4)
+	c.converge(three)
+	c.start(0, c.stores[0].dir, Config{KeepFree: 100})
+	c.save(4)
+	c.start(1, c.stores[1].dir, Config{KeepFree: 100})
+	c.readAll()
+	if err := c.client.Write(t.Context(), c.nextPack()); err == nil || !strings.Contains(err.Error(), "the disk is full") {
+		t.Errorf("a write to two full disks gives %v", err)
+	}
+	if free := c.stores[0].report().DiskFree; free != 0 {
+		t.Errorf("a full disk reports %d bytes free", free)
+	}
+}
+
+func TestDisksThatComeBackEmptyOrOldAreRefilled(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(5)
+	c.converge(three)
+	old := t.TempDir()
+	c.must(os.CopyFS(old, os.DirFS(c.stores[1].dir)))
+	c.save(5)
+	c.converge(three)
+
+	c.start(0, t.TempDir(), Config{})
+	c.start(1, old, Config{})
+	c.readAll()
+	c.converge(three)
+}
+
+func TestRotIsNeverServedAndIsFoundUnread(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(6)
+	c.converge(three)
+	for seq, ref := range c.refs {
+		c.rot(0, uint64(seq), ref.Offset)
+		c.rot(1, uint64(seq), ref.Offset)
+	}
+	// Pack 0 is now sound on no disk, though each of its entries is on some.
+	c.rot(2, 0, 0)
+	c.readAll()
+	for _, m := range c.stores {
+		scrubber := newScrubber(m.store)
+		c.must(scrubber.scrub(t.Context()))
+		c.must(scrubber.scrub(t.Context()))
+	}
+	c.converge(three)
+}
+
+func TestOnlyPacksThatCanNeverBeCommittedAreCollected(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	orphan := c.nextPack()
+	c.must(c.client.Write(t.Context(), orphan))
+	c.save(2)
+	stranger := pack.NewBuilder(feed.PackID{Writer: writer + 1}).Finish()
+	c.must(c.client.Write(t.Context(), stranger))
+
+	allButOrphan := func(seq uint64) int {
+		if seq == orphan.ID.Seq {
+			return 0
+		}
+		return 3
+	}
+	c.converge(allButOrphan)
+	if _, err := ledger.Commit(t.Context(), c.kv, orphan.ID, nil); !errors.Is(err, ledger.ErrVoid) {
+		t.Errorf("committing a collected pack gives %v", err)
+	}
+	if c.holders(stranger.ID) < bucket.Quorum {
+		t.Error("a pack from another ledger was deleted")
+	}
+
+	// Its writer wakes from a pause, and sends it again.
+	c.must(c.client.Write(t.Context(), orphan))
+	c.converge(allButOrphan)
+}
+
+func TestANewStoreTakesItsShare(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(30)
+	c.converge(three)
+	c.stores = append(c.stores, nil)
+	c.start(3, t.TempDir(), Config{})
+	c.converge(three)
+	for _, ref := range c.refs {
+		homes := bucket.Homes(ref.Pack, c.mirror.Nodes(ledger.Store))
+		for _, m := range c.stores {
+			_, err := m.disk.Get(ref.Pack)
+			if home := slices.ContainsFunc(homes, func(n ledger.Node) bool { return n.Name == m.name }); home != (err == nil) {
+				t.Errorf("%s is a home of pack %s: %v; reading it there gives %v", m.name, ref.Pack, home, err)
+			}
+		}
+	}
+}
+
+func TestADrainWaitsUntilTheOthersHoldEverything(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(3)
+	c.start(1, t.TempDir(), Config{})
+	if c.stores[0].dispensable(t.Context()) == nil {
+		t.Error("a store may stop while a peer's disk is empty")
+	}
+	c.converge(three)
+	c.must(c.stores[0].dispensable(t.Context()))
+}
