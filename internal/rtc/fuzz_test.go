@@ -62,9 +62,11 @@ func FuzzPackets(f *testing.F) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(AppendNack(AppendReceiverReport(AppendSenderReport(nil, 1, Reading{}), 1, Reception{}), 1, 2, []Seq{1, 3}))
-	f.Fuzz(func(_ *testing.T, b []byte) {
+	f.Fuzz(func(t *testing.T, b []byte) {
 		for m := range Messages(b) {
-			m.Reception.RoundTrip(epoch)
+			if trip, ok := m.Reception.RoundTrip(epoch); ok && trip < 0 {
+				t.Errorf("a round trip of %v", trip)
+			}
 		}
 	})
 }

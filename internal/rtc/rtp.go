@@ -9,18 +9,20 @@ package rtc
 import (
 	"encoding/binary"
 	"time"
+
+	"kiteline.dev/kiteline/internal/media"
 )
 
 var be = binary.BigEndian
 
 // Kind tells sound from pictures.
-type Kind uint8
+type Kind = media.Kind
 
 // The kinds, usable as indexes.
 const (
-	Audio Kind = iota
-	Video
-	Kinds = 2
+	Audio = media.Audio
+	Video = media.Video
+	Kinds = media.Kinds
 )
 
 // rate returns the RTP clock's ticks in a second.

@@ -107,6 +107,8 @@ func (perfect) DialSignaling(ctx context.Context, network, address string) (net.
 // Unobserved is the Observer that ignores everything. Embed it to observe a part.
 type Unobserved struct{}
 
+//revive:disable:exported The methods are Observer's.
+
 func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
 func (Unobserved) Played(Frame, time.Time)             {}
 func (Unobserved) Discarded(Frame, time.Time)          {}

@@ -154,7 +154,7 @@ func (c *connection) promoted(now clock.Time) {
 // trusted reports whether a primary has earned our return: it has answered all
 // through its probation, or once since it was promoted, if we have not left it since.
 func (c *connection) trusted() bool {
-	return c.heard.Sub(c.steadySince) >= probation || c.heard > c.promotedAt && c.promotedAt > c.leftAt
+	return c.heard.Sub(c.steadySince) >= probation || c.heard >= c.promotedAt && c.promotedAt > c.leftAt
 }
 
 // check sends a binding request. Its transaction is the time, so the answer shows
@@ -166,9 +166,8 @@ func (c *connection) check(now clock.Time) {
 	c.checkAt = now.Add(probeInterval)
 }
 
-func (c *connection) checked(now clock.Time, id rtc.Transaction) {
-	s := c.speaker
-	trip := now.Sub(clock.Time(binary.BigEndian.Uint64(id[:])))
+func (c *connection) checked(now, asked clock.Time) {
+	s, trip := c.speaker, now.Sub(asked)
 	if c.handshake == nil {
 		c.roundTrip = trip
 		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
@@ -209,7 +208,7 @@ func (c *connection) receive(now clock.Time, datagram []byte) {
 	switch protocol := rtc.Classify(datagram); {
 	case protocol == rtc.STUN:
 		if id, ok := rtc.Checked(datagram, c.relay.Credentials); ok {
-			c.checked(now, id)
+			c.checked(now, clock.Time(binary.BigEndian.Uint64(id[:])))
 		}
 	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
 		c.handshake.Feed(datagram)

@@ -1,0 +1,77 @@
+package speaker
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const ms = time.Millisecond
+
+// moves writes down where a speaker goes, and when.
+type moves struct {
+	Unobserved
+	log []string
+}
+
+func (m *moves) Moved(relay string, at time.Time) {
+	m.log = append(m.log, fmt.Sprint(relay, " at ", at.Sub(epoch.UTC())))
+}
+
+// choices runs a speaker's choice between relays a and b for 8 s of virtual time,
+// with a round trip of 0. The world says which of them can be reached, and which is primary.
+func choices(world func(t time.Duration) (reachable, primary string)) string {
+	var m moves
+	l := &loop{wakes: []clock.Time{never}}
+	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m})
+	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
+		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()
+		reachable, primary := world(t)
+		s.place(l.now, api.Relays{Primary: room.Post{Node: primary}, Standby: room.Post{Node: strings.Trim("ab", primary)}})
+		for _, c := range s.conns {
+			c.handshake, c.cipher = new(rtc.Handshake), new(rtc.Cipher)
+			up := strings.Contains(reachable, c.post.Node)
+			if c.checkAt <= l.now {
+				if c.checkAt = l.now.Add(probeInterval); up {
+					c.checked(l.now, l.now)
+				}
+			}
+			if up && c == s.active {
+				c.heard, c.fed = l.now, l.now
+			}
+		}
+		s.chooseRelay(l.now)
+	}
+	return strings.Join(m.log, ", ")
+}
+
+func TestWhichRelayASpeakerSendsTo(t *testing.T) {
+	between := func(from, to time.Duration, reachable, primary string) func(time.Duration) (string, string) {
+		return func(t time.Duration) (string, string) {
+			if t > from*ms && t <= to*ms {
+				return reachable, primary
+			}
+			return "ab", "a"
+		}
+	}
+	for name, c := range map[string]struct{ got, want string }{
+		"a short silence is sat out":  {choices(between(1000, 1280, "b", "a")), "a at 0s"},
+		"a dead primary":              {choices(between(1000, 9000, "b", "a")), "a at 0s, b at 1.3s"},
+		"a primary that returns":      {choices(between(1000, 3000, "b", "a")), "a at 0s, b at 1.3s, a at 5.11s"},
+		"our own outage":              {choices(between(1000, 3000, "", "a")), "a at 0s, b at 1.3s, a at 5.11s"},
+		"a drain swaps them at once":  {choices(between(1000, 9000, "ab", "b")), "a at 0s, b at 1.01s"},
+		"a primary that never worked": {choices(between(-1, 9000, "b", "a")), "b at 2.01s"},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: %s; want %s", name, c.got, c.want)
+		}
+	}
+}
