@@ -50,6 +50,10 @@ func NewMirror() *Mirror {
 // Follow keeps the mirror current until ctx is done.
 func (m *Mirror) Follow(ctx context.Context, w Watcher) { w.Watch(ctx, StatePrefix, m.Apply) }
 
+// FollowNodes is Follow for a node that has no use for the rooms. Its mirror
+// holds none, and their changes cost it nothing.
+func (m *Mirror) FollowNodes(ctx context.Context, w Watcher) { w.Watch(ctx, NodesPrefix, m.Apply) }
+
 // Rev returns the revision that the mirror shows.
 func (m *Mirror) Rev() int64 {
 	m.mu.RLock()

@@ -152,7 +152,11 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 		n.Log.Warn("still waiting for a majority of the control nodes; check --join, and that all share one secret", "join", n.Join)
 	}).Stop()
 
-	go n.Mirror.Follow(runtime, n.Ledger)
+	if n.Role == ledger.Store || n.Role == ledger.Edge {
+		go n.Mirror.FollowNodes(runtime, n.Ledger)
+	} else {
+		go n.Mirror.Follow(runtime, n.Ledger)
+	}
 	if err := n.Mirror.WaitFor(ctx, 1); err != nil {
 		return err
 	}

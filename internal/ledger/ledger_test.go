@@ -1,0 +1,248 @@
+package ledger_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mesh"
+)
+
+// startEtcd returns a client of a new cluster of one member, once that answers.
+func startEtcd(t *testing.T) *ledger.Client {
+	t.Helper()
+	identity, err := mesh.NewIdentity(mesh.Secret("a secret for the ledger's tests"), "member", "127.0.0.1")
+	must(t, err)
+	files, err := identity.WriteFiles(t.TempDir())
+	must(t, err)
+	cfg := member.Config{
+		Listen: "127.0.0.1", Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
+	}
+	var m *member.Member
+	for range 10 { // The ports may be taken.
+		cfg.Members = []string{net.JoinHostPort(cfg.Listen, fmt.Sprint(20000+rand.IntN(10000)))}
+		if m, err = member.Start(cfg); err == nil {
+			break
+		}
+	}
+	must(t, err)
+	t.Cleanup(m.Close)
+	endpoints, err := member.Endpoints(cfg.Members)
+	must(t, err)
+	c, err := ledger.Dial(endpoints, identity.TLS())
+	must(t, err)
+	t.Cleanup(c.Close)
+	eventually(t, "etcd leads", func() bool { return c.Leader() != "" })
+	return c
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// onBoth runs a test against real etcd and against its twin in memory.
+func onBoth(t *testing.T, test func(*testing.T, ledger.Ledger)) {
+	t.Parallel()
+	t.Run("etcd", func(t *testing.T) { test(t, startEtcd(t)) })
+	t.Run("memory", func(t *testing.T) { test(t, memory.New()) })
+}
+
+func write(t *testing.T, kv ledger.KV, ops ...ledger.Op) int64 {
+	t.Helper()
+	res, err := kv.Do(t.Context(), ledger.Txn{Then: ops})
+	must(t, err)
+	return res.Rev
+}
+
+func TestNestedComparesSeeThePastAndReadsThePresent(t *testing.T) {
+	onBoth(t, func(t *testing.T, l ledger.Ledger) {
+		got, err := l.Do(t.Context(), ledger.Txn{Then: []ledger.Op{
+			ledger.Put("a", []byte("1")),
+			ledger.Nest(ledger.Txn{If: []ledger.Compare{ledger.Absent("a")}, Then: []ledger.Op{ledger.Get("a")}}),
+			ledger.Nest(ledger.Txn{If: []ledger.Compare{ledger.Present("a")}, Then: []ledger.Op{ledger.Put("b", nil)}}),
+		}})
+		must(t, err)
+		want := ledger.Result{Rev: 2, OK: true, Ops: []ledger.Result{
+			{Rev: 2},
+			{Rev: 2, OK: true, Ops: []ledger.Result{{Rev: 2, Entries: []ledger.Entry{{Key: "a", Value: []byte("1"), Rev: 2}}}}},
+			{Rev: 2},
+		}}
+		if diff := cmp.Diff(want, got); diff != "" {
+			t.Error(diff)
+		}
+	})
+}
+
+func TestMalformedTransactionsAreRejected(t *testing.T) {
+	gets := func(n int) (ops []ledger.Op) {
+		for range n {
+			ops = append(ops, ledger.Get("a"))
+		}
+		return ops
+	}
+	put := ledger.Put("k/a", nil)
+	onBoth(t, func(t *testing.T, l ledger.Ledger) {
+		for _, tc := range []struct {
+			name  string
+			ops   []ledger.Op
+			valid bool
+		}{
+			{"a full list", gets(128), true},
+			{"a longer list", gets(129), false},
+			{"full with nesting", append(gets(99), ledger.Nest(ledger.Txn{Else: gets(28)})), true},
+			{"longer with nesting", append(gets(99), ledger.Nest(ledger.Txn{Else: gets(29)})), false},
+			{"put twice", []ledger.Op{put, ledger.Nest(ledger.Txn{Else: []ledger.Op{put}})}, false},
+			{"put and deleted", []ledger.Op{put, ledger.DeletePrefix("k/")}, false},
+			{"put in both branches", []ledger.Op{ledger.Nest(ledger.Txn{Then: []ledger.Op{put}, Else: []ledger.Op{put}})}, true},
+			{"deleted twice", []ledger.Op{ledger.Delete("k/a"), ledger.DeletePrefix("k/")}, true},
+		} {
+			if _, err := l.Do(t.Context(), ledger.Txn{Then: tc.ops}); (err == nil) != tc.valid {
+				t.Errorf("%s: got error %v", tc.name, err)
+			}
+		}
+	})
+}
+
+// generator draws well-formed transactions over a few keys.
+type generator struct {
+	*rand.Rand
+	rev     int64
+	written map[string]bool
+}
+
+func (g *generator) key() string   { return fmt.Sprintf("k/%d", g.IntN(8)) }
+func (g *generator) value() []byte { return []byte("abc"[:g.IntN(4)]) }
+
+func (g *generator) txn(depth int) (t ledger.Txn) {
+	for range g.IntN(3) {
+		c := ledger.Compare{Key: g.key(), Is: ledger.Relation(g.IntN(3)), Rev: max(0, g.rev-g.Int64N(6)) * g.Int64N(2)}
+		if g.IntN(2) == 0 {
+			c = ledger.ValueIs(c.Key, c.Is, g.value())
+		}
+		t.If = append(t.If, c)
+	}
+	t.Then, t.Else = g.ops(depth), g.ops(depth)
+	return t
+}
+
+func (g *generator) ops(depth int) (ops []ledger.Op) {
+	for range g.IntN(5) {
+		switch key, kind := g.key(), g.IntN(7); {
+		case kind == 0 && depth > 0:
+			ops = append(ops, ledger.Nest(g.txn(depth-1)))
+		case kind == 1:
+			ops = append(ops, ledger.GetRange(key, "k/7", g.IntN(3)))
+		case kind == 2 || g.written[key]:
+			ops = append(ops, ledger.Get(key))
+		case kind == 3:
+			g.written[key] = true
+			ops = append(ops, ledger.DeleteRange(key, key+"~"))
+		default:
+			g.written[key] = true
+			ops = append(ops, ledger.Put(key, g.value()))
+		}
+	}
+	return ops
+}
+
+func TestMemoryAnswersAsEtcdDoes(t *testing.T) {
+	t.Parallel()
+	etcd, twin := startEtcd(t), memory.New()
+	g := generator{Rand: rand.New(rand.NewPCG(1, 1))}
+	for range 500 {
+		g.written = map[string]bool{}
+		txn := g.txn(2)
+		want, err := etcd.Do(t.Context(), txn)
+		must(t, err)
+		got, err := twin.Do(t.Context(), txn)
+		must(t, err)
+		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" {
+			t.Fatalf("%+v (-etcd +memory):\n%s", txn, diff)
+		}
+		g.rev = want.Rev
+	}
+}
+
+func TestWatchGivesASnapshotThenWholeTransactions(t *testing.T) {
+	onBoth(t, func(t *testing.T, l ledger.Ledger) {
+		rev := write(t, l, ledger.Put("w/a", nil), ledger.Put("w/b", nil), ledger.Put("x", nil))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		updates := make(chan ledger.Update, 1024)
+		go func() {
+			defer close(updates)
+			l.Watch(ctx, "w/", func(u ledger.Update) { updates <- u })
+		}()
+		view := map[string]int64{}
+		expect := func(rev int64, snapshot bool, want map[string]int64) {
+			t.Helper()
+			u := <-updates
+			for _, e := range u.Events {
+				view[e.Key] = e.Rev
+				if e.Deleted {
+					delete(view, e.Key)
+				}
+			}
+			if u.Rev != rev || u.Snapshot != snapshot || !maps.Equal(view, want) {
+				t.Fatalf("got %+v, which makes %v; want %v at revision %d", u, view, want, rev)
+			}
+		}
+		expect(rev, true, map[string]int64{"w/a": rev, "w/b": rev})
+		expect(write(t, l, ledger.Delete("w/a"), ledger.Put("w/c", nil)), false, map[string]int64{"w/b": rev, "w/c": rev + 1})
+		expect(write(t, l, ledger.Put("x", nil)), false, map[string]int64{"w/b": rev, "w/c": rev + 1})
+	})
+}
+
+func TestANodeRegistersAndBeats(t *testing.T) {
+	onBoth(t, func(t *testing.T, l ledger.Ledger) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		first, err := ledger.Register(ctx, l, ledger.Node{Name: "mixer-0", Role: ledger.Mixer})
+		must(t, err)
+		second, err := ledger.Register(ctx, l, first)
+		must(t, err)
+		if second.Run <= first.Run {
+			t.Errorf("run %d follows run %d", second.Run, first.Run)
+		}
+		if res, err := l.Do(ctx, ledger.SetState(first, ledger.Down)); err != nil || res.OK {
+			t.Errorf("a verdict on the first run befell the second: %v, %v", res.OK, err)
+		}
+
+		go ledger.KeepBeating(ctx, l, second, func() ledger.Beat { return ledger.Beat{Rooms: 7} })
+		heard := 0
+		ledger.WatchBeats(ctx, l, func(name string, beat ledger.Beat, _ int64) {
+			if name == "mixer-0" && beat.Run == second.Run && beat.Rooms == 7 {
+				if heard++; heard == 3 {
+					cancel()
+				}
+			}
+		})
+		if heard < 3 {
+			t.Errorf("heard %d beats", heard)
+		}
+	})
+}

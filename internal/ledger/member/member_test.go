@@ -1,0 +1,212 @@
+package member
+
+import (
+	"flag"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+)
+
+var (
+	patience = flag.Duration("patience", time.Minute, "how long to wait for anything")
+	rounds   = flag.Int("rounds", 4, "how many rounds of random faults to run")
+	seed     = flag.Uint64("seed", 1, "the seed of the random faults")
+)
+
+func TestAMemberReturnsToAQuorumWithAnyDisk(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.write(10)
+	for _, disk := range []string{"intact", "empty", "old"} {
+		leader, _, _ := c.roles()
+		rewind := c.backUp(leader)
+		c.write(10)
+		c.kill(leader)
+		switch disk {
+		case "empty":
+			c.wipe(leader)
+		case "old":
+			rewind()
+		}
+		c.write(10)
+		c.start(leader)
+		c.verify(0, 1, 2)
+	}
+}
+
+// Plain etcd loses every write here: the two members that lack them are a majority.
+func TestARolledBackMemberAndALaggingOneWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.write(10)
+	_, _, lagging := c.roles()
+	rolledBack := (lagging + 1) % 3
+	third := (lagging + 2) % 3
+	rewind := c.backUp(rolledBack)
+	c.kill(lagging)
+	c.write(100)
+	c.kill(rolledBack, third)
+	rewind()
+
+	c.start(lagging, rolledBack)
+	c.expectSilence(lagging, rolledBack)
+	c.start(third)
+	c.verify(0, 1, 2)
+}
+
+func TestAMemberThatSleptIsNoQuorumForAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	leader, wiped, sleeper := c.roles()
+	c.signal(syscall.SIGSTOP, sleeper)
+	c.write(100)
+	c.kill(leader, wiped)
+	c.wipe(wiped)
+	c.start(wiped)
+	c.signal(syscall.SIGCONT, sleeper)
+
+	c.expectSilence(wiped)
+	if c.tryWrite() {
+		t.Fatal("a write was acknowledged with one member")
+	}
+	c.start(leader)
+	c.awaitVoting(leader, wiped)
+	c.verify(0, 1, 2)
+}
+
+func TestAWatchMissesNothingWhileMembersFail(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	var mu sync.Mutex
+	seen := map[string]int64{}
+	go c.client.Watch(t.Context(), "ack/", func(u ledger.Update) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, e := range u.Events {
+			if _, again := seen[e.Key]; again && !u.Snapshot {
+				t.Errorf("the watch repeated %s", e.Key)
+			}
+			seen[e.Key] = e.Rev
+		}
+	})
+	caughtUp := func() {
+		t.Helper()
+		c.write(10)
+		c.eventually("the watch has seen every write", func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return len(seen) == len(c.acked)
+		})
+	}
+	caughtUp()
+
+	leader, _, _ := c.roles()
+	c.signal(syscall.SIGSTOP, leader)
+	caughtUp()
+	c.signal(syscall.SIGCONT, leader)
+
+	leader, second, _ := c.roles()
+	c.kill(leader, second)
+	c.start(leader, second)
+	caughtUp()
+	c.verify(0, 1, 2)
+
+	leader, _, _ = c.roles()
+	c.signal(syscall.SIGTERM, leader)
+	caughtUp()
+	c.reap(leader)
+}
+
+func TestARottenLogIsPassedOverButAMajorityOfThemIsNot(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	spoil := func(i int, pattern string) {
+		files, _ := filepath.Glob(filepath.Join(c.configs[i].Dir, "*", "member", pattern))
+		for _, file := range files {
+			c.must(os.WriteFile(file, []byte(strings.Repeat("rot", 10000)), 0o600))
+		}
+	}
+	c.write(10)
+	c.verify(0, 1, 2)
+	c.kill(0, 1, 2)
+	spoil(0, "snap/db")
+	c.start(0, 1, 2)
+	c.verify(0, 1, 2)
+
+	c.kill(0, 1, 2)
+	spoil(0, "snap/db")
+	spoil(1, "snap/db")
+	c.wipe(2)
+	c.start(0, 1, 2)
+	c.expectSilence(0, 1, 2)
+}
+
+// Each round damages at most one disk, and then kills members at random moments
+// of their return, and often all of them, while writes go on.
+func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	r := rand.New(rand.NewPCG(*seed, 0))
+	writeFor := func(d time.Duration, then func()) {
+		done := make(chan struct{})
+		var writing sync.WaitGroup
+		writing.Go(func() {
+			for !closed(done) {
+				c.tryWrite()
+			}
+		})
+		defer writing.Wait()
+		defer close(done)
+		time.Sleep(d)
+		then()
+	}
+	for range *rounds {
+		victim := r.IntN(3)
+		damage := []func(){func() { c.wipe(victim) }, c.backUp(victim)}[r.IntN(2)]
+		writeFor(100*time.Millisecond, func() {
+			c.kill(victim)
+			damage()
+			c.start(victim)
+			for range 3 {
+				time.Sleep(time.Duration(r.IntN(900)) * time.Millisecond)
+				some := r.Perm(3)[:1+r.IntN(3)]
+				c.kill(some...)
+				c.start(some...)
+			}
+			c.awaitVoting(0, 1, 2)
+		})
+		c.write(1)
+		c.verify(0, 1, 2)
+	}
+	t.Logf("%d writes were acknowledged", len(c.acked))
+}
+
+func TestAPortInUseIsReportedAtOnce(t *testing.T) {
+	identity, err := mesh.NewIdentity(mesh.Secret("secret"), "member")
+	if err != nil {
+		t.Fatal(err)
+	}
+	files, err := identity.WriteFiles(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	cfg := Config{Members: []string{freeAddr()}, Listen: "127.0.0.1", Dir: t.TempDir(), CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority}
+	endpoints, _ := Endpoints(cfg.Members)
+	squatter, err := net.Listen("tcp", endpoints[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = squatter.Close() }()
+	if _, err := Start(cfg); err == nil || !strings.Contains(err.Error(), endpoints[0]) {
+		t.Errorf("got %v, want an error that names %s", err, endpoints[0])
+	}
+}

@@ -1,0 +1,91 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+const (
+	standingPath = "/kiteline/standing"
+	// askTimeout allows a new TLS connection between distant sites.
+	askTimeout = 500 * time.Millisecond
+	// maxStanding is far more than the roster of any sensible cluster takes.
+	maxStanding = 64 << 10
+)
+
+// openPeerPort serves the member's standing for as long as the process lives,
+// and on the same port the peer traffic of whichever etcd is running.
+func (m *Member) openPeerPort() error {
+	clientTLS, err := m.tlsFiles.ClientConfig()
+	if err != nil {
+		return err
+	}
+	m.peerClient = &http.Client{Timeout: askTimeout, Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
+		TLSClientConfig:     clientTLS,
+		TLSHandshakeTimeout: askTimeout,
+	}}
+	// etcd's streams rely on these timeouts to notice a peer that fell silent.
+	l, err := transport.NewTimeoutListener(m.listenAddr(m.peers), "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return err
+	}
+	serverTLS := m.tls.Clone()
+	serverTLS.NextProtos = nil // Peers speak HTTP/1.1, a stream to a connection.
+	m.peerServer = &http.Server{Handler: http.HandlerFunc(m.servePeer), ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = m.peerServer.Serve(tls.NewListener(l, serverTLS)) }() // It returns when the server is closed.
+	return nil
+}
+
+func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
+	switch l := m.life.Load(); {
+	case l != nil && r.URL.Path == standingPath:
+		_ = json.NewEncoder(w).Encode(l.standing()) // The peer will ask again.
+	case l != nil && l.etcd != nil:
+		l.etcd.peerHandler.ServeHTTP(w, r)
+	default:
+		http.Error(w, "this member is waiting to join", http.StatusServiceUnavailable)
+	}
+}
+
+// survey asks every member for its standing.
+func (m *Member) survey(ctx context.Context) survey {
+	s := make(survey, len(m.peers))
+	var asking sync.WaitGroup
+	for i, addr := range m.peers {
+		if i == m.cfg.Self {
+			s[i] = m.life.Load().standing()
+		} else {
+			asking.Go(func() { s[i] = m.ask(ctx, addr) })
+		}
+	}
+	asking.Wait()
+	return s
+}
+
+func (m *Member) ask(ctx context.Context, addr string) standing {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+standingPath, nil)
+	if err != nil {
+		return standing{}
+	}
+	resp, err := m.peerClient.Do(req)
+	if err != nil {
+		return standing{}
+	}
+	defer func() { _ = resp.Body.Close() }()
+	var s standing
+	if body, err := io.ReadAll(io.LimitReader(resp.Body, maxStanding)); err != nil || json.Unmarshal(body, &s) != nil {
+		return standing{}
+	}
+	return s
+}

@@ -1,0 +1,259 @@
+package ledger
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	// The member in use is probed often enough that a node that only watches
+	// leaves a dead one within 300 ms. The others are only kept connected.
+	probeInUse = 100 * time.Millisecond
+	probeSpare = time.Second
+	// While anything is amiss all are probed at this pace, which is the most that
+	// the client adds to an election.
+	probeInDoubt = 25 * time.Millisecond
+	// overdue is how long an answer may take before it raises a doubt, which
+	// costs only probes. It is less than the shortest election.
+	overdue = 100 * time.Millisecond
+	// probeTimeout is the silence after which a member is passed over. It leaves
+	// room for the round trip between two distant sites.
+	probeTimeout = 200 * time.Millisecond
+	// redialAfter is the silence after which a connection is replaced. TCP backs
+	// off for seconds on a cut link, and would be slow to notice that it healed.
+	redialAfter = time.Second
+)
+
+// endpoint is the client's connection to one member.
+type endpoint struct {
+	addr  string
+	creds credentials.TransportCredentials
+	conn  atomic.Pointer[grpc.ClientConn]
+	wake  chan struct{}
+	view  view // Guarded by the router's lock.
+}
+
+// view is what a member said when it was last probed. It is zero if the member
+// did not answer.
+type view struct {
+	term         uint64
+	self, leader uint64
+}
+
+func (v view) leads() bool { return v.leader != 0 && v.leader == v.self }
+
+// beats reports whether v is a better guide than w. A later term wins, because
+// a leader that was cut off does not know yet that it has been replaced. A
+// follower serves when its leader is out of this client's reach.
+func (v view) beats(w view) bool {
+	if v.leader == 0 || w.leader == 0 {
+		return v.leader != 0
+	}
+	return v.term > w.term || v.term == w.term && v.leads() && !w.leads()
+}
+
+func dialEndpoint(addr string, config *tls.Config) (*endpoint, error) {
+	e := &endpoint{addr: addr, creds: insecure.NewCredentials(), wake: make(chan struct{}, 1)}
+	if config != nil {
+		e.creds = credentials.NewTLS(config)
+	}
+	return e, e.redial()
+}
+
+func (e *endpoint) redial() error {
+	conn, err := grpc.NewClient("passthrough:///"+e.addr,
+		grpc.WithTransportCredentials(e.creds),
+		grpc.WithNoProxy(),
+		// A snapshot of the state comes as one message.
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		// A fixed window spares the ping with which gRPC measures each answer.
+		grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: probeInUse, MaxDelay: probeInUse, Multiplier: 1, Jitter: 0.2},
+			MinConnectTimeout: redialAfter,
+		}))
+	if err != nil {
+		return fmt.Errorf("dial the ledger at %s: %w", e.addr, err)
+	}
+	if old := e.conn.Swap(conn); old != nil {
+		return old.Close()
+	}
+	return nil
+}
+
+func (e *endpoint) probe(ctx context.Context) (view, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	s, err := pb.NewMaintenanceClient(e.conn.Load()).Status(ctx, &pb.StatusRequest{})
+	return view{term: s.GetRaftTerm(), self: s.GetHeader().GetMemberId(), leader: s.GetLeader()}, err
+}
+
+// A route is the choice of one member under one leader. What was sent along it
+// may be lost when either changes, so that is when its calls are ended.
+type route struct {
+	endpoint *endpoint
+	view     view
+	ctx      context.Context
+	end      context.CancelFunc
+}
+
+// bind returns a context that also ends with the route.
+func (r *route) bind(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(r.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+// router probes the members, and keeps a route to the best of them.
+type router struct {
+	ctx       context.Context // Ends when the client is closed.
+	endpoints []*endpoint
+	late      atomic.Int32 // How many answers are overdue.
+
+	mu    sync.Mutex
+	route *route
+	// found is nil while the route is good. While no member knows a leader, it is
+	// the channel that will be closed when one does.
+	found chan struct{}
+}
+
+func newRouter(ctx context.Context) *router {
+	return &router{ctx: ctx, found: make(chan struct{})}
+}
+
+// await returns the route, once there is a good one.
+func (r *router) await(ctx context.Context) (*route, error) {
+	for r.ctx.Err() == nil {
+		r.mu.Lock()
+		route, found := r.route, r.found
+		r.mu.Unlock()
+		if found == nil {
+			return route, nil
+		}
+		select {
+		case <-found:
+		case <-r.ctx.Done():
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the ledger has no leader in reach; check that the control nodes are up: %w", ctx.Err())
+		}
+	}
+	return nil, fmt.Errorf("the ledger's client is closed: %w", r.ctx.Err())
+}
+
+func (r *router) leader() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.found != nil || !r.route.view.leads() {
+		return ""
+	}
+	return r.route.endpoint.addr
+}
+
+// expectAnswer raises a doubt unless the function that it returns is called in time.
+func (r *router) expectAnswer() (answered func()) {
+	timer := time.AfterFunc(overdue, func() {
+		if r.late.Add(1) == 1 {
+			r.probeAll()
+		}
+	})
+	return func() {
+		if !timer.Stop() {
+			r.late.Add(-1)
+		}
+	}
+}
+
+func (r *router) probeAll() {
+	for _, e := range r.endpoints {
+		signal(e.wake)
+	}
+}
+
+func (r *router) keepProbing(e *endpoint) {
+	heard, inUse := time.Now(), false
+	for r.ctx.Err() == nil {
+		answered := func() {}
+		if inUse {
+			answered = r.expectAnswer()
+		}
+		v, err := e.probe(r.ctx)
+		answered()
+		if err == nil {
+			heard = time.Now()
+		} else if time.Since(heard) > redialAfter {
+			heard = time.Now()
+			_ = e.redial() // The same address was dialled before.
+		}
+
+		var sound bool
+		inUse, sound = r.update(e, v)
+		pause := probeSpare
+		if !sound || r.late.Load() > 0 {
+			pause = probeInDoubt
+		} else if inUse || err != nil {
+			pause = probeInUse
+		}
+		select {
+		case <-time.After(pause):
+		case <-e.wake:
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// update records what e said, and chooses the route anew. It reports whether
+// the route goes through e, and whether it goes straight to a leader.
+func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e.view != v {
+		e.view = v
+		r.choose()
+		r.probeAll()
+	}
+	if r.found != nil {
+		return false, false
+	}
+	return r.route.endpoint == e, r.route.view.leads()
+}
+
+func (r *router) choose() {
+	best := r.endpoints[0]
+	if r.route != nil {
+		best = r.route.endpoint
+	}
+	for _, e := range r.endpoints {
+		if e.view.beats(best.view) {
+			best = e
+		}
+	}
+	if best.view.leader == 0 {
+		// Calls under way are left to run: it may be this process that stalled.
+		if r.found == nil {
+			r.found = make(chan struct{})
+		}
+		return
+	}
+	if r.route == nil || r.route.endpoint != best || r.route.view != best.view {
+		if r.route != nil {
+			r.route.end()
+		}
+		r.route = &route{endpoint: best, view: best.view}
+		r.route.ctx, r.route.end = context.WithCancel(r.ctx)
+	}
+	if r.found != nil {
+		close(r.found)
+		r.found = nil
+	}
+}

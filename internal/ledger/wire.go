@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+var relations = [...]pb.Compare_CompareResult{Equal: pb.Compare_EQUAL, Less: pb.Compare_LESS, Greater: pb.Compare_GREATER}
+
+func encodeTxn(t Txn) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: each(t.If, encodeCompare), Success: each(t.Then, encodeOp), Failure: each(t.Else, encodeOp)}
+}
+
+func encodeCompare(c Compare) *pb.Compare {
+	out := &pb.Compare{Key: []byte(c.Key), Result: relations[c.Is]}
+	if c.Value != nil {
+		out.Target, out.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.Value}
+	} else {
+		out.Target, out.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: c.Rev}
+	}
+	return out
+}
+
+func encodeOp(op Op) *pb.RequestOp {
+	var out pb.RequestOp
+	key, end := []byte(op.Key), []byte(nil)
+	if op.End != "" {
+		end = []byte(op.End) // etcd tells a range from one key by nil, not by length.
+	}
+	switch op.Kind {
+	case OpGet:
+		out.Request = &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end, Limit: int64(op.Limit)}}
+	case OpPut:
+		out.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: op.Value}}
+	case OpDelete:
+		out.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}
+	case OpTxn:
+		out.Request = &pb.RequestOp_RequestTxn{RequestTxn: encodeTxn(*op.Txn)}
+	}
+	return &out
+}
+
+func decodeTxn(resp *pb.TxnResponse, rev int64) Result {
+	return Result{Rev: rev, OK: resp.Succeeded, Ops: each(resp.Responses, func(op *pb.ResponseOp) Result {
+		if nested := op.GetResponseTxn(); nested != nil {
+			return decodeTxn(nested, rev)
+		}
+		return Result{Rev: rev, Entries: each(op.GetResponseRange().GetKvs(), decodeEntry)}
+	})}
+}
+
+func decodeEntry(kv *mvccpb.KeyValue) Entry {
+	return Entry{Key: string(kv.Key), Value: kv.Value, Rev: kv.ModRevision}
+}
+
+// each returns what f makes of each item, or nil if there are none.
+func each[T, U any](items []T, f func(T) U) []U {
+	if len(items) == 0 {
+		return nil
+	}
+	out := make([]U, len(items))
+	for i, item := range items {
+		out[i] = f(item)
+	}
+	return out
+}
