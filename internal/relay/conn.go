@@ -1,0 +1,236 @@
+package relay
+
+import (
+	"net/netip"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// consentLife is how long a silent connection is kept (RFC 7675). We stop
+	// sending to it after deliveryLife, which is two of a browser's checks, and
+	// give up one that is being set up after as long.
+	consentLife  = 30 * time.Second
+	deliveryLife = 10 * time.Second
+	// maxAddresses is how many checked addresses a connection may send from. Past
+	// it the oldest is forgotten.
+	maxAddresses = 4
+
+	// moveOverlap is how long we go on delivering to a speaker who has moved to
+	// the other relay, which needs a moment to start.
+	moveOverlap = 200 * time.Millisecond
+	// standbyLife is how long after their last media a standby delivers to a speaker.
+	// It outlasts the loss of one of a muted speaker's reports.
+	standbyLife = 2500 * time.Millisecond
+	// keysDoubt is how long we wait for a sign that the speaker has the keys too.
+	// Before that, the opening keyframes would be thrown away.
+	keysDoubt = 500 * time.Millisecond
+)
+
+// A handshake agrees on a connection's keys. It is an *rtc.Handshake.
+type handshake interface {
+	Feed([]byte) bool
+	Close()
+}
+
+// A conn is one speaker's WebRTC connection. This file is its inward half.
+type conn struct {
+	stage *stage
+	seat  int
+
+	credentials rtc.Credentials
+	fingerprint rtc.Fingerprint
+	formats     rtc.Formats
+	addr        netip.AddrPort   // where we send
+	checked     []netip.AddrPort // from where we accept
+	handshake   handshake        // from the first DTLS until the first SRTP
+	greeted     clock.Time       // the first DTLS
+	secured     clock.Time
+	cipher      *rtc.Cipher
+	proven      bool // the speaker has used the keys
+	closed      bool
+
+	heard     clock.Time // anything authentic
+	mediaAt   clock.Time // RTP, muted or not
+	elsewhere bool       // the other relay has had media since
+	listening bool
+
+	mediaLimit, feedbackLimit, setupLimit allowance
+
+	receivers [rtc.Kinds]*rtc.Receiver
+	arrivals  rtc.Arrivals
+	timeline  timeline
+	timed     bool    // the timeline has its flight
+	stream    *stream // nil before the first packet
+	opened    clock.Time
+
+	path     path
+	reports  reports
+	downlink downlink
+}
+
+func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
+	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
+	c.downlink.slots, c.downlink.width.pictures = offer.Slots, room.Slots
+	for kind := range c.receivers {
+		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
+	}
+	return c
+}
+
+func (c *conn) core() *core { return c.stage.core }
+
+// listens reports whether it is for us to deliver to this speaker. They listen
+// where they send, and at the primary if they send nothing.
+func (c *conn) listens(now clock.Time) bool {
+	ready := c.proven || now.Sub(c.secured) > keysDoubt
+	ours := c.stage.charge.primary || now.Sub(c.mediaAt) < standbyLife
+	return ready && ours && !c.elsewhere && now.Sub(c.heard) < deliveryLife
+}
+
+// authentic notes a datagram that only the speaker could have made. We answer to
+// where the last one came from, so a change of network needs no more than a check.
+func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
+	c.moveTo(from)
+	c.heard, c.proven = now, true
+	if c.handshake != nil {
+		c.handshake.Close()
+		c.handshake = nil
+	}
+}
+
+func (c *conn) moveTo(addr netip.AddrPort) {
+	if addr.Addr() != c.addr.Addr() {
+		c.path.forget()
+	}
+	c.addr = addr
+}
+
+func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
+	if c.proven {
+		return countReceived // an alert or a repeated flight, which changes nothing
+	}
+	if !c.setupLimit.take(now, setupCost, connBurst) {
+		return countFlood
+	}
+	if c.handshake == nil {
+		c.handshake, c.greeted = c.core().driver.accept(c), now
+	}
+	if c.addr = d.Addr; !c.handshake.Feed(d.Data) {
+		return countFlood
+	}
+	return countReceived
+}
+
+func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
+	p, ok := c.cipher.OpenRTP(d.Data)
+	if !ok {
+		return countGarbage
+	}
+	c.authentic(now, d.Addr)
+	if !c.mediaLimit.take(now, max(mediaPacketCost, time.Duration(len(d.Data))*mediaByteCost), connBurst) {
+		return countFlood
+	}
+	c.arrivals.Record(now, p, c.formats.TransportCC)
+	kind, ok := c.formats.KindOf(p.Type)
+	if !ok {
+		return countGarbage
+	}
+	receiver := c.receivers[kind]
+	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
+		c.mediaAt, c.elsewhere = now, false
+	}
+	c.stage.repairs = min(c.stage.repairs, receiver.Due())
+	if !c.listening {
+		c.stage.hurry()
+	}
+	return countReceived
+}
+
+// receiveMedia takes each of the speaker's packets once. Those of a muted seat
+// keep the timeline running, and go no further.
+func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
+	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
+	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
+	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
+
+	seat := &c.stage.seats[c.seat]
+	if !seat.Live() {
+		c.core().counts[countMuted]++
+		return
+	}
+	if c.stream == nil || c.stream.ended {
+		c.stream, c.opened = c.stage.open(seat, c.core().nextStream(), true), now
+		c.stream.untimed = !c.timed
+	}
+	if seat.accept(now, c.stream, &packet, false) {
+		c.stage.hurry()
+	}
+}
+
+func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
+	messages, ok := c.cipher.OpenRTCP(d.Data)
+	if !ok {
+		return countGarbage
+	}
+	c.authentic(now, d.Addr)
+	if !c.feedbackLimit.take(now, feedbackCost, connBurst) {
+		return countFlood
+	}
+	measured := false
+	for m := range rtc.Messages(messages) {
+		switch m.Type {
+		case rtc.SenderReport:
+			c.receiveReport(now, m)
+		case rtc.ReceiverReport:
+			if trip, ok := m.Reception.RoundTrip(now); ok && !measured {
+				measured = true // the other reports of a datagram say the same
+				c.measure(now, trip)
+			}
+		case rtc.Nack:
+			c.askedToResend(m.SSRC, m.Seq)
+		case rtc.KeyframeRequest:
+			c.askedForKeyframe(now, m.SSRC)
+		}
+	}
+	return countReceived
+}
+
+func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
+	for kind, receiver := range c.receivers {
+		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
+			receiver.NoteReport(now, m)
+			c.timeline.tracks[kind].report = m.Reading
+		}
+	}
+	if !c.stage.seats[c.seat].Live() {
+		c.mediaAt = now // a muted speaker has no other way to show where they listen
+	}
+}
+
+func (c *conn) measure(now clock.Time, trip time.Duration) {
+	c.path.measure(trip)
+	c.settle(c.path.least / 2)
+	c.timeline.flight, c.timeline.queue = c.path.least/2, c.path.queue()
+	c.reviewWidth(now)
+}
+
+// settle gives the timeline its first flight, and with that lets the stream go to
+// subscribers. Had it gone sooner, a speaker on a long link would have been mixed
+// at the wrong time.
+func (c *conn) settle(flight time.Duration) {
+	if c.timed {
+		return
+	}
+	c.timed = true
+	by := c.timeline.setFlight(flight)
+	if c.stream != nil {
+		c.stream.shift(by)
+		c.stream.untimed = false
+		c.stage.seats[c.seat].soundAt += by
+	}
+}

@@ -1,0 +1,248 @@
+package relay
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	never = clock.Time(math.MaxInt64)
+
+	// maxPending bounds the connections of one loop that are being set up. Further
+	// offers are refused, which paces a storm's handshakes.
+	maxPending = 1024
+)
+
+// A driver is the core's way to the world. None of its methods waits.
+type driver interface {
+	// write sends datagrams, and is done with them when it returns.
+	write([]rtc.Datagram)
+	// accept starts a handshake, whose outcome is to be given to core.secure.
+	accept(*conn) handshake
+	// follow subscribes at another relay, whose packets are for core.receiveRun.
+	follow(peer string, id room.ID, since clock.Time) link
+}
+
+// A core is the rooms of one loop. It has no socket, goroutine or clock: its
+// driver gives it what has arrived, and then calls step.
+type core struct {
+	driver driver
+	lane   int
+	tick   time.Duration // how long a room's packets gather before they are sent
+
+	stages       []*stage
+	stagesByRoom map[room.ID]*stage
+	byUfrag      map[string]*conn
+	byAddr       map[netip.AddrPort]*conn
+	pending      int
+	subscribers  []*subscriber
+	asking       []*conn // listeners who wait for resends
+
+	lastStream  trunk.Stream
+	requestPace allowance
+	counts      [counts]uint64
+
+	// Memory that all the rooms take turns with.
+	spare    sparePages
+	outbox   outbox
+	feedback []byte
+	missing  []rtc.Seq
+}
+
+// newCore returns a core that numbers its streams from seed on, which must be far
+// from any other core's.
+func newCore(d driver, lane int, seed trunk.Stream) *core {
+	return &core{
+		driver: d, lane: lane, lastStream: seed,
+		stagesByRoom: map[room.ID]*stage{}, byUfrag: map[string]*conn{}, byAddr: map[netip.AddrPort]*conn{},
+		outbox: outbox{write: d.write}, feedback: make([]byte, 0, rtc.MaxDatagram),
+	}
+}
+
+func (c *core) nextStream() trunk.Stream {
+	c.lastStream++
+	return c.lastStream
+}
+
+// carry starts a room, or brings it up to date.
+func (c *core) carry(ch charge) {
+	s := c.stagesByRoom[ch.room]
+	if s == nil {
+		s = &stage{core: c}
+		c.stages, c.stagesByRoom[ch.room] = append(c.stages, s), s
+	}
+	s.update(ch)
+}
+
+// drop lets a room go.
+func (c *core) drop(id room.ID) {
+	if s := c.stagesByRoom[id]; s != nil {
+		s.update(charge{room: id})
+		s.gone = true
+		delete(c.stagesByRoom, id)
+		c.stages = slices.DeleteFunc(c.stages, func(other *stage) bool { return other == s })
+	}
+}
+
+// admit prepares for a speaker to connect with the given credentials. Their
+// present connection lasts until the new one has keys.
+func (c *core) admit(now clock.Time, id room.ID, speaker room.Speaker, offer *rtc.Offer, ours rtc.Credentials) error {
+	s := c.stagesByRoom[id]
+	if s == nil {
+		return trunk.ErrNotHere
+	}
+	i, ok := s.seatOf(speaker)
+	if !ok {
+		return trunk.ErrNotSeated
+	}
+	seat := &s.seats[i]
+	if c.close(seat.pending); c.pending == maxPending {
+		c.counts[countOfferRefused]++
+		return trunk.ErrBusy
+	}
+	seat.pending = newConn(now, s, i, offer, ours)
+	c.byUfrag[ours.Ufrag] = seat.pending
+	c.pending++
+	return nil
+}
+
+// secure takes the outcome of a handshake: its keys, or nil.
+func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
+	if conn.closed {
+		return
+	}
+	if cipher == nil {
+		c.counts[countHandshakeFailed]++
+		c.close(conn)
+		return
+	}
+	seat := &conn.stage.seats[conn.seat]
+	c.close(seat.conn)
+	seat.conn, seat.pending = conn, nil
+	conn.cipher, conn.secured = cipher, now
+	conn.stage.hurry()
+	c.pending--
+}
+
+// close forgets a connection, if there is one. Its stream stays for replays.
+func (c *core) close(conn *conn) {
+	if conn == nil {
+		return
+	}
+	conn.closed = true
+	if seat := &conn.stage.seats[conn.seat]; seat.pending == conn {
+		seat.pending = nil
+		c.pending--
+	} else {
+		seat.conn = nil
+	}
+	if conn.handshake != nil {
+		conn.handshake.Close()
+	}
+	delete(c.byUfrag, conn.credentials.Ufrag)
+	for _, addr := range conn.checked {
+		c.release(addr, conn)
+	}
+}
+
+func (c *core) release(addr netip.AddrPort, conn *conn) {
+	if c.byAddr[addr] == conn {
+		delete(c.byAddr, addr)
+	}
+}
+
+// receive takes a datagram from the loop's port, and may overwrite it.
+func (c *core) receive(now clock.Time, d rtc.Datagram) { c.counts[c.route(now, d)]++ }
+
+// route returns what became of the datagram.
+func (c *core) route(now clock.Time, d rtc.Datagram) count {
+	protocol, conn := rtc.Classify(d.Data), c.byAddr[d.Addr]
+	switch {
+	case protocol == rtc.STUN:
+		return c.receiveCheck(now, d)
+	case conn == nil:
+		return countGarbage
+	case protocol == rtc.DTLS:
+		return conn.receiveDTLS(now, d)
+	case conn.cipher == nil:
+		return countGarbage
+	case protocol == rtc.RTP:
+		return conn.receiveRTP(now, d)
+	case protocol == rtc.RTCP:
+		return conn.receiveRTCP(now, d)
+	}
+	return countGarbage
+}
+
+// receiveCheck answers a connectivity check, and lets its address speak for the connection.
+func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
+	check, ok := rtc.ParseBinding(d.Data)
+	conn := c.byUfrag[check.Ufrag]
+	if !ok || conn == nil {
+		return countGarbage
+	}
+	answer, ok := check.Answer(conn.credentials, d.Addr)
+	if !ok {
+		return countGarbage
+	}
+	if !conn.setupLimit.take(now, setupCost, connBurst) {
+		return countFlood
+	}
+	if !slices.Contains(conn.checked, d.Addr) {
+		if len(conn.checked) == maxAddresses {
+			c.release(conn.checked[0], conn)
+			conn.checked = slices.Delete(conn.checked, 0, 1)
+		}
+		conn.checked = append(conn.checked, d.Addr)
+	}
+	c.byAddr[d.Addr], conn.heard = conn, now
+	if check.Nominates {
+		conn.moveTo(d.Addr)
+	}
+	c.outbox.send(d.Addr, answer)
+	return countReceived
+}
+
+// receiveRun takes packets of a room from its other relay.
+func (c *core) receiveRun(now clock.Time, id room.ID, run trunk.Run) {
+	if s := c.stagesByRoom[id]; s != nil {
+		s.receiveRun(now, run)
+	}
+}
+
+// attach starts ticking to a subscriber, and detach ends all its subscriptions.
+func (c *core) attach(s *subscriber) { c.subscribers = append(c.subscribers, s) }
+
+func (c *core) detach(s *subscriber) {
+	for _, sub := range s.byID {
+		s.end(sub)
+	}
+	c.subscribers = slices.DeleteFunc(c.subscribers, func(other *subscriber) bool { return other == s })
+}
+
+// step sends all that is due, the most urgent first.
+func (c *core) step(now clock.Time) {
+	for _, conn := range c.asking {
+		conn.resend(now)
+	}
+	c.asking = c.asking[:0]
+	for _, s := range c.stages {
+		if now >= s.repairs {
+			s.askForRepairs(now)
+		}
+		if now >= s.due {
+			s.tick(now)
+		}
+	}
+	c.outbox.flush()
+	for _, s := range c.subscribers {
+		c.export(now, s)
+	}
+}

@@ -1,0 +1,164 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// A slot that is catching up is sent a packet for each catchUpPace, and at least
+	// minQuota in a tick, which is a keyframe and two frames of the standard profile.
+	catchUpPace = 2 * time.Millisecond
+	minQuota    = 12
+
+	// A listener earns a resend for every resendCost packets, and may save up
+	// maxCredit. At 15% loss, asking twice, they need one for every three.
+	resendCost = 2
+	maxCredit  = 64 * resendCost
+)
+
+// A downlink is the outward half of a connection: one listener's slots.
+type downlink struct {
+	slots    [rtc.Kinds]int // how many the listener offered
+	sounds   [room.Slots]soundSlot
+	pictures [room.Slots]pictureSlot
+	ticked   clock.Time
+
+	resends []resend // asked for since the last step; credit bounds them
+	credit  int
+	width   width
+}
+
+type resend struct {
+	ssrc uint32
+	seq  uint16
+}
+
+// deliver puts in the outbox what the other seats have for this listener.
+func (c *conn) deliver(now clock.Time) {
+	d, out := &c.downlink, &c.core().outbox
+	quota := max(minQuota, int(min(now.Sub(d.ticked), idleTick)/catchUpPace))
+	d.ticked = now
+
+	sent := 0
+	for slot := range room.Slots {
+		source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]
+		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
+			sent += c.deliverSound(out, slot, source)
+		}
+		if picture := &d.pictures[slot]; d.width.hides(slot) {
+			picture.from, picture.notBefore = nil, now
+		} else if slot < d.slots[rtc.Video] && picture.follow(source.picture) {
+			sent += c.deliverPicture(out, slot, quota)
+		}
+	}
+	d.credit = min(maxCredit, d.credit+sent)
+	d.width.sent += sent
+	c.core().counts[countForwarded] += uint64(sent)
+}
+
+func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
+	var p trunk.Packet
+	for _, sound := range source.sounds {
+		if !sound.from.get(rtc.Audio, sound.seq, &p) {
+			continue
+		}
+		if h, ok := c.downlink.sounds[slot].forward(sound.from, &p); ok {
+			out.add(parcel{header: c.address(h, slot, rtc.Audio), payload: p.Payload})
+			sent++
+		}
+	}
+	return sent
+}
+
+func (c *conn) deliverPicture(out *outbox, slot, quota int) (sent int) {
+	var p trunk.Packet
+	for ; sent < quota; sent++ {
+		h, record := c.downlink.pictures[slot].take(&p)
+		if record == nil {
+			return sent
+		}
+		out.add(parcel{header: c.address(h, slot, rtc.Video), payload: p.Payload, record: record})
+	}
+	c.stage.hurry()
+	return sent
+}
+
+func (c *conn) address(h rtc.Header, slot int, kind rtc.Kind) rtc.Header {
+	h.SSRC, h.Type = rtc.SlotSSRC(slot, kind), c.formats.Media[kind]
+	return h
+}
+
+// stop lets go of the sources, so that a listener who comes back starts afresh.
+func (d *downlink) stop() {
+	if d.ticked == 0 {
+		return
+	}
+	d.ticked = 0
+	for slot := range room.Slots {
+		d.sounds[slot].from, d.pictures[slot].from = nil, nil
+	}
+}
+
+func (c *conn) askedToResend(ssrc uint32, seq uint16) {
+	d, core := &c.downlink, c.core()
+	d.width.asked++
+	// Resending pictures into a full queue would only push out something newer.
+	if _, kind, ok := rtc.SlotOf(ssrc); !ok || d.credit < resendCost || kind == rtc.Video && d.width.congested {
+		core.counts[countResendRefused]++
+		return
+	}
+	if len(d.resends) == 0 {
+		core.asking = append(core.asking, c)
+	}
+	d.credit -= resendCost
+	d.resends = append(d.resends, resend{ssrc, seq})
+}
+
+// resend answers the listener's requests, without waiting for the room's tick.
+func (c *conn) resend(now clock.Time) {
+	d, core := &c.downlink, c.core()
+	var p trunk.Packet
+	for _, r := range d.resends {
+		var again parcel
+		slot, kind, ok := rtc.SlotOf(r.ssrc)
+		if kind == rtc.Audio {
+			again.header, ok = d.sounds[slot].again(r.seq, &p)
+		} else {
+			again.header, again.padding, ok = d.pictures[slot].again(r.seq, &p)
+		}
+		if !ok {
+			d.credit += resendCost // a listener may guess at packets that were never sent
+			continue
+		}
+		again.header, again.payload = c.address(again.header, slot, kind), p.Payload
+		core.outbox.add(again)
+		core.counts[countResent]++
+	}
+	d.resends = d.resends[:0]
+	c.depart(now, nil)
+}
+
+func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {
+	if slot, kind, ok := rtc.SlotOf(ssrc); ok && kind == rtc.Video && !c.downlink.width.congested {
+		c.downlink.pictures[slot].rewind(now)
+	}
+}
+
+// appendReports appends a sender report for each slot in use. The first always
+// has one, whose echo gives us the round trip.
+func (d *downlink) appendReports(now clock.Time, b []byte) []byte {
+	for slot := range room.Slots {
+		if s := &d.sounds[slot]; s.from != nil || slot == 0 {
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Audio), s.reading(now, rtc.Audio))
+		}
+		if s := &d.pictures[slot]; s.from != nil {
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Video), s.reading(now, rtc.Video))
+		}
+	}
+	return b
+}

@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// heartbeat is the silence after which a listener is sent a report at the next
+	// tick. They move after 300 ms, so about five in a row must be lost for that.
+	heartbeat = 40 * time.Millisecond
+	// A receiver report lets the speaker choose how much parity to send, a sender
+	// report keeps a slot's sound and picture in step, and transport-cc feeds a
+	// browser's rate control.
+	receiverReportEvery = 500 * time.Millisecond
+	senderReportEvery   = time.Second
+	arrivalsEvery       = 60 * time.Millisecond
+
+	// A new connection gets a sender report at every probeEvery, until it has echoed
+	// enough of them to show its round trip or has had probeTime to do so.
+	probeEvery = 40 * time.Millisecond
+	probeTrips = 3
+	probeTime  = 3 * time.Second
+
+	// usualTrip stands in for a round trip that has not been measured.
+	usualTrip = 100 * time.Millisecond
+	// tripJitter is how far a good link's round trip may be above its least without a queue.
+	tripJitter = 50 * time.Millisecond
+	// tripCreep lets the least round trip follow a route that has become longer.
+	tripCreep = time.Millisecond
+)
+
+// A path is what the echoes of our sender reports show of the way to a speaker and back.
+type path struct {
+	trips                 int
+	least, latest, smooth time.Duration
+}
+
+func (p *path) measure(trip time.Duration) {
+	if p.trips++; p.trips == 1 {
+		p.least, p.smooth = trip, trip
+	}
+	p.least, p.latest = min(trip, p.least+tripCreep), trip
+	p.smooth += (trip - p.smooth) / 4
+}
+
+// forget starts afresh, on a new network.
+func (p *path) forget() { p.trips = 0 }
+
+func (p *path) roundTrip() time.Duration {
+	if p.trips == 0 {
+		return usualTrip
+	}
+	return p.smooth
+}
+
+// queue returns how long packets have lately waited along the way.
+func (p *path) queue() time.Duration { return max(0, max(p.latest, p.smooth)-p.least-tripJitter) }
+
+// reports remembers when each kind of feedback was last sent.
+type reports struct {
+	anything, receiver, sender, arrivals clock.Time
+}
+
+// tick sends the speaker what has gathered for them, and any feedback that is due.
+func (c *conn) tick(now clock.Time) {
+	if c.listening = c.listens(now); c.listening {
+		c.deliver(now)
+	} else {
+		c.downlink.stop()
+	}
+	// A browser that is alone in a room echoes nothing. Its handshake took at
+	// least a round trip, so that says how long an echo is worth waiting for.
+	if shake := c.secured.Sub(c.greeted); c.stream != nil && now.Sub(c.opened) > 3*(shake+usualTrip) {
+		c.settle(min(shake, usualTrip) / 2)
+	}
+	c.depart(now, c.appendFeedback(now, c.core().feedback[:0]))
+}
+
+// depart sends what is in the outbox, and feedback if there is any.
+func (c *conn) depart(now clock.Time, feedback []byte) {
+	if c.core().outbox.depart(c.addr, c.cipher, feedback) {
+		c.reports.anything = now
+	}
+}
+
+func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
+	r := &c.reports
+	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
+	if since := now.Sub(r.sender); probing && since >= probeEvery || c.listening && since >= senderReportEvery {
+		b, r.sender = c.downlink.appendReports(now, b), now
+	}
+	if !c.listening {
+		return b
+	}
+	silent := len(b) == 0 && c.core().outbox.empty() && now.Sub(r.anything) >= heartbeat
+	if now.Sub(r.receiver) >= receiverReportEvery {
+		b, r.receiver = c.appendReceptions(now, b), now
+	} else if silent {
+		b = rtc.AppendReceiverReport(b, rtc.RelaySSRC)
+	}
+	video := c.receivers[rtc.Video].SSRC()
+	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
+		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
+	}
+	if c.stream != nil && c.stream.requests.take(now, &c.core().requestPace) {
+		c.core().counts[countKeyframeAsked]++
+		b = rtc.AppendKeyframeRequest(b, rtc.RelaySSRC, video)
+	}
+	return b
+}
+
+func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
+	receptions := make([]rtc.Reception, 0, rtc.Kinds)
+	for _, receiver := range c.receivers {
+		if receiver.SSRC() != 0 {
+			receptions = append(receptions, receiver.Report(now))
+		}
+	}
+	return rtc.AppendReceiverReport(b, rtc.RelaySSRC, receptions...)
+}
+
+// askForRepairs asks the speaker for missing packets, without waiting for the
+// room's tick, and returns when it is next worth calling.
+func (c *conn) askForRepairs(now clock.Time) clock.Time {
+	core, next := c.core(), never
+	b := core.feedback[:0]
+	for _, receiver := range c.receivers {
+		core.missing = receiver.Missing(now, c.path.roundTrip(), core.missing[:0])
+		core.counts[countRepairAsked] += uint64(len(core.missing))
+		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
+		next = min(next, receiver.Due())
+	}
+	c.depart(now, b)
+	return next
+}

@@ -1,0 +1,57 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// requestSpacing lets a speaker have two requests from us in any three seconds,
+	// which leaves one of the promised three for a relay that they move to.
+	requestSpacing = 1550 * time.Millisecond
+	// requestPace and requestBurst hold a loop to 200 requests a second, so that a
+	// storm's keyframes arrive spread out.
+	requestPace  = 5 * time.Millisecond
+	requestBurst = 50 * requestPace
+
+	// A stream that has yielded no frame for this long needs a keyframe: soon if
+	// it has not shown one yet, and otherwise only once repair has had its chance.
+	stuckOpening = 300 * time.Millisecond
+	stuckShowing = 800 * time.Millisecond
+	// videoPause is the silence after which a stream's picture counts as stopped.
+	// It is over a frame interval of the thin profile.
+	videoPause = 300 * time.Millisecond
+)
+
+// keyframeRequests merges the wishes of listeners, mixers and the relay itself
+// for a keyframe of one stream.
+type keyframeRequests struct {
+	wanted bool
+	asked  clock.Time
+	heard  clock.Time // the last video packet
+	useful clock.Time // when the stream last yielded a frame, or started afresh
+}
+
+// observe notes a video packet. If showing, the stream is its seat's picture, and
+// if grew, the packet completed a frame.
+func (r *keyframeRequests) observe(now clock.Time, p *trunk.Packet, showing, grew bool) {
+	if p.Key || showing && grew || now.Sub(r.heard) > videoPause {
+		r.useful = now
+	}
+	r.heard = now
+	stuck := now.Sub(r.useful)
+	r.wanted = r.wanted && !p.Key || stuck > stuckShowing || stuck > stuckOpening && !showing
+}
+
+// take reports whether to send a request now. Only a stream that is running is
+// asked: the speaker of one that is not has stopped, or is at the other relay.
+func (r *keyframeRequests) take(now clock.Time, pace *allowance) bool {
+	if !r.wanted || now.Sub(r.asked) < requestSpacing || now.Sub(r.heard) > videoPause ||
+		!pace.take(now, requestPace, requestBurst) {
+		return false
+	}
+	r.wanted, r.asked = false, now
+	return true
+}

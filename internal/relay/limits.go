@@ -1,0 +1,37 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// What one connection may send, as the time that each thing uses up. What is over
+// the limit is dropped, so a flood costs its own room a bounded amount and other
+// rooms only the reading.
+const (
+	// Media may come at 500 packets or 1.3 Mbit a second: four times the standard
+	// profile, which leaves room for repair and for a browser's keyframes.
+	mediaPacketCost = 2 * time.Millisecond
+	mediaByteCost   = 6 * time.Microsecond
+	// A listener in a full room, losing 15%, sends about 150 requests a second.
+	feedbackCost = 2 * time.Millisecond
+	// Checks and handshakes come by the dozen.
+	setupCost = 20 * time.Millisecond
+
+	connBurst = 1500 * time.Millisecond
+)
+
+// An allowance is a token bucket whose tokens are time. The zero value is full.
+type allowance struct {
+	spent clock.Time
+}
+
+func (a *allowance) take(now clock.Time, cost, burst time.Duration) bool {
+	spent := max(a.spent, now.Add(-burst)).Add(cost)
+	if spent > now {
+		return false
+	}
+	a.spent = spent
+	return true
+}

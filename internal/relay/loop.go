@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// stepEvery is how often a loop comes to its socket.
+	stepEvery = 5 * time.Millisecond
+	// readBatch datagrams come with one system call. A step makes at most maxReads
+	// of those, so that a flood cannot keep the loop from sending.
+	readBatch = 64
+	maxReads  = 128
+	// After a pause this long, what waits in the socket is dropped. Its arrival
+	// times are unknown, and its speakers have gone to the standby.
+	longPause = 500 * time.Millisecond
+
+	// mailboxSize holds a flight for each handshake under way. Senders wait when
+	// it is full; the loop itself never sends to it.
+	mailboxSize = 2 * maxPending
+	// maxInbox bounds the other relays' packets that wait for a loop. Further ones
+	// are dropped, and the stream goes on from its next keyframe.
+	maxInbox = 32 << 20
+
+	countEvery = 500 * time.Millisecond
+)
+
+// A loop drives one core: it owns a UDP port and a goroutine, and is the only
+// one to touch its rooms. Others post to it.
+type loop struct {
+	relay   *relay
+	core    *core
+	socket  *rtc.Socket
+	batch   *rtc.Batch
+	public  netip.AddrPort
+	mailbox chan func(now clock.Time)
+	rooms   int // how many it has been given; guarded by relay.mu
+
+	mu           sync.Mutex
+	inbox, spare inbox
+}
+
+// An inbox holds copies of runs from other relays.
+type inbox struct {
+	runs    []roomRun
+	records []byte
+}
+
+type roomRun struct {
+	room room.ID
+	run  trunk.Run
+}
+
+func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
+	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public}
+	l.mailbox = make(chan func(clock.Time), mailboxSize)
+	l.core = newCore(l, lane, trunk.Stream(rand.Uint64()))
+	return l
+}
+
+// post has the loop call f, unless the relay is stopping.
+func (l *loop) post(f func(now clock.Time)) {
+	select {
+	case l.mailbox <- f:
+	case <-l.relay.ctx.Done():
+	}
+}
+
+func (l *loop) run(ctx context.Context) {
+	roomClock := l.relay.node.Clock
+	last := roomClock.Now()
+	for counted := last; ctx.Err() == nil; {
+		began := roomClock.Now()
+		if began.Sub(last) > longPause {
+			l.discard()
+		}
+		last = began
+
+		for range len(l.mailbox) {
+			(<-l.mailbox)(began)
+		}
+		l.takeInbox(began)
+		l.read(began)
+		l.core.step(roomClock.Now())
+
+		if began.Sub(counted) >= countEvery {
+			l.relay.counters.absorb(&l.core.counts)
+			counted = began
+		}
+		time.Sleep(stepEvery - roomClock.Now().Sub(began))
+	}
+}
+
+func (l *loop) read(began clock.Time) {
+	for range maxReads {
+		datagrams, now := l.socket.Read(l.batch), l.relay.node.Clock.Now()
+		if now.Sub(began) > longPause {
+			return
+		}
+		for _, d := range datagrams {
+			l.core.receive(now, d)
+		}
+		if len(datagrams) < readBatch {
+			return
+		}
+	}
+}
+
+func (l *loop) discard() {
+	for n, reads := readBatch, 0; n >= readBatch && reads < 8*maxReads; reads++ {
+		n = len(l.socket.Read(l.batch))
+		l.core.counts[countStale] += uint64(n)
+	}
+}
+
+func (l *loop) takeInbox(now clock.Time) {
+	l.mu.Lock()
+	l.inbox, l.spare = inbox{l.spare.runs[:0], l.spare.records[:0]}, l.inbox
+	l.mu.Unlock()
+	for _, r := range l.spare.runs {
+		l.core.receiveRun(now, r.room, r.run)
+	}
+}
+
+func (l *loop) write(datagrams []rtc.Datagram) {
+	l.core.counts[countUnsent] += uint64(l.socket.Write(datagrams))
+}
+
+func (l *loop) accept(c *conn) handshake {
+	id := c.stage.charge.room
+	send := func(flight []byte) {
+		l.post(func(clock.Time) { l.core.outbox.send(c.addr, flight) })
+	}
+	done := func(cipher *rtc.Cipher, err error) {
+		if err != nil {
+			slog.Debug("a speaker could not connect", "room", id, "err", err)
+		}
+		l.post(func(now clock.Time) { l.core.secure(now, c, cipher) })
+	}
+	return l.relay.identity.Accept(c.fingerprint, send, done)
+}
+
+func (l *loop) follow(peer string, id room.ID, since clock.Time) link {
+	return l.relay.peers.client(peer).Subscribe(id, trunk.Peer, since, func(run trunk.Run) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		start := len(l.inbox.records)
+		if start > maxInbox {
+			l.relay.counters[countPeerDropped].Inc()
+			return
+		}
+		l.inbox.records = append(l.inbox.records, run.Records...)
+		run.Records = l.inbox.records[start:]
+		l.inbox.runs = append(l.inbox.runs, roomRun{id, run})
+	})
+}

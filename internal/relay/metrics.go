@@ -1,0 +1,67 @@
+package relay
+
+import "github.com/prometheus/client_golang/prometheus"
+
+// A count is something that a loop counts. A loop counts in plain integers, and
+// adds them to the node's metrics now and then.
+type count int
+
+const (
+	countReceived count = iota
+	countGarbage
+	countFlood
+	countMuted
+	countStale
+	countForwarded
+	countResent
+	countResendRefused
+	countUnsent
+	countRepairAsked
+	countKeyframeAsked
+	countNarrowed
+	countReplayed
+	countTrunkStalled
+	countPeerDropped
+	countOfferRefused
+	countHandshakeFailed
+	counts
+)
+
+var countNames = [counts]struct{ name, help string }{
+	countReceived:        {"received_datagrams", "Datagrams taken from speakers."},
+	countGarbage:         {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
+	countFlood:           {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
+	countMuted:           {"muted_packets", "Packets dropped because their seat was muted."},
+	countStale:           {"stale_datagrams", "Datagrams dropped because they waited through a pause of the process."},
+	countForwarded:       {"forwarded_packets", "Media packets sent to listeners for the first time."},
+	countResent:          {"resent_packets", "Media packets sent to listeners again."},
+	countResendRefused:   {"refused_resends", "Resends refused because the listener was over its share, or congested."},
+	countUnsent:          {"unsent_datagrams", "Datagrams that the kernel would not take."},
+	countRepairAsked:     {"repair_requests", "Packets that speakers were asked to resend."},
+	countKeyframeAsked:   {"keyframe_requests", "Keyframe requests sent to speakers."},
+	countNarrowed:        {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
+	countReplayed:        {"replays", "Subscriptions started with a replay."},
+	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
+	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
+	countOfferRefused:    {"refused_offers", "Offers refused because too many connections were being set up."},
+	countHandshakeFailed: {"failed_handshakes", "DTLS handshakes that failed or timed out."},
+}
+
+type counters [counts]prometheus.Counter
+
+func newCounters(registry prometheus.Registerer) *counters {
+	c := new(counters)
+	for i, n := range countNames {
+		c[i] = prometheus.NewCounter(prometheus.CounterOpts{Name: "kiteline_relay_" + n.name + "_total", Help: n.help})
+		registry.MustRegister(c[i])
+	}
+	return c
+}
+
+// absorb moves a loop's counts into the metrics.
+func (c *counters) absorb(from *[counts]uint64) {
+	for i, n := range from {
+		c[i].Add(float64(n))
+	}
+	clear(from[:])
+}

@@ -1,0 +1,267 @@
+// Package relay forwards each speaker of a room to the others, and to the mixer,
+// without decoding.
+//
+// It guarantees that only seated, unmuted speakers are passed on; that each of a
+// listener's slots is numbered without a break, whoever is behind it; that every
+// packet bears its capture time on the room clock; and that the last seconds of
+// each stream can be had again. It waits for no other node: with the ledger gone
+// it carries on with the seats that it last saw.
+//
+// A loop for each core owns a UDP port and some rooms, and drives a core, which
+// holds all the logic and is handed the time. A packet goes
+//
+//	core → conn → timeline → seat → stream ─┬→ slot → outbox → a listener
+//	                                        └→ subscriber → a mixer or the other relay
+//
+// and is stored once, in its stream's history.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// Config is a relay's own settings.
+type Config struct {
+	Loops int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
+}
+
+const (
+	// roomLinger is how long we go on with a room that was taken from us. Its
+	// speakers may not have been told yet, and they move before they let go.
+	roomLinger = 2 * time.Second
+	sweepEvery = 250 * time.Millisecond
+)
+
+// A relay is the node: it follows the ledger, and shares out rooms among the loops.
+type relay struct {
+	ctx      context.Context
+	node     *node.Node
+	identity *rtc.Identity
+	counters *counters
+	loops    []*loop
+	peers    peers
+
+	mu    sync.Mutex
+	rooms map[room.ID]*posting
+}
+
+// A posting is a room that one of our loops has.
+type posting struct {
+	loop    *loop
+	expires clock.Time // never, while the room is ours and has not ended
+}
+
+// Run serves as a relay until ctx ends, or until it has been drained.
+func Run(ctx context.Context, n *node.Node, config Config) error {
+	identity, err := rtc.NewIdentity()
+	if err != nil {
+		return err
+	}
+	var loops sync.WaitGroup
+	ctx, stop := context.WithCancel(ctx)
+	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), rooms: map[room.ID]*posting{}}
+	r.peers.clients = map[string]*trunk.Client{}
+	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
+	defer func() {
+		stop()
+		loops.Wait()
+		for _, l := range r.loops {
+			_ = l.socket.Close() // nothing is waiting to be written
+		}
+	}()
+
+	if err := r.listen(cmp.Or(config.Loops, min(runtime.GOMAXPROCS(0), trunk.MaxLanes))); err != nil {
+		return err
+	}
+	for _, l := range r.loops {
+		loops.Go(func() { l.run(ctx) })
+	}
+	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
+	r.mu.Lock() // an offer must wait until we know which run we are
+	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
+	err = n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} })
+	r.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return r.followLedger()
+}
+
+func (r *relay) listen(loops int) error {
+	if loops < 1 || loops > trunk.MaxLanes {
+		return fmt.Errorf("--loops must be from 1 to %d, not %d", trunk.MaxLanes, loops)
+	}
+	local, err := resolve(r.ctx, r.node.Listen)
+	if err != nil {
+		return err
+	}
+	public, err := resolve(r.ctx, r.node.Advertise)
+	if err != nil {
+		return err
+	}
+	for lane := range loops {
+		port := uint16(r.node.Port + lane)
+		socket, err := rtc.Listen(netip.AddrPortFrom(local, port))
+		if err != nil {
+			return fmt.Errorf("%w; a relay needs %d UDP ports from --port on", err, loops)
+		}
+		r.loops = append(r.loops, newLoop(r, lane, socket, netip.AddrPortFrom(public, port)))
+	}
+	return nil
+}
+
+// resolve returns an address of host, since an ICE candidate cannot be a name.
+func resolve(ctx context.Context, host string) (netip.Addr, error) {
+	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	if err != nil {
+		return netip.Addr{}, fmt.Errorf("find the relay's own address: %w", err)
+	}
+	return addrs[0].Unmap(), nil
+}
+
+func (r *relay) followLedger() error {
+	changes := r.node.Mirror.Subscribe()
+	defer changes.Close()
+	sweep := time.NewTicker(sweepEvery)
+	defer sweep.Stop()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return nil
+		case <-changes.C:
+			changed := changes.Take()
+			for _, id := range changed.Rooms {
+				r.update(id)
+			}
+			if changed.Nodes {
+				r.updatePeers()
+			}
+		case <-sweep.C:
+			if r.sweep() == 0 && r.draining() {
+				return nil
+			}
+		}
+	}
+}
+
+func (r *relay) draining() bool {
+	select {
+	case <-r.node.Draining():
+		return true
+	default:
+		return false
+	}
+}
+
+// update tells a room's loop what the mirror says of it now, and returns that
+// loop if the room is ours. The lock keeps a loop from hearing an older state
+// after a newer one.
+func (r *relay) update(id room.ID) *loop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state, _ := r.node.Mirror.Room(id)
+	ch, ours := r.chargeOf(id, state)
+	p := r.rooms[id]
+	switch {
+	case p == nil && !ours:
+		return nil
+	case p == nil:
+		p = &posting{loop: slices.MinFunc(r.loops, func(a, b *loop) int { return a.rooms - b.rooms })}
+		p.loop.rooms++
+		r.rooms[id] = p
+	}
+	p.loop.post(func(clock.Time) { p.loop.core.carry(ch) })
+	if !ours {
+		p.expires = min(p.expires, r.node.Clock.Now().Add(roomLinger))
+		return nil
+	}
+	p.expires = never
+	return p.loop
+}
+
+func (r *relay) chargeOf(id room.ID, state ledger.Room) (ch charge, ours bool) {
+	n, placement := r.node, state.Placement
+	ch = charge{room: id, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	other := placement.Relay
+	if ch.primary {
+		other = placement.Standby
+	}
+	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
+		ch.peer = peer.Addr
+	}
+	return ch, !state.Seats.Ended && (ch.primary || placement.Standby.HeldBy(n.Name, n.Run))
+}
+
+func (r *relay) updatePeers() {
+	addrs := map[string]bool{}
+	for _, peer := range r.node.Mirror.Nodes(ledger.Relay) {
+		addrs[peer.Addr] = true
+	}
+	r.peers.keep(addrs)
+}
+
+// sweep drops the rooms that have lingered long enough, and returns how many are left.
+func (r *relay) sweep() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.node.Clock.Now()
+	for id, p := range r.rooms {
+		if p.expires <= now {
+			p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
+			p.loop.rooms--
+			delete(r.rooms, id)
+		}
+	}
+	return len(r.rooms)
+}
+
+// home returns the loop that has a room. Any loop can say that it has not.
+func (r *relay) home(id room.ID) *loop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.rooms[id]; p != nil {
+		return p.loop
+	}
+	return r.loops[0]
+}
+
+// answer admits a speaker's offer, and returns the SDP with which they can connect.
+func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
+	offer, err := rtc.ParseOffer(o.SDP)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
+	}
+	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
+		return "", err
+	}
+	l := r.update(o.Room)
+	if l == nil {
+		return "", trunk.ErrNotHere
+	}
+	credentials, admitted := rtc.NewCredentials(), make(chan error, 1)
+	l.post(func(now clock.Time) { admitted <- l.core.admit(now, o.Room, o.Speaker, offer, credentials) })
+	select {
+	case err = <-admitted:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return "", err
+	}
+	return offer.Answer(credentials, r.identity, l.public), nil
+}

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// maxStreams allows a seat one stream from each relay, and the remains of those
+	// they replaced. Past it the oldest ends.
+	maxStreams = 4
+	// replayedSound is the age up to which replayed sound is still worth hearing.
+	replayedSound = 200 * time.Millisecond
+)
+
+// A seat is one speaker as this relay sees them. While they move between relays
+// it has several streams, and picks the one that listeners get by capture time,
+// so both relays come to the same choice without a word.
+type seat struct {
+	room.Seat
+	conn    *conn // the one that has keys
+	pending *conn // the one that is being set up, and will replace it
+	streams []*stream
+
+	picture *stream    // the one with the latest whole keyframe
+	sound   *stream    // the one with the latest sound
+	soundAt clock.Time // when that was captured
+	sounds  []sound    // since the last tick
+}
+
+type sound struct {
+	from *stream
+	seq  int64
+}
+
+// accept takes a packet of one of the seat's streams, and reports whether
+// listeners have something new.
+func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool) bool {
+	if !from.add(now, p) {
+		return false
+	}
+	if p.Video {
+		grew := from.extendChain(now)
+		if grew && (s.picture == nil || from.chain.key.capture > s.picture.chain.key.capture) {
+			s.picture = from
+		}
+		from.requests.observe(now, p, s.picture == from, grew)
+		return grew
+	}
+	if p.Capture > s.soundAt {
+		s.sound, s.soundAt = from, p.Capture
+	}
+	if s.sound != from || replay && now.Sub(p.Capture) > replayedSound {
+		return false
+	}
+	s.sounds = append(s.sounds, sound{from, p.Seq})
+	return true
+}
+
+func (s *seat) find(id trunk.Stream) *stream {
+	for _, st := range s.streams {
+		if st.id == id {
+			return st
+		}
+	}
+	return nil
+}
+
+// endStreams ends those for which over is true.
+func (s *seat) endStreams(over func(*stream) bool) {
+	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool {
+		if !over(st) {
+			return false
+		}
+		st.end()
+		if s.picture == st {
+			s.picture = nil
+		}
+		return true
+	})
+}

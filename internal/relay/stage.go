@@ -1,0 +1,199 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// idleTick is how often a room is looked at when nothing arrives. It sets the
+	// pace of the heartbeat by which speakers know that we are alive.
+	idleTick = 50 * time.Millisecond
+	// tidyEvery spaces the work that has no hurry.
+	tidyEvery = 250 * time.Millisecond
+	// peerLinger keeps the other relay's streams coming for a while after the last
+	// one here needed them, since a speaker on a bad link soon comes back.
+	peerLinger = 3 * time.Second
+)
+
+// A charge is what the ledger says of a room, as far as it concerns this relay.
+type charge struct {
+	room    room.ID
+	seats   [room.MaxSeats]room.Seat
+	primary bool
+	peer    string // the mesh address of the room's other relay, if it has one
+}
+
+// A link is our subscription at the other relay. It is a *trunk.Subscription.
+type link interface {
+	UpTo() clock.Time
+	RequestKeyframe(trunk.Stream)
+	Close()
+}
+
+// A stage is one room on this relay.
+type stage struct {
+	due     clock.Time // of the next tick
+	repairs clock.Time // when some connection next has packets to ask for
+	ticked  clock.Time
+	tidied  clock.Time
+
+	core          *core
+	charge        charge
+	gone          bool // the relay has let the room go
+	seats         [room.MaxSeats]seat
+	subscriptions []*subscription
+
+	link       link
+	linkNeeded clock.Time
+}
+
+// update applies the ledger's word. All that is held of a speaker ends with
+// their spell on air, whatever they go on sending.
+func (s *stage) update(to charge) {
+	if to.peer != s.charge.peer {
+		s.unlink()
+	}
+	s.charge = to
+	for i := range s.seats {
+		seat, next := &s.seats[i], to.seats[i]
+		if next.Speaker != seat.Speaker {
+			s.core.close(seat.conn)
+			s.core.close(seat.pending)
+		}
+		if !next.Live() || next.Since != seat.Since {
+			seat.endStreams(func(*stream) bool { return true })
+		}
+		if !next.Live() && seat.conn != nil {
+			seat.conn.elsewhere = false // we can no longer see where they send
+		}
+		seat.Seat = next
+	}
+}
+
+func (s *stage) seatOf(speaker room.Speaker) (int, bool) {
+	for i := range s.seats {
+		if s.seats[i].Speaker == speaker {
+			return i, speaker != room.Nobody
+		}
+	}
+	return 0, false
+}
+
+// open starts a stream in a seat, and has the room's subscribers follow it.
+func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
+	if len(seat.streams) == maxStreams {
+		oldest := seat.streams[0]
+		seat.endStreams(func(st *stream) bool { return st == oldest })
+	}
+	st := newStream(id, seat.Speaker, &s.core.spare)
+	st.local = local
+	seat.streams = append(seat.streams, st)
+	for _, sub := range s.subscriptions {
+		sub.follow(st, 0)
+	}
+	return st
+}
+
+// hurry brings the next tick forward, as there is something to send.
+func (s *stage) hurry() { s.due = min(s.due, s.ticked.Add(s.core.tick)) }
+
+// receiveRun takes packets from the other relay.
+func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
+	i, ok := s.seatOf(run.Speaker)
+	seat := &s.seats[i]
+	if !ok || !seat.Live() {
+		return
+	}
+	from := seat.find(run.Stream)
+	if from == nil {
+		from = s.open(seat, run.Stream, false)
+	}
+	for p := range run.Packets() {
+		if seat.accept(now, from, &p, run.Replay) {
+			s.hurry()
+		}
+		if c := seat.conn; c != nil && p.Capture.Sub(c.mediaAt) > moveOverlap {
+			c.elsewhere = true
+		}
+	}
+}
+
+// tick gives each speaker all that has gathered for them.
+func (s *stage) tick(now clock.Time) {
+	s.ticked, s.due = now, now.Add(idleTick)
+	if now.Sub(s.tidied) >= tidyEvery {
+		s.tidy(now)
+	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			c.tick(now)
+			if c.listening {
+				s.needLink(now, now)
+			}
+		}
+	}
+	for i := range s.seats {
+		seat := &s.seats[i]
+		seat.sounds = seat.sounds[:0]
+		for _, st := range seat.streams {
+			if !st.local && s.link != nil && st.requests.take(now, &s.core.requestPace) {
+				s.link.RequestKeyframe(st.id)
+			}
+		}
+	}
+}
+
+// askForRepairs has each connection ask for the packets that it misses.
+func (s *stage) askForRepairs(now clock.Time) {
+	s.repairs = never
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			s.repairs = min(s.repairs, c.askForRepairs(now))
+		}
+	}
+}
+
+func (s *stage) tidy(now clock.Time) {
+	s.tidied = now
+	for i := range s.seats {
+		seat := &s.seats[i]
+		seat.endStreams(func(st *stream) bool {
+			st.forget(now)
+			return len(st.history.pages) == 0
+		})
+		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
+			s.core.close(c)
+		}
+		if c := seat.pending; c != nil && now.Sub(c.heard) > deliveryLife {
+			s.core.close(c)
+		}
+	}
+	for _, sub := range s.subscriptions {
+		if sub.scope == trunk.Everything {
+			s.needLink(now, now)
+		}
+	}
+	if now.Sub(s.linkNeeded) > peerLinger {
+		s.unlink()
+	}
+}
+
+// needLink makes sure that we follow the other relay's speakers, from since if we
+// did not before.
+func (s *stage) needLink(now, since clock.Time) {
+	s.linkNeeded = now
+	if s.link == nil && s.charge.peer != "" {
+		s.link = s.core.driver.follow(s.charge.peer, s.charge.room, since)
+	}
+}
+
+func (s *stage) unlink() {
+	if s.link != nil {
+		s.link.Close()
+		s.link = nil
+	}
+}

@@ -1,0 +1,189 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// exportEvery is how often a mixer gets a batch and every subscriber a tick.
+	// A mixer works 450 ms behind, and pays for each batch.
+	exportEvery = 50 * time.Millisecond
+
+	// A subscriber with maxBacklog unwritten gets nothing more, and so no ticks,
+	// until it has caught up. What it misses waits in the histories.
+	maxBacklog = 8 << 20
+	// Replays come after what is live: only below replayBacklog, and about
+	// replayStep in one step, so that a takeover holds up no listener.
+	replayBacklog = 2 << 20
+	replayStep    = 1 << 20
+
+	// linkWait is how long a replay of everything waits for the other relay's part.
+	linkWait = 200 * time.Millisecond
+)
+
+// A pipe carries batches to one subscriber, and never waits.
+type pipe interface {
+	// send takes a batch, and returns an empty one to fill next.
+	send(trunk.Batch) trunk.Batch
+	// backlog returns how many bytes have not been written yet.
+	backlog() int
+}
+
+// A subscriber is a mixer or another relay, as one loop sees it.
+type subscriber struct {
+	pipe  pipe
+	batch trunk.Batch
+	due   clock.Time
+
+	byID    map[uint32]*subscription
+	waiting []*subscription // for their replay, in order of asking
+	live    []*subscription
+	prompt  bool // it is a relay
+}
+
+// A subscription is a cursor in each of a room's streams, so a replay and the
+// live flow that follows it are one thing, and neither needs a queue.
+type subscription struct {
+	id      uint32
+	scope   trunk.Scope
+	stage   *stage
+	cursors []cursor
+	asked   clock.Time
+	ready   bool // for its replay
+	ended   bool
+}
+
+type cursor struct {
+	stream *stream
+	at     position
+}
+
+func newSubscriber(p pipe) *subscriber {
+	return &subscriber{pipe: p, byID: map[uint32]*subscription{}}
+}
+
+func (s *subscription) follow(st *stream, from position) {
+	if st.local || s.scope == trunk.Everything {
+		s.cursors = append(s.cursors, cursor{st, from})
+	}
+}
+
+// request does what a subscriber asks.
+func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
+	sub := from.byID[r.ID]
+	switch {
+	case r.Verb == trunk.Subscribe:
+		from.end(sub)
+		from.subscribe(now, c.stagesByRoom[r.Room], r)
+	case r.Verb == trunk.Unsubscribe:
+		from.end(sub)
+	case sub != nil:
+		for _, cursor := range sub.cursors {
+			if cursor.stream.id == r.Stream {
+				cursor.stream.requests.wanted = true
+			}
+		}
+	}
+}
+
+func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
+	if stage == nil {
+		s.batch.Unknown(r.ID)
+		return
+	}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now}
+	for i := range stage.seats {
+		for _, st := range stage.seats[i].streams {
+			sub.follow(st, st.replayFrom(r.Since))
+		}
+	}
+	if r.Scope == trunk.Everything {
+		stage.needLink(now, r.Since)
+	}
+	stage.subscriptions = append(stage.subscriptions, sub)
+	s.byID[r.ID], s.waiting, s.prompt = sub, append(s.waiting, sub), r.Scope == trunk.Peer
+}
+
+func (s *subscriber) end(sub *subscription) {
+	if sub == nil {
+		return
+	}
+	sub.ended = true
+	sub.stage.subscriptions = slices.DeleteFunc(sub.stage.subscriptions, func(other *subscription) bool { return other == sub })
+	delete(s.byID, sub.id)
+}
+
+// export sends the subscriber what is due to it.
+func (c *core) export(now clock.Time, s *subscriber) {
+	due, backlog := now >= s.due, s.pipe.backlog()
+	if backlog >= maxBacklog {
+		c.counts[countTrunkStalled]++
+		return
+	}
+	replaying := len(s.waiting) > 0 && backlog < replayBacklog
+	if due || s.prompt {
+		s.live = slices.DeleteFunc(s.live, func(sub *subscription) bool { return !s.exportLive(sub) })
+	}
+	if replaying {
+		c.replay(now, s)
+	}
+	if due {
+		s.batch.Tick(c.lane, now)
+		s.due = now.Add(exportEvery)
+	}
+	if len(s.batch) > 0 {
+		s.batch = s.pipe.send(s.batch)
+	}
+}
+
+// exportLive reports whether the subscription goes on.
+func (s *subscriber) exportLive(sub *subscription) bool {
+	if !sub.ended && sub.stage.gone {
+		s.batch.Unknown(sub.id)
+		s.end(sub)
+	}
+	if !sub.ended {
+		sub.export(&s.batch, false)
+	}
+	return !sub.ended
+}
+
+func (c *core) replay(now clock.Time, s *subscriber) {
+	limit := len(s.batch) + replayStep
+	s.waiting = slices.DeleteFunc(s.waiting, func(sub *subscription) bool {
+		if sub.ended {
+			return true
+		}
+		if link := sub.stage.link; !sub.ready && sub.scope == trunk.Everything && link != nil {
+			// The link's packets reach us a step after it shows them as delivered.
+			sub.ready = link.UpTo() != 0 || now.Sub(sub.asked) > linkWait
+			return false
+		}
+		if len(s.batch) >= limit {
+			return false
+		}
+		sub.export(&s.batch, true)
+		s.batch.Current(sub.id, c.lane)
+		s.live = append(s.live, sub)
+		c.counts[countReplayed]++
+		return true
+	})
+}
+
+func (s *subscription) export(b *trunk.Batch, replay bool) {
+	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
+	for i := range s.cursors {
+		c := &s.cursors[i]
+		for st := c.stream; !st.untimed; {
+			var records []byte
+			if records, c.at = st.history.after(c.at); records == nil {
+				break
+			}
+			b.Run(s.id, trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Records: records})
+		}
+	}
+}

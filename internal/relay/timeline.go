@@ -1,0 +1,145 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// floorWindow is the length of each of the two windows in which we look for
+	// the quickest packet. At 15 frames a second it finds the floor under 20 ms of
+	// jitter to about a millisecond, and notices a stalled capture within two seconds.
+	floorWindow = time.Second
+	// maxGap is the most that the wait for one packet counts towards a window, so
+	// that a silence, or one burst after a pause, can never fill one.
+	maxGap = 250 * time.Millisecond
+	// driftDivisor allows a sender's clock 500 ppm while it is silent.
+	driftDivisor = 2000
+	// slewTime is the time constant with which a small error is taken up, and
+	// stepAbove the error that is too large to be jitter or drift.
+	slewTime  = time.Second
+	stepAbove = 200 * time.Millisecond
+	// maxLag is the most that we believe one of a sender's encoders to be slower
+	// than the other. Reports that say more are lying.
+	maxLag = 150 * time.Millisecond
+)
+
+// clockRate is how many RTP ticks each kind has in a second.
+var clockRate = [rtc.Kinds]int64{rtc.Audio: 8000, rtc.Video: 90000}
+
+func ticksToTime(kind rtc.Kind, ticks int64) clock.Time {
+	rate := clockRate[kind]
+	return clock.Time(ticks/rate*1e9 + ticks%rate*1e9/rate)
+}
+
+func timeToTicks(kind rtc.Kind, t clock.Time) int64 {
+	rate := clockRate[kind]
+	return int64(t)/1e9*rate + int64(t)%1e9*rate/1e9
+}
+
+// A timeline maps one connection's RTP timestamps to the room clock.
+//
+// It rests on arrival times, which a sender cannot get wrong. The packet whose
+// arrival is least late against its timestamp met no queue, so it was captured one
+// flight before it arrived, and the timestamps place the others around it.
+// Sender reports add only what arrivals cannot show, which is how much longer one
+// kind took to encode than the other. So wrong, stepping or missing reports cost
+// at most maxLag.
+type timeline struct {
+	// flight is the delay of the uplink when it is empty, and queue how much longer
+	// the round trip has been of late.
+	flight, queue time.Duration
+	tracks        [rtc.Kinds]trackClock
+}
+
+type trackClock struct {
+	heard clock.Time // when the newest packet came; 0 before the first
+	seq   rtc.Seq    // its number
+	ticks int64      // its timestamp, widened
+
+	// A transit is an arrival time less a timestamp. These are the least of this
+	// window and of the last.
+	floors [2]clock.Time
+	filled time.Duration
+
+	offset clock.Time // from a timestamp to the room clock
+	report rtc.Reading
+}
+
+func (t *trackClock) widen(wire uint32) int64 { return t.ticks + int64(int32(wire-uint32(t.ticks))) }
+
+func (t *trackClock) floor() clock.Time { return min(t.floors[0], t.floors[1]) }
+
+// stamp returns a packet's widened timestamp and its capture time.
+func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
+	t := &l.tracks[kind]
+	if t.heard == 0 {
+		transit := now - ticksToTime(kind, int64(h.Time))
+		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
+		t.offset = l.target(now, kind)
+	}
+	ticks := t.widen(h.Time)
+	media := ticksToTime(kind, ticks)
+	if h.Seq > t.seq && ticks != t.ticks { // a frame's first packet, and not a resent one
+		waited := now.Sub(t.heard)
+		t.heard, t.seq, t.ticks = now, h.Seq, ticks
+		t.observe(now-media, waited)
+		l.steer(t, l.target(now, kind), waited)
+	}
+	return ticks, min(now, media+t.offset)
+}
+
+func (t *trackClock) observe(transit clock.Time, waited time.Duration) {
+	if waited > floorWindow {
+		drift := waited / driftDivisor
+		t.floors = [2]clock.Time{t.floors[0].Add(drift), t.floors[1].Add(drift)}
+	}
+	if t.filled += min(waited, maxGap); t.filled >= floorWindow {
+		t.floors, t.filled = [2]clock.Time{transit, t.floors[0]}, 0
+	}
+	t.floors[0] = min(t.floors[0], transit)
+}
+
+// target returns the offset that the evidence now calls for.
+func (l *timeline) target(now clock.Time, kind rtc.Kind) clock.Time {
+	target := l.tracks[kind].floor().Add(-l.flight)
+	own, ok := l.senderTransit(now, kind)
+	other, otherOK := l.senderTransit(now, rtc.Audio+rtc.Video-kind)
+	if lag := own.Sub(other); ok && otherOK && lag > 0 && lag <= maxLag {
+		return target.Add(-lag)
+	}
+	return target
+}
+
+// senderTransit returns a track's floor measured from the sender's own clock,
+// which both tracks share, if there is a report and the track is running.
+func (l *timeline) senderTransit(now clock.Time, kind rtc.Kind) (clock.Time, bool) {
+	t := &l.tracks[kind]
+	transit := t.floor() + ticksToTime(kind, t.widen(t.report.Time)) - t.report.NTP.Time()
+	return transit, t.report.NTP != 0 && now.Sub(t.heard) < 2*floorWindow
+}
+
+func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration) {
+	miss := target.Sub(t.offset)
+	if miss > 0 {
+		// Packets that are late because of a queue were not captured later.
+		miss = max(0, miss-l.queue)
+	}
+	if miss.Abs() <= stepAbove {
+		miss = miss * min(waited, slewTime) / slewTime
+	}
+	t.offset = t.offset.Add(miss)
+}
+
+// setFlight changes the flight at once instead of by slewing, and returns how far
+// that moves the capture times given so far.
+func (l *timeline) setFlight(flight time.Duration) clock.Time {
+	by := clock.Time(l.flight - flight)
+	l.flight = flight
+	for kind := range l.tracks {
+		l.tracks[kind].offset += by
+	}
+	return by
+}

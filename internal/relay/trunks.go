@@ -1,0 +1,132 @@
+package relay
+
+import (
+	"bufio"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// writeTimeout ends a trunk whose subscriber has stopped reading. One that is
+	// alive has long since dialled again.
+	writeTimeout = 3 * time.Second
+	// maxBatches bounds the batches that wait for one subscriber, as maxBacklog
+	// bounds their bytes, and with the same effect.
+	maxBatches = 1024
+	// spareBatches are kept for reuse, unless a replay made them larger than maxSpareBatch.
+	spareBatches  = 8
+	maxSpareBatch = 4 << 20
+)
+
+// A trunkPipe takes batches from all the loops to the goroutine that writes them.
+type trunkPipe struct {
+	full, empty chan trunk.Batch
+	bytes       atomic.Int64
+}
+
+func (p *trunkPipe) backlog() int {
+	if len(p.full) >= maxBatches {
+		return maxBacklog
+	}
+	return int(p.bytes.Load())
+}
+
+func (p *trunkPipe) send(b trunk.Batch) trunk.Batch {
+	p.bytes.Add(int64(len(b)))
+	p.full <- b // has room for one from each loop beyond maxBatches
+	select {
+	case b = <-p.empty:
+		return b
+	default:
+		return nil
+	}
+}
+
+func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	for {
+		var b trunk.Batch
+		select {
+		case b = <-p.full:
+		case <-ctx.Done():
+			return
+		}
+		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only where Write does
+		if _, err := conn.Write(b); err != nil {
+			return
+		}
+		p.bytes.Add(-int64(len(b)))
+		if cap(b) <= maxSpareBatch && len(p.empty) < spareBatches {
+			p.empty <- b[:0]
+		}
+	}
+}
+
+// serveTrunk passes a subscriber's requests to the loops that have its rooms.
+func (r *relay) serveTrunk(conn net.Conn) {
+	pipe := &trunkPipe{full: make(chan trunk.Batch, maxBatches+len(r.loops)), empty: make(chan trunk.Batch, spareBatches)}
+	ctx, stop := context.WithCancel(r.ctx)
+	defer stop()
+	go pipe.write(ctx, conn)
+
+	subscribers := map[*loop]*subscriber{}
+	for _, l := range r.loops {
+		s := newSubscriber(pipe)
+		subscribers[l] = s
+		l.post(func(clock.Time) { l.core.attach(s) })
+		defer l.post(func(clock.Time) { l.core.detach(s) })
+	}
+	homes := map[uint32]*loop{}
+	for in := bufio.NewReader(conn); ; {
+		request, err := trunk.ReadRequest(in)
+		if err != nil {
+			slog.Debug("a subscriber has gone", "from", conn.RemoteAddr(), "err", err)
+			return
+		}
+		if request.Verb == trunk.Subscribe {
+			homes[request.ID] = r.home(request.Room)
+		}
+		if l := homes[request.ID]; l != nil {
+			l.post(func(now clock.Time) { l.core.request(now, subscribers[l], request) })
+		}
+		if request.Verb == trunk.Unsubscribe {
+			delete(homes, request.ID)
+		}
+	}
+}
+
+// peers are our trunks to other relays, by mesh address.
+type peers struct {
+	connect func(addr string) *trunk.Client
+
+	mu      sync.Mutex
+	clients map[string]*trunk.Client
+}
+
+func (p *peers) client(addr string) *trunk.Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.clients[addr] == nil {
+		p.clients[addr] = p.connect(addr)
+	}
+	return p.clients[addr]
+}
+
+// keep closes the trunks to all but the given addresses.
+func (p *peers) keep(addrs map[string]bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for addr, client := range p.clients {
+		if !addrs[addr] {
+			client.Close()
+			delete(p.clients, addr)
+		}
+	}
+}
