@@ -19,6 +19,7 @@ type cli struct {
 
 	Up up.Command `cmd:"" help:"Run a whole cell on this machine."`
 
+	Relay relayCmd `cmd:"" group:"Run one node" help:"Forward speakers to each other and to the mixer."`
 	Store storeCmd `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
 	Edge  edgeCmd  `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 

@@ -7,12 +7,22 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/relay"
 	"kiteline.dev/kiteline/internal/store"
 )
 
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
 	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+}
+
+type relayCmd struct {
+	node.Flags
+	relay.Config
+}
+
+func (c *relayCmd) Run(ctx context.Context) error {
+	return play(ctx, ledger.Relay, c.Flags, c.Config, relay.Run)
 }
 
 type storeCmd struct {
