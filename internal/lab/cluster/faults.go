@@ -52,11 +52,11 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []recor
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 
-	if reach(ctx, clock, 0) {
+	if clock.Reach(ctx, 0) {
 		err = c.snapshot()
 	}
 	for _, s := range steps {
-		if err != nil || s.at > clock.Duration || !reach(ctx, clock, s.at) {
+		if err != nil || s.at > clock.Duration || !clock.Reach(ctx, s.at) {
 			break
 		}
 		if s.begins {
@@ -74,16 +74,6 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []recor
 		}
 	}
 	return applied, err
-}
-
-// reach waits until the run is at a time, and reports whether it got there.
-func reach(ctx context.Context, clock record.Clock, at record.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(at - clock.Now()):
-		return true
-	}
 }
 
 // snapshot saves the disks that a fault may rewind.

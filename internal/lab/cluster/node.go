@@ -98,12 +98,9 @@ func (c *Cluster) start(n *node) (err error) {
 	cmd := exec.Command(c.cfg.Binary, c.arguments(n)...)
 	cmd.Stdout, cmd.Stderr = log, log
 
-	prepare := []func() error{n.host.Enter}
+	prepare := []func() error{n.host.Enter, func() error { return proc.PinThread(c.cfg.Cores.Nodes[n.name]) }}
 	if c.mayMeet(n, scenario.SlowDisk) || n.role == scenario.Store && c.mayMeet(n, scenario.PowerLoss) {
 		prepare = append(prepare, n.disk.Watch)
-	}
-	if cores := c.cfg.Cores.Nodes[n.name]; cores != nil {
-		prepare = append(prepare, func() error { return proc.PinThread(cores) })
 	}
 	process, err := proc.Start(cmd, prepare...)
 	if err != nil {

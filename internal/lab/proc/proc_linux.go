@@ -1,11 +1,8 @@
 package proc
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"runtime"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -28,11 +25,7 @@ func OnThread(f func()) {
 	<-done
 }
 
-func dieWithParent(attr *syscall.SysProcAttr) {
-	if attr.Pdeathsig == 0 {
-		attr.Pdeathsig = syscall.SIGKILL
-	}
-}
+func dieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 
 // Cores lists the cores that the calling process may use.
 func Cores() ([]int, error) {
@@ -49,34 +42,20 @@ func Cores() ([]int, error) {
 	return cores, nil
 }
 
-// PinThread confines the calling thread, and so the children that it starts, to cores.
-func PinThread(cores []int) error { return pin(0, cores) }
-
-// PinSelf confines the whole calling process to cores.
-func PinSelf(cores []int) error {
-	// A thread that is born during the first pass may inherit the old cores. The second pass catches it.
-	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			if err := pin(id, cores); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
-		}
+// PinThread confines the calling thread, and so the children that it starts, to cores. No cores are no confinement.
+func PinThread(cores []int) error {
+	if len(cores) == 0 {
+		return nil
 	}
-	return nil
-}
-
-func pin(thread int, cores []int) error {
 	var set unix.CPUSet
 	for _, core := range cores {
 		set.Set(core)
 	}
-	if err := unix.SchedSetaffinity(thread, &set); err != nil {
+	if err := unix.SchedSetaffinity(0, &set); err != nil {
 		return fmt.Errorf("pinning to cores %v: %w", cores, err)
 	}
 	return nil
 }
+
+// Outlive lets the calling child live on after its parent, to clean up. It must notice that death by itself.
+func Outlive() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) }

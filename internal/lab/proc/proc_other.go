@@ -7,18 +7,18 @@ import (
 	"syscall"
 )
 
-var errNoPinning = errors.New("only Linux can give a process cores of its own: remove `cpus` from the scenario")
-
 // OnThread runs f. Nothing is done to threads on this system, so it needs none of its own.
 func OnThread(f func()) { f() }
 
 func dieWithParent(*syscall.SysProcAttr) {}
 
 // Cores fails on this system.
-func Cores() ([]int, error) { return nil, errNoPinning }
+func Cores() ([]int, error) {
+	return nil, errors.New("only Linux can give a process cores of its own: remove `cpus` from the scenario")
+}
 
-// PinThread fails on this system.
-func PinThread([]int) error { return errNoPinning }
+// PinThread has nothing to do, as Cores gives none to pin to.
+func PinThread([]int) error { return nil }
 
-// PinSelf fails on this system.
-func PinSelf([]int) error { return errNoPinning }
+// Outlive has nothing to do, as no child dies with its parent on this system.
+func Outlive() error { return nil }

@@ -6,6 +6,7 @@
 package record
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -29,6 +30,15 @@ func (c Clock) Now() Time { return time.Since(c.Zero) }
 
 // Of returns the place of t in the run.
 func (c Clock) Of(t time.Time) Time { return t.Sub(c.Zero) }
+
+// Reach waits until the run is at a time, and reports whether it got there before ctx ended.
+func (c Clock) Reach(ctx context.Context, at Time) bool {
+	select {
+	case <-time.After(at - c.Now()):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 // Judged returns the part of the run that is judged.
 func (c Clock) Judged() Span { return Span{0, c.Duration} }
@@ -59,4 +69,6 @@ type Run struct {
 	ClockError time.Duration
 	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.
 	Invalid []string
+	// Crashes describes each time that a node stopped without being told to. A run with one has not passed.
+	Crashes []string
 }

@@ -127,6 +127,9 @@ func Parse(text []byte) (*Scenario, error) {
 	} else if err != nil {
 		return nil, plainly(err)
 	}
+	if s.Flags == nil {
+		s.Flags = map[Role][]string{}
+	}
 	for i := range s.Rooms {
 		s.Rooms[i].Name = cmp.Or(s.Rooms[i].Name, fmt.Sprintf("group-%d", i))
 	}

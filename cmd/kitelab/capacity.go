@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/lab"
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+type capacityCmd struct {
+	setup
+	outputs
+	Within  float64 `default:"0.05" placeholder:"SHARE" help:"Stop once a size that fails is this close to one that passes (${default})."`
+	Reports string  `type:"path" placeholder:"DIR" help:"Write the report of every run here, failed ones too."`
+}
+
+// Run searches from the file's size, or from --rooms. The report that it delivers is of the last run that passed.
+func (c *capacityCmd) Run(ctx context.Context) error {
+	opts, err := c.options()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.prepare(), os.MkdirAll(filepath.Clean(c.Reports), 0o755)); err != nil {
+		return err
+	}
+	base := opts.Scenario
+	var best, limit *report.Report
+	rooms, err := lab.Capacity(base.RoomCount(), c.Within, func(rooms, run int) (bool, error) {
+		opts.Scenario = base.Scaled(rooms)
+		opts.Scenario.Seed += uint64(run - 1)
+		r, err := lab.Run(ctx, opts)
+		if err != nil {
+			return false, err
+		}
+		fmt.Printf("%d rooms, run %d of %d: %s\n", rooms, run, lab.Confirmations, summary(r))
+		// Where refusals are allowed every size could pass, and the search would never end.
+		carried := r.OK && (r.RoomsRefused == 0 || r.RoomsPeak >= rooms)
+		if carried {
+			best = r
+		} else {
+			limit = r
+		}
+		if c.Reports != "" {
+			err = write(filepath.Join(c.Reports, fmt.Sprintf("%s-%d-%d.json", base.Name, rooms, run)), r.WriteJSON)
+		}
+		return carried, err
+	})
+	if err != nil {
+		return err
+	}
+	if rooms == 0 {
+		fmt.Println("capacity: no size passes")
+		return c.deliver(limit)
+	}
+	err = c.deliver(best)
+	fmt.Printf("capacity: %d rooms", rooms)
+	if cores := base.Cores(); cores > 0 {
+		fmt.Printf(", %.1f for each of %d cores", float64(rooms)/float64(cores), cores)
+	}
+	fmt.Printf("; the next size: %s\n", summary(limit))
+	return err
+}
+
+func summary(r *report.Report) string {
+	var broken []string
+	for _, key := range report.Promises {
+		if !r.Promises[key].OK {
+			broken = append(broken, key)
+		}
+	}
+	switch {
+	case !r.Valid:
+		return "invalid, because " + strings.Join(r.Invalid, ", and ")
+	case len(broken) > 0:
+		return "broke " + strings.Join(broken, ", ")
+	case !r.OK:
+		return "a node crashed"
+	case r.RoomsRefused > 0:
+		return fmt.Sprintf("passed, with %d rooms refused", r.RoomsRefused)
+	}
+	return "passed"
+}

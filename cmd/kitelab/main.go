@@ -1,0 +1,54 @@
+// Kitelab loads a cluster of real kiteline processes, breaks it, and checks what its clients saw against each promise.
+// docs/lab.md shows how to use it, and docs/scenarios.md defines its files and its verdicts.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"kiteline.dev/kiteline/internal/lab"
+)
+
+type cli struct {
+	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
+	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
+}
+
+// The exit codes, besides 0 for a run in which every promise held.
+const (
+	exitBroken  = 1
+	exitInvalid = 2
+)
+
+// errBroken is the only failure that is the system's. The report has said all there is to say about it.
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	log.SetFlags(0)
+	lab.Assist()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	command := kong.Parse(new(cli),
+		kong.Name("kitelab"),
+		kong.Description("Load, break and judge a Kiteline cluster. Exits 0 if every promise held, 1 if one broke, "+
+			"and 2 on a bad file or an invalid run."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Exit(func(code int) { os.Exit(min(code, 1) * exitInvalid) }),
+	)
+	switch err := command.Run(); {
+	case errors.Is(err, errBroken):
+		os.Exit(exitBroken)
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "kitelab:", err)
+		os.Exit(exitInvalid)
+	}
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab"
+	"kiteline.dev/kiteline/internal/lab/report"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+// setup holds the flags of every command that runs a scenario.
+type setup struct {
+	File     string   `arg:"" type:"path" help:"The scenario, such as scenarios/steady.yaml."`
+	Seed     *uint64  `placeholder:"N" help:"Replace the file's seed."`
+	Rooms    *int     `placeholder:"N" help:"Scale the groups to N rooms in all. The audience stays as it is."`
+	Flag     []string `placeholder:"ROLE=FLAG" sep:"none" help:"Give every node of a role one more flag, as in control=--admission=off."`
+	Dir      string   `type:"path" help:"Where to put the nodes' disks while they run. By default, with the temporary files."`
+	Kiteline string   `type:"path" placeholder:"FILE" help:"The binary to test. By default, the one beside this one."`
+	Loopback bool     `help:"Do without network namespaces, and so without cut and degrade."`
+}
+
+func (s setup) options() (opts lab.Options, err error) {
+	opts = lab.Options{Dir: s.Dir, Binary: s.Kiteline, Loopback: s.Loopback}
+	if opts.Scenario, err = s.scenario(); err != nil {
+		return opts, err
+	}
+	if opts.Binary == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return opts, err
+		}
+		opts.Binary = filepath.Join(filepath.Dir(self), "kiteline")
+	}
+	if _, err := exec.LookPath(opts.Binary); err != nil {
+		return opts, fmt.Errorf("there is no kiteline to test; run `make build`, or name one with --kiteline: %w", err)
+	}
+	return opts, nil
+}
+
+func (s setup) scenario() (*scenario.Scenario, error) {
+	loaded, err := scenario.Load(s.File)
+	if err != nil {
+		return nil, err
+	}
+	if s.Seed != nil {
+		loaded.Seed = *s.Seed
+	}
+	for _, given := range s.Flag {
+		name, flag, _ := strings.Cut(given, "=")
+		role := scenario.Role(name)
+		if loaded.Cluster[role] == 0 || flag == "" {
+			return nil, fmt.Errorf("--flag takes ROLE=FLAG, with one of the roles %v, not %q", scenario.Roles, given)
+		}
+		loaded.Flags[role] = append(loaded.Flags[role], flag)
+	}
+	if s.Rooms == nil {
+		return loaded, nil
+	}
+	if *s.Rooms < 1 {
+		return nil, errors.New("--rooms must be at least 1")
+	}
+	return loaded.Scaled(*s.Rooms), nil
+}
+
+// outputs holds the flags of every command that ends in a report.
+type outputs struct {
+	Report string `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
+	HTML   string `type:"path" placeholder:"FILE" name:"html" help:"Draw the report as a page of plots."`
+}
+
+// prepare makes sure, before minutes are spent on a run, that its report has somewhere to go.
+func (o outputs) prepare() (err error) {
+	for _, path := range []string{o.Report, o.HTML} {
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755))
+	}
+	return err
+}
+
+// deliver writes the report, and returns what the command is to end with.
+func (o outputs) deliver(r *report.Report) error {
+	if err := errors.Join(r.WriteText(os.Stdout), write(o.Report, r.WriteJSON), write(o.HTML, r.WriteHTML)); err != nil {
+		return err
+	}
+	switch {
+	case !r.Valid:
+		return errors.New("the run is invalid")
+	case !r.OK:
+		return errBroken
+	}
+	return nil
+}
+
+func write(path string, render func(io.Writer) error) error {
+	if path == "" {
+		return nil
+	}
+	var text bytes.Buffer
+	if err := render(&text); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+type runCmd struct {
+	setup
+	outputs
+	Logs      string        `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and final metrics here. By default they are kept only if the run fails."`
+	Profile   string        `type:"path" placeholder:"DIR" help:"Write 10 s of CPU profile, and then the heap, of every node and of the lab."`
+	ProfileAt time.Duration `placeholder:"TIME" help:"When to begin the profiles, from the end of the ramp."`
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	opts, err := c.options()
+	if err != nil {
+		return err
+	}
+	opts.Logs, opts.Profile, opts.ProfileAt = c.Logs, c.Profile, c.ProfileAt
+	if err := errors.Join(c.prepare(), os.MkdirAll(filepath.Clean(c.Profile), 0o755)); err != nil {
+		return err
+	}
+	verdict, err := lab.Run(ctx, opts)
+	if err != nil {
+		return err
+	}
+	return c.deliver(verdict)
+}

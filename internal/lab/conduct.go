@@ -1,0 +1,143 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/cluster"
+	"kiteline.dev/kiteline/internal/lab/load"
+	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+// A brief is what a conductor is given.
+type brief struct {
+	Options
+	Cores  cluster.Cores
+	RunDir string
+}
+
+func (b brief) dataDir() string { return filepath.Join(b.RunDir, "data") }
+
+func (b brief) logDir() string { return cmp.Or(b.Logs, filepath.Join(b.RunDir, "logs")) }
+
+// An outcome is what a conductor answers: once when it has built its network, and once at the end.
+type outcome struct {
+	Failure string
+	Verdict *report.Report
+	Plots   report.Plots // which a report leaves out of its JSON
+}
+
+func failed(err error) outcome { return outcome{Failure: err.Error()} }
+
+func (o outcome) err() error {
+	if o.Failure == "" {
+		return nil
+	}
+	return errors.New(o.Failure)
+}
+
+// conduct is the conductor's part.
+func conduct(ctx context.Context, parent *line) error {
+	var b brief
+	if err := parent.receive(&b); err != nil {
+		return err
+	}
+	net, err := network.Loopback(), proc.Outlive()
+	if !b.Loopback && err == nil {
+		net, err = network.Isolated()
+	}
+	if err != nil {
+		return parent.send(failed(err))
+	}
+	if err := parent.send(outcome{}); err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = parent.receive(new(any)) // nothing more is said, so this returns when the parent hangs up or dies
+		cancel()
+	}()
+	verdict, err := b.perform(ctx, net)
+	switch {
+	case ctx.Err() != nil:
+		return remove(b.RunDir)
+	case err != nil:
+		return parent.send(failed(err))
+	}
+	return parent.send(outcome{Verdict: verdict, Plots: verdict.Plots})
+}
+
+// perform runs the scenario on a network.
+func (b brief) perform(ctx context.Context, net *network.Network) (*report.Report, error) {
+	s := b.Scenario
+	c, err := cluster.Start(ctx, cluster.Config{
+		Scenario: s, Binary: b.Binary, Network: net, Cores: b.Cores, DataDir: b.dataDir(), LogDir: b.logDir(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Stop()
+
+	crew, err := hire(ctx, assignment{Job: load.Job{Scenario: s, Access: c.Access}, Profile: b.Profile, ProfileAt: b.ProfileAt})
+	if err != nil {
+		return nil, err
+	}
+	defer crew.dismiss()
+	slog.Info("running "+s.Name, "seed", s.Seed, "rooms", s.RoomCount(), "workers", len(crew.workers), "conductor", os.Getpid())
+
+	run, err := b.watch(crew, c)
+	if err != nil {
+		return nil, err
+	}
+	c.SaveMetrics(ctx)
+	slog.Info("killing every node, and reading everything back")
+	limit := readBackLimit + s.Ramp + s.Duration
+	if err := c.Restart(ctx); err != nil {
+		slog.Error("the cluster did not survive its restart", "err", err)
+		limit = time.Second
+	}
+	tally, err := crew.readBack(limit)
+	if err != nil {
+		return nil, err
+	}
+	run.Crashes = c.Crashes()
+	return tally.Judge(run), nil
+}
+
+// readBackLimit, and as long as it took to write them, is how long we try to read the feeds back.
+const readBackLimit = 30 * time.Second
+
+// watch does the faults and takes the measurements while the crew drives its load.
+func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
+	run := record.Run{Scenario: b.Scenario}
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		var err error
+		if run.Faults, err = c.Play(crew.ctx, crew.clock); err != nil {
+			run.Invalid = append(run.Invalid, fmt.Sprint("the lab could not carry out ", err))
+		}
+	})
+	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
+	if b.Profile != "" {
+		watching.Go(func() {
+			if crew.clock.Reach(crew.ctx, b.ProfileAt) {
+				c.Profile(crew.ctx, b.Profile, profileLength(crew.clock, b.ProfileAt))
+			}
+		})
+	}
+	err := crew.awaitLoad()
+	watching.Wait()
+	return run, err
+}

@@ -1,0 +1,158 @@
+package lab
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/check"
+	"kiteline.dev/kiteline/internal/lab/load"
+	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/record"
+)
+
+// A crew is the workers of one machine, as their parent sees them.
+type crew struct {
+	ctx     context.Context // ends early if a worker fails
+	fail    context.CancelCauseFunc
+	clock   record.Clock
+	workers []*hand
+	tally   *check.Tally
+}
+
+// A hand is one worker.
+type hand struct {
+	*child
+	progress          atomic.Pointer[load.Progress]
+	stopped, finished chan struct{}
+}
+
+const (
+	// maxFiles keeps a worker small even where it could open more, since one heap's collection stalls all its clients.
+	maxFiles = 20_000
+	// headStart is how long workers have to get ready before the ramp begins.
+	headStart = 500 * time.Millisecond
+)
+
+// hire starts as many workers as a job needs. If the assignment has no Zero, the ramp begins at once.
+func hire(ctx context.Context, a assignment) (*crew, error) {
+	var files syscall.Rlimit // which Go has raised as far as it may
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
+	count := load.Workers(a.Scenario, a.Shard, int(min(files.Cur, maxFiles)))
+	c := &crew{tally: check.NewTally(a.Scenario)}
+	c.ctx, c.fail = context.WithCancelCause(ctx)
+
+	// Each worker may use twice its share of the cores. With all of them, idle threads would mostly look for work.
+	threads := fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/count)))
+	for range count {
+		worker, err := startChild(workerPart, nil, nil, threads)
+		if err != nil {
+			c.dismiss()
+			return nil, err
+		}
+		c.workers = append(c.workers, &hand{child: worker, stopped: make(chan struct{}), finished: make(chan struct{})})
+	}
+	if a.Zero.IsZero() {
+		a.Zero = time.Now().Add(headStart + a.Scenario.Ramp)
+	}
+	c.clock = record.Clock{Zero: a.Zero, Duration: a.Scenario.Duration}
+	for i, h := range c.workers {
+		a.Worker = load.Share{Index: i, Of: count}
+		_ = h.send(a) // listen notices a worker that is gone
+	}
+	for _, h := range c.workers {
+		go func() {
+			if err := c.listen(h); err != nil {
+				c.fail(fmt.Errorf("a worker of the lab failed: %w", err))
+			}
+		}()
+	}
+	return c, nil
+}
+
+// listen deals with all that a worker says, up to its tally.
+func (c *crew) listen(h *hand) error {
+	for {
+		var w word
+		switch err := h.receive(&w); {
+		case err != nil:
+			return errors.Join(err, h.Wait())
+		case w.Progress != nil:
+			h.progress.Store(w.Progress)
+		case w.News != nil:
+			c.order(order{News: w.News}, h)
+		case w.Stopped:
+			close(h.stopped)
+		default:
+			if err := c.tally.Merge(bytes.NewReader(w.Tally)); err != nil {
+				return err
+			}
+			close(h.finished)
+			return nil
+		}
+	}
+}
+
+// order tells every worker but one.
+func (c *crew) order(o order, but *hand) {
+	for _, h := range c.workers {
+		if h != but {
+			_ = h.send(o) // listen notices a worker that is gone
+		}
+	}
+}
+
+func (c *crew) await(event func(*hand) <-chan struct{}) error {
+	for _, h := range c.workers {
+		select {
+		case <-event(h):
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+	}
+	return nil
+}
+
+// awaitLoad returns once every room has ended and every client has stopped.
+func (c *crew) awaitLoad() error { return c.await(func(h *hand) <-chan struct{} { return h.stopped }) }
+
+// readBack has every feed read back, and returns the tally of the whole crew.
+func (c *crew) readBack(limit time.Duration) (*check.Tally, error) {
+	c.order(order{ReadBack: limit}, nil)
+	return c.tally, c.await(func(h *hand) <-chan struct{} { return h.finished })
+}
+
+func (c *crew) progress() (sum load.Progress) {
+	for _, h := range c.workers {
+		if p := h.progress.Load(); p != nil {
+			sum = sum.Add(*p)
+		}
+	}
+	return sum
+}
+
+// usage returns what the lab has cost: the workers, and this process.
+func (c *crew) usage() proc.Usage {
+	usage := proc.OwnUsage()
+	for _, h := range c.workers {
+		usage = usage.Add(h.Usage())
+	}
+	return usage
+}
+
+func (c *crew) dismiss() {
+	c.fail(nil)
+	var leaving sync.WaitGroup
+	for _, h := range c.workers {
+		leaving.Go(h.dismiss)
+	}
+	leaving.Wait()
+}

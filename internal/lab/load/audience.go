@@ -1,0 +1,107 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/lab/viewer"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// News is that a room has opened or ended.
+type News struct {
+	Venue int
+	Name  string
+	ID    room.ID     // when it opens
+	At    record.Time // when it opens
+	Ended bool
+}
+
+// An audience is this worker's viewers of one room.
+type audience struct {
+	*viewer.Audience
+	home bool // this worker has the room itself
+
+	doors    context.Context // ends when no more viewers are to arrive
+	watching context.Context // ends when those that are left are to give up
+	close    func()
+}
+
+// attract starts the room's audience, and returns where its probe will report.
+func (s *show) attract(ctx context.Context) <-chan []record.Part {
+	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, At: s.clock.Now()})
+	probed := make(chan []record.Part, 1)
+	go func() { probed <- a.Probe(a.watching) }()
+	return probed
+}
+
+// announce tells the news of one of this worker's rooms to all workers that watch it.
+func (w *Worker) announce(ctx context.Context, news News) *audience {
+	if w.shares(w.venues[news.Venue]) {
+		w.tell(news)
+	}
+	return w.hear(ctx, news)
+}
+
+func (w *Worker) shares(v venue) bool { return v.viewers > crowd && w.job.Worker.Of > 1 }
+
+// hear starts or ends this worker's part of a room's audience.
+func (w *Worker) hear(ctx context.Context, news News) *audience {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if news.Ended {
+		w.audiences[news.Name].close()
+		return nil
+	}
+
+	v := w.venues[news.Venue]
+	a := w.newAudience(ctx, news)
+	w.audiences[news.Name] = a
+	for n := range v.viewers {
+		if !w.shares(v) || w.job.Worker.has(n) {
+			arrives := news.At + time.Duration(float64(v.group.Viewers.ArriveOver)*float64(n)/float64(v.viewers))
+			w.clients.Go(func() { w.watch(a, fmt.Sprint(news.Name, " viewer ", n), arrives, v.group.Viewers.Stay) })
+		}
+	}
+	return a
+}
+
+func (w *Worker) newAudience(ctx context.Context, news News) *audience {
+	v := w.venues[news.Venue]
+	cfg := viewer.Config{
+		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v),
+		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index)).Uint64(),
+	}
+	for i, url := range w.job.Access.Edges {
+		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
+	}
+	doors, shut := w.until(ctx, w.clock.Duration)
+	watching, dismiss := context.WithCancel(ctx)
+	return &audience{
+		Audience: viewer.NewAudience(cfg), home: w.job.Worker.has(news.Venue), doors: doors, watching: watching,
+		close: func() {
+			shut()
+			time.AfterFunc(endLimit, dismiss)
+		},
+	}
+}
+
+// watch keeps one place in an audience taken, by one viewer after another.
+func (w *Worker) watch(a *audience, name string, arrives record.Time, stay time.Duration) {
+	if !w.clock.Reach(a.doors, arrives) {
+		return
+	}
+	w.counts.viewers.Add(1)
+	defer w.counts.viewers.Add(-1)
+	stays := seeded(w.job.Scenario.Seed, name)
+	for left := true; left && a.doors.Err() == nil; {
+		ctx, cancel := w.until(a.watching, min(w.clock.Now()+about(stay, stays), w.clock.Duration+tail))
+		a.Watch(ctx)
+		left = ctx.Err() != nil // or else the feed has ended
+		cancel()
+	}
+}

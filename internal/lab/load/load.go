@@ -1,0 +1,137 @@
+// Package load drives a scenario's rooms, speakers and viewers against a cluster, and keeps the record of them.
+//
+// A Worker is one process's share of that. A room's speakers, its seat changes and its probe all live in one worker,
+// so capture and arrival are stamped by one clock, and the room is judged there as soon as it ends. Workers share
+// nothing but News of the rooms whose audience is too large for one.
+package load
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/lab/check"
+	"kiteline.dev/kiteline/internal/lab/cluster"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/speaker"
+)
+
+// A Job is what one worker is to do.
+type Job struct {
+	Scenario *scenario.Scenario
+	Access   cluster.Access
+	Shard    Share // of the scenario's rooms, for this machine
+	Worker   Share // of the shard's
+}
+
+// A Worker does a Job: first Drive, then ReadBack, then Save.
+type Worker struct {
+	job      Job
+	clock    record.Clock
+	venues   []venue // of the whole shard
+	operator *api.Client
+	pool     *speaker.Pool
+	tally    *check.Tally
+	tell     func(News)
+
+	clients sync.WaitGroup // everything that Drive waits for
+	counts  struct{ rooms, refused, speakers, viewers, changes atomic.Int64 }
+
+	mu        sync.Mutex
+	audiences map[string]*audience // by the name of the room
+}
+
+// Progress says how a worker's load stands.
+type Progress struct{ Rooms, Refused, Speakers, Viewers, Changes int64 }
+
+// Add returns the load of both.
+func (p Progress) Add(q Progress) Progress {
+	return Progress{p.Rooms + q.Rooms, p.Refused + q.Refused, p.Speakers + q.Speakers, p.Viewers + q.Viewers, p.Changes + q.Changes}
+}
+
+const (
+	// tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
+	tail = 2 * time.Second
+	// speakersPerLoop keeps a loop at well under half a core, where its wakings are not late.
+	speakersPerLoop = 400
+)
+
+// NewWorker prepares a job. tell must pass News on to every other worker of the shard.
+func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
+	w := &Worker{
+		job: job, clock: clock, venues: job.Shard.of(plan(job.Scenario)), tell: tell,
+		operator: newOperator(job.Access), tally: check.NewTally(job.Scenario), audiences: map[string]*audience{},
+	}
+	speakers := 0
+	for _, v := range job.Worker.of(w.venues) {
+		speakers += v.speakers
+	}
+	var err error
+	if w.pool, err = speaker.NewPool(min(1+speakers/speakersPerLoop, runtime.GOMAXPROCS(0))); err != nil {
+		return nil, fmt.Errorf("starting the speakers' loops: %w", err)
+	}
+	return w, nil
+}
+
+// Drive runs the job's rooms through the ramp and the judged time, ends them, and returns once their clients have
+// stopped. Meanwhile it seats its share of the audiences that it hears of.
+func (w *Worker) Drive(ctx context.Context, heard <-chan News) {
+	defer w.pool.Close()
+	w.clients.Go(func() { w.tally.AddLag(record.MeasureLag(ctx, w.clock)) })
+	for i := range w.venues {
+		if w.job.Worker.has(i) {
+			w.clients.Go(func() { w.hold(ctx, i) })
+		}
+	}
+	for over := time.After(w.clock.Duration + tail - w.clock.Now()); over != nil && ctx.Err() == nil; {
+		select {
+		case news := <-heard:
+			w.hear(ctx, news)
+		case <-over:
+			over = nil
+		case <-ctx.Done():
+		}
+	}
+	w.clients.Wait()
+}
+
+// until returns a context that ends when the run is at a time.
+func (w *Worker) until(ctx context.Context, at record.Time) (context.Context, context.CancelFunc) {
+	return context.WithDeadline(ctx, w.clock.Zero.Add(at))
+}
+
+// Progress may be called at any time.
+func (w *Worker) Progress() Progress {
+	c := &w.counts
+	return Progress{c.rooms.Load(), c.refused.Load(), c.speakers.Load(), c.viewers.Load(), c.changes.Load()}
+}
+
+// readers is how many feeds are read back at once: enough to keep the edges and the disks busy.
+const readers = 16
+
+// ReadBack fetches again all that was announced of the worker's rooms. What it lacks when ctx ends is lost.
+func (w *Worker) ReadBack(ctx context.Context) {
+	var reading errgroup.Group
+	reading.SetLimit(readers)
+	for _, a := range w.audiences {
+		reading.Go(func() error {
+			if a.home {
+				a.ReadBack(ctx)
+			}
+			w.tally.AddAudience(a.Record())
+			return nil
+		})
+	}
+	_ = reading.Wait() // a failure to read is part of the record
+}
+
+// Save writes the worker's tally, for check.Tally.Merge.
+func (w *Worker) Save(to io.Writer) error { return w.tally.Save(to) }

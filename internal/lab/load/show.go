@@ -1,0 +1,193 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/lab/link"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/speaker"
+)
+
+const (
+	// retryAfter is how soon a room that should have been admitted is asked for again.
+	retryAfter = 2 * time.Second
+	// lastCall is how long after the judged time an answer from control is still waited for. It is the longest that
+	// a promise allows, and bounds a run that ends with control down.
+	lastCall = tail + 5*time.Second
+	// farewell lets the speakers of an ended room be told so.
+	farewell = time.Second
+	// endLimit is how long a viewer waits to see an ended feed's end, which a failover may delay.
+	endLimit = 12 * time.Second
+	// defiance is how long a kicked speaker goes on sending: twice the longest that anyone may go on playing it.
+	defiance = 10 * time.Second
+)
+
+// hold keeps a room open in a venue, from its opening to the end of the run.
+func (w *Worker) hold(ctx context.Context, index int) {
+	v := w.venues[index]
+	lifetimes := seeded(w.job.Scenario.Seed, v.name+" lifetimes")
+	for n, at := 0, v.opens; at <= w.clock.Duration && w.clock.Reach(ctx, at); n++ {
+		s := &show{Worker: w, venue: v, index: index, people: map[room.Speaker]*person{}}
+		s.record = &record.Room{Name: v.name, Group: v.group.Name}
+		if n > 0 {
+			s.record.Name = fmt.Sprintf("%s.%d", v.name, n)
+		}
+		s.draw = seeded(w.job.Scenario.Seed, s.record.Name)
+
+		ends := at + about(v.group.Lifetime, lifetimes)
+		switch {
+		case s.open(ctx):
+			s.run(ctx, ends)
+			at = w.clock.Now()
+		case v.group.MayBeRefused:
+			at = ends
+		default:
+			at = w.clock.Now() + retryAfter
+		}
+	}
+}
+
+// A show is one room, from the request to open it to its end. One goroutine makes all of its changes, but for races.
+type show struct {
+	*Worker
+	venue  venue
+	index  int // of the venue
+	record *record.Room
+	draw   *rand.Rand
+
+	control *api.Client // with the operator's token, staying with one control node
+	seats   room.Seats  // as the answers have left them
+	people  map[room.Speaker]*person
+	talking sync.WaitGroup
+	offAir  context.Context // ends when the room's speakers are to stop
+}
+
+// A person is a host or an invited guest.
+type person struct {
+	token string
+	odd   bool
+	stop  context.CancelFunc // of their speaker; nil until they are seated
+}
+
+// open asks for the room, and reports whether it was admitted.
+func (s *show) open(ctx context.Context) bool {
+	ctx, cancel := s.until(ctx, s.clock.Duration+lastCall)
+	defer cancel()
+	wish := api.NewRoom{Profile: feed.Profile(s.job.Scenario.Profile), Speakers: s.venue.speakers}
+	if i, ok := s.venue.group.Place[scenario.Relay]; ok {
+		wish.Relay = scenario.Relay.Node(i)
+	}
+	if i, ok := s.venue.group.Place[scenario.Mixer]; ok {
+		wish.Mixer = scenario.Mixer.Node(i)
+	}
+
+	var created api.CreatedRoom
+	s.control = s.operator.Via(s.draw.IntN(len(s.job.Access.API)))
+	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
+		created, err = s.control.CreateRoom(ctx, wish)
+		return err
+	})
+	if s.record.Opening.Outcome != record.Done {
+		s.counts.refused.Add(1)
+		s.tally.AddRoom(s.record)
+		return false
+	}
+	s.record.ID = created.ID
+	s.record.Placed(s.clock.Now(), room.Placement{
+		Relay: room.Post{Node: created.Relay}, Standby: room.Post{Node: created.Standby}, Mixer: room.Post{Node: created.Mixer},
+	})
+	s.people[room.Host] = &person{token: created.HostToken}
+	return true
+}
+
+// run fills the room, changes its seats, and ends it at the given time or with the run. It returns as soon as the
+// room has ended, and leaves its clients to wind down.
+func (s *show) run(ctx context.Context, ends record.Time) {
+	s.counts.rooms.Add(1)
+	defer s.counts.rooms.Add(-1)
+	var silence context.CancelFunc
+	s.offAir, silence = context.WithCancel(ctx)
+	probed := s.attract(ctx)
+
+	asking, cancel := s.until(ctx, s.clock.Duration+lastCall)
+	defer cancel()
+	s.change(asking, room.Change{Op: room.Join, Speaker: room.Host, By: room.Host})
+	for range s.venue.speakers - 1 {
+		if join, ok := s.invite(asking); ok {
+			s.change(asking, join)
+		}
+	}
+	s.churn(asking, min(ends, s.clock.Duration))
+	if ends >= s.clock.Duration {
+		ends = s.clock.Duration + tail
+	}
+	s.clock.Reach(ctx, ends)
+	s.change(asking, room.Change{Op: room.End, By: room.Host})
+
+	time.AfterFunc(farewell, silence)
+	s.announce(ctx, News{Venue: s.index, Name: s.record.Name, Ended: true})
+	s.clients.Go(func() {
+		s.record.Feed = <-probed
+		s.talking.Wait()
+		s.tally.AddRoom(s.record)
+	})
+}
+
+// follow starts the speaker of everyone who has got a seat, and stops that of everyone who has lost one.
+func (s *show) follow() {
+	for who := room.Host; who <= room.Host+room.Speaker(s.seats.Guests) && !s.seats.Ended; who++ {
+		switch p, seated := s.people[who], s.seats.Find(who) >= 0; {
+		case p == nil:
+		case seated && p.stop == nil:
+			s.speak(who, p)
+		case !seated && p.stop != nil && s.seats.Admits(who):
+			p.stop()
+			delete(s.people, who)
+		case !seated && p.stop != nil:
+			time.AfterFunc(defiance, p.stop)
+			delete(s.people, who)
+		}
+	}
+}
+
+func (s *show) speak(who room.Speaker, p *person) {
+	// The first guest has the odd link, and after them whoever comes next, so that the room keeps one.
+	p.odd = who != room.Host && s.venue.odd != nil && !s.hasOddGuest()
+	settings := s.venue.group.Link
+	if p.odd {
+		settings = *s.venue.odd
+	}
+	seeds := seeded(s.job.Scenario.Seed, fmt.Sprint(s.record.Name, " speaker ", who))
+	cfg := speaker.Config{
+		Control: s.job.Access.API, Token: p.token, Room: s.record.ID, Speaker: who,
+		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seeds.Uint64(), Stubborn: true,
+		Link: link.New(settings, seeds.Uint64(), time.Now()),
+	}
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(s.offAir)
+	s.talking.Go(func() {
+		s.counts.speakers.Add(1)
+		defer s.counts.speakers.Add(-1)
+		if err := s.pool.Speak(ctx, cfg); err != nil && ctx.Err() == nil {
+			slog.Warn("a speaker gave up", "room", s.record.Name, "speaker", who, "err", err)
+		}
+	})
+}
+
+func (s *show) hasOddGuest() bool {
+	for who, p := range s.people {
+		if p.odd && s.seats.Find(who) >= 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,81 @@
+package lab
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/record"
+)
+
+// progressEvery is how often a run says how it stands.
+const progressEvery = 5 * time.Second
+
+// A reading is what each role, and the lab, had cost at one time.
+type reading struct {
+	at    record.Time
+	usage map[string]proc.Usage
+}
+
+// cores returns how many a role used between an earlier reading and this one.
+func (r reading) cores(role string, since reading) float64 {
+	return float64(r.usage[role].CPU-since.usage[role].CPU) / float64(max(1, r.at-since.at))
+}
+
+// meter reads the cost of the servers and of the crew every second, and prints the run's progress. It returns the
+// cost of the judged time once that is over.
+func meter(crew *crew, servers func() map[string]proc.Usage) map[string]record.Usage {
+	read := func() reading {
+		r := reading{crew.clock.Now(), servers()}
+		r.usage["lab"] = crew.usage()
+		return r
+	}
+	var judged []reading
+	shown := read()
+	for at := shown.at.Truncate(time.Second); crew.clock.Reach(crew.ctx, at); at = min(at+time.Second, crew.clock.Duration) {
+		r := read()
+		if at >= 0 {
+			judged = append(judged, r)
+		}
+		if at%progressEvery == 0 && r.at-shown.at >= progressEvery/2 {
+			printProgress(crew, r, shown)
+			shown = r
+		}
+		if at == crew.clock.Duration {
+			return summarize(judged)
+		}
+	}
+	return nil
+}
+
+func printProgress(crew *crew, now, before reading) {
+	p := crew.progress()
+	var line strings.Builder
+	fmt.Fprintf(&line, "%4.0fs %5d rooms %6d speakers %6d viewers %6d changes", now.at.Seconds(), p.Rooms, p.Speakers, p.Viewers, p.Changes)
+	if p.Refused > 0 {
+		fmt.Fprintf(&line, " %d refused", p.Refused)
+	}
+	line.WriteString("   cores:")
+	for _, role := range slices.Sorted(maps.Keys(now.usage)) {
+		fmt.Fprintf(&line, " %s %.2f", role, now.cores(role, before))
+	}
+	fmt.Fprintln(os.Stderr, line.String())
+}
+
+func summarize(readings []reading) map[string]record.Usage {
+	summary := map[string]record.Usage{}
+	first, last := readings[0], readings[len(readings)-1]
+	for role := range last.usage {
+		usage := record.Usage{Cores: last.cores(role, first)}
+		for i, r := range readings[1:] {
+			usage.PerSecond = append(usage.PerSecond, r.cores(role, readings[i]))
+			usage.RSSMB = max(usage.RSSMB, float64(r.usage[role].RSS)/(1<<20))
+		}
+		summary[role] = usage
+	}
+	return summary
+}
