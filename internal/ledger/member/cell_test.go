@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 
 // cell is three members, a client, and a writer that remembers what was acknowledged.
 type cell struct {
-	*testing.T
+	testing.TB
 	configs   []Config
 	endpoints []string
 	identity  *mesh.Identity
@@ -73,8 +73,8 @@ func (l *lockedBuffer) Write(p []byte) (int, error) {
 	return l.b.Write(p)
 }
 
-func newCell(t *testing.T) *cell {
-	c := &cell{T: t}
+func newCell(t testing.TB) *cell {
+	c := &cell{TB: t}
 	var err error
 	c.identity, err = mesh.NewIdentity(mesh.Secret("a secret for the members' tests"), "member", "127.0.0.1")
 	c.must(err)
@@ -95,7 +95,7 @@ func newCell(t *testing.T) *cell {
 		if bytes.Contains(c.log.b.Bytes(), []byte("panic")) || bytes.Contains(c.log.b.Bytes(), []byte("DATA RACE")) {
 			t.Error("a member crashed")
 		}
-		if t.Failed() || testing.Verbose() {
+		if t.Failed() {
 			t.Log("\n" + c.log.b.String())
 		}
 	})

@@ -202,19 +202,11 @@ func (e *etcd) do(ctx context.Context, c chore, enrolled, living uint64, peerAdd
 	return err
 }
 
-// handOver passes the leadership on, if this etcd has it, and forwards what
-// clients send until they have turned to the new leader.
-func (e *etcd) handOver() {
-	if !e.leads() || e.roster().voters() < 2 {
-		return
-	}
-	moved := make(chan error, 1)
-	go func() { moved <- e.TryTransferLeadershipOnShutdown() }()
-	select {
-	case <-moved:
-		time.Sleep(clientsTurn)
-	case <-time.After(changeTimeout):
-	}
+// passLead asks a voter to take the lead. If it does not, nothing is lost.
+func (e *etcd) passLead(to uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), changeTimeout)
+	defer cancel()
+	_ = e.MoveLeader(ctx, uint64(e.MemberID()), to)
 }
 
 func (e *etcd) stop() {

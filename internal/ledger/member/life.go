@@ -28,11 +28,11 @@ type life struct {
 
 func (l *life) leads() bool { return l != nil && l.etcd != nil && l.etcd.leads() }
 
-func (l *life) standing() standing {
+func (l *life) standing(p pace) standing {
 	if l.etcd == nil {
 		return standing{ID: l.id, Waiting: true, Log: l.evidence.end, Damaged: l.evidence.damaged}
 	}
-	s := standing{ID: l.id, CaughtUp: l.etcd.caughtUp()}
+	s := standing{ID: l.id, CaughtUp: l.etcd.caughtUp(), Pace: p}
 	if l.leads() {
 		s.Roster = l.etcd.roster()
 	}
@@ -123,20 +123,41 @@ func (m *Member) run(ctx context.Context, id uint64, e *etcd) error {
 			m.cfg.Log.Info("the ledger's member has caught up, and votes", "rev", e.KV().Rev())
 		}
 	}
-	e.handOver()
+	m.handOver(e)
 	return ctx.Err()
 }
 
 // tend brings the leader's roster one step closer to the lives that the members
-// are really in.
+// are really in, and gives up the lead if its disk is holding the others back.
 func (m *Member) tend(ctx context.Context, e *etcd) {
 	r := e.roster()
-	for i, peer := range m.survey(ctx) {
+	s := m.survey(ctx)
+	if i := s.successor(m.cfg.Self); i >= 0 {
+		m.cfg.Log.Warn("the ledger's leader hands over because its disk is slow", "sync", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
+		e.passLead(s[i].ID)
+	}
+	for i, peer := range s {
 		if !e.leads() {
 			return
 		}
 		if err := e.do(ctx, choreFor(r[i], peer), r[i].ID, peer.ID, m.peers[i]); err != nil {
 			m.cfg.Log.Debug("a change of the ledger's members will be tried again", "member", m.cfg.Members[i], "err", err)
+		}
+	}
+}
+
+// handOver passes the lead, if this member has it, to a voter that answers, and
+// forwards what clients send until they have turned there.
+func (m *Member) handOver(e *etcd) {
+	if !e.leads() {
+		return
+	}
+	r := e.roster()
+	for i, peer := range m.survey(context.Background()) {
+		if i != m.cfg.Self && peer.ID != 0 && r.trusts(i, peer.ID) {
+			e.passLead(peer.ID)
+			time.Sleep(clientsTurn)
+			return
 		}
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -80,26 +81,28 @@ type Member struct {
 	peerServer     *http.Server
 	peerClient     *http.Client
 
-	life atomic.Pointer[life] // It is nil until the disk has been read.
-	stop context.CancelFunc
-	done chan struct{}
+	life    atomic.Pointer[life] // It is nil until the disk has been read.
+	pace    atomic.Pointer[pace]
+	stop    context.CancelFunc
+	running sync.WaitGroup
 }
 
 // Start opens the member's ports and returns. The member joins the others in
 // the background, and answers no client until it has caught up.
 func Start(cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, done: make(chan struct{})}
+	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}}
+	m.pace.Store(&pace{})
 	if err := m.open(); err != nil {
 		return nil, fmt.Errorf("start the ledger's member: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
-	go func() {
-		defer close(m.done)
+	m.running.Go(func() { m.timeDisk(ctx) })
+	m.running.Go(func() {
 		for ctx.Err() == nil {
 			m.live(ctx)
 		}
-	}()
+	})
 	return m, nil
 }
 
@@ -150,7 +153,7 @@ func (m *Member) Voting() bool {
 // Close hands over the leadership, if the member has it, and stops the member.
 func (m *Member) Close() {
 	m.stop()
-	<-m.done
+	m.running.Wait()
 	_ = m.peerServer.Close()
 	m.peerClient.CloseIdleConnections()
 }

@@ -50,7 +50,7 @@ func (m *Member) openPeerPort() error {
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	switch l := m.life.Load(); {
 	case l != nil && r.URL.Path == standingPath:
-		_ = json.NewEncoder(w).Encode(l.standing()) // The peer will ask again.
+		_ = json.NewEncoder(w).Encode(l.standing(*m.pace.Load())) // The peer will ask again.
 	case l != nil && l.etcd != nil:
 		l.etcd.peerHandler.ServeHTTP(w, r)
 	default:
@@ -64,7 +64,7 @@ func (m *Member) survey(ctx context.Context) survey {
 	var asking sync.WaitGroup
 	for i, addr := range m.peers {
 		if i == m.cfg.Self {
-			s[i] = m.life.Load().standing()
+			s[i] = m.life.Load().standing(*m.pace.Load())
 		} else {
 			asking.Go(func() { s[i] = m.ask(ctx, addr) })
 		}

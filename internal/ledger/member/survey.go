@@ -19,6 +19,7 @@ type standing struct {
 	Damaged bool
 	// CaughtUp says that etcd has applied all that was committed when it was admitted.
 	CaughtUp bool
+	Pace     pace
 	// Roster is the cluster's membership, if this member leads it.
 	Roster roster
 }

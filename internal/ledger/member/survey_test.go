@@ -1,6 +1,9 @@
 package member
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func waiting(id, term, index uint64) standing {
 	return standing{ID: id, Waiting: true, Log: position{term, index}}
@@ -78,6 +81,28 @@ func TestChoreFor(t *testing.T) {
 	} {
 		if got := choreFor(tc.e, tc.m); got != tc.want {
 			t.Errorf("%s: got chore %d, want %d", tc.name, got, tc.want)
+		}
+	}
+}
+
+func TestSuccessor(t *testing.T) {
+	const ms = time.Millisecond
+	voters := roster{{ID: 1}, {ID: 2}, {ID: 3}}
+	for _, tc := range []struct {
+		name      string
+		roster    roster
+		own, peer pace // The second member is silent.
+		want      int
+	}{
+		{"its disk is slow", voters, pace{100 * ms, 110 * ms}, pace{ms, 3 * ms}, 2},
+		{"one sync was slow", voters, pace{ms, 900 * ms}, pace{ms, ms}, -1},
+		{"every disk is slow", voters, pace{100 * ms, 110 * ms}, pace{ms, 90 * ms}, -1},
+		{"it is slower, but fast enough", voters, pace{10 * ms, 10 * ms}, pace{ms, ms}, -1},
+		{"the fast one has no vote", roster{{ID: 1}, {ID: 2}, {ID: 3, Learner: true}}, pace{100 * ms, 110 * ms}, pace{ms, ms}, -1},
+	} {
+		s := survey{{ID: 1, Pace: tc.own, Roster: tc.roster}, {}, {ID: 3, Pace: tc.peer}}
+		if got := s.successor(0); got != tc.want {
+			t.Errorf("%s: member %d succeeds, want %d", tc.name, got, tc.want)
 		}
 	}
 }
