@@ -237,9 +237,7 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 		case rtc.ReceiverReport:
 			c.uplink.learn(m.Reception)
 		case rtc.SenderReport:
-			if slot, kind, ok := rtc.SlotOf(m.SSRC); ok {
-				c.track(slot, kind).receiver.NoteReport(now, m)
-			}
+			c.noteReport(now, m)
 		}
 	}
 }

@@ -7,11 +7,16 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
+// promptEchoes is how many of a connection's first sender reports are answered at
+// once. The relay needs three round trips to place our stream in time, and some are lost.
+const promptEchoes = 8
+
 // A downlink is what one connection receives.
 type downlink struct {
 	bySlot [room.Slots][rtc.Kinds]*track
 	tracks []*track
 	due    clock.Time // no track has anything to ask for before this
+	echoes int
 }
 
 // A track is one kind of one slot.
@@ -46,6 +51,20 @@ func (c *connection) receiveMedia(now clock.Time, p rtc.Packet) {
 	s.down.Padding += p.Padding
 	c.downlink.due = min(c.downlink.due, t.receiver.Due())
 	s.loop.wake(s, c.downlink.due)
+}
+
+func (c *connection) noteReport(now clock.Time, m rtc.Message) {
+	slot, kind, ok := rtc.SlotOf(m.SSRC)
+	if !ok {
+		return
+	}
+	l, receiver := c.speaker.loop, c.track(slot, kind).receiver
+	receiver.NoteReport(now, m)
+	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && c.downlink.echoes < promptEchoes {
+		c.downlink.echoes++
+		l.plain = rtc.AppendReceiverReport(l.plain[:0], rtc.AudioSSRC, receiver.Report(now))
+		c.sendRTCP(l.plain)
+	}
 }
 
 func (c *connection) decode(now clock.Time, t *track, p rtc.Packet) {
