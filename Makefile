@@ -17,9 +17,10 @@ build: $(HLS) ## Build bin/kiteline and bin/kitelab
 
 test: lint unit e2e ## Run everything below
 
-lint: $(LINT) ## Check format and style
+lint: $(LINT) $(HLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
+	cd web && npx tsc -p jsconfig.json
 
 unit: tools ## Test the packages, under the race detector
 	go test -race ./cmd/... ./internal/...

@@ -14,7 +14,11 @@ var embedded embed.FS
 
 // Mount adds the watch page to mux, at /watch/ROOM, with the files that it loads.
 func Mount(mux *http.ServeMux) {
-	mux.Handle("GET /static/", http.FileServerFS(embedded))
+	files := http.FileServerFS(embedded)
+	mux.HandleFunc("GET /static/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*") // other sites may import the client
+		files.ServeHTTP(w, r)
+	})
 	mux.HandleFunc("GET /watch/{room}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, embedded, "static/watch.html")
 	})

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+)
+
+// A browser is one headless Chromium, with a fake camera and microphone.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openBrowser starts a Chromium at url. It finds `chromium` on the PATH.
+func openBrowser(t *testing.T, url string, flags ...chromedp.ExecAllocatorOption) *browser {
+	t.Helper()
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.Flag("disable-gpu", true),
+		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
+		chromedp.Flag("use-fake-device-for-media-stream", true),
+		chromedp.Flag("use-fake-ui-for-media-stream", true),
+		chromedp.Flag("allow-loopback-in-peer-connection", true),
+		chromedp.WindowSize(1100, 800),
+	)
+	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), append(options, flags...)...)
+	t.Cleanup(closeBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	if err := chromedp.Do(ctx, chromedp.Navigate(url)); err != nil {
+		t.Fatalf("open %s in Chromium: %v", url, err)
+	}
+	return &browser{t, ctx}
+}
+
+// eval runs the body of an async function in the page, and returns its result.
+func eval[T any](b *browser, format string, args ...any) T {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, 2*time.Minute)
+	defer cancel()
+	script := "(async () => {" + fmt.Sprintf(format, args...) + "})()"
+	result, err := chromedp.Run(ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
+	if err != nil {
+		b.t.Fatalf("%s: %v", script, err)
+	}
+	return result
+}
+
+// until waits for an expression to be true in the page.
+func (b *browser) until(format string, args ...any) {
+	b.t.Helper()
+	condition := fmt.Sprintf(format, args...)
+	eventually(b.t, condition, func() bool { return eval[bool](b, "return Boolean(%s)", condition) })
+}
+
+// screenshot saves the page into the folder that KITELINE_SCREENSHOTS names, if any.
+func (b *browser) screenshot(name string) {
+	if dir := os.Getenv("KITELINE_SCREENSHOTS"); dir != "" {
+		png := must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))
+		if err := os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644); err != nil {
+			b.t.Error(err)
+		}
+	}
+}

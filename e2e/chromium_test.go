@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// join seats a Chromium, which plays every other seat. The page's `speaker` is
+// the client, and `inbound(kind)` the figures of the slots that have had packets.
+func (c *cell) join(token string) *browser {
+	b := openBrowser(c.t, c.API[0]+"/openapi.json")
+	eval[any](b, `
+		const {Control, Speaker} = await import(%q);
+		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 320, height: 180, frameRate: 15}});
+		window.speaker = new Speaker(new Control(%s, %q), media);
+		const videos = Array.from({length: 9}, () => Object.assign(document.createElement("video"), {autoplay: true, width: 320}));
+		document.body.replaceChildren(...videos);
+		speaker.addEventListener("change", () => videos.forEach((video, i) => {
+			const stream = speaker.seats.find(({seat, self}) => seat === i && !self)?.stream ?? null;
+			if (video.srcObject !== stream) video.srcObject = stream;
+		}));
+		window.inbound = async (kind) => (await speaker.stats()).filter((s) => s.type === "inbound-rtp" && s.kind === kind && s.packetsReceived);
+		await speaker.join();`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), token)
+	return b
+}
+
+// lastSegment returns the parts of a room's newest segment, verified.
+func (c *cell) lastSegment(id room.ID) (parts []*synthetic.Part) {
+	n, _ := c.segments(id)
+	var reader synthetic.Reader
+	for _, data := range synthetic.Split(download(c.t, c.file(id, fmt.Sprint(n-1, ".m4s")))) {
+		parts = append(parts, must(reader.Read(data)))
+	}
+	return parts
+}
+
+// expectSpeakers waits for a frame of the feed in which so many speakers move.
+func (c *cell) expectSpeakers(id room.ID, count int) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprint(count, " speakers in the feed"), func() bool {
+		moving := map[int]bool{}
+		for _, frame := range c.lastSegment(id)[1].Frames {
+			for _, input := range frame.Inputs {
+				if !input.Held {
+					moving[input.Seat] = true
+				}
+			}
+		}
+		return len(moving) == count
+	})
+}
+
+func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
+	c := startCell(t)
+	ann, bob := must(c.operator.Invite(t.Context(), c.demo)), must(c.operator.Invite(t.Context(), c.demo))
+	browsers := []*browser{c.join(ann.Token), c.join(bob.Token)}
+
+	// Each gets the four synthetic speakers, and the other's camera and microphone.
+	everyoneIsReceived := func() {
+		for _, b := range browsers {
+			b.until(`(await inbound("video")).filter((s) => s.framesDecoded > 45).length === 5`)
+			b.until(`(await inbound("audio")).filter((s) => s.totalAudioEnergy > 0).length === 5`)
+		}
+		c.expectSpeakers(c.demo, 6)
+	}
+	everyoneIsReceived()
+	browsers[0].screenshot("chromium")
+
+	dead := must(c.operator.Room(t.Context(), c.demo)).Relay
+	c.kill(dead)
+	for _, b := range browsers {
+		b.until(`speaker.relay && speaker.relay !== %q`, dead)
+	}
+	everyoneIsReceived()
+
+	must(c.operator.Change(t.Context(), c.demo, room.Kick, bob.Speaker))
+	browsers[1].until(`speaker.state === "kicked"`)
+	browsers[0].until(`speaker.seats.length === 5`)
+	c.expectSpeakers(c.demo, 5)
+}

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A player is hls.js with its default settings, and a record of what it showed.
+type player struct{ *browser }
+
+// A showing is what a player has done since its first picture.
+type showing struct {
+	Played       float64 // seconds of the feed
+	MostBehindMS float64
+	LongestHold  float64 // in ms, without a new frame on screen
+	Frames       int
+	Seeks        int
+	Backward     int
+	Errors       []string
+}
+
+func play(t *testing.T, playlist, page string) player {
+	t.Helper()
+	p := player{openBrowser(t, page)}
+	eval[any](p.browser, `
+		await new Promise((onload, onerror) => document.head.append(
+			Object.assign(document.createElement("script"), {src: "/static/vendor/hls.min.js", onload, onerror})));
+		const video = Object.assign(document.createElement("video"), {autoplay: true});
+		document.body.replaceChildren(video);
+		const hls = new Hls();
+		const s = window.showing = {Played: 0, MostBehindMS: 0, LongestHold: 0, Frames: 0, Seeks: 0, Backward: 0, Errors: []};
+		hls.on(Hls.Events.ERROR, (_, e) => e.fatal && s.Errors.push(e.details));
+		hls.loadSource(%q);
+		hls.attachMedia(video);
+
+		await new Promise((resolve) => video.onplaying = resolve);
+		video.onseeking = () => s.Seeks++;
+		let first, last;
+		video.requestVideoFrameCallback(function shown(now, {mediaTime}) {
+			first ??= mediaTime;
+			if (last) s.LongestHold = Math.max(s.LongestHold, now - last.now);
+			if (last && mediaTime < last.mediaTime) s.Backward++;
+			last = {now, mediaTime};
+			s.Frames++;
+			s.Played = mediaTime - first;
+			s.MostBehindMS = Math.max(s.MostBehindMS, Date.now() - hls.playingDate);
+			video.requestVideoFrameCallback(shown);
+		});`, playlist)
+	return p
+}
+
+// watch plays a room from one edge, on a page of the other, as another site would.
+func (c *cell) watch(id room.ID) player {
+	return play(c.t, c.file(id, "index.m3u8"), c.Edges[1]+"/static/style.css")
+}
+
+// watchFor lets the player show more of the feed, and fails if it has ever
+// sought, gone backward or given up.
+func (p player) watchFor(d time.Duration) showing {
+	p.t.Helper()
+	until := eval[showing](p.browser, "return showing").Played + d.Seconds()
+	p.until("showing.Played > %f || showing.Errors.length", until)
+	s := eval[showing](p.browser, "return showing")
+	p.t.Logf("%+v", s)
+	if s.Seeks > 0 || s.Backward > 0 || len(s.Errors) > 0 {
+		p.t.Fatalf("the player did not play straight through: %+v", s)
+	}
+	return s
+}
+
+func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
+	c := startCell(t)
+	if s := c.watch(c.demo).watchFor(10 * time.Second); s.MostBehindMS >= 4000 {
+		t.Errorf("it was %.0f ms behind", s.MostBehindMS)
+	}
+}
+
+func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
+	c := startCell(t)
+	p := c.watch(c.demo)
+	p.watchFor(2 * time.Second)
+
+	c.kill(must(c.operator.Room(t.Context(), c.demo)).Mixer)
+	p.watchFor(8 * time.Second)
+	c.kill(must(c.operator.Room(t.Context(), c.demo)).Relay)
+	if s := p.watchFor(8 * time.Second); s.LongestHold > 3000 {
+		t.Errorf("it held still for %.0f ms", s.LongestHold)
+	}
+}
+
+func TestTheWatchPage(t *testing.T) {
+	c := startCell(t)
+	b := openBrowser(t, fmt.Sprintf("%s/watch/%s", c.Edges[0], c.demo))
+	b.until(`badge.textContent === "LIVE" && behind.textContent.endsWith("s behind") && feed.getVideoPlaybackQuality().totalVideoFrames > 30`)
+	b.screenshot("watch")
+
+	must(c.operator.EndRoom(t.Context(), c.demo))
+	b.until(`badge.textContent === "ENDED" && feed.ended`)
+
+	b = openBrowser(t, c.Edges[0]+"/watch/nosuchroom")
+	b.until(`document.body.innerText.includes("no such room")`)
+}

@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
+
+func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T) {
+	c := startCell(t)
+	first, nodes := c.demo, append(c.Nodes[:0:0], c.Nodes...)
+	segment := download(t, c.file(first, "1.m4s"))
+
+	c.stop()
+	for _, n := range nodes {
+		if alive(n.PID) {
+			t.Errorf("%s is still running", n.Name)
+		}
+	}
+
+	c.start()
+	if _, ended := c.segments(first); !ended || c.demo == first {
+		t.Error("the old demo room has not ended")
+	}
+	if !bytes.Equal(download(t, c.file(first, "1.m4s")), segment) {
+		t.Error("a saved segment has changed")
+	}
+}
+
+func TestANodeThatDiesIsRestarted(t *testing.T) {
+	c := startCell(t)
+	old := c.pid("edge-0")
+	c.kill("edge-0")
+	eventually(t, "edge-0 to serve again", func() bool {
+		response, err := http.Get(c.file(c.demo, "0.m4s"))
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK && c.pid("edge-0") != old
+	})
+}
+
+func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
+	c := startCell(t)
+	for _, profile := range []feed.Profile{feed.Standard, feed.Thin} {
+		id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: profile})).ID
+		c.letRun(id, 1)
+		c.end(id)
+		ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")
+	}
+}
+
+func TestBadInputHarmsNothing(t *testing.T) {
+	c := startCell(t)
+	before := append(c.Nodes[:0:0], c.Nodes...)
+
+	rooms := c.API[0] + "/v1/rooms"
+	for _, bad := range []struct {
+		method, url, token, body string
+		status                   int
+	}{
+		{"GET", rooms, "", "", 401},
+		{"GET", rooms, c.AdminToken + "x", "", 401},
+		{"POST", rooms, c.AdminToken, `{"profile":`, 400},
+		{"GET", rooms + "/nosuchroom", c.AdminToken, "", 404},
+		{"POST", fmt.Sprintf("%s/%s/offers", rooms, c.demo), c.AdminToken, `{"sdp": "v=nonsense"}`, 400},
+		{"GET", c.file("nosuchroom", "index.m3u8"), "", "", 404},
+		{"GET", c.file(c.demo, "99999.m4s"), "", "", 404},
+	} {
+		if status, reason := request(t, bad.method, bad.url, bad.token, bad.body); status != bad.status || len(reason) == 0 {
+			t.Errorf("%s %s %s: want %d and a reason, got %d %s", bad.method, bad.url, bad.body, bad.status, status, reason)
+		}
+	}
+	for i := range c.Nodes {
+		for offset := range 4 {
+			sendGarbage(fmt.Sprint("127.0.0.1:", c.port+100*i+offset))
+		}
+	}
+
+	c.letRun(c.demo, 3)
+	for _, n := range before {
+		if !alive(n.PID) || c.pid(n.Name) != n.PID {
+			t.Errorf("%s died", n.Name)
+		}
+	}
+	c.expectSpeakers(c.demo, 4)
+}
+
+// sendGarbage sends noise that opens with every byte, so that it passes for
+// STUN, DTLS, RTP and TLS in turn.
+func sendGarbage(addr string) {
+	for _, network := range []string{"udp", "tcp"} {
+		conn, err := net.Dial(network, addr)
+		if err != nil {
+			continue
+		}
+		for first := range 256 {
+			noise := []byte{byte(first)}
+			for range rand.N(1400) {
+				noise = append(noise, byte(rand.Uint32()))
+			}
+			_, _ = conn.Write(noise)
+		}
+		conn.Close()
+	}
+}
+
+func TestABadCommandLineGetsAClearError(t *testing.T) {
+	taken := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer taken.Close()
+	port, dir := strconv.Itoa(taken.Addr().(*net.TCPAddr).Port), t.TempDir()
+
+	for want, args := range map[string][]string{
+		"unknown flag --colour":  {"up", "--colour"},
+		"cannot be negative":     {"up", "--demo-rooms=-1"},
+		"address already in use": {"up", "--dir", dir, "--port", port},
+		"missing flags":          {"relay"},
+		"--join takes HOST:PORT": {"relay", "--name", "r", "--join", "nowhere", "--secret-file", "none"},
+		"kiteline secret":        {"relay", "--name", "r", "--join", "a:1", "--secret-file", "none"},
+	} {
+		if out, err := exec.Command(kiteline, args...).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
+			t.Errorf("kiteline %q: want a failure with %q, got %v:\n%s", args, want, err, out)
+		}
+	}
+}

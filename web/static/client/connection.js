@@ -1,0 +1,135 @@
+// One WebRTC connection to one relay. A speaker holds two, and sends on one.
+
+import { backOff } from "./control.js";
+
+const KINDS = /** @type {const} */ (["audio", "video"]);
+const SLOTS = 8;
+// A connection that is not up by then is offered again.
+const CONNECT_MS = 8000;
+
+export class Connection {
+  /** When the relay last sent media or feedback, which it does only while we send to it. */
+  fedAt = 0;
+  /** When the relay last gave any sign of life. */
+  heardAt = 0;
+  /** Since when it has answered without a break, and we have not had to leave it. */
+  steadySince = Infinity;
+  /** When we last left it. */
+  leftAt = 0;
+  roundTripMs = 100;
+  /** What each slot plays. @type {MediaStream[]} */
+  slots = [];
+
+  /** @type {RTCPeerConnection | undefined} */
+  #peer;
+  #counts = { bytes: 0, answers: 0 };
+  #closed = false;
+
+  /** @param {import("./control.js").Post} post */
+  constructor(post) {
+    this.post = post;
+  }
+
+  get ready() {
+    return this.#peer?.connectionState === "connected";
+  }
+
+  /**
+   * Connects, and connects again whenever the connection fails, until close.
+   * @param {import("./control.js").Control} control @param {RTCConfiguration} configuration
+   * @param {() => void} lost Called when a connection is given up.
+   */
+  async keep(control, configuration, lost) {
+    for (let failures = 0; !this.#closed; await backOff(failures++)) {
+      const peer = this.#open(configuration);
+      try {
+        await peer.setLocalDescription();
+        const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
+        await peer.setRemoteDescription({ type: "answer", sdp });
+        if (await lifetime(peer)) failures = 0;
+      } catch (error) {
+        if (!this.#closed) console.warn(`kiteline: connecting to ${this.post.node}:`, error);
+      }
+      peer.close();
+      lost();
+    }
+  }
+
+  /** @param {RTCConfiguration} configuration */
+  #open(configuration) {
+    const peer = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
+    for (const kind of KINDS) add(peer, kind, { direction: "sendonly", sendEncodings: [{ active: false }] });
+    // All the slots are agreed now, so a change of seats needs no new offer.
+    this.slots = Array.from({ length: SLOTS }, () => new MediaStream(KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver.track)));
+    this.#counts = { bytes: 0, answers: 0 };
+    return (this.#peer = peer);
+  }
+
+  /** Starts to send, opening with a keyframe, or with null stops. @param {MediaStream | null} media */
+  async send(media) {
+    const senders = this.#peer?.getSenders() ?? [];
+    await Promise.allSettled(KINDS.map(async (kind, i) => {
+      await senders[i].replaceTrack(media?.getTracks().find((track) => track.kind === kind) ?? null);
+      const parameters = senders[i].getParameters();
+      parameters.encodings[0].active = media !== null;
+      // An encoder that has sent before would otherwise resume on a delta frame.
+      await senders[i].setParameters(parameters, kind === "video" ? { encodingOptions: [{ keyFrame: true }] } : {});
+    }));
+  }
+
+  /**
+   * Notes what has arrived since the last call. A browser says "connected" for
+   * seconds after a relay has died, so only its counters can tell in time.
+   */
+  async listen() {
+    if (!this.ready) return;
+    const stats = await this.#peer?.getSenders()[0].getStats().catch(() => undefined);
+    const pair = stats?.get([...stats.values()].find((s) => s.type === "transport")?.selectedCandidatePairId);
+    if (!pair) return;
+    const now = performance.now();
+    const fed = pair.bytesReceived !== this.#counts.bytes;
+    if (fed) this.fedAt = now;
+    if (fed || pair.responsesReceived !== this.#counts.answers) {
+      if (this.heardAt <= this.leftAt) this.steadySince = now;
+      this.heardAt = now;
+    }
+    this.#counts = { bytes: pair.bytesReceived, answers: pair.responsesReceived };
+    this.roundTripMs = 1000 * (pair.currentRoundTripTime ?? 0.1);
+  }
+
+  /** The browser's own figures, with each section's mid giving its place in the offer. */
+  async stats() {
+    return [...((await this.#peer?.getStats().catch(() => undefined))?.values() ?? [])];
+  }
+
+  close() {
+    this.#closed = true;
+    this.#peer?.close();
+  }
+}
+
+/**
+ * Adds a section that offers only the codecs that relays forward, which makes
+ * the offer a tenth of the size.
+ * @param {RTCPeerConnection} peer @param {"audio" | "video"} kind @param {RTCRtpTransceiverInit} init
+ */
+function add(peer, kind, init) {
+  const transceiver = peer.addTransceiver(kind, init);
+  transceiver.setCodecPreferences((RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType, sdpFmtpLine }) =>
+    /opus|PCMU|audio\/red/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
+  return transceiver;
+}
+
+/** Resolves when the connection is beyond saving, with whether it was ever up. @param {RTCPeerConnection} peer */
+function lifetime(peer) {
+  return new Promise((ended) => {
+    const deadline = setTimeout(ended, CONNECT_MS, false);
+    let connected = false;
+    peer.onconnectionstatechange = () => {
+      if (peer.connectionState === "failed") ended(connected);
+      if (peer.connectionState !== "connected") return;
+      connected = true;
+      clearTimeout(deadline);
+    };
+  });
+}

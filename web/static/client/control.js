@@ -1,0 +1,165 @@
+// The HTTP API and the signaling of a cell, through whichever control node answers.
+
+/**
+ * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "end"} Op
+ * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number}} SeatEvent
+ * @typedef {{version: number, seats: {speaker?: number, muted_by?: number}[], ended?: boolean}} Seats
+ * @typedef {{node: string, run: number, epoch: number}} Post
+ * @typedef {{version: number, primary?: Post, standby?: Post}} Relays
+ * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}}} Signal
+ */
+
+// A node that takes longer than this is passed over. The idempotency key makes that safe.
+const PATIENCE_MS = 3000;
+// Signaling is pinged every second, so this allows for one that TCP must send again.
+const SILENCE_MS = 2500;
+const MIN_BACKOFF_MS = 400;
+const MAX_BACKOFF_MS = 3000;
+
+/** A request that the cell refused. Its message is fit to show to a person. */
+export class Refusal extends Error {
+  /** @param {string} code One of the codes in the API's description. @param {string} reason */
+  constructor(code, reason) {
+    super(reason);
+    this.code = code;
+  }
+}
+
+/** @param {unknown} error */
+export const isFinal = (error) => error instanceof Refusal && error.code !== "unavailable";
+
+/** Waits a random while, longer with each failure, so that a crowd does not return as one. @param {number} failures */
+export const backOff = (failures) =>
+  new Promise((done) => setTimeout(done, Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS)));
+
+/** Speaks to a cell's control nodes with one token. */
+export class Control {
+  #urls;
+  #token;
+  #node = 0;
+
+  /** @param {string[]} urls @param {string} token An operator's, a host's or a guest's. */
+  constructor(urls, token) {
+    this.#urls = urls;
+    this.#token = token;
+    const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+    /** The room that the token is for. @type {string} */
+    this.room = claims.room;
+    /** The token's holder. The host is speaker 1. @type {number} */
+    this.speaker = claims.speaker;
+  }
+
+  /** @returns {Promise<SeatEvent & {token: string}>} */
+  invite() {
+    return this.request("POST", `/v1/rooms/${this.room}/invitations`);
+  }
+
+  /**
+   * Changes a seat, and returns the change's place in the room's order.
+   * @param {"join" | "leave" | "kick" | "mute" | "unmute"} op
+   * @returns {Promise<SeatEvent>}
+   */
+  change(op, speaker = this.speaker) {
+    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker });
+  }
+
+  /** @returns {Promise<SeatEvent>} */
+  end() {
+    return this.request("DELETE", `/v1/rooms/${this.room}`);
+  }
+
+  /**
+   * Passes an offer to a relay. It is tried once: after a failure, make a fresh one.
+   * @param {string} relay @param {string} sdp
+   * @returns {Promise<{relay: Post, sdp: string}>}
+   */
+  offer(relay, sdp) {
+    return this.request("POST", `/v1/rooms/${this.room}/offers`, { relay, sdp }, 1);
+  }
+
+  /**
+   * Makes any request of the API. However many nodes it asks, it happens once.
+   * @param {string} method @param {string} path @param {object} [body]
+   * @returns {Promise<any>}
+   */
+  async request(method, path, body, tries = 2 * this.#urls.length) {
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    for (let failures = 0; ; failures++) {
+      const node = this.#node;
+      try {
+        const response = await this.#fetch(path, headers, { method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) });
+        return await response.json();
+      } catch (error) {
+        if (isFinal(error)) throw error;
+        this.#passOver(node);
+        if (failures + 1 >= tries) throw new Refusal("unavailable", "the service cannot be reached; check your connection");
+        await backOff(failures);
+      }
+    }
+  }
+
+  /**
+   * Calls hear with the room's signals: first its seats, then every event once
+   * and in order, whichever nodes fail. It returns when the room has ended, the
+   * token's holder is kicked, or stop is aborted.
+   * @param {(signal: Signal) => void} hear @param {AbortSignal} stop
+   */
+  async follow(hear, stop) {
+    /** @type {Record<string, string>} */
+    const resume = {};
+    for (let failures = 0; !stop.aborted; await backOff(failures++)) {
+      const node = this.#node;
+      try {
+        for await (const line of this.#lines(`/v1/rooms/${this.room}/signals`, resume, stop)) {
+          failures = 0;
+          if (line === "event: farewell") return;
+          if (!line.startsWith("data: ")) continue;
+          /** @type {Signal} */
+          const signal = JSON.parse(line.slice("data: ".length));
+          const place = signal.event ?? signal.seats;
+          if (place) resume["Last-Event-ID"] = String(place.version);
+          hear(signal);
+        }
+      } catch (error) {
+        if (isFinal(error)) throw error;
+      }
+      this.#passOver(node);
+    }
+  }
+
+  /**
+   * EventSource would do, if it could send a token or notice a silent server.
+   * @param {string} path @param {Record<string, string>} headers @param {AbortSignal} stop
+   */
+  async *#lines(path, headers, stop) {
+    const silent = new AbortController();
+    let watchdog = setTimeout(() => silent.abort(), 2 * SILENCE_MS);
+    try {
+      const response = await this.#fetch(path, headers, { signal: AbortSignal.any([stop, silent.signal]) });
+      const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+      for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
+        clearTimeout(watchdog);
+        watchdog = setTimeout(() => silent.abort(), SILENCE_MS);
+        const lines = (rest + chunk.value).split("\n");
+        rest = lines.pop() ?? "";
+        yield* lines;
+      }
+    } finally {
+      clearTimeout(watchdog);
+      silent.abort();
+    }
+  }
+
+  /** @param {string} path @param {Record<string, string>} headers @param {RequestInit} options */
+  async #fetch(path, headers, options) {
+    const response = await fetch(this.#urls[this.#node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
+    if (response.ok) return response;
+    const { code, reason } = await response.json();
+    throw new Refusal(code, reason);
+  }
+
+  /** @param {number} node */
+  #passOver(node) {
+    if (this.#node === node) this.#node = (node + 1) % this.#urls.length;
+  }
+}

@@ -1,0 +1,10 @@
+// Kiteline's client for browsers. It has no dependencies, and its types are in
+// its comments.
+//
+//   const control = new Control(["https://api.example"], token);
+//   const speaker = new Speaker(control, await navigator.mediaDevices.getUserMedia({ audio: true, video: true }));
+//   speaker.addEventListener("change", () => draw(speaker.seats));
+//   await speaker.join();
+
+export { Control, Refusal } from "./control.js";
+export { Speaker } from "./speaker.js";

@@ -1,0 +1,201 @@
+// A host or a guest: their seat, the others' seats, and the move between relays.
+
+import { Connection } from "./connection.js";
+import { Refusal } from "./control.js";
+
+/**
+ * A taken seat. Its stream is null while the seat is muted or we are not connected.
+ * @typedef {{seat: number, speaker: number, self: boolean, mutedBy: number, late: boolean, stream: MediaStream | null}} Seat
+ */
+
+// The relay that we send to sends something at least every 60 ms. This is five
+// losses in a row, and one look at the counters.
+const SILENCE_MS = 350;
+const LISTEN_MS = 50;
+// A browser checks an idle connection every 2.5 s, so one that is heard this recently is alive.
+const ALIVE_MS = 6000;
+// The primary must answer for this long before we go back, as each move costs a keyframe.
+const PROBATION_MS = 3000;
+// A failed relay's speakers all hear of the next at once. This spreads their offers.
+const SPREAD_MS = 1500;
+
+/**
+ * Fires "change" whenever `seats`, `relay` or `state` has changed, and "event",
+ * with a SeatEvent as its detail, for each change in the room's order.
+ */
+export class Speaker extends EventTarget {
+  /** @type {"new" | "seated" | "left" | "kicked" | "ended" | "refused"} */
+  state = "new";
+  /** Why the state is "refused". @type {Error | undefined} */
+  error;
+  /** How often we have changed relay. */
+  moves = 0;
+
+  #control;
+  #media;
+  #configuration;
+  #stop = new AbortController();
+  #joinedAt = 0;
+  /** @type {import("./control.js").Seats["seats"]} */
+  #seats = [];
+  /** @type {Set<number>} */
+  #late = new Set();
+  /** @type {import("./control.js").Relays} */
+  #relays = { version: 0 };
+  /** @type {Connection[]} */
+  #connections = [];
+  /** @type {Connection | undefined} */
+  #active;
+  #movedAt = 0;
+
+  /**
+   * @param {import("./control.js").Control} control With a host's or a guest's token.
+   * @param {MediaStream} media The camera and the microphone.
+   * @param {RTCConfiguration} configuration TURN servers, for one.
+   */
+  constructor(control, media, configuration = {}) {
+    super();
+    this.#control = control;
+    this.#media = media;
+    this.#configuration = configuration;
+  }
+
+  /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. */
+  async join() {
+    try {
+      this.#joinedAt = (await this.#control.change("join")).version;
+    } catch (error) {
+      if (!(error instanceof Refusal && error.code === "seated")) throw error;
+    }
+    this.state = "seated";
+    this.#control.follow((signal) => this.#hear(signal), this.#stop.signal).catch((error) => {
+      this.error = error;
+      this.#finish({ not_invited: "kicked", ended: "ended" }[String(error.code)] ?? "refused");
+    });
+    this.#watchRelays();
+  }
+
+  /** Gives up the seat. */
+  async leave() {
+    this.#finish("left");
+    await this.#control.change("leave");
+  }
+
+  /** The taken seats, in order. @returns {Seat[]} */
+  get seats() {
+    const own = this.#seats.findIndex(({ speaker }) => speaker === this.#control.speaker);
+    return this.#seats.flatMap(({ speaker, muted_by: mutedBy = 0 }, seat) => {
+      if (!speaker) return [];
+      // A seat is discarded as soon as we are told, whatever a relay still sends.
+      const stream = seat === own ? this.#media : this.#active?.slots[seat > own ? seat - 1 : seat];
+      return { seat, speaker, self: seat === own, mutedBy, late: this.#late.has(speaker), stream: (!mutedBy && stream) || null };
+    });
+  }
+
+  /** The name of the relay that we talk through, while it answers. */
+  get relay() {
+    return this.#active?.post.node;
+  }
+
+  /** The browser's own figures for the connection in use. */
+  async stats() {
+    return (await this.#active?.stats()) ?? [];
+  }
+
+  /** @param {import("./control.js").Signal} signal */
+  #hear({ seats, event, relays, notice }) {
+    if (seats) this.#seats = seats.seats;
+    if (event) this.#apply(event);
+    if (relays && relays.version > this.#relays.version) this.#place(relays);
+    if (notice) this.#late[notice.late ? "add" : "delete"](notice.speaker);
+
+    const own = this.seats.find(({ self }) => self);
+    // The relay enforces a mute. Not to send at all is for our own peace of mind.
+    for (const track of this.#media.getTracks()) track.enabled = !own?.mutedBy;
+    if (seats?.ended || event?.op === "end") this.#finish("ended");
+    else if (event?.op === "kick" && event.speaker === this.#control.speaker) this.#finish("kicked");
+    else if (!own && ((event ?? seats)?.version ?? -1) >= this.#joinedAt) this.#finish("left");
+    else this.dispatchEvent(new Event("change"));
+  }
+
+  /** @param {import("./control.js").SeatEvent} event */
+  #apply(event) {
+    const { op, seat, speaker, by } = event;
+    if (op === "join") this.#seats[seat] = { speaker };
+    if (op === "leave" || (op === "kick" && seat >= 0)) this.#seats[seat] = {};
+    if (op === "mute" && this.#seats[seat].muted_by !== 1) this.#seats[seat].muted_by = by;
+    if (op === "unmute") this.#seats[seat].muted_by = 0;
+    this.dispatchEvent(new CustomEvent("event", { detail: event }));
+  }
+
+  /** Starts a connection to each relay that we have none to. @param {import("./control.js").Relays} relays */
+  #place(relays) {
+    const first = this.#connections.length === 0;
+    this.#relays = relays;
+    for (const post of [relays.primary, relays.standby]) {
+      if (!post || this.#connectionTo(post)) continue;
+      const connection = new Connection(post);
+      const lost = () => this.#active === connection && this.#move(undefined);
+      this.#connections.push(connection);
+      setTimeout(() => connection.keep(this.#control, this.#configuration, lost), first && post === relays.primary ? 0 : Math.random() * SPREAD_MS);
+    }
+  }
+
+  /** @param {import("./control.js").Post} [post] */
+  #connectionTo(post) {
+    return this.#connections.find((c) => c.post.node === post?.node && c.post.run === post.run && c.post.epoch === post.epoch);
+  }
+
+  async #watchRelays() {
+    while (!this.#stop.signal.aborted) {
+      const asked = performance.now();
+      await Promise.all(this.#connections.map((c) => c.listen()));
+      if (!this.#stop.signal.aborted) this.#chooseRelay(asked);
+      await new Promise((done) => setTimeout(done, LISTEN_MS));
+    }
+  }
+
+  /** Moves if there is reason to. It needs no signaling and nobody's agreement. @param {number} now */
+  #chooseRelay(now) {
+    const primary = this.#connectionTo(this.#relays.primary);
+    const standby = this.#connectionTo(this.#relays.standby);
+    const active = this.#active;
+    // A relay that is no longer named serves until another can.
+    const kept = this.#connections.filter((c) => c === primary || c === standby || c === active);
+    for (const c of this.#connections) if (!kept.includes(c)) c.close();
+    this.#connections = kept;
+
+    // A relay cannot know of a move before the encoder has started and its first packet has arrived.
+    const silent = !active || now - Math.max(active.fedAt, this.#movedAt + SILENCE_MS + active.roundTripMs) > SILENCE_MS;
+    const stranded = silent || (active !== primary && active !== standby);
+    // One that we left must have been heard since: when our own link is out, moving to and fro is no use.
+    const usable = (/** @type {Connection} */ c) => c !== active && c.ready && c.heardAt > c.leftAt && now - c.heardAt < ALIVE_MS;
+    const trusted = (/** @type {Connection} */ c) => c.heardAt - c.steadySince > PROBATION_MS;
+    if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
+    // At the start, the standby may merely have won the race to connect.
+    else if (standby && usable(standby) && stranded && (this.#movedAt || trusted(standby))) this.#move(standby);
+  }
+
+  /** @param {Connection | undefined} to */
+  #move(to) {
+    const from = this.#active;
+    if (to && this.#movedAt) this.moves++;
+    this.#active = to;
+    this.#movedAt = performance.now();
+    if (from) from.leftAt = this.#movedAt;
+    from?.send(null);
+    to?.send(this.#media);
+    this.dispatchEvent(new Event("change"));
+  }
+
+  /** @param {string} state */
+  #finish(state) {
+    if (this.state !== "seated") return;
+    this.state = /** @type {Speaker["state"]} */ (state);
+    this.#stop.abort();
+    for (const c of this.#connections) c.close();
+    this.#active = undefined;
+    this.#seats = [];
+    this.dispatchEvent(new Event("change"));
+  }
+}
