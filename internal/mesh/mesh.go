@@ -55,13 +55,18 @@ func (m *Mesh) Handle(protocol string, serve func(net.Conn)) { m.streams.Store(p
 
 // Dial opens a stream to the node at addr. The result is a *tls.Conn.
 func (m *Mesh) Dial(ctx context.Context, addr, protocol string) (net.Conn, error) {
-	dialer := tls.Dialer{Config: m.identity.TLS()}
-	dialer.Config.NextProtos = []string{protocol}
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	wire, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", protocol, addr, err)
 	}
-	if conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != protocol {
+	config := m.identity.TLS()
+	config.NextProtos = []string{protocol}
+	conn := tls.Client(&corked{Conn: wire}, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		wire.Close()
+		return nil, fmt.Errorf("dial %s at %s: %w", protocol, addr, err)
+	}
+	if conn.ConnectionState().NegotiatedProtocol != protocol {
 		conn.Close()
 		return nil, fmt.Errorf("the node at %s does not serve %s", addr, protocol)
 	}
@@ -92,7 +97,7 @@ func (m *Mesh) Serve(ctx context.Context, l net.Listener) error {
 			slog.Warn("cannot accept a peer", "err", err)
 			time.Sleep(100 * time.Millisecond)
 		default:
-			go m.route(ctx, tls.Server(conn, config), requests)
+			go m.route(ctx, tls.Server(&corked{Conn: conn}, config), requests)
 		}
 	}
 }

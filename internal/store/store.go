@@ -53,6 +53,7 @@ type store struct {
 
 	ctx      context.Context // outlives the requests whose copies are still being made
 	unsynced *semaphore.Weighted
+	fresh    freshPacks
 	stock    stock
 	gauge    gauge
 	metrics  metrics
@@ -100,7 +101,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 	s := &store{
 		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.Open(n),
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
-		warnings: rate.Sometimes{Interval: 5 * time.Second},
+		fresh: freshPacks{buffers: map[feed.PackID]*buffer{}}, warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	if err := s.stock.take(d); err != nil {
 		return nil, err
@@ -141,6 +142,7 @@ func (s *store) Write(id feed.PackID, r io.Reader, size int, onward []string) (<
 	if err := pack.Verify(id, buf.data); err != nil {
 		return nil, err
 	}
+	s.fresh.add(id, buf, time.Now())
 	copies := make(chan bucket.Copy, 1+len(onward))
 	start := func(store string, save func() error) {
 		buf.hold()
@@ -177,6 +179,13 @@ func (s *store) save(id feed.PackID, data []byte) error {
 
 // Read implements [bucket.Server].
 func (s *store) Read(ref feed.Ref, use func([]byte)) error {
+	if buf := s.fresh.get(ref.Pack); buf != nil {
+		defer buf.release()
+		// The pack was verified as it came, and the reader verifies again.
+		s.metrics.served.Add(float64(ref.Size))
+		use(pack.Slice(buf.data, ref))
+		return nil
+	}
 	buf := newBuffer(int(ref.Size))
 	defer buf.release()
 	err := s.disk.ReadAt(ref.Pack, buf.data, ref.Offset)

@@ -96,6 +96,9 @@ func TestRotIsNeverServedAndIsFoundUnread(t *testing.T) {
 	}
 	// Pack 0 is now sound on no disk, though each of its entries is on some.
 	c.rot(2, 0, 0)
+	for i, m := range c.stores {
+		c.start(i, m.dir, Config{}) // so that reads come from the disks
+	}
 	c.readAll()
 	for _, m := range c.stores {
 		scrubber := newScrubber(m.store)

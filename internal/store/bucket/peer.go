@@ -147,7 +147,7 @@ func (p *peer) unreachable() bool {
 // ask makes a request that has one answer.
 func (p *peer) ask(ctx context.Context, req request) (body []byte, err error) {
 	err = p.call(ctx, func(conn net.Conn) error {
-		if err := send(conn, req.append(nil)); err != nil {
+		if _, err := conn.Write(req.append(nil)); err != nil {
 			return err
 		}
 		body, err = readAnswer(conn)
@@ -163,7 +163,7 @@ func (p *peer) write(ctx context.Context, pk pack.Pack, onward []string, need in
 	req := request{Verb: verbWrite, Need: uint8(need), Names: uint16(len(names))}
 	req.Ref.Pack, req.Ref.Size = pk.ID, uint32(pk.Size())
 	return p.call(ctx, func(conn net.Conn) error {
-		if err := send(conn, append(req.append(nil), names...), pk.Chunks...); err != nil {
+		if err := mesh.Send(conn, append([][]byte{append(req.append(nil), names...)}, pk.Chunks...)...); err != nil {
 			return err
 		}
 		var refusals error

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -89,7 +90,7 @@ func writeAnswer(conn net.Conn, body []byte, err error) error {
 	if err != nil {
 		status, body = statusRefused, []byte(err.Error())
 	}
-	return send(conn, order.AppendUint32([]byte{status}, uint32(len(body))), body)
+	return mesh.Send(conn, order.AppendUint32([]byte{status}, uint32(len(body))), body)
 }
 
 func readAnswer(r io.Reader) ([]byte, error) {
@@ -109,18 +110,6 @@ func readAnswer(r io.Reader) ([]byte, error) {
 		return nil, refusal(body)
 	}
 	return body, nil
-}
-
-func send(conn net.Conn, head []byte, chunks ...[]byte) error {
-	if _, err := conn.Write(head); err != nil {
-		return err
-	}
-	for _, chunk := range chunks {
-		if _, err := conn.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // A Copy is the outcome of saving a pack on one store.

@@ -10,6 +10,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -93,7 +94,11 @@ func (d *Disk) writeTemp(data []byte) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if _, err = f.Write(data); err == nil {
+	n, err := direct(f, data, f.Write)
+	if err == nil {
+		_, err = f.Write(data[n:])
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -144,7 +149,23 @@ func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
 }
 
 // Get returns a whole pack, unverified.
-func (d *Disk) Get(id feed.PackID) ([]byte, error) { return os.ReadFile(d.Path(id)) }
+func (d *Disk) Get(id feed.PackID) ([]byte, error) {
+	f, err := os.Open(d.Path(id))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), pack.MaxSize))
+	n, err := direct(f, data, f.Read)
+	if err == nil {
+		_, err = io.ReadFull(f, data[n:])
+	}
+	return data, err
+}
 
 // Delete removes a pack. A loss of power may bring it back.
 func (d *Disk) Delete(id feed.PackID) error { return os.Remove(d.Path(id)) }
