@@ -33,7 +33,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
-	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{Rooms: feeds.heads.count()} }); err != nil {
+	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
 		return err
 	}
 	n.ServePublic(ctx, feeds.routes())

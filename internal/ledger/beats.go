@@ -16,27 +16,25 @@ type Beat struct {
 	// Run is the life of the process that sent the beat.
 	Run uint64 `json:"run"`
 	// Cores is how many cores the node may use, and Busy how many it has kept
-	// busy lately.
-	Cores float64 `json:"cores,omitempty"`
-	Busy  float64 `json:"busy,omitempty"`
-	// Capacity is the most that the node judges it can carry and Load what it
-	// carries now, both in the unit in which its role's work is priced.
-	Capacity float64 `json:"capacity,omitempty"`
-	Load     float64 `json:"load,omitempty"`
-	// Rooms is how many rooms the node serves, and MaxRooms the operator's cap
-	// on that, if any.
-	Rooms    int `json:"rooms,omitempty"`
-	MaxRooms int `json:"max_rooms,omitempty"`
-	// Lag is how late the node's work has been lately: a relay's ticks, a
-	// mixer's parts, a store's syncs.
+	// busy lately. Nodes with the same CoreSet have those cores between them.
+	Cores   float64 `json:"cores,omitempty"`
+	Busy    float64 `json:"busy,omitempty"`
+	CoreSet string  `json:"core_set,omitempty"`
+	// Lag is how long a store has lately taken to write and sync a pack.
 	Lag time.Duration `json:"lag,omitempty"`
 	// DiskFree and DiskSize are a store's space, in bytes.
 	DiskFree int64 `json:"disk_free,omitempty"`
 	DiskSize int64 `json:"disk_size,omitempty"`
-	// Unreachable names the peers that the node needs and cannot reach.
+	// Unreachable names the relays and stores that a mixer cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
-	// Stuck names rooms that the node cannot serve, and asks to be relieved of.
-	Stuck []room.ID `json:"stuck,omitempty"`
+	// Late names speakers whose frames always reach a mixer too late to be mixed.
+	Late []Guest `json:"late,omitempty"`
+}
+
+// Guest names a speaker across the cell.
+type Guest struct {
+	Room    room.ID      `json:"room"`
+	Speaker room.Speaker `json:"speaker"`
 }
 
 // BeatInterval is how often a node of the role beats. A mixer's death stops

@@ -14,6 +14,7 @@ const cpuWindow = time.Second
 // withCPU adds to each of a role's beats how many cores the process may use, and
 // how many it has kept busy lately.
 func withCPU(report func() ledger.Beat) func() ledger.Beat {
+	set := coreSet()
 	since, used, busy := time.Now(), cpuTime(), 0.0
 	return func() ledger.Beat {
 		if elapsed := time.Since(since); elapsed >= cpuWindow {
@@ -21,7 +22,9 @@ func withCPU(report func() ledger.Beat) func() ledger.Beat {
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		beat := report()
-		beat.Cores, beat.Busy = float64(runtime.GOMAXPROCS(0)), busy
+		// GOMAXPROCS follows a cgroup's quota, but may also be set above the cores that there are.
+		beat.Cores = float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
+		beat.Busy, beat.CoreSet = busy, set
 		return beat
 	}
 }

@@ -1,6 +1,9 @@
 package room
 
-import "kiteline.dev/kiteline/internal/feed"
+import (
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+)
 
 // A Post is one node's appointment to carry a room. The zero Post is vacant.
 type Post struct {
@@ -26,4 +29,19 @@ type Placement struct {
 	Relay   Post         `json:"relay,omitzero"`
 	Standby Post         `json:"standby,omitzero"`
 	Mixer   Post         `json:"mixer,omitzero"`
+	// Since is when this version was made. A room is left to settle between moves.
+	Since   clock.Time `json:"since,omitempty"`
+	Booking Booking    `json:"booking,omitzero"`
+}
+
+// A Booking is the terms on which a room was admitted. It never changes.
+type Booking struct {
+	At clock.Time `json:"at"`
+	// Speakers is how many were expected.
+	Speakers int `json:"speakers"`
+	// Fill is how full the cell was, from 0 to 1.
+	Fill float64 `json:"fill,omitempty"`
+	// Relay and Mixer are the nodes that were wished for, if any.
+	Relay string `json:"relay,omitempty"`
+	Mixer string `json:"mixer,omitempty"`
 }
