@@ -86,7 +86,7 @@ type Node struct {
 	Fill     float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
 }
 
-// NodeList holds every node that has ever registered, ordered by name.
+// NodeList holds every node that has ever registered, by role and then by name.
 type NodeList struct {
 	Nodes []Node `json:"nodes"`
 }
@@ -100,7 +100,7 @@ type Capacity struct {
 
 // Resource is one thing that a cell can run out of.
 type Resource struct {
-	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge"`
+	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge,cores"`
 	Fill    float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve string  `json:"reserve" doc:"The loss that the reserve covers."`
 }

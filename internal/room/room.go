@@ -6,7 +6,7 @@
 package room
 
 import (
-	"crypto/rand"
+	"encoding/base32"
 	"strings"
 )
 
@@ -16,8 +16,8 @@ type ID string
 // idLength gives 80 random bits: a feed's URL is public, so it must not be guessable.
 const idLength = 16
 
-// NewID returns a random ID.
-func NewID() ID { return ID(strings.ToLower(rand.Text()[:idLength])) }
+// IDFrom returns the ID that the first ten bytes of an unguessable hash spell.
+func IDFrom(hash []byte) ID { return ID(strings.ToLower(base32.StdEncoding.EncodeToString(hash)[:idLength])) }
 
 // Valid reports whether id could name a room.
 func (id ID) Valid() bool {

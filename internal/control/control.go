@@ -1,0 +1,151 @@
+// Package control is a cell's front door and its housekeeper: the API and
+// signaling, the order of seat changes, admission, placement, and the verdicts on
+// nodes that have gone silent.
+//
+// Control has no leader and keeps nothing that matters in memory. Any node serves
+// any request, and every decision is a compare-and-swap in the ledger, so a node
+// that is paused, cut off or behind can waste work but cannot give a wrong answer.
+//
+// The [Cell], the [Desk] and the [Planner] are handed their time and their ledger,
+// and start no goroutines. This file drives them.
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// Config holds control's own flags. All control nodes of a cell should agree on them.
+type Config struct {
+	NodeRooms int    `placeholder:"N" help:"The most rooms on any one relay or mixer. By default, that is worked out from their cores and what their rooms are seen to cost."`
+	Admission string `enum:"on,off" default:"on" help:"With off, nothing is refused for lack of capacity. That is only for finding out what a cell can carry."`
+}
+
+// Validate refuses settings that cannot work.
+func (c *Config) Validate() error {
+	if c.NodeRooms < 0 {
+		return errors.New("--node-rooms cannot be negative")
+	}
+	return nil
+}
+
+func (c *Config) admits() bool { return c.Admission != "off" }
+
+// planInterval is the most that the planner adds to the wait for a verdict.
+const planInterval = 20 * time.Millisecond
+
+// Run plays the control role until ctx ends or the node is drained.
+func Run(ctx context.Context, n *node.Node, config Config) error {
+	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
+	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
+		return err
+	}
+	// The work outlives ctx, for the requests in flight.
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	go s.work(work)
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-n.Draining():
+		}
+		s.signals.close()
+	}()
+	n.ServePublic(ctx, s.routes())
+	return nil
+}
+
+// A server is one control node.
+type server struct {
+	name    string
+	ledger  ledger.Ledger
+	mirror  *ledger.Mirror
+	clock   *clock.Clock
+	peers   *http.Client
+	tokens  token.Key
+	roomKey []byte // Turns an idempotency key into a room's id.
+	metrics *metrics
+
+	cell    *Cell
+	queue   *queue
+	signals *signals
+}
+
+func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
+	cell := NewCell(mirror, config)
+	metrics := newMetrics(registry, cell)
+	return &server{
+		name: name, ledger: l, mirror: mirror, clock: clock, peers: peers,
+		tokens: token.NewKey(secret), roomKey: secret.Key("room ids"), metrics: metrics,
+		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics),
+	}
+}
+
+// work runs all that no request drives, until ctx ends.
+func (s *server) work(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock) })
+	wg.Go(func() { s.signals.follow(ctx) })
+	wg.Go(func() { s.plan(ctx) })
+	ledger.WatchBeats(ctx, s.ledger, func(name string, beat ledger.Beat, rev int64) {
+		s.cell.Hear(s.clock.Now(), name, beat, rev)
+		s.signals.hear(name, beat.Late)
+	})
+	wg.Wait()
+}
+
+// plan steps the planner, at once after a verdict and otherwise every planInterval.
+func (s *server) plan(ctx context.Context) {
+	planner := NewPlanner(s.cell, s.name)
+	changes := s.mirror.Subscribe()
+	defer changes.Close()
+	tick := time.NewTicker(planInterval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		case <-changes.C:
+			if !changes.Take().Nodes {
+				continue
+			}
+		}
+		deeds, err := planner.Step(ctx, s.ledger, s.clock.Now())
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot place rooms just now", "err", err)
+		}
+		s.report(deeds)
+	}
+}
+
+// report logs each verdict, and a count of the rooms that moved for each reason.
+func (s *server) report(deeds []Deed) {
+	rooms := map[DeedKind]int{}
+	for _, d := range deeds {
+		s.metrics.deeds.WithLabelValues(string(d.Kind)).Inc()
+		switch ledger.State(d.Kind) {
+		case ledger.Down:
+			slog.Warn("a node has gone silent", "peer", d.Subject)
+		case ledger.Up:
+			slog.Info("a node is back", "peer", d.Subject)
+		default:
+			rooms[d.Kind]++
+		}
+	}
+	for kind, n := range rooms {
+		slog.Info("rooms "+string(kind), "rooms", n)
+	}
+}

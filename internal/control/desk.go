@@ -1,0 +1,201 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A room remembers an answer for answerLife, unless it has more than maxAnswers.
+// Our own client stops trying after a quarter of that time.
+const (
+	answerLife = 2 * time.Minute
+	maxAnswers = 64
+)
+
+// A Request is a change to a room, or its opening, on its way through a desk.
+type Request struct {
+	Room room.ID
+	// Open asks for the room to be opened. Its id serves as the idempotency key.
+	Open *api.NewRoom
+	// Change is asked for otherwise, at most once for each Key of each asker.
+	Change room.Change
+	Key    string
+
+	// Answered says that the fields below are final.
+	Answered  bool
+	Refusal   *api.Error
+	Event     room.Event     // The change that was made.
+	Placement room.Placement // Of the room that was opened.
+}
+
+// A Desk decides requests, many rooms to a transaction.
+//
+// Any number of desks may work on the same rooms. Each round reads the rooms,
+// decides, and writes what it decided if nothing has changed meanwhile; refusals
+// are written like changes. So every answer has one place in its room's order,
+// and is the only answer that its key ever gets.
+type Desk struct{ cell *Cell }
+
+// NewDesk returns a desk that admits by cell's account.
+func NewDesk(cell *Cell) *Desk { return &Desk{cell} }
+
+// Round tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
+// unanswered, with or without an error, may yet take effect; another round finds out.
+func (d *Desk) Round(ctx context.Context, kv ledger.KV, now clock.Time, requests []*Request) error {
+	var ids []room.ID
+	byRoom := map[room.ID][]*Request{}
+	for _, r := range requests {
+		if byRoom[r.Room] == nil {
+			ids = append(ids, r.Room)
+		}
+		byRoom[r.Room] = append(byRoom[r.Room], r)
+	}
+	files, err := ledger.ReadFiles(ctx, kv, ids)
+	if err != nil {
+		return err
+	}
+	amendments, seen := d.decide(now, files, byRoom)
+	if len(amendments) == 0 {
+		return nil
+	}
+	written, err := ledger.Amend(ctx, kv, seen, amendments)
+	for i, ok := range written {
+		if ok {
+			answer(byRoom[amendments[i].ID])
+		}
+	}
+	return err
+}
+
+func answer(requests []*Request) {
+	for _, r := range requests {
+		r.Answered = true
+	}
+}
+
+// decide gives every request an outcome, and returns what must be written for
+// those to be final, with the revision from which capacity was judged.
+func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, seen int64) {
+	d.cell.open()
+	defer d.cell.close()
+	for _, file := range files {
+		draft := draft{Amendment: ledger.Amendment{File: file}, cell: d.cell, now: now}
+		for _, r := range byRoom[file.ID] {
+			if r.Open != nil {
+				r.Placement, r.Refusal = draft.open(*r.Open)
+			} else {
+				r.Event, r.Refusal = draft.change(r.Key, r.Change)
+			}
+		}
+		if draft.altered {
+			amendments = append(amendments, draft.Amendment)
+		} else {
+			answer(byRoom[file.ID])
+		}
+	}
+	return amendments, d.cell.rev
+}
+
+// A draft is one room's file as a round's requests alter it.
+type draft struct {
+	ledger.Amendment
+	cell    *Cell
+	now     clock.Time
+	altered bool
+}
+
+func (d *draft) open(ask api.NewRoom) (room.Placement, *api.Error) {
+	if d.Retired {
+		return room.Placement{}, refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", d.ID)
+	}
+	if p := d.Placement; p.Version > 0 {
+		if profile, booking := terms(ask); profile != p.Profile || booking.Speakers != p.Booking.Speakers {
+			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", d.ID)
+		}
+		return p, nil
+	}
+	p, refusal := d.cell.admitRoom(d.now, d.ID, ask)
+	if refusal == nil {
+		d.Placement, d.Admits, d.altered = p, true, true
+	}
+	return p, refusal
+}
+
+func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
+	if refusal := missing(d.File); refusal != nil {
+		return room.Event{}, refusal
+	}
+	a := ledger.Answer{Key: xxhash.Sum64String(key), At: d.now, Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By}}
+	for _, earlier := range d.Answers {
+		if earlier.Key == a.Key && earlier.Event.By == c.By {
+			return repeat(earlier, c)
+		}
+	}
+	next, event, err := d.Seats.Apply(c)
+	refusal := refusalOf(d.ID, err)
+	if d.Seats.Ended || !d.Seats.Admits(c.By) {
+		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
+		return event, refusal
+	}
+	if refusal == nil {
+		var takes bool
+		takes, refusal = d.cell.admitGuest(d.Room, next)
+		d.Admits = d.Admits || takes
+	}
+	if refusal == nil {
+		d.Seats, d.Reseated, a.Event = next, true, event
+	} else {
+		a.Code, a.Reason = string(refusal.Code), refusal.Reason
+	}
+	d.remember(a)
+	return repeat(a, c)
+}
+
+// missing refuses a request for a room that has no state.
+func missing(f ledger.File) *api.Error {
+	switch {
+	case f.Retired:
+		return refusalOf(f.ID, room.ErrEnded)
+	case f.SeatsRev == 0:
+		return refuse(api.NotFound, "there is no room %q", f.ID)
+	}
+	return nil
+}
+
+// repeat gives an answer to the change that asks for it.
+func repeat(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
+	switch {
+	case a.Event.Op != c.Op || c.Op != room.Invite && a.Event.Speaker != c.Speaker:
+		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
+	case a.Code != "":
+		return room.Event{}, refuse(api.Code(a.Code), "%s", a.Reason)
+	}
+	return a.Event, nil
+}
+
+// remember adds an answer. If that makes too many, whoever has asked most loses
+// their oldest, so that no guest can make the host's change happen twice.
+func (d *draft) remember(a ledger.Answer) {
+	d.altered = true
+	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return d.now.Sub(old.At) > answerLife })
+	d.Answers = append(d.Answers, a)
+	if len(d.Answers) <= maxAnswers {
+		return
+	}
+	asked := map[room.Speaker]int{}
+	for _, a := range d.Answers {
+		asked[a.Event.By]++
+	}
+	oldest := slices.MaxFunc(d.Answers, func(a, b ledger.Answer) int { return cmp.Compare(asked[a.Event.By], asked[b.Event.By]) })
+	i := slices.Index(d.Answers, oldest)
+	d.Answers = slices.Delete(d.Answers, i, i+1)
+}

@@ -1,0 +1,208 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// fullLoad is the share of its cores that a node can keep busy and still be on time.
+	fullLoad = 0.9
+	// slowestSync is the time to save a pack at which viewers begin to run dry.
+	slowestSync = time.Second
+	// syncWeight is the store time of 200 rooms. Under that load, a sync's time is
+	// the disk's latency and says little about its throughput.
+	syncWeight = 120_000
+	// A disk is full at diskFloor of its size or maxDiskFloor bytes, and must hold
+	// diskHorizon more of every room that is admitted.
+	diskFloor    = 0.05
+	maxDiskFloor = 10 << 30
+	diskHorizon  = time.Minute
+	copies       = 3
+)
+
+var roles = []ledger.Role{ledger.Control, ledger.Relay, ledger.Mixer, ledger.Store, ledger.Edge}
+
+// A gauge predicts the use of one resource from the price of the rooms.
+type gauge struct {
+	name  string
+	base  float64
+	rates [goods]float64
+	// limit leaves the reserve free. So does guestLimit, until a node is down and
+	// the reserve is there to be used.
+	limit, guestLimit float64
+	reserve           string
+}
+
+func (g *gauge) use(p price) float64 {
+	use := g.base
+	for i, rate := range g.rates {
+		use += rate * float64(p[i])
+	}
+	return use
+}
+
+// fill returns the share of the limit that p would use. It is finite.
+func (g *gauge) fill(p price) float64 { return g.use(p) / max(g.limit, 1e-9) }
+
+// calibrate sets the gauges, and each relay's and mixer's size, from the roster
+// and the meter.
+func (c *Cell) calibrate() {
+	c.gauges = []gauge{c.carrierGauge(ledger.Relay), c.carrierGauge(ledger.Mixer)}
+	if stores := c.up(ledger.Store); len(stores) > 0 {
+		c.gauges = append(c.gauges, c.syncGauge(), diskGauge(stores))
+	}
+	if edges := c.up(ledger.Edge); len(edges) > 0 {
+		// An edge's work follows its viewers, who are not booked.
+		g := c.reserved(ledger.Edge)
+		for _, m := range edges {
+			g.base += m.busy
+		}
+		c.gauges = append(c.gauges, g)
+	}
+	c.gauges = append(c.gauges, c.coreGauges()...)
+}
+
+// up returns the nodes of a role that may be given work.
+func (c *Cell) up(role ledger.Role) []*member {
+	return slices.DeleteFunc(slices.Clone(c.roster[role]), func(m *member) bool { return m.State != ledger.Up })
+}
+
+// weigh returns what a room counts for on a relay or a mixer. Under the
+// operator's cap, all rooms count alike.
+func (c *Cell) weigh(p price, role ledger.Role) int64 {
+	if c.config.NodeRooms > 0 {
+		return p[roomCount]
+	}
+	return p[timeOf[role]]
+}
+
+// carrierGauge is the gauge of the relays, or of the mixers.
+func (c *Cell) carrierGauge(role ledger.Role) gauge {
+	if limit := c.config.NodeRooms; limit > 0 {
+		for _, m := range c.roster[role] {
+			m.size = float64(limit)
+		}
+		g, nodes := gauge{name: string(role), reserve: noReserve(role)}, len(c.up(role))
+		if nodes > 1 {
+			g.reserve, nodes = "any one "+string(role), nodes-1
+		}
+		g.rates[roomCount], g.limit = 1, float64(nodes*limit)
+		return g
+	}
+	g, rate := c.reserved(role), c.coresPer(role)
+	g.rates[timeOf[role]] = rate
+	for _, m := range c.roster[role] {
+		m.size = fullLoad * m.cores() / rate
+	}
+	return g
+}
+
+func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
+
+// reserved returns a gauge of a role's cores, less those of its largest zone.
+func (c *Cell) reserved(role ledger.Role) gauge {
+	up, spare, loss := survivors(c.up(role))
+	_, planned, _ := survivors(c.roster[role])
+	g := gauge{name: string(role), limit: fullLoad * spare, guestLimit: fullLoad * min(up, planned), reserve: noReserve(role)}
+	if loss != "" {
+		g.reserve = "any one " + loss
+	}
+	return g
+}
+
+// survivors returns the cores of all nodes, and of those that outlive the worst
+// loss: that of a zone, or of one node if they are all in the same zone.
+func survivors(nodes []*member) (all, left float64, loss string) {
+	zones := map[string]float64{}
+	var largestNode, largestZone float64
+	for _, m := range nodes {
+		all += m.cores()
+		zones[m.Zone] += m.cores()
+		largestNode, largestZone = max(largestNode, m.cores()), max(largestZone, zones[m.Zone])
+	}
+	switch {
+	case len(nodes) < 2:
+		return all, all, ""
+	case len(zones) == 1 || len(zones) == len(nodes):
+		return all, all - largestNode, string(nodes[0].Role)
+	}
+	return all, all - largestZone, "zone"
+}
+
+// storeLag returns the median store's time to save a pack. A pack waits for two
+// stores of three, so one slow disk delays nothing.
+func (c *Cell) storeLag() time.Duration {
+	stores := c.up(ledger.Store)
+	if len(stores) == 0 {
+		return 0
+	}
+	slices.SortFunc(stores, func(a, b *member) int { return cmp.Compare(a.beat.Lag, b.beat.Lag) })
+	return stores[(len(stores)-1)/2].beat.Lag
+}
+
+// syncGauge takes the time to save a pack to grow in step with the bytes in it.
+func (c *Cell) syncGauge() gauge {
+	g := gauge{name: "store", limit: slowestSync.Seconds(), reserve: "any one store"}
+	g.rates[storeTime] = c.meter.storeLag / max(c.meter.seated[storeTime], syncWeight)
+	return g
+}
+
+// diskGauge watches the fullest disk, since packs are spread evenly over all.
+func diskGauge(stores []*member) gauge {
+	g := gauge{name: "disk", limit: 1 << 62, reserve: "a twentieth of each disk"}
+	g.rates[feedBytes] = diskHorizon.Seconds() * min(1, copies/float64(len(stores)))
+	for _, m := range stores {
+		if size := float64(m.beat.DiskSize); size > 0 {
+			g.limit = min(g.limit, max(0, float64(m.beat.DiskFree)-min(diskFloor*size, maxDiskFloor)))
+		}
+	}
+	return g
+}
+
+// coreGauges has a gauge for each set of cores that is not one relay's, mixer's or
+// edge's own: a store's, or one that several nodes share and each counts in full.
+// It needs no reserve, because a node that dies leaves its cores to the others.
+func (c *Cell) coreGauges() []gauge {
+	sets := map[string][]*member{}
+	perCore := map[ledger.Role]float64{} // The cores used for a unit of time, by each core of the role.
+	for _, role := range roles {
+		up := c.up(role)
+		for _, m := range up {
+			set := cmp.Or(m.beat.CoreSet, m.Name)
+			sets[set] = append(sets[set], m)
+		}
+		if _, priced := timeOf[role]; priced && len(up) > 0 {
+			cores, _, _ := survivors(up)
+			perCore[role] = c.coresPer(role) / cores
+		}
+	}
+	var gauges []gauge
+	for _, set := range slices.Sorted(maps.Keys(sets)) {
+		nodes := sets[set]
+		capped := c.config.NodeRooms > 0 && slices.ContainsFunc(nodes, (*member).carries)
+		if capped || len(nodes) == 1 && nodes[0].Role != ledger.Store {
+			continue
+		}
+		g := gauge{name: "cores", reserve: "none: these are the cores of " + nodes[0].Name + " and any that share them"}
+		for _, m := range nodes {
+			if good, priced := timeOf[m.Role]; priced {
+				g.rates[good] += perCore[m.Role] * m.cores()
+			} else {
+				g.base += m.busy
+			}
+			g.limit = max(g.limit, fullLoad*m.cores())
+		}
+		g.guestLimit = g.limit
+		gauges = append(gauges, g)
+	}
+	return gauges
+}
+
+// carries reports whether rooms are placed on the node.
+func (m *member) carries() bool { return m.Role == ledger.Relay || m.Role == ledger.Mixer }

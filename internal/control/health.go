@@ -1,0 +1,128 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// missedBeats is the silence that makes a node down: 450 ms for a mixer. That
+	// covers one interval and the 300 ms that a live node may need to find that its
+	// member of the ledger has died.
+	missedBeats = 4.5
+	// recovery is how long a node that was down must beat before it is up again.
+	recovery = time.Second
+	// A gap of over stall between any two beats is the ledger's silence or our own,
+	// not a node's. It counts as stallCredit, so a slow ledger only slows verdicts.
+	stall       = 150 * time.Millisecond
+	stallCredit = 25 * time.Millisecond
+)
+
+// A pulse is the clock by which silence is measured. It runs only while beats
+// come through the ledger, so an election accuses nobody.
+type pulse struct {
+	last    clock.Time
+	elapsed time.Duration
+}
+
+func (p *pulse) beat(now clock.Time) {
+	gap := now.Sub(p.last)
+	if gap > stall {
+		gap = stallCredit
+	}
+	p.last, p.elapsed = now, p.elapsed+gap
+}
+
+// vitals is what a node's beats have shown.
+type vitals struct {
+	beat       ledger.Beat
+	beatRev    int64
+	heard      time.Duration // The pulse at its last beat.
+	steady     time.Duration // How long it has beaten without a break, since its record changed.
+	complained time.Duration // The pulse at which it last named a new peer as unreachable.
+}
+
+// Hear takes note of a beat that the ledger stored at revision rev.
+func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
+	c.open()
+	defer c.close()
+	m := c.member(name)
+	if rev <= m.beatRev || beat.Run < m.Run {
+		return
+	}
+	c.pulse.beat(now)
+	if c.silent(m) {
+		m.steady = 0
+	} else if rev > m.Rev {
+		m.steady += m.Role.BeatInterval()
+	}
+	resized := beat.Cores != m.beat.Cores
+	if slices.ContainsFunc(beat.Unreachable, func(peer string) bool { return !slices.Contains(m.beat.Unreachable, peer) }) {
+		m.complained = c.pulse.elapsed
+	}
+	m.beat, m.beatRev, m.heard = beat, rev, c.pulse.elapsed
+	if resized {
+		c.calibrate()
+	}
+}
+
+// missed returns how many of its own intervals a node has been silent for.
+func (c *Cell) missed(m *member) float64 {
+	return float64(c.pulse.elapsed-m.heard) / float64(m.Role.BeatInterval())
+}
+
+func (c *Cell) silent(m *member) bool { return c.missed(m) > missedBeats }
+
+// suspect reports whether a node is halfway to a verdict. Nodes that fail
+// together are found out one by one, and must not be given each other's rooms.
+func (c *Cell) suspect(m *member) bool { return c.missed(m) > missedBeats/2 }
+
+// verdict returns the state that a node should be in.
+func (c *Cell) verdict(m *member) ledger.State {
+	switch {
+	case c.silent(m):
+		return ledger.Down
+	case m.State == ledger.Down && m.steady >= recovery:
+		return ledger.Up
+	}
+	return m.State
+}
+
+// holder returns the node that holds a post, unless it is down or has restarted.
+func (c *Cell) holder(post room.Post) *member {
+	if m := c.appointee(post); m != nil && m.State != ledger.Down {
+		return m
+	}
+	return nil
+}
+
+// cutOff reports whether a mixer cannot reach what a room needs, although that is
+// there to be reached: one of the room's relays, and two stores. If the relays or
+// the stores are themselves silent, no other mixer would do better.
+func (c *Cell) cutOff(mixer *member, p *room.Placement) bool {
+	if len(mixer.beat.Unreachable) == 0 {
+		return false
+	}
+	lacks := func(need int, peers ...*member) bool {
+		var beating, reached int
+		for _, peer := range peers {
+			if peer == nil || peer.State == ledger.Down {
+				continue
+			}
+			if !slices.Contains(mixer.beat.Unreachable, peer.Name) {
+				reached++
+			}
+			// A beat that came before the mixer's complaint proves nothing.
+			if peer.heard > mixer.complained {
+				beating++
+			}
+		}
+		return reached < need && beating >= need
+	}
+	stores := c.roster[ledger.Store]
+	return lacks(1, c.holder(p.Relay), c.holder(p.Standby)) || lacks(min(2, len(stores)), stores...)
+}

@@ -1,0 +1,39 @@
+package control
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kiteline.dev/kiteline/internal/api"
+)
+
+type metrics struct {
+	answers, deeds            *prometheus.CounterVec
+	repeats, overflows, stuck prometheus.Counter
+	streams                   prometheus.Gauge
+}
+
+func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
+	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "rooms", Help: "The cell's live rooms."},
+		func() float64 { return float64(cell.Capacity().Rooms) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "rooms_left", Help: "How many more rooms would be admitted, or -1 if nothing limits that."},
+		func() float64 { return float64(cell.Capacity().RoomsLeft) })
+	return &metrics{
+		answers:   with.NewCounterVec(counter("answers_total", "Requests to open or change a room, by their outcome."), []string{"code"}),
+		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
+		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
+		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the desk's queue was full.")),
+		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),
+		streams:   with.NewGauge(prometheus.GaugeOpts{Name: "streams", Help: "Open signaling streams."}),
+	}
+}
+
+func (m *metrics) answered(refusal *api.Error) {
+	code := "ok"
+	if refusal != nil {
+		code = string(refusal.Code)
+	}
+	m.answers.WithLabelValues(code).Inc()
+}

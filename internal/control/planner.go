@@ -1,0 +1,177 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// sweepInterval is how often every room is looked at when nothing has happened.
+	// The meter is read on the same beat.
+	sweepInterval = meterInterval
+	// afterlife is how long an ended room keeps its state, so that a request to end
+	// it that is tried again still finds its answer.
+	afterlife = 30 * time.Second
+)
+
+// A Planner passes verdicts on nodes, and keeps every room on nodes that are up.
+//
+// Every control node runs one, and all of them act on a death at once: each write
+// is a compare-and-swap, so the first wins and none has to be elected. What can
+// wait is left to the first control node that is up, which keeps its pace.
+type Planner struct {
+	cell *Cell
+	self string
+
+	swept  clock.Time
+	upsets uint64 // The cell's count at the last sweep.
+	wrote  int64  // Nothing is planned until the cell shows this revision.
+	cursor int    // The first of the rooms that the next sweep may rebalance.
+	ended  map[room.ID]clock.Time
+}
+
+// A Deed is one thing that a planner did.
+type Deed struct {
+	Kind    DeedKind
+	Subject string // A node's name or a room's id.
+	txn     ledger.Txn
+}
+
+// DeedKind is a node's new state, or what was done to a room.
+type DeedKind string
+
+// What a planner does to rooms.
+const (
+	Rescued    DeedKind = "rescued"    // Taken from a node that failed.
+	Tended     DeedKind = "tended"     // Given a new standby, or taken from a draining node.
+	Rebalanced DeedKind = "rebalanced" // Moved to even out the load.
+	Retired    DeedKind = "retired"
+)
+
+// NewPlanner returns the planner of the control node called self.
+func NewPlanner(cell *Cell, self string) *Planner {
+	return &Planner{cell: cell, self: self, ended: map[room.ID]clock.Time{}}
+}
+
+// Step does whatever is due, and returns what took effect. A call with nothing
+// due costs a walk over the nodes; how often it is made adds to every takeover.
+// After an error, the next call plans afresh.
+func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Deed, error) {
+	plan, ended := p.plan(now)
+	var done []Deed
+	for batch := range slices.Chunk(plan, ledger.RoomsPerTxn) {
+		did, err := p.carryOut(ctx, kv, batch)
+		if done = append(done, did...); err != nil {
+			return done, err
+		}
+	}
+	retired, err := p.retire(ctx, kv, ended)
+	return append(done, retired...), err
+}
+
+func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, deeds []Deed) (done []Deed, _ error) {
+	txns := make([]ledger.Txn, len(deeds))
+	for i, d := range deeds {
+		txns[i] = d.txn
+	}
+	ok, rev, err := ledger.DoEach(ctx, kv, txns)
+	if err != nil {
+		p.upsets = 0
+		return nil, fmt.Errorf("carry out %d moves and verdicts: %w", len(deeds), err)
+	}
+	for i, d := range deeds {
+		if ok[i] {
+			done, p.wrote = append(done, d), rev
+		}
+	}
+	return done, nil
+}
+
+// plan returns what to do, and the rooms that ended long enough ago to retire.
+func (p *Planner) plan(now clock.Time) (plan []Deed, ended []room.ID) {
+	c := p.cell
+	c.open()
+	defer c.close()
+	if c.rev < p.wrote {
+		return nil, nil
+	}
+	for _, role := range roles {
+		for _, m := range c.roster[role] {
+			if state := c.verdict(m); state != m.State {
+				plan = append(plan, Deed{DeedKind(state), m.Name, ledger.SetState(m.Node, state)})
+			}
+		}
+	}
+	due := now.Sub(p.swept) >= sweepInterval
+	if len(plan) > 0 || !due && p.upsets == c.upsets {
+		return plan, nil
+	}
+	p.upsets = c.upsets
+	s := sweep{cell: c, now: now}
+	s.pass(Rescued, c.rooms, s.rescue)
+	if !due {
+		return s.deeds, nil
+	}
+	p.swept = now
+	c.measure()
+	if up := c.up(ledger.Control); len(up) > 0 && up[0].Name != p.self || len(s.deeds) > 0 {
+		return s.deeds, nil
+	}
+	s.allow()
+	s.pass(Tended, c.rooms, s.tend)
+	if len(s.deeds) == 0 {
+		s.pass(Rebalanced, p.window(), s.rebalance)
+	}
+	return s.deeds, p.expired(now)
+}
+
+// window returns the next few rooms. Weighing a room against every node is dear,
+// and any of a full node's rooms is as good to move as another.
+func (p *Planner) window() []*tenant {
+	const size = 200
+	rooms := p.cell.rooms
+	if p.cursor += size; p.cursor >= len(rooms) {
+		p.cursor = 0
+	}
+	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
+}
+
+// expired returns the rooms that were first seen ended an afterlife ago.
+func (p *Planner) expired(now clock.Time) (ids []room.ID) {
+	ended := map[room.ID]clock.Time{}
+	for _, t := range p.cell.rooms {
+		if !t.ended {
+			continue
+		}
+		since, seen := p.ended[t.id]
+		if due := seen && now.Sub(since) >= afterlife && len(ids) < ledger.RoomsPerTxn; due {
+			ids, since = append(ids, t.id), now
+		} else if !seen {
+			since = now
+		}
+		ended[t.id] = since
+	}
+	p.ended = ended
+	return ids
+}
+
+// retire removes the state of those rooms whose mixer has finished their feed.
+func (p *Planner) retire(ctx context.Context, kv ledger.KV, ids []room.ID) ([]Deed, error) {
+	heads, err := ledger.Heads(ctx, kv, ids)
+	var deeds []Deed
+	for i, head := range heads {
+		if head.Ended {
+			deeds = append(deeds, Deed{Retired, string(ids[i]), ledger.Retire(ids[i])})
+		}
+	}
+	if len(deeds) == 0 {
+		return nil, err
+	}
+	return p.carryOut(ctx, kv, deeds)
+}

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// queueLength is about a second of the desk's work. A request that finds the
+	// queue full is refused at once, and its client turns to another node.
+	queueLength = 8192
+	// ledgerPatience is how long a request waits for the ledger. It outlasts an election.
+	ledgerPatience = 4 * time.Second
+	// failurePause keeps a ledger that fails at once from being asked in a tight loop.
+	failurePause = 10 * time.Millisecond
+)
+
+// A queue brings requests to a desk. All that arrive during one round make the
+// next, so batches grow with the load and an idle desk adds no wait.
+type queue struct {
+	tickets chan ticket
+	metrics *metrics
+}
+
+type ticket struct {
+	request *Request
+	expired <-chan struct{}
+	done    chan struct{}
+}
+
+func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength), m} }
+
+// submit waits for r's answer. Unless it returns nil, r must not be read.
+func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	t := ticket{r, ctx.Done(), make(chan struct{})}
+	select {
+	case q.tickets <- t:
+	default:
+		q.metrics.overflows.Inc()
+		return refuse(api.Unavailable, "this node has too many requests waiting; try another")
+	}
+	select {
+	case <-t.done:
+		q.metrics.answered(r.Refusal)
+		return r.Refusal
+	case <-ctx.Done():
+		refusal := refuse(api.Unavailable, "the ledger has not answered, so the change may or may not happen; ask again with the same %s", api.KeyHeader)
+		q.metrics.answered(refusal)
+		return refusal
+	}
+}
+
+func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *clock.Clock) {
+	var batch []ticket
+	for ctx.Err() == nil {
+		if batch = slices.DeleteFunc(q.fill(ctx, batch), ticket.abandoned); len(batch) == 0 {
+			continue
+		}
+		requests := make([]*Request, len(batch))
+		for i, t := range batch {
+			requests[i] = t.request
+		}
+		if err := desk.Round(ctx, kv, clock.Now(), requests); err != nil {
+			slog.Debug("a round of changes must be repeated", "err", err)
+			time.Sleep(failurePause)
+		}
+		batch = slices.DeleteFunc(batch, ticket.finish)
+		q.metrics.repeats.Add(float64(len(batch)))
+	}
+}
+
+// fill adds to batch whatever is waiting. It waits only if batch is empty.
+func (q *queue) fill(ctx context.Context, batch []ticket) []ticket {
+	for len(batch) == 0 || len(batch) < ledger.RoomsPerTxn && len(q.tickets) > 0 {
+		select {
+		case t := <-q.tickets:
+			batch = append(batch, t)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return batch
+}
+
+func (t ticket) abandoned() bool {
+	select {
+	case <-t.expired:
+		return true
+	default:
+		return false
+	}
+}
+
+// finish wakes the ticket's holder if its request has been answered.
+func (t ticket) finish() bool {
+	if !t.request.Answered {
+		return false
+	}
+	close(t.done)
+	return true
+}

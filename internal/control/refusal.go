@@ -1,0 +1,88 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+func refuse(code api.Code, format string, args ...any) *api.Error {
+	refusal := &api.Error{Status: code.Status(), Code: code, Reason: fmt.Sprintf(format, args...)}
+	switch code {
+	case api.AtCapacity:
+		refusal.RetryAfter = retryAfter
+	case api.Unavailable:
+		refusal.RetryAfter = time.Second
+	}
+	return refusal
+}
+
+// codes says how the refusals of a room's seats and of its relays reach a client.
+var codes = []struct {
+	err  error
+	code api.Code
+}{
+	{room.ErrEnded, api.Ended},
+	{room.ErrFull, api.Full},
+	{room.ErrNotInvited, api.NotInvited},
+	{room.ErrSeated, api.Seated},
+	{room.ErrNotSeated, api.NotSeated},
+	{room.ErrForbidden, api.Forbidden},
+	{room.ErrKickHost, api.Forbidden},
+	{trunk.ErrBadOffer, api.BadRequest},
+	{trunk.ErrNotHere, api.Moved},
+}
+
+// refusalOf returns the refusal that err stands for in a room, or nil for nil.
+func refusalOf(id room.ID, err error) *api.Error {
+	if err == nil {
+		return nil
+	}
+	for _, known := range codes {
+		if errors.Is(err, known.err) {
+			return refuse(known.code, "room %s: %v", id, err)
+		}
+	}
+	return refuse(api.Unavailable, "room %s: %v", id, err)
+}
+
+// reply turns a refusal into a handler's error, with the header that it calls for.
+func reply(refusal *api.Error) error {
+	if refusal.RetryAfter == 0 {
+		return refusal
+	}
+	return huma.ErrorWithHeaders(refusal, http.Header{"Retry-After": {strconv.Itoa(int(refusal.RetryAfter.Seconds()))}})
+}
+
+// What huma refuses by itself, such as broken JSON, has the form of our refusals.
+// It offers only a global for that.
+func init() {
+	huma.NewError = func(status int, message string, details ...error) huma.StatusError {
+		reasons := []string{message}
+		for _, err := range details {
+			if detail, ok := errors.AsType[*huma.ErrorDetail](err); ok {
+				// The detail's own text would echo the whole value back.
+				reasons = append(reasons, detail.Location+": "+detail.Message)
+			} else if err != nil {
+				reasons = append(reasons, err.Error())
+			}
+		}
+		refusal := refuse(api.BadRequest, "%s", strings.Join(reasons, "; "))
+		if status >= http.StatusInternalServerError {
+			refusal.Code = api.Unavailable
+		}
+		if status != http.StatusUnprocessableEntity {
+			refusal.Status = status
+		}
+		return refusal
+	}
+}

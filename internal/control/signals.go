@@ -1,0 +1,234 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// outOfTouch is how long a node may hear no beat at all before it stops its
+	// pings, so that its speakers go to a node that can tell them of a kick. An
+	// election is over well before they give up.
+	outOfTouch = time.Second
+	// pingGrid makes the pings of many streams fall due together, so that they
+	// wake the process twenty times a second and not once each.
+	pingGrid = 50 * time.Millisecond
+	// writePatience is how long a client may leave its socket full.
+	writePatience = 10 * time.Second
+)
+
+// signals tells speakers what happens in their rooms.
+//
+// Nothing is queued. A stream knows how far its client has been told, and when
+// woken it sends the difference between that and the mirror. So a slow client
+// costs no memory and holds up only its own goroutine.
+type signals struct {
+	mirror  *ledger.Mirror
+	clock   *clock.Clock
+	metrics *metrics
+	closed  chan struct{}
+	heard   atomic.Int64 // The clock.Time of the last beat.
+
+	mu      sync.Mutex
+	streams map[room.ID][]*stream
+	late    map[string][]ledger.Guest // By mixer.
+}
+
+func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
+	s := &signals{
+		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
+		streams: map[room.ID][]*stream{}, late: map[string][]ledger.Guest{},
+	}
+	s.heard.Store(int64(clock.Now()))
+	return s
+}
+
+// close ends every stream, so that its speaker resumes it at another node.
+func (s *signals) close() { close(s.closed) }
+
+// inTouch reports whether the ledger's news reaches this node.
+func (s *signals) inTouch() bool { return s.clock.Now().Sub(clock.Time(s.heard.Load())) < outOfTouch }
+
+// follow wakes the streams of each room that changes, until ctx ends.
+func (s *signals) follow(ctx context.Context) {
+	changes := s.mirror.Subscribe()
+	defer changes.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changes.C:
+		}
+		rooms := changes.Take().Rooms
+		s.mu.Lock()
+		for _, id := range rooms {
+			s.wake(id)
+		}
+		s.mu.Unlock()
+	}
+}
+
+// hear takes note of a node's beat, and of the speakers whom it finds late.
+func (s *signals) hear(node string, late []ledger.Guest) {
+	s.heard.Store(int64(s.clock.Now()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.late[node]
+	s.late[node] = late
+	for _, g := range slices.Concat(before, late) {
+		if slices.Contains(before, g) != slices.Contains(late, g) {
+			s.wake(g.Room)
+		}
+	}
+}
+
+func (s *signals) wake(id room.ID) {
+	for _, st := range s.streams[id] {
+		select {
+		case st.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// lateIn returns the speakers whom a room's mixer finds late.
+func (s *signals) lateIn(r *ledger.Room) (late []room.Speaker) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.late[r.Placement.Mixer.Node] {
+		if g.Room == r.ID {
+			late = append(late, g.Speaker)
+		}
+	}
+	return late
+}
+
+func (s *signals) add(st *stream) (remove func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.streams[st.room] = append(s.streams[st.room], st)
+	s.metrics.streams.Inc()
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.streams[st.room] = slices.DeleteFunc(s.streams[st.room], func(other *stream) bool { return other == st })
+		if len(s.streams[st.room]) == 0 {
+			delete(s.streams, st.room)
+		}
+		s.metrics.streams.Dec()
+	}
+}
+
+// serve writes a stream to w until its client goes, or has heard all there is.
+func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) {
+	defer s.add(st)()
+	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Accel-Buffering", "no")
+	ping := time.NewTimer(0)
+	defer ping.Stop()
+	for {
+		var text []byte
+		var last bool
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.closed:
+			return
+		case <-st.wake:
+			r, _ := s.mirror.Room(st.room)
+			text, last = st.news(&r, s.lateIn(&r))
+		case <-ping.C:
+			if !s.inTouch() {
+				ping.Reset(4 * pingGrid)
+				continue
+			}
+			text = []byte(":\n\n")
+		}
+		if len(text) == 0 {
+			continue
+		}
+		if err := send(w, text); errors.Is(err, os.ErrDeadlineExceeded) {
+			s.metrics.stuck.Inc()
+			return
+		} else if err != nil || last {
+			return
+		}
+		ping.Reset(api.PingInterval - time.Duration(s.clock.Now())%pingGrid)
+	}
+}
+
+func send(w http.ResponseWriter, text []byte) error {
+	conn := http.NewResponseController(w)
+	_ = conn.SetWriteDeadline(time.Now().Add(writePatience)) // A connection without deadlines can still be written to.
+	if _, err := w.Write(text); err != nil {
+		return err
+	}
+	return conn.Flush()
+}
+
+// A stream is what one client has been told.
+type stream struct {
+	room room.ID
+	who  room.Speaker
+	wake chan struct{}
+
+	seats  int64 // The version told, or -1.
+	relays api.Relays
+	late   []room.Speaker
+}
+
+func newStream(id room.ID, who room.Speaker, seats int64) *stream {
+	st := &stream{room: id, who: who, wake: make(chan struct{}, 1), seats: seats}
+	st.wake <- struct{}{}
+	return st
+}
+
+// news returns what the client has yet to hear of r, and whether that is the last.
+func (st *stream) news(r *ledger.Room, late []room.Speaker) (text []byte, last bool) {
+	text = st.appendSeats(nil, &r.Seats)
+	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Admits(st.who) {
+		return append(text, api.Farewell+"\ndata:\n\n"...), true
+	}
+	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
+		st.relays = api.Relays{Version: p.Version, Primary: p.Relay, Standby: p.Standby}
+		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
+	}
+	for _, who := range slices.Concat(st.late, late) {
+		if is := slices.Contains(late, who); is != slices.Contains(st.late, who) && (st.who == who || st.who == room.Host) {
+			text = api.AppendSignal(text, api.Signal{Notice: &api.Notice{Speaker: who, Late: is}})
+		}
+	}
+	st.late = late
+	return text, false
+}
+
+// appendSeats appends the events that the client lacks, up to its own kick. If
+// they are forgotten, it appends the whole state.
+func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
+	events, remembered := seats.EventsAfter(uint64(st.seats))
+	st.seats = int64(seats.Version)
+	if !remembered {
+		state := *seats
+		state.History = nil
+		return api.AppendSignal(text, api.Signal{Seats: &state})
+	}
+	for _, e := range events {
+		text = api.AppendSignal(text, api.Signal{Event: &e})
+		if e.Op == room.Kick && e.Speaker == st.who {
+			break
+		}
+	}
+	return text
+}

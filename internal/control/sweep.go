@@ -1,0 +1,197 @@
+package control
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// settling is how long a room stays as it is between moves that can wait. It
+	// lets the speakers connect to a new standby, or leave an old primary.
+	settling = 2 * time.Second
+	// mourning is how long a room goes without a standby after a death, so that the
+	// handshakes do not come on top of the keyframes.
+	mourning = time.Second
+	// handovers is how many rooms a second a node is handed for each of its cores,
+	// up to pacedCores. One costs about 7 ms, so that is a tenth of a core.
+	handovers  = 15
+	pacedCores = 4
+	// rebalanceCost is how many handovers a move counts for that only evens the load.
+	rebalanceCost = 6
+	// uneven is the share of the fuller node's fill by which two nodes must differ
+	// to be evened out. Seats that come and go make less of a difference than that.
+	uneven = 0.25
+	// crushing is the fill at which a node would fail its own rooms by taking in a
+	// dead node's. It allows for a size that is judged too small.
+	crushing = 1.5
+)
+
+// A sweep is one walk over the rooms, with the rules for moving them. A rule is
+// handed a copy of a room with its next version. It changes the posts and reports
+// true, or reports false.
+type sweep struct {
+	cell  *Cell
+	now   clock.Time
+	deeds []Deed
+}
+
+func (s *sweep) pass(kind DeedKind, rooms []*tenant, rule func(*tenant) bool) {
+	next := new(tenant)
+	for _, t := range rooms {
+		*next = *t
+		next.placement.Version++
+		if rule(next) {
+			next.placement.Since = s.now
+			s.deeds = append(s.deeds, Deed{kind, string(t.id), ledger.Place(t.id, t.placementRev, next.placement)})
+			s.cell.suppose(next)
+			next = new(tenant)
+		}
+	}
+}
+
+// rescue takes a room from nodes that have failed. With nowhere to go it stays,
+// since they may only be cut off from us, or come back.
+func (s *sweep) rescue(t *tenant) bool {
+	relays := !t.ended && s.rescueRelays(t)
+	return s.rescueMixer(t) || relays
+}
+
+func (s *sweep) rescueRelays(t *tenant) bool {
+	c, p := s.cell, &t.placement
+	primary, standby := c.holder(p.Relay), c.holder(p.Standby)
+	switch {
+	case primary != nil && (standby != nil || p.Standby.Vacant() || c.suspect(primary)):
+		return false
+	case primary != nil:
+	case standby != nil && c.suspect(standby):
+		return false
+	case standby != nil:
+		p.Relay = p.Standby
+	default:
+		heir := c.bestRelay(t)
+		if !s.canRescue(heir) {
+			return false
+		}
+		p.Relay = heir.post(p.Version)
+	}
+	p.Standby = room.Post{}
+	return true
+}
+
+func (s *sweep) rescueMixer(t *tenant) bool {
+	c, p := s.cell, &t.placement
+	mixer := c.holder(p.Mixer)
+	if mixer != nil && !c.cutOff(mixer, p) {
+		return false
+	}
+	heir := c.bestMixer(t)
+	if !s.canRescue(heir) || mixer != nil && c.cutOff(heir, p) {
+		return false
+	}
+	p.Mixer = heir.post(p.Version)
+	return true
+}
+
+func (s *sweep) canRescue(heir *member) bool {
+	return heir != nil && !s.cell.suspect(heir) && (heir.fill(0) < crushing || !s.cell.config.admits())
+}
+
+// allow gives each node its handovers for one sweep. They do not add up, except
+// to pay for one move of the dearest kind.
+func (s *sweep) allow() {
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		for _, m := range s.cell.roster[role] {
+			allowance := handovers * min(m.cores(), pacedCores) * sweepInterval.Seconds()
+			m.credit = min(m.credit+allowance, max(allowance, rebalanceCost))
+		}
+	}
+}
+
+// hand reports whether a node can be handed a room now, and charges it for that.
+func (s *sweep) hand(m *member, cost float64) bool {
+	if m == nil || m.State != ledger.Up || s.cell.suspect(m) || m.credit < cost {
+		return false
+	}
+	m.credit -= cost
+	return true
+}
+
+// tend gives a room the standby that it lacks, and takes it from draining nodes.
+// A relay is left in two steps, so that every speaker is connected to the next
+// before leaving the last: it changes places with the standby, and is then replaced.
+func (s *sweep) tend(t *tenant) bool {
+	c, p := s.cell, &t.placement
+	primary, standby, mixer := c.holder(p.Relay), c.holder(p.Standby), c.holder(p.Mixer)
+	mixed := mixer != nil && mixer.State == ledger.Draining && s.moveMixer(t, c.bestMixer(t), 1)
+	switch {
+	case t.ended || primary == nil:
+	case standby == nil:
+		return t.settled(s.now, mourning) && s.moveStandby(t, c.bestStandby(t), 1) || mixed
+	case !t.settled(s.now, settling):
+	case standby.State == ledger.Draining:
+		return s.moveStandby(t, c.bestStandby(t), 1) || mixed
+	case primary.State == ledger.Draining:
+		return s.swapRelays(t, standby, 1) || mixed
+	case standby.Zone == primary.Zone:
+		better := c.bestStandby(t)
+		return better != nil && better.Zone != primary.Zone && s.moveStandby(t, better, 1) || mixed
+	}
+	return mixed
+}
+
+// rebalance makes one move towards a node that has much less to do. A room stays
+// on a node that was wished for it.
+func (s *sweep) rebalance(t *tenant) bool {
+	c, p := s.cell, &t.placement
+	primary, standby, mixer := c.holder(p.Relay), c.holder(p.Standby), c.holder(p.Mixer)
+	if t.ended || !t.settled(s.now, settling) {
+		return false
+	}
+	if to := c.bestMixer(t); to != nil && mixer != nil && mixer.Name != p.Booking.Mixer &&
+		evens(mixer, 0, to, 0, c.weigh(t.booked, ledger.Mixer)) && s.moveMixer(t, to, rebalanceCost) {
+		return true
+	}
+	if primary == nil || standby == nil {
+		return false
+	}
+	weight := c.weigh(t.booked, ledger.Relay)
+	if primary.Name != p.Booking.Relay && evens(primary, 0, standby, 0, weight) {
+		return s.swapRelays(t, standby, rebalanceCost)
+	}
+	to := c.bestStandby(t)
+	return to != nil && to.Zone != primary.Zone &&
+		evens(standby, standby.backs[primary.Name], to, to.backs[primary.Name], weight) && s.moveStandby(t, to, rebalanceCost)
+}
+
+// evens reports whether two nodes, each with some extra load, are uneven, and
+// would be no less even the other way after one room of this weight had moved.
+func evens(from *member, fromExtra int64, to *member, toExtra, weight int64) bool {
+	return to.fill(toExtra) < (1-uneven)*from.fill(fromExtra) && to.fill(toExtra+weight) <= from.fill(fromExtra-2*weight)
+}
+
+func (s *sweep) moveMixer(t *tenant, to *member, cost float64) bool {
+	if to == nil || s.cell.cutOff(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
+		return false
+	}
+	t.placement.Mixer = to.post(t.placement.Version)
+	return true
+}
+
+func (s *sweep) moveStandby(t *tenant, to *member, cost float64) bool {
+	if !s.hand(to, cost) {
+		return false
+	}
+	t.placement.Standby = to.post(t.placement.Version)
+	return true
+}
+
+func (s *sweep) swapRelays(t *tenant, standby *member, cost float64) bool {
+	if !s.hand(standby, cost) {
+		return false
+	}
+	t.placement.Relay, t.placement.Standby = t.placement.Standby, t.placement.Relay
+	return true
+}

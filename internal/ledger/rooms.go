@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// RoomsPerTxn is how many rooms one read or write of their state may hold. It
+// leaves room within [MaxOps] for what is nested in each.
+const RoomsPerTxn = 100
+
+// admissionsKey is written by everything that takes capacity. It has no value:
+// its revision tells whether a mirror has seen all that was ever admitted.
+const admissionsKey = StatePrefix + "admissions"
+
+// answersKey lies outside the state, so that recording a refusal wakes no mirror
+// and fails no mixer's commit.
+func answersKey(id room.ID) string { return "answers/" + string(id) }
+
+// An Answer is how a change was decided, kept for whoever asks again.
+type Answer struct {
+	Key uint64     `json:"key"` // a hash of the idempotency key
+	At  clock.Time `json:"at"`
+	// Event is the change as it happened, or as it was asked for if it was refused.
+	Event  room.Event `json:"event"`
+	Code   string     `json:"code,omitempty"` // of a refusal
+	Reason string     `json:"reason,omitempty"`
+}
+
+// A File is all that a change to a room is decided from.
+type File struct {
+	Room
+	Answers    []Answer
+	AnswersRev int64
+	// Retired says that the room has ended and only its feed is left.
+	Retired bool
+}
+
+// ReadFiles returns the files of up to [RoomsPerTxn] rooms, in the order of ids,
+// with every change that was acknowledged before the call.
+func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
+	ops := make([]Op, len(ids))
+	for i, id := range ids {
+		ops[i] = Nest(Txn{
+			If:   []Compare{Present(SeatsKey(id))},
+			Then: []Op{Get(SeatsKey(id)), Get(PlaceKey(id)), Get(answersKey(id))},
+			Else: []Op{Get(HeadKey(id))},
+		})
+	}
+	res, err := kv.Do(ctx, Txn{Then: ops})
+	if err != nil {
+		return nil, fmt.Errorf("read %d rooms: %w", len(ids), err)
+	}
+	files := make([]File, len(ids))
+	for i, got := range res.Ops {
+		f := &files[i]
+		f.ID = ids[i]
+		if !got.OK {
+			f.Retired = got.Ops[0].Entry().Rev != 0
+			continue
+		}
+		var errs [3]error
+		f.Seats, f.SeatsRev, errs[0] = decodeWithRev[room.Seats](got.Ops[0].Entry())
+		f.Placement, f.PlacementRev, errs[1] = decodeWithRev[room.Placement](got.Ops[1].Entry())
+		f.Answers, f.AnswersRev, errs[2] = decodeWithRev[[]Answer](got.Ops[2].Entry())
+		if err := errors.Join(errs[:]...); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// An Amendment is a file with new contents, and the revisions at which it was
+// read. If it has no SeatsRev, it opens the room.
+type Amendment struct {
+	File
+	// Reseated says that the seats have changed, and not only the answers.
+	Reseated bool
+	// Admits says that the change takes capacity.
+	Admits bool
+}
+
+// Amend writes up to [RoomsPerTxn] files, and reports which of them it wrote.
+// Each is written only if it is still as it was read. One that takes capacity is
+// written only if nothing else has taken any since revision seen.
+//
+// After an error, read the files again: their answers show what was written, and
+// a try that lands late excludes any other made from the same read.
+func Amend(ctx context.Context, kv KV, seen int64, amendments []Amendment) ([]bool, error) {
+	alone := Compare{Key: admissionsKey, Is: Less, Rev: seen + 1}
+	var txns []Txn
+	var admits bool
+	for _, a := range amendments {
+		t := a.txn()
+		if a.Admits {
+			t.If, admits = append(t.If, alone), true
+		}
+		txns = append(txns, t)
+	}
+	if admits {
+		txns = append(txns, Txn{If: []Compare{alone}, Then: []Op{Put(admissionsKey, nil)}})
+	}
+	written, _, err := DoEach(ctx, kv, txns)
+	if err != nil {
+		return nil, fmt.Errorf("change %d rooms: %w", len(amendments), err)
+	}
+	return written[:len(amendments)], nil
+}
+
+func (a *Amendment) txn() Txn {
+	if a.SeatsRev == 0 {
+		// The head outlives the state, so an ended room's id is never used again.
+		return Txn{
+			If:   []Compare{Absent(HeadKey(a.ID))},
+			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
+		}
+	}
+	t := Txn{
+		If:   []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(answersKey(a.ID), a.AnswersRev)},
+		Then: []Op{PutJSON(answersKey(a.ID), a.Answers)},
+	}
+	if a.Reseated {
+		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
+	}
+	return t
+}
+
+// LastAdmission returns a revision at which a mirror shows every room that was
+// opened before the call.
+func LastAdmission(ctx context.Context, kv KV) (int64, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(admissionsKey)}})
+	if err != nil {
+		return 0, fmt.Errorf("read the last admission: %w", err)
+	}
+	return res.Ops[0].Entry().Rev, nil
+}
+
+// Place is the transaction that replaces the placement written at revision from.
+func Place(id room.ID, from int64, p room.Placement) Txn {
+	return Txn{If: []Compare{Unchanged(PlaceKey(id), from)}, Then: []Op{PutJSON(PlaceKey(id), p)}}
+}
+
+// Retire is the transaction that removes all of a room but its feed, which must
+// have ended.
+func Retire(id room.ID) Txn {
+	return Txn{Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(answersKey(id))}}
+}
+
+// DoEach runs txns at one revision, which it returns. Each succeeds or fails alone.
+func DoEach(ctx context.Context, kv KV, txns []Txn) (ok []bool, rev int64, err error) {
+	ops := make([]Op, len(txns))
+	for i, t := range txns {
+		ops[i] = Nest(t)
+	}
+	res, err := kv.Do(ctx, Txn{Then: ops})
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, op := range res.Ops {
+		ok = append(ok, op.OK)
+	}
+	return ok, res.Rev, nil
+}
