@@ -19,11 +19,16 @@ type cli struct {
 
 	Up up.Command `cmd:"" help:"Run a whole cell on this machine."`
 
-	Relay relayCmd `cmd:"" group:"Run one node" help:"Forward speakers to each other and to the mixer."`
-	Store storeCmd `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
-	Edge  edgeCmd  `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
+	Control controlCmd `cmd:"" group:"Run one node" help:"Serve the API and signaling, place rooms, and hold the ledger."`
+	Relay   relayCmd   `cmd:"" group:"Run one node" help:"Forward speakers to each other and to the mixer."`
+	Store   storeCmd   `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
+	Edge    edgeCmd    `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 
-	Secret secretCmd `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
+	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
+	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List and drain nodes."`
+	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the cell will admit."`
+	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print an operator's token."`
+	Secret   secretCmd   `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
 }
 
 func main() {

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 
+	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/edge"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -14,6 +16,17 @@ import (
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
 	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+}
+
+type controlCmd struct {
+	node.Flags
+	control.Config
+}
+
+func (c *controlCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Config.Validate()) }
+
+func (c *controlCmd) Run(ctx context.Context) error {
+	return play(ctx, ledger.Control, c.Flags, c.Config, control.Run)
 }
 
 type relayCmd struct {

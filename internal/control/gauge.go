@@ -13,17 +13,14 @@ import (
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
 	fullLoad = 0.9
-	// slowestSync is the time to save a pack at which viewers begin to run dry.
-	slowestSync = time.Second
-	// syncWeight is the store time of 200 rooms. Under that load, a sync's time is
-	// the disk's latency and says little about its throughput.
-	syncWeight = 120_000
 	// A disk is full at diskFloor of its size or maxDiskFloor bytes, and must hold
 	// diskHorizon more of every room that is admitted.
 	diskFloor    = 0.05
 	maxDiskFloor = 10 << 30
 	diskHorizon  = time.Minute
 	copies       = 3
+	// unknown is the limit of a gauge for which no node has reported one yet.
+	unknown = 1 << 62
 )
 
 var roles = []ledger.Role{ledger.Control, ledger.Relay, ledger.Mixer, ledger.Store, ledger.Edge}
@@ -55,7 +52,7 @@ func (g *gauge) fill(p price) float64 { return g.use(p) / max(g.limit, 1e-9) }
 func (c *Cell) calibrate() {
 	c.gauges = []gauge{c.carrierGauge(ledger.Relay), c.carrierGauge(ledger.Mixer)}
 	if stores := c.up(ledger.Store); len(stores) > 0 {
-		c.gauges = append(c.gauges, c.syncGauge(), diskGauge(stores))
+		c.gauges = append(c.gauges, syncGauge(stores), diskGauge(stores))
 	}
 	if edges := c.up(ledger.Edge); len(edges) > 0 {
 		// An edge's work follows its viewers, who are not booked.
@@ -135,27 +132,21 @@ func survivors(nodes []*member) (all, left float64, loss string) {
 	return all, all - largestZone, "zone"
 }
 
-// storeLag returns the median store's time to save a pack. A pack waits for two
-// stores of three, so one slow disk delays nothing.
-func (c *Cell) storeLag() time.Duration {
-	stores := c.up(ledger.Store)
-	if len(stores) == 0 {
-		return 0
+// syncGauge goes by the median store. A pack waits for two stores of three, so
+// one slow disk delays nothing.
+func syncGauge(stores []*member) gauge {
+	slices.SortFunc(stores, func(a, b *member) int { return cmp.Compare(a.beat.Throughput, b.beat.Throughput) })
+	g := gauge{name: "store", limit: cmp.Or(stores[len(stores)/2].beat.Throughput, unknown), reserve: noReserve(ledger.Store)}
+	if len(stores) > 1 {
+		g.reserve = "any one store"
 	}
-	slices.SortFunc(stores, func(a, b *member) int { return cmp.Compare(a.beat.Lag, b.beat.Lag) })
-	return stores[(len(stores)-1)/2].beat.Lag
-}
-
-// syncGauge takes the time to save a pack to grow in step with the bytes in it.
-func (c *Cell) syncGauge() gauge {
-	g := gauge{name: "store", limit: slowestSync.Seconds(), reserve: "any one store"}
-	g.rates[storeTime] = c.meter.storeLag / max(c.meter.seated[storeTime], syncWeight)
+	g.rates[feedBytes] = min(1, copies/max(1, float64(len(stores)-1)))
 	return g
 }
 
 // diskGauge watches the fullest disk, since packs are spread evenly over all.
 func diskGauge(stores []*member) gauge {
-	g := gauge{name: "disk", limit: 1 << 62, reserve: "a twentieth of each disk"}
+	g := gauge{name: "disk", limit: unknown, reserve: "a twentieth of each disk"}
 	g.rates[feedBytes] = diskHorizon.Seconds() * min(1, copies/float64(len(stores)))
 	for _, m := range stores {
 		if size := float64(m.beat.DiskSize); size > 0 {

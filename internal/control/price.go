@@ -62,9 +62,8 @@ const (
 
 // A meter compares the CPU that the nodes use with the list price of their rooms.
 type meter struct {
-	rest     time.Duration
-	seated   [goods]float64 // Smoothed in step with the members' busy.
-	storeLag float64        // In seconds.
+	rest   time.Duration
+	seated [goods]float64 // Smoothed in step with the members' busy.
 }
 
 // measure takes one reading. It is called every meterInterval.
@@ -88,7 +87,6 @@ func (c *Cell) measure() {
 			}
 		}
 	}
-	smooth(&c.meter.storeLag, c.storeLag().Seconds())
 }
 
 // coresPer returns the cores that a role really spends on one unit of its time.

@@ -251,10 +251,3 @@ func (w *watched) wake() {
 	close(w.changed)
 	w.changed = make(chan struct{})
 }
-
-// count returns how many rooms are being watched.
-func (h *heads) count() int {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return len(h.rooms)
-}

@@ -20,12 +20,12 @@ type Beat struct {
 	Cores   float64 `json:"cores,omitempty"`
 	Busy    float64 `json:"busy,omitempty"`
 	CoreSet string  `json:"core_set,omitempty"`
-	// Lag is how long a store has lately taken to write and sync a pack.
-	Lag time.Duration `json:"lag,omitempty"`
+	// Throughput is how many bytes a second a store judges that it can sync.
+	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree and DiskSize are a store's space, in bytes.
 	DiskFree int64 `json:"disk_free,omitempty"`
 	DiskSize int64 `json:"disk_size,omitempty"`
-	// Unreachable names the relays and stores that a mixer cannot reach.
+	// Unreachable names the relays and stores that the node cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.
 	Late []Guest `json:"late,omitempty"`

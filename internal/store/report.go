@@ -15,6 +15,8 @@ const (
 	// believed to manage headroom times its load, whatever the first trial said.
 	easyLag  = 100 * time.Millisecond
 	headroom = 1.5
+	// A disk that takes hardLag, after which viewers run dry, is at its limit.
+	hardLag = time.Second
 	// smoothing is the weight of one beat's figures, which makes them about two
 	// seconds' average.
 	smoothing = 0.25
@@ -48,7 +50,10 @@ func (g *gauge) read(now time.Time) ledger.Beat {
 	if g.lag < easyLag {
 		g.capacity = max(g.capacity, headroom*g.load)
 	}
-	return ledger.Beat{Capacity: g.capacity, Load: g.load, Lag: g.lag}
+	if g.lag > hardLag {
+		return ledger.Beat{Throughput: min(g.capacity, g.load)}
+	}
+	return ledger.Beat{Throughput: g.capacity}
 }
 
 // report returns the store's beat. A disk that cannot say how full it is counts as full.

@@ -1,0 +1,203 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/up"
+)
+
+// operator holds the flags that all the operator's verbs share.
+type operator struct {
+	Cluster string   `default:"data/cluster.json" type:"path" placeholder:"FILE" help:"Take the API's URLs and the token from this file of 'kiteline up' (${default})."`
+	API     []string `placeholder:"URL" help:"The control nodes, such as http://10.0.0.1:7001, in place of those in the file."`
+	Token   string   `help:"The operator's token, from 'kiteline token', in place of that in the file."`
+	JSON    bool     `help:"Print JSON, not a table."`
+}
+
+func (o *operator) connect() (*api.Client, error) {
+	var cell up.Cluster
+	if len(o.API) == 0 || o.Token == "" {
+		text, err := os.ReadFile(o.Cluster)
+		if err == nil {
+			err = json.Unmarshal(text, &cell)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("find the cell (name its file with --cluster, or give --api and --token): %w", err)
+		}
+	}
+	if len(o.API) > 0 {
+		cell.API = o.API
+	}
+	if len(cell.API) == 0 {
+		return nil, fmt.Errorf("%s names no control node; give --api", o.Cluster)
+	}
+	return api.NewClient(cell.API, cmp.Or(o.Token, cell.AdminToken), nil), nil
+}
+
+// operate asks the cell for something, and prints it as JSON or by table, whose
+// cells are separated by tabs.
+func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {
+	client, err := o.connect()
+	if err != nil {
+		return err
+	}
+	answer, err := ask(client)
+	if err != nil {
+		return err
+	}
+	if o.JSON {
+		out := json.NewEncoder(os.Stdout)
+		out.SetIndent("", "  ")
+		return out.Encode(answer)
+	}
+	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table(out, answer)
+	return out.Flush()
+}
+
+type roomCmd struct {
+	List   roomListCmd   `cmd:"" help:"List the live rooms."`
+	Show   roomShowCmd   `cmd:"" help:"Show a room's seats and its feed's URLs."`
+	Create roomCreateCmd `cmd:"" help:"Open a room, and print its host's token."`
+	End    roomEndCmd    `cmd:"" help:"End a room. Its recording stays."`
+}
+
+func printRooms(w io.Writer, rooms []api.Room) {
+	fmt.Fprintln(w, "ROOM\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER")
+	for _, r := range rooms {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", r.ID, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer)
+	}
+}
+
+type roomListCmd struct{ operator }
+
+func (c *roomListCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(cell *api.Client) ([]api.Room, error) { return cell.Rooms(ctx) }, printRooms)
+}
+
+type roomShowCmd struct {
+	operator
+	Room room.ID `arg:""`
+}
+
+func (c *roomShowCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.RoomDetail, error) { return cell.Room(ctx, c.Room) },
+		func(w io.Writer, r api.RoomDetail) {
+			printRooms(w, []api.Room{r.Room})
+			fmt.Fprintln(w, "\nSEAT\tSPEAKER\tMUTED")
+			for i, seat := range r.State.Seat {
+				if seat.Speaker != room.Nobody {
+					fmt.Fprintf(w, "%d\t%d\t%t\n", i, seat.Speaker, !seat.Live())
+				}
+			}
+			fmt.Fprintln(w, "\nFEED")
+			for _, url := range r.Feeds {
+				fmt.Fprintln(w, url)
+			}
+		})
+}
+
+type roomCreateCmd struct {
+	operator
+	Profile  feed.Profile `enum:"standard,thin" default:"standard" help:"The media rates: ${enum}."`
+	Speakers int          `placeholder:"N" help:"How many speakers to hold capacity for, with the host."`
+	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
+	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
+}
+
+func (c *roomCreateCmd) Run(ctx context.Context) error {
+	ask := api.NewRoom{Profile: c.Profile, Speakers: c.Speakers, Relay: c.Relay, Mixer: c.Mixer}
+	return operate(&c.operator,
+		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
+		func(w io.Writer, r api.CreatedRoom) {
+			printRooms(w, []api.Room{r.Room})
+			fmt.Fprintf(w, "\nHOST'S TOKEN\n%s\n", r.HostToken)
+		})
+}
+
+type roomEndCmd struct {
+	operator
+	Room room.ID `arg:""`
+}
+
+func (c *roomEndCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (room.Event, error) { return cell.EndRoom(ctx, c.Room) },
+		func(w io.Writer, _ room.Event) { fmt.Fprintf(w, "Room %s has ended.\n", c.Room) })
+}
+
+type nodeCmd struct {
+	List  nodeListCmd  `cmd:"" help:"List the nodes, and how full each is."`
+	Drain nodeDrainCmd `cmd:"" help:"Have a node hand over its rooms and then stop."`
+}
+
+func printNodes(w io.Writer, nodes []api.Node) {
+	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL")
+	for _, n := range nodes {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill)
+	}
+}
+
+type nodeListCmd struct{ operator }
+
+func (c *nodeListCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(cell *api.Client) ([]api.Node, error) { return cell.Nodes(ctx) }, printNodes)
+}
+
+type nodeDrainCmd struct {
+	operator
+	Node string `arg:""`
+}
+
+func (c *nodeDrainCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.Node, error) { return cell.Drain(ctx, c.Node) },
+		func(w io.Writer, n api.Node) { printNodes(w, []api.Node{n}) })
+}
+
+type capacityCmd struct{ operator }
+
+func (c *capacityCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.Capacity, error) { return cell.Capacity(ctx) },
+		func(w io.Writer, capacity api.Capacity) {
+			left := fmt.Sprint(capacity.RoomsLeft)
+			if capacity.RoomsLeft < 0 {
+				left = "any number of"
+			}
+			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tRESERVE\n", capacity.Rooms, left)
+			for _, r := range capacity.Resources {
+				fmt.Fprintf(w, "%s\t%.0f%%\t%s\n", r.Name, 100*r.Fill, r.Reserve)
+			}
+		})
+}
+
+type tokenCmd struct {
+	SecretFile string        `required:"" type:"path" help:"The file with the cell's secret."`
+	Life       time.Duration `default:"24h" help:"How long the token is good for (${default})."`
+}
+
+func (c *tokenCmd) Run() error {
+	if c.Life <= 0 {
+		return errors.New("--life must be positive")
+	}
+	secret, err := mesh.ReadSecret(c.SecretFile)
+	if err == nil {
+		fmt.Println(token.ForOperator(secret, c.Life))
+	}
+	return err
+}
