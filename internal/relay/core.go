@@ -34,7 +34,7 @@ type driver interface {
 // driver gives it what has arrived, and then calls step.
 type core struct {
 	driver driver
-	lane   int
+	lane   uint8
 	tick   time.Duration // how long a room's packets gather before they are sent
 
 	stages       []*stage
@@ -58,7 +58,7 @@ type core struct {
 
 // newCore returns a core that numbers its streams from seed on, which must be far
 // from any other core's.
-func newCore(d driver, lane int, seed trunk.Stream) *core {
+func newCore(d driver, lane uint8, seed trunk.Stream) *core {
 	return &core{
 		driver: d, lane: lane, lastStream: seed,
 		stagesByRoom: map[room.ID]*stage{}, byUfrag: map[string]*conn{}, byAddr: map[netip.AddrPort]*conn{},

@@ -64,7 +64,7 @@ type roomRun struct {
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public}
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
-	l.core = newCore(l, lane, trunk.Stream(rand.Uint64()))
+	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
 	return l
 }
 

@@ -25,10 +25,10 @@ const (
 	linkWait = 200 * time.Millisecond
 )
 
-// A pipe carries batches to one subscriber, and never waits.
+// A pipe carries batches of messages to one subscriber, and never waits.
 type pipe interface {
 	// send takes a batch, and returns an empty one to fill next.
-	send(trunk.Batch) trunk.Batch
+	send([]byte) []byte
 	// backlog returns how many bytes have not been written yet.
 	backlog() int
 }
@@ -36,7 +36,7 @@ type pipe interface {
 // A subscriber is a mixer or another relay, as one loop sees it.
 type subscriber struct {
 	pipe  pipe
-	batch trunk.Batch
+	batch []byte
 	due   clock.Time
 
 	byID    map[uint32]*subscription
@@ -66,6 +66,8 @@ func newSubscriber(p pipe) *subscriber {
 	return &subscriber{pipe: p, byID: map[uint32]*subscription{}}
 }
 
+func (s *subscriber) say(m trunk.Message) { s.batch = m.Append(s.batch) }
+
 func (s *subscription) follow(st *stream, from position) {
 	if st.local || s.scope == trunk.Everything {
 		s.cursors = append(s.cursors, cursor{st, from})
@@ -92,13 +94,18 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 
 func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	if stage == nil {
-		s.batch.Unknown(r.ID)
+		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
 	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now}
 	for i := range stage.seats {
-		for _, st := range stage.seats[i].streams {
-			sub.follow(st, st.replayFrom(r.Since))
+		seat := &stage.seats[i]
+		for _, st := range seat.streams {
+			if st == seat.picture || st.chain.capture >= r.Since {
+				sub.follow(st, st.replayFrom(r.Since))
+			} else { // another stream had taken over by then
+				sub.follow(st, st.history.seek(r.Since))
+			}
 		}
 	}
 	if r.Scope == trunk.Everything {
@@ -132,7 +139,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.replay(now, s)
 	}
 	if due {
-		s.batch.Tick(c.lane, now)
+		s.say(trunk.Message{Kind: trunk.Tick, Lane: c.lane, UpTo: now})
 		s.due = now.Add(exportEvery)
 	}
 	if len(s.batch) > 0 {
@@ -143,11 +150,11 @@ func (c *core) export(now clock.Time, s *subscriber) {
 // exportLive reports whether the subscription goes on.
 func (s *subscriber) exportLive(sub *subscription) bool {
 	if !sub.ended && sub.stage.gone {
-		s.batch.Unknown(sub.id)
+		s.say(trunk.Message{Kind: trunk.Unknown, ID: sub.id})
 		s.end(sub)
 	}
 	if !sub.ended {
-		sub.export(&s.batch, false)
+		sub.export(s, false)
 	}
 	return !sub.ended
 }
@@ -166,15 +173,15 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if len(s.batch) >= limit {
 			return false
 		}
-		sub.export(&s.batch, true)
-		s.batch.Current(sub.id, c.lane)
+		sub.export(s, true)
+		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Lane: c.lane})
 		s.live = append(s.live, sub)
 		c.counts[countReplayed]++
 		return true
 	})
 }
 
-func (s *subscription) export(b *trunk.Batch, replay bool) {
+func (s *subscription) export(to *subscriber, replay bool) {
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	for i := range s.cursors {
 		c := &s.cursors[i]
@@ -183,7 +190,8 @@ func (s *subscription) export(b *trunk.Batch, replay bool) {
 			if records, c.at = st.history.after(c.at); records == nil {
 				break
 			}
-			b.Run(s.id, trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Records: records})
+			run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Records: records}
+			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
 		}
 	}
 }

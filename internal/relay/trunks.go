@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // A trunkPipe takes batches from all the loops to the goroutine that writes them.
 type trunkPipe struct {
-	full, empty chan trunk.Batch
+	full, empty chan []byte
 	bytes       atomic.Int64
 }
 
@@ -38,7 +39,7 @@ func (p *trunkPipe) backlog() int {
 	return int(p.bytes.Load())
 }
 
-func (p *trunkPipe) send(b trunk.Batch) trunk.Batch {
+func (p *trunkPipe) send(b []byte) []byte {
 	p.bytes.Add(int64(len(b)))
 	p.full <- b // has room for one from each loop beyond maxBatches
 	select {
@@ -52,14 +53,14 @@ func (p *trunkPipe) send(b trunk.Batch) trunk.Batch {
 func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	for {
-		var b trunk.Batch
+		var b []byte
 		select {
 		case b = <-p.full:
 		case <-ctx.Done():
 			return
 		}
 		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only where Write does
-		if _, err := conn.Write(b); err != nil {
+		if err := mesh.Send(conn, b); err != nil {
 			return
 		}
 		p.bytes.Add(-int64(len(b)))
@@ -71,7 +72,7 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 
 // serveTrunk passes a subscriber's requests to the loops that have its rooms.
 func (r *relay) serveTrunk(conn net.Conn) {
-	pipe := &trunkPipe{full: make(chan trunk.Batch, maxBatches+len(r.loops)), empty: make(chan trunk.Batch, spareBatches)}
+	pipe := &trunkPipe{full: make(chan []byte, maxBatches+len(r.loops)), empty: make(chan []byte, spareBatches)}
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
 	go pipe.write(ctx, conn)

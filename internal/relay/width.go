@@ -35,7 +35,7 @@ type width struct {
 	pictures  int
 	hidden    uint8 // a bit for each slot
 	suspect   bool  // the last review saw a queue
-	congested bool  // and so did the one before
+	congested bool  // and believed it
 
 	sent, asked int // packets since the last review
 	reviewed    clock.Time
@@ -49,14 +49,14 @@ func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
 // listener could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
 	suspect := queue > deepQueue || queue > fullQueue && w.asked*askedShare > w.sent
-	w.congested, w.suspect = suspect && w.suspect, suspect
+	// One sign is enough of a link that is known to be narrow.
+	w.congested, w.suspect = suspect && (w.suspect || w.pictures < room.Slots), suspect
 	w.sent, w.asked, w.reviewed = 0, 0, now
 
 	switch {
 	case w.congested:
 		w.pictures, w.changed = min(w.pictures, offered)/2, now
 		w.calm = min(maxCalm, max(firstCalm, 2*w.calm))
-		w.suspect = false // the queue needs a moment to drain
 	case suspect || now.Sub(w.changed) < w.calm:
 	case w.pictures < offered:
 		w.pictures, w.changed = w.pictures+1, now

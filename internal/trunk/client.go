@@ -212,7 +212,7 @@ func (c *Client) askAgain() {
 // unfinished one at the buffer's end.
 func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
 	buf := make([]byte, 2*(messageHeader+MaxRun))
-	var m message
+	var m Message
 	for held := 0; ; {
 		_ = conn.SetReadDeadline(time.Now().Add(patience)) // fails only where Read does
 		n, err := conn.Read(buf[held:])
@@ -221,7 +221,7 @@ func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
 		}
 		rest := buf[:held+n]
 		for {
-			size, err := m.read(rest)
+			size, err := m.Read(rest)
 			if err != nil {
 				return err
 			}
@@ -235,30 +235,30 @@ func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
 	}
 }
 
-func (c *Client) dispatch(m *message, lanes *[MaxLanes]atomic.Int64) {
-	if m.kind == kindTick {
-		lanes[m.small].Store(int64(m.large))
-		c.heard.Store(max(c.heard.Load(), int64(m.large)))
+func (c *Client) dispatch(m *Message, lanes *[MaxLanes]atomic.Int64) {
+	if m.Kind == Tick {
+		lanes[m.Lane].Store(int64(m.UpTo))
+		c.heard.Store(max(c.heard.Load(), int64(m.UpTo)))
 		return
 	}
 	c.mu.Lock()
-	s := c.subs[m.id]
-	if s != nil && m.kind == kindUnknown {
+	s := c.subs[m.ID]
+	if s != nil && m.Kind == Unknown {
 		c.unknown = append(c.unknown, s)
 	}
 	c.mu.Unlock()
 
 	switch {
 	case s == nil: // closed, and the relay has not heard yet
-	case m.kind == kindCurrent:
-		lane := &lanes[m.small]
+	case m.Kind == Current:
+		lane := &lanes[m.Lane]
 		lane.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
 		s.lane.Store(lane)
-	case m.kind == kindUnknown:
+	case m.Kind == Unknown:
 		stopped := new(atomic.Int64)
 		stopped.Store(int64(s.UpTo()))
 		s.lane.Store(stopped)
 	default:
-		s.deliver(Run{room.Speaker(m.small), Stream(m.large), m.kind == kindReplay, m.records})
+		s.deliver(m.Run)
 	}
 }

@@ -1,7 +1,6 @@
 package trunk
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -76,81 +75,77 @@ func ReadRequest(r io.Reader) (Request, error) {
 	return req, nil
 }
 
-// A relay's messages share one header: the kind, the length of the records that
-// follow, a subscription, and two values whose meaning depends on the kind.
-const (
-	kindRun     = iota + 1 // speaker, stream
-	kindReplay             // the same
-	kindCurrent            // lane
-	kindUnknown            // nothing
-	kindTick               // lane, time
+// A Kind is what a message from a relay says.
+type Kind uint8
 
-	messageHeader = 19
+// The kinds, with the fields of Message that each one uses.
+const (
+	// Packets carries a Run, of at most MaxRun bytes, for subscription ID.
+	Packets Kind = iota + 1
+	// Current says that the replay for ID is over, and that Lane's ticks cover it.
+	Current
+	// Unknown ends subscription ID because the relay does not carry its room, or
+	// not yet. The client asks again.
+	Unknown
+	// Tick says that all the packets that Lane had at time UpTo have been sent.
+	Tick
+)
+
+const (
 	// MaxRun is the most bytes of records in one message.
 	MaxRun = 1<<16 - 1
 	// MaxLanes bounds the lanes of one relay.
 	MaxLanes = 256
+
+	messageHeader = 20
+	replayBit     = 0x80
 )
 
-type message struct {
-	kind    byte
-	id      uint32
-	small   uint32
-	large   uint64
-	records []byte
-}
-
-// A Batch is messages from a relay to one subscriber.
+// A Message goes from a relay to a subscriber.
 //
 // A relay serves each room on one lane, which is one of its loops. Lanes share
 // the connection and tick apart, so a busy one holds back only its own rooms.
-type Batch []byte
-
-func (b *Batch) add(m message) {
-	h := le.AppendUint16(append(*b, m.kind), uint16(len(m.records)))
-	h = le.AppendUint32(le.AppendUint32(h, m.id), m.small)
-	*b = append(le.AppendUint64(h, m.large), m.records...)
+type Message struct {
+	Kind Kind
+	Lane uint8
+	ID   uint32
+	UpTo clock.Time
+	Run  Run
 }
 
-// Run adds packets, at most MaxRun bytes of them, for subscription id.
-func (b *Batch) Run(id uint32, r Run) {
-	m := message{kindRun, id, uint32(r.Speaker), uint64(r.Stream), r.Records}
-	if r.Replay {
-		m.kind = kindReplay
+// Append appends the message to b.
+func (m Message) Append(b []byte) []byte {
+	kind, value := byte(m.Kind), uint64(m.Run.Stream)
+	if m.Run.Replay {
+		kind |= replayBit
 	}
-	b.add(m)
+	if m.Kind == Tick {
+		value = uint64(m.UpTo)
+	}
+	b = le.AppendUint16(append(b, kind, m.Lane), uint16(len(m.Run.Records)))
+	b = le.AppendUint32(le.AppendUint32(b, m.ID), uint32(m.Run.Speaker))
+	return append(le.AppendUint64(b, value), m.Run.Records...)
 }
 
-// Current says that the replay for id is over, and that lane's ticks cover it from now on.
-func (b *Batch) Current(id uint32, lane int) {
-	b.add(message{kind: kindCurrent, id: id, small: uint32(lane)})
-}
-
-// Unknown ends subscription id because the relay does not carry its room, or not
-// yet. The client asks again.
-func (b *Batch) Unknown(id uint32) { b.add(message{kind: kindUnknown, id: id}) }
-
-// Tick says that all the packets that lane had at time upTo have been sent.
-func (b *Batch) Tick(lane int, upTo clock.Time) {
-	b.add(message{kind: kindTick, small: uint32(lane), large: uint64(upTo)})
-}
-
-var errMessage = errors.New("the relay sent a message that this version does not know")
-
-// read sets m from the message that opens b and returns its size, or 0 if b does
-// not hold all of it yet.
-func (m *message) read(b []byte) (int, error) {
+// Read sets m from the message that opens b and returns its size, or 0 if b does
+// not hold all of it yet. A run's records are not copied.
+func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < messageHeader {
 		return 0, nil
 	}
-	size := messageHeader + int(le.Uint16(b[1:]))
+	size := messageHeader + int(le.Uint16(b[2:]))
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = message{b[0], le.Uint32(b[3:]), le.Uint32(b[7:]), le.Uint64(b[11:]), b[messageHeader:size]}
-	namesLane := m.kind == kindCurrent || m.kind == kindTick
-	if m.kind < kindRun || m.kind > kindTick || namesLane && m.small >= MaxLanes {
-		return 0, errMessage
+	*m = Message{Kind: Kind(b[0] &^ replayBit), Lane: b[1], ID: le.Uint32(b[4:])}
+	switch value := le.Uint64(b[12:]); m.Kind {
+	case Packets:
+		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[messageHeader:size]}
+	case Tick:
+		m.UpTo = clock.Time(value)
+	case Current, Unknown:
+	default:
+		return 0, fmt.Errorf("the relay sent a message of unknown kind %d", m.Kind)
 	}
 	return size, nil
 }

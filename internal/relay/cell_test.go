@@ -1,0 +1,441 @@
+package relay
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// This file runs two cores, their speakers and their subscribers in virtual time.
+
+const (
+	testRoom room.ID = "room"
+	epoch            = clock.Time(1_800_000_000e9)
+	ms               = time.Millisecond
+
+	primary, standby = 0, 1
+)
+
+var relayNames = []string{"primary", "standby"}
+
+type cell struct {
+	testing.TB
+	now    clock.Time
+	random *rand.Rand
+	events map[clock.Time][]func()
+	seats  room.Seats
+	relays [2]*testRelay
+	guests []*guest
+}
+
+func newCell(t testing.TB) *cell {
+	c := &cell{TB: t, now: epoch, random: rand.New(rand.NewPCG(1, 2)), events: map[clock.Time][]func(){}}
+	for i := range c.relays {
+		r := &testRelay{cell: c, ends: map[netip.AddrPort]*end{}}
+		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
+		c.relays[i] = r
+	}
+	return c
+}
+
+func (c *cell) after(d time.Duration, f func()) {
+	at := c.now.Add(d.Truncate(ms) + ms)
+	c.events[at] = append(c.events[at], f)
+}
+
+func (c *cell) run(d time.Duration) {
+	for end := c.now.Add(d); c.now < end; {
+		c.now = c.now.Add(ms)
+		for _, f := range c.events[c.now] {
+			f()
+		}
+		delete(c.events, c.now)
+		for _, g := range c.guests {
+			g.step()
+		}
+		for _, r := range c.relays {
+			if !r.dead && c.now.Sub(epoch)%stepEvery == 0 {
+				r.core.step(c.now)
+			}
+		}
+	}
+}
+
+func (c *cell) change(op room.Op, who room.Speaker) room.Event {
+	seats, event, err := c.seats.Apply(room.Change{Op: op, Speaker: who, By: room.Host})
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.seats = seats
+	for i, r := range c.relays {
+		r.core.carry(charge{room: testRoom, seats: seats.Seat, primary: i == primary, peer: relayNames[1-i]})
+	}
+	return event
+}
+
+// A testRelay is a driver.
+type testRelay struct {
+	cell   *cell
+	core   *core
+	ends   map[netip.AddrPort]*end
+	dead   bool
+	writes int
+}
+
+func (r *testRelay) write(datagrams []rtc.Datagram) {
+	r.writes += len(datagrams)
+	for _, d := range datagrams {
+		size := d.Segment
+		if size == 0 {
+			size = len(d.Data)
+		}
+		for data := range slices.Chunk(d.Data, size) {
+			if e := r.ends[d.Addr]; e != nil {
+				e.guest.down.carry(r.cell, data, e.receive)
+			}
+		}
+	}
+}
+
+func (r *testRelay) accept(*conn) handshake { panic("test guests are given their keys") }
+
+func (r *testRelay) follow(peer string, id room.ID, since clock.Time) link {
+	t := r.cell.relays[slices.Index(relayNames, peer)].tap(trunk.Peer, since)
+	t.deliver = func(run trunk.Run) { r.core.receiveRun(r.cell.now, id, run) }
+	return t
+}
+
+// A tap is a subscriber with one subscription.
+type tap struct {
+	relay      *testRelay
+	subscriber *subscriber
+	deliver    func(trunk.Run)
+	stalled    bool
+	current    bool
+	upTo       clock.Time
+	got        []tapped
+}
+
+type tapped struct {
+	stamp
+	capture clock.Time
+}
+
+func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
+	t := &tap{relay: r}
+	t.subscriber = newSubscriber(t)
+	t.deliver = func(run trunk.Run) {
+		for p := range run.Packets() {
+			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture})
+		}
+	}
+	r.core.attach(t.subscriber)
+	t.ask(trunk.Request{Verb: trunk.Subscribe, Room: testRoom, Scope: scope, Since: since})
+	return t
+}
+
+func (t *tap) ask(r trunk.Request) {
+	t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, r) })
+}
+
+func (t *tap) UpTo() clock.Time               { return t.upTo }
+func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
+func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
+
+func (t *tap) backlog() int {
+	if t.stalled {
+		return maxBacklog
+	}
+	return 0
+}
+
+func (t *tap) send(batch []byte) []byte {
+	t.relay.cell.after(0, func() {
+		for m := new(trunk.Message); len(batch) > 0; {
+			size, _ := m.Read(batch)
+			switch batch = batch[size:]; {
+			case m.Kind == trunk.Packets:
+				t.deliver(m.Run)
+			case m.Kind == trunk.Tick && t.current:
+				t.upTo = m.UpTo
+			default:
+				t.current = t.current || m.Kind == trunk.Current
+			}
+		}
+	})
+	return nil
+}
+
+// A wire is one direction of a guest's link.
+type wire struct {
+	delay, jitter time.Duration
+	loss          float64
+	kbps          int // behind a queue of 200 ms
+	free          clock.Time
+}
+
+var (
+	clean = wire{delay: 40 * ms}
+	lossy = wire{delay: 40 * ms, jitter: 20 * ms, loss: 0.05}
+)
+
+func (w *wire) carry(c *cell, data []byte, arrive func([]byte)) {
+	queue := max(0, w.free.Sub(c.now))
+	if c.random.Float64() < w.loss || queue > 200*ms {
+		return
+	}
+	if w.kbps > 0 {
+		w.free = c.now.Add(queue + time.Duration(len(data))*8*ms/time.Duration(w.kbps))
+	}
+	data = slices.Clone(data)
+	c.after(queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
+}
+
+// A stamp opens every payload of a test guest.
+type stamp struct {
+	NAL         uint8
+	Video       bool
+	Part, Parts uint8
+	Speaker     room.Speaker
+	Frame       uint32
+	Captured    clock.Time
+}
+
+const nalKey, nalDelta = 7, 1
+
+func readStamp(payload []byte) (s stamp) {
+	_, _ = binary.Decode(payload, binary.BigEndian, &s)
+	return s
+}
+
+type frameID struct {
+	speaker room.Speaker
+	video   bool
+	number  uint32
+}
+
+// A guest sends frames of uneven sizes, and notes what it gets.
+type guest struct {
+	cell     *cell
+	id       room.Speaker
+	up, down wire
+	ends     [2]*end
+	active   *end
+	phase    time.Duration
+
+	silent      bool
+	keyEvery    uint32 // frames; 0 for only on request, like a browser
+	keyWanted   bool
+	frames      [rtc.Kinds]uint32
+	captured    map[frameID]clock.Time
+	keyRequests []clock.Time
+
+	parts map[frameID]uint8
+	whole map[frameID]clock.Time
+}
+
+// An end is the guest's end of one connection.
+type end struct {
+	guest       *guest
+	relay       *testRelay
+	addr        netip.AddrPort
+	credentials rtc.Credentials
+	cipher      *rtc.Cipher
+	seq         [rtc.Kinds]rtc.Seq
+	sent        map[rtc.Header][]byte // by SSRC and Seq
+	seen        map[rtc.Header][]byte
+	receivers   [room.Slots * rtc.Kinds]*rtc.Receiver
+	got         [room.Slots * rtc.Kinds][]rtc.Packet
+}
+
+// join seats a new guest, connected to both relays and sending to the primary.
+func (c *cell) join(link wire) *guest {
+	g := &guest{
+		cell: c, id: room.Host, up: link, down: link, keyEvery: 30, phase: time.Duration(c.random.IntN(66)) * ms,
+		captured: map[frameID]clock.Time{}, parts: map[frameID]uint8{}, whole: map[frameID]clock.Time{},
+	}
+	if len(c.guests) > 0 {
+		g.id = c.change(room.Invite, 0).Speaker
+	}
+	c.change(room.Join, g.id)
+	offer := &rtc.Offer{Formats: rtc.SpeakerFormats, Slots: [rtc.Kinds]int{room.Slots, room.Slots}}
+	for i, r := range c.relays {
+		e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
+		e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
+		if err := r.core.admit(c.now, testRoom, g.id, offer, e.credentials); err != nil {
+			c.Fatal(err)
+		}
+		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(i)})
+		conn := r.core.byUfrag[e.credentials.Ufrag]
+		g.ends[i], e.cipher, conn.greeted = e, client, c.now.Add(-2*link.delay)
+		e.rebind()
+		r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
+		r.core.secure(c.now, conn, server)
+	}
+	c.after(link.delay, func() { g.move(primary) })
+	c.guests = append(c.guests, g)
+	return g
+}
+
+func (g *guest) move(to int) { g.active, g.keyWanted = g.ends[to], true }
+
+func (e *end) check() []byte { return rtc.Check(e.credentials, e.credentials, rtc.Transaction{}) }
+
+func (e *end) rebind() {
+	delete(e.relay.ends, e.addr)
+	e.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(e.guest.id)}), e.addr.Port()+1)
+	e.relay.ends[e.addr] = e
+}
+
+func (e *end) send(data []byte) {
+	c, from := e.guest.cell, e.addr
+	e.guest.up.carry(c, data, func(b []byte) {
+		if !e.relay.dead {
+			e.relay.core.receive(c.now, rtc.Datagram{Addr: from, Data: b})
+		}
+	})
+}
+
+func (e *end) sendRTCP(b []byte) {
+	if len(b) > 0 {
+		e.send(e.cipher.SealRTCP(nil, b))
+	}
+}
+
+func (g *guest) step() {
+	age := g.cell.now.Sub(epoch) + g.phase
+	if g.active != nil && age%(20*ms) == 0 && !g.silent {
+		g.sendFrame(rtc.Audio, nalDelta, 160)
+	}
+	if g.active != nil && age%(66*ms) == 0 {
+		nal, size := uint8(nalDelta), 1400+g.cell.random.IntN(900)
+		if g.keyWanted || g.keyEvery > 0 && g.frames[rtc.Video]%g.keyEvery == 0 {
+			nal, size, g.keyWanted = nalKey, 4*size, false
+		}
+		g.sendFrame(rtc.Video, nal, size)
+	}
+	for _, e := range g.ends {
+		if age%(2*time.Second) == 0 {
+			e.send(e.check())
+		}
+		for _, r := range e.receivers {
+			if r != nil {
+				e.sendRTCP(rtc.AppendNack(nil, rtc.AudioSSRC, r.SSRC(), r.Missing(g.cell.now, 2*g.up.delay+g.up.jitter, nil)))
+			}
+		}
+	}
+}
+
+func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
+	e, now, parts := g.active, g.cell.now, 1+size/rtc.MaxPayload
+	s := stamp{NAL: nal, Video: kind == rtc.Video, Parts: uint8(parts), Speaker: g.id, Frame: g.frames[kind], Captured: now}
+	g.captured[frameID{g.id, s.Video, s.Frame}] = now
+	g.frames[kind]++
+	for ; s.Part < s.Parts; s.Part, s.NAL = s.Part+1, nalDelta {
+		payload := make([]byte, size/parts)
+		_, _ = binary.Encode(payload, binary.BigEndian, s)
+		key := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind]}
+		h := key
+		h.Time, h.Type, h.Marker = uint32(timeToTicks(kind, now)), rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
+		e.sent[key] = e.cipher.SealRTP(nil, h, payload, 0)
+		e.send(e.sent[key])
+		e.seq[kind]++
+	}
+}
+
+func (e *end) receiver(ssrc uint32) (*rtc.Receiver, int) {
+	slot, kind, _ := rtc.SlotOf(ssrc)
+	i := slot*rtc.Kinds + int(kind)
+	if e.receivers[i] == nil {
+		e.receivers[i] = rtc.NewReceiver(kind, rtc.SpeakerFormats)
+	}
+	return e.receivers[i], i
+}
+
+func (e *end) receive(data []byte) {
+	switch rtc.Classify(data) {
+	case rtc.RTP:
+		e.receiveMedia(data)
+	case rtc.RTCP:
+		e.receiveFeedback(data)
+	default:
+	}
+}
+
+func (e *end) receiveMedia(data []byte) {
+	g, sealed := e.guest, slices.Clone(data)
+	p, ok := e.cipher.OpenRTP(data)
+	key := rtc.Header{SSRC: p.SSRC, Seq: p.Seq}
+	if before := e.seen[key]; !ok || before != nil && !bytes.Equal(before, sealed) {
+		g.cell.Fatalf("packet %d of SSRC %x does not open, or its nonce was used for other bytes", p.Seq, p.SSRC)
+	}
+	e.seen[key] = sealed
+	r, i := e.receiver(p.SSRC)
+	r.Receive(g.cell.now, p, func(p rtc.Packet) {
+		e.got[i] = append(e.got[i], p)
+		s := readStamp(p.Payload)
+		id := frameID{s.Speaker, s.Video, s.Frame}
+		if g.parts[id] |= 1 << s.Part; g.parts[id] == 1<<s.Parts-1 && g.whole[id] == 0 {
+			g.whole[id] = g.cell.now
+		}
+	})
+}
+
+func (e *end) receiveFeedback(data []byte) {
+	g := e.guest
+	messages, _ := e.cipher.OpenRTCP(data)
+	for m := range rtc.Messages(messages) {
+		switch {
+		case m.Type == rtc.KeyframeRequest:
+			g.keyWanted, g.keyRequests = true, append(g.keyRequests, g.cell.now)
+		case m.Type == rtc.Nack:
+			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
+			if packet := e.sent[key]; packet != nil {
+				e.send(packet)
+			}
+		case m.Type == rtc.SenderReport && m.SSRC == rtc.SlotSSRC(0, rtc.Audio):
+			r, _ := e.receiver(m.SSRC)
+			r.NoteReport(g.cell.now, m)
+			e.sendRTCP(rtc.AppendReceiverReport(nil, rtc.AudioSSRC, r.Report(g.cell.now)))
+		}
+	}
+}
+
+// share returns how much of what a speaker captured in a span reached g within a delay.
+func (g *guest) share(from *guest, video bool, since, until clock.Time, within time.Duration) float64 {
+	var all, good float64
+	for id, captured := range from.captured {
+		if id.video == video && captured >= since && captured < until {
+			all++
+			if at := g.whole[id]; at != 0 && at.Sub(captured) <= within {
+				good++
+			}
+		}
+	}
+	return good / all
+}
+
+// expectAll runs on, and fails unless the guests got all of each other since a time.
+func (c *cell) expectAll(since clock.Time, within time.Duration, guests ...*guest) {
+	c.Helper()
+	until := c.now
+	c.run(within)
+	for _, to := range guests {
+		for _, from := range guests {
+			for _, video := range []bool{false, true} {
+				if share := to.share(from, video, since, until, within); to != from && !(share == 1) {
+					c.Errorf("speaker %d got %.1f%% of speaker %d (video: %v) within %v", to.id, 100*share, from.id, video, within)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,409 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// start returns a cell whose guests have been talking for two seconds.
+func start(t testing.TB, links ...wire) (*cell, []*guest) {
+	c := newCell(t)
+	for _, link := range links {
+		c.join(link)
+	}
+	c.run(2 * time.Second)
+	return c, slices.Clone(c.guests)
+}
+
+func TestEveryoneGetsEveryoneElse(t *testing.T) {
+	for name, test := range map[string]struct {
+		link   wire
+		within time.Duration
+	}{"clean": {clean, 125 * ms}, "lossy": {lossy, 700 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			c, guests := start(t, test.link, test.link, test.link, test.link)
+			since := c.now
+			c.run(10 * time.Second)
+			c.expectAll(since, test.within, guests...)
+			if n := c.relays[standby].core.counts[countForwarded]; n > 0 {
+				t.Errorf("the idle standby forwarded %d packets", n)
+			}
+		})
+	}
+}
+
+func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.change(room.Kick, guests[1].id)
+	c.run(time.Second)
+	next := c.join(clean)
+	c.run(time.Second)
+
+	for kind, packets := range guests[0].ends[primary].got[:rtc.Kinds] {
+		slices.SortFunc(packets, func(a, b rtc.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
+		for i, p := range packets[1:] {
+			before, s := packets[i], readStamp(p.Payload)
+			was := readStamp(before.Payload)
+			stepped := ticksToTime(rtc.Kind(kind), int64(int32(p.Time-before.Time)))
+			if p.Seq != before.Seq+1 || time.Duration(stepped-(s.Captured-was.Captured)).Abs() > 50*ms || stepped < 0 {
+				t.Fatalf("kind %d: %+v follows %+v", kind, p.Header, before.Header)
+			}
+			if s.Video && s.Speaker != was.Speaker && s.NAL != nalKey {
+				t.Fatal("the new speaker's picture does not open on a keyframe")
+			}
+		}
+		if last := readStamp(packets[len(packets)-1].Payload); last.Speaker != next.id {
+			t.Errorf("kind %d ends with speaker %d", kind, last.Speaker)
+		}
+	}
+}
+
+func TestTheRelayEnforcesSeats(t *testing.T) {
+	for _, op := range []room.Op{room.Mute, room.Kick, room.Leave} {
+		t.Run(string(op), func(t *testing.T) {
+			c, guests := start(t, clean, clean, clean)
+			guests[2].move(standby)
+			c.run(time.Second)
+			stubborn, at := guests[1], c.now
+			c.change(op, stubborn.id)
+			late := c.relays[standby].tap(trunk.Everything, epoch)
+			c.run(2 * time.Second)
+
+			for _, g := range guests {
+				if g.share(stubborn, false, at, c.now, time.Hour)+g.share(stubborn, true, at, c.now, time.Hour) != 0 {
+					t.Errorf("speaker %d still gets them", g.id)
+				}
+			}
+			if len(late.got) == 0 || slices.ContainsFunc(late.got, func(p tapped) bool { return p.Speaker == stubborn.id }) {
+				t.Error("a replay is empty, or still holds them")
+			}
+		})
+	}
+}
+
+func TestAnUnmutedBrowserIsAskedForAKeyframe(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	guests[1].keyEvery = 0
+	c.change(room.Mute, guests[1].id)
+	c.run(time.Second)
+	c.change(room.Unmute, guests[1].id)
+	since := c.now.Add(600 * ms)
+	c.run(3 * time.Second)
+	c.expectAll(since, 125*ms, guests...)
+	if n := len(guests[1].keyRequests); n != 1 {
+		t.Errorf("they were asked %d times", n)
+	}
+}
+
+func TestOffersNeedASeat(t *testing.T) {
+	c, _ := start(t, clean)
+	admit := func(id room.ID, who room.Speaker) error {
+		return c.relays[primary].core.admit(c.now, id, who, &rtc.Offer{}, rtc.NewCredentials())
+	}
+	if !errors.Is(admit("other", room.Host), trunk.ErrNotHere) || !errors.Is(admit(testRoom, 2), trunk.ErrNotSeated) ||
+		!errors.Is(admit(testRoom, room.Nobody), trunk.ErrNotSeated) || admit(testRoom, room.Host) != nil {
+		t.Error("an offer got the wrong answer")
+	}
+}
+
+func TestANewListenerStartsFromTheHeldKeyframe(t *testing.T) {
+	c, guests := start(t, clean)
+	guests[0].keyEvery = 0
+	c.run(time.Second)
+	late, since := c.join(clean), c.now.Add(400*ms)
+	c.run(time.Second)
+	c.expectAll(since, 125*ms, guests[0], late)
+	if n := len(guests[0].keyRequests); n != 0 {
+		t.Errorf("the first speaker was asked for %d keyframes", n)
+	}
+
+	c.run(10 * time.Second) // by when the keyframe is too old
+	later, since := c.join(clean), c.now.Add(400*ms)
+	c.run(time.Second)
+	c.expectAll(since, 125*ms, guests[0], late, later)
+	if n := len(guests[0].keyRequests); n != 1 {
+		t.Errorf("the first speaker was asked for %d keyframes, want 1", n)
+	}
+}
+
+func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	guests[0].keyEvery = 0
+	guests[2].move(standby)
+	mixer, since := c.relays[standby].tap(trunk.Everything, c.now), c.now
+	for range 200 {
+		for _, g := range guests[1:] {
+			g.active.sendRTCP(rtc.AppendKeyframeRequest(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
+		}
+		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].picture.id)
+		c.run(50 * ms)
+	}
+	asked := guests[0].keyRequests
+	if len(asked) < 5 {
+		t.Fatalf("only %d requests reached the speaker", len(asked))
+	}
+	for i := range asked[2:] {
+		if span := asked[i+2].Sub(asked[i]); span < 3*time.Second {
+			t.Fatalf("three requests came within %v", span)
+		}
+	}
+	c.expectAll(since, 300*ms, guests...)
+}
+
+func TestMovingBetweenRelaysLosesNothing(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	since := c.now
+	taps := []*tap{c.relays[primary].tap(trunk.Local, since), c.relays[standby].tap(trunk.Local, since)}
+	for _, to := range []int{standby, primary} {
+		for _, g := range guests {
+			g.move(to)
+			c.run(1500 * ms)
+		}
+	}
+	until := c.now
+	c.expectAll(since, 200*ms, guests...)
+	expectTapped(c, slices.Concat(taps[0].got, taps[1].got), since, until, 10*ms, guests...)
+
+	c.run(peerLinger + standbyLife)
+	if s := c.relays[standby].core.stages[0]; s.link != nil || s.seats[0].conn.listening {
+		t.Error("the standby has not gone idle again")
+	}
+}
+
+func TestTheStandbyTakesOver(t *testing.T) {
+	c, guests := start(t, lossy, lossy, lossy)
+	c.relays[primary].dead = true
+	c.run(300 * ms)
+	for _, g := range guests {
+		g.move(standby)
+		c.run(30 * ms)
+	}
+	since := c.now.Add(100 * ms)
+	c.run(3 * time.Second)
+	c.expectAll(since, 700*ms, guests...)
+}
+
+func TestASpeakerComesBack(t *testing.T) {
+	for name, trouble := range map[string]func(*cell, *guest){
+		"from a new address": func(_ *cell, g *guest) {
+			g.active.rebind()
+			g.active.send(g.active.check())
+		},
+		"after an outage": func(c *cell, g *guest) {
+			g.up.loss, g.down.loss = 1, 1
+			c.run(6 * time.Second)
+			g.up.loss, g.down.loss = 0, 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, guests := start(t, clean, clean)
+			guests[1].keyEvery = 0
+			trouble(c, guests[1])
+			since := c.now.Add(1200 * ms)
+			c.run(3 * time.Second)
+			c.expectAll(since, 125*ms, guests...)
+		})
+	}
+}
+
+func TestAListenerAlwaysHearsFromUs(t *testing.T) {
+	c, guests := start(t, clean)
+	conn := c.relays[primary].core.stages[0].seats[0].conn
+	for range 1000 {
+		if c.run(ms); c.now.Sub(conn.reports.anything) > 2*idleTick {
+			t.Fatalf("speaker %d has been sent nothing for %v", guests[0].id, c.now.Sub(conn.reports.anything))
+		}
+	}
+}
+
+// expectTapped fails unless got holds every frame of a span, each stamped with
+// about its true capture time.
+func expectTapped(c *cell, got []tapped, since, until clock.Time, tolerance time.Duration, guests ...*guest) {
+	c.Helper()
+	parts := map[frameID]uint8{}
+	whole := map[frameID]bool{}
+	for _, p := range got {
+		id := frameID{p.Speaker, p.Video, p.Frame}
+		parts[id] |= 1 << p.Part
+		whole[id] = parts[id] == 1<<p.Parts-1
+		if miss := p.capture.Sub(p.Captured); miss.Abs() > tolerance {
+			c.Fatalf("%+v is stamped %v from its capture", id, miss)
+		}
+	}
+	for _, g := range guests {
+		for id, captured := range g.captured {
+			if captured >= since && captured < until && !whole[id] {
+				c.Fatalf("the subscriber lacks %+v, captured at %v", id, captured.Sub(epoch))
+			}
+		}
+	}
+}
+
+func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	guests[1].move(standby)
+	for range 8 {
+		c.run(1300 * ms)
+		since, until := c.now.Add(-replayTime), c.now.Add(-50*ms)
+		mixer := c.relays[primary].tap(trunk.Everything, since)
+		for mixer.upTo == 0 {
+			c.run(ms)
+		}
+		expectTapped(c, mixer.got, since, until, 10*ms, guests...)
+		for _, g := range guests {
+			first := mixer.got[slices.IndexFunc(mixer.got, func(p tapped) bool { return p.Video && p.Speaker == g.id })]
+			if first.NAL != nalKey || since.Sub(first.Captured) > 2100*ms {
+				t.Fatalf("the replay since %v opens with %+v", since, first)
+			}
+		}
+		mixer.Close()
+	}
+	if pages := len(c.relays[primary].core.stages[0].seats[0].picture.history.pages); pages*pageSize > 300<<10 {
+		t.Errorf("a history has grown to %d pages", pages)
+	}
+}
+
+func TestAStalledSubscriberCatchesUp(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	mixer, since := c.relays[primary].tap(trunk.Local, c.now), c.now
+	c.run(200 * ms)
+	mixer.stalled = true
+	if c.run(3 * time.Second); c.now.Sub(mixer.upTo) < 3*time.Second {
+		t.Error("it was told of progress that it has not been sent")
+	}
+	mixer.stalled = false
+	c.expectAll(since, 125*ms, guests...)
+	expectTapped(c, mixer.got, since, mixer.upTo.Add(-50*ms), 10*ms, guests...)
+}
+
+func TestCaptureTimesAreRightFromTheFirstPacket(t *testing.T) {
+	for name, test := range map[string]struct {
+		link      wire
+		tolerance time.Duration
+	}{"good": {lossy, 25 * ms}, "long": {wire{delay: 900 * ms, jitter: 200 * ms}, 200 * ms}} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := start(t, clean)
+			mixer := c.relays[primary].tap(trunk.Local, c.now)
+			g, since := c.join(test.link), c.now
+			c.run(8 * time.Second)
+			expectTapped(c, mixer.got, since.Add(2*test.link.delay+test.link.jitter), c.now.Add(-3*time.Second), test.tolerance, g)
+		})
+	}
+}
+
+func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
+	c, guests := start(t, clean, clean, clean, clean, clean)
+	listener, talker := guests[0], guests[3]
+	for _, g := range guests {
+		g.silent = g != talker
+	}
+	listener.down.kbps = 450
+	c.run(25 * time.Second)
+	since := c.now
+	c.run(10 * time.Second)
+	until := c.now
+	c.run(time.Second)
+	sound, picture := listener.share(talker, false, since, until, time.Second), listener.share(talker, true, since, until, time.Second)
+	if sound < 0.95 || picture < 0.7 {
+		t.Errorf("the listener got %.0f%% of the talker's sound and %.0f%% of their picture", 100*sound, 100*picture)
+	}
+
+	listener.down.kbps = 0
+	for _, g := range guests {
+		g.silent = false
+	}
+	c.run(maxCalm + 15*time.Second)
+	c.expectAll(c.now.Add(-time.Second), 125*ms, guests...)
+}
+
+func TestRandomLossIsNotTakenForCongestion(t *testing.T) {
+	c, _ := start(t, wire{delay: 80 * ms, jitter: 60 * ms, loss: 0.15}, clean, clean)
+	if c.run(20 * time.Second); c.relays[primary].core.counts[countNarrowed] > 0 {
+		t.Error("pictures were cut down")
+	}
+}
+
+func TestAFloodIsHeldToItsShare(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	flooder, counts, since := guests[2], &c.relays[primary].core.counts, c.now
+	clear(counts[:])
+	for range 600 {
+		flooder.sendFrame(rtc.Video, nalKey, 8000)
+		got := flooder.active.got[rtc.Video]
+		for _, p := range got[len(got)-5:] {
+			flooder.active.sendRTCP(rtc.AppendNack(nil, rtc.AudioSSRC, p.SSRC, []rtc.Seq{p.Seq}))
+		}
+		c.run(5 * ms)
+	}
+	c.expectAll(since, 125*ms, guests[:2]...)
+	// Three honest speakers make about 1,500 in this time, and the flood 8,400 more.
+	if counts[countForwarded] > 3000 || counts[countResent] > 400 || counts[countFlood] == 0 {
+		t.Errorf("forwarded %d packets, resent %d and dropped %d", counts[countForwarded], counts[countResent], counts[countFlood])
+	}
+}
+
+func TestADroppedRoomLeavesNothingBehind(t *testing.T) {
+	c, _ := start(t, clean, clean)
+	core, mixer := c.relays[primary].core, c.relays[primary].tap(trunk.Local, c.now)
+	c.run(100 * ms)
+	core.drop(testRoom)
+	c.run(100 * ms)
+	if n := len(core.stages) + len(core.byAddr) + len(core.byUfrag) + core.pending + len(mixer.subscriber.byID); n != 0 {
+		t.Errorf("%d things are left", n)
+	}
+}
+
+func TestForwardingAllocatesNothing(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	c.run(2 * replayTime)
+	core, from := c.relays[primary].core, guests[0].active
+	core.outbox.write, core.subscribers = func([]rtc.Datagram) {}, nil
+	h := rtc.Header{SSRC: rtc.VideoSSRC, Type: rtc.SpeakerFormats.Media[rtc.Video], Seq: from.seq[rtc.Video], Marker: true}
+	payload, datagram := make([]byte, 1000), make([]byte, 0, rtc.MaxDatagram)
+	payload[0] = nalKey
+	clear(core.counts[:])
+	allocations := testing.AllocsPerRun(1, func() {
+		for range 50 {
+			c.now, h.Seq, h.Time = c.now.Add(40*ms), h.Seq+1, h.Time+3600
+			core.receive(c.now, rtc.Datagram{Addr: from.addr, Data: from.cipher.SealRTP(datagram, h, payload, 0)})
+			core.step(c.now)
+			payload[0] = nalDelta
+		}
+	})
+	if allocations > 0 || core.counts[countForwarded] < 150 {
+		t.Errorf("%v allocations, for %d packets", allocations, core.counts[countForwarded])
+	}
+}
+
+// FuzzSpeaker sends any bytes as they are, and as the RTP and RTCP of a seated speaker.
+func FuzzSpeaker(f *testing.F) {
+	f.Add(rtc.AppendNack(nil, 1, rtc.SlotSSRC(0, rtc.Video), []rtc.Seq{1, 3}), uint16(1), uint32(0), uint8(96))
+	f.Add(rtc.AppendSenderReport(nil, rtc.VideoSSRC, rtc.Reading{NTP: 1}), uint16(30000), uint32(1<<31), uint8(0))
+	f.Fuzz(func(t *testing.T, b []byte, skip uint16, time uint32, format uint8) {
+		c := newCell(t)
+		host, e := c.join(clean), c.join(clean).ends[primary]
+		c.run(300 * ms)
+		e.relay.core.receive(c.now, rtc.Datagram{Addr: netip.AddrPort{}, Data: slices.Clone(b)})
+		if len(b) >= 8 {
+			e.sendRTCP(b)
+		}
+		for kind := range rtc.Kind(rtc.Kinds) {
+			h := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind] + rtc.Seq(skip), Time: time, Type: format & 0x7f, Marker: format > 0x7f}
+			e.send(e.cipher.SealRTP(nil, h, b, 0))
+		}
+		since := c.now
+		c.run(400 * ms)
+		if e.guest.share(host, true, since, since.Add(200*ms), 200*ms) != 1 {
+			t.Error("the host is no longer forwarded")
+		}
+	})
+}

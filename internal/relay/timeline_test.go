@@ -1,0 +1,123 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A moment is a sender and its link at one instant. A trouble changes it.
+type moment struct {
+	age  time.Duration
+	kind rtc.Kind
+
+	media    time.Duration // what the RTP clock reads
+	reported time.Duration // what a sender report gives for that
+	delay    time.Duration // from capture to arrival, before jitter
+	queue    time.Duration // as the round trip shows it
+	silent   bool
+	noReport bool
+}
+
+func (m *moment) from(s time.Duration) bool { return m.age >= s*time.Second }
+
+func (m *moment) during(from, to time.Duration) bool { return m.from(from) && !m.from(to) }
+
+// when returns d if cond holds.
+func when(cond bool, d time.Duration) time.Duration {
+	if cond {
+		return d
+	}
+	return 0
+}
+
+func TestCaptureTimesSurvive(t *testing.T) {
+	const flight, jitter, s = 40 * ms, 20 * ms, time.Second
+	for name, test := range map[string]struct {
+		trouble func(*moment)
+		length  time.Duration // 30 s by default
+		excused time.Duration // after the trouble starts at 10 s
+		within  time.Duration // by default half the jitter
+	}{
+		"a clock that is 90 s wrong": {trouble: func(m *moment) { m.reported -= 90 * s }},
+		"an hour 500 ppm fast":       {length: time.Hour, trouble: func(m *moment) { m.media += m.age / 2000; m.reported += m.age / 2000 }},
+		"an hour 500 ppm slow":       {length: time.Hour, trouble: func(m *moment) { m.media -= m.age / 2000; m.reported -= m.age / 2000 }},
+		"a sound card that drifts from the camera": {length: time.Hour, trouble: func(m *moment) {
+			m.media += when(m.kind == rtc.Audio, m.age/2000)
+		}},
+		"a step of the sender's wall clock": {trouble: func(m *moment) { m.reported += when(m.from(10), -time.Hour) }},
+		"a step of the timestamps forward":  {within: jitter, trouble: func(m *moment) { m.media += when(m.from(10), time.Minute) }},
+		"a step of the timestamps backward": {excused: 2 * s, trouble: func(m *moment) { m.media -= when(m.from(10), time.Minute) }},
+		"timestamps that wrap": {trouble: func(m *moment) {
+			m.media += time.Duration(ticksToTime(m.kind, 1<<32)) - 10*s
+		}},
+		"no reports": {trouble: func(m *moment) { m.noReport = true }},
+		"reports 2 s ahead of the media (livekit#1740)": {trouble: func(m *moment) { m.reported += when(m.kind == rtc.Video, 2*s) }},
+		"reports that make no sense":                    {trouble: func(m *moment) { m.reported = m.age * m.age % time.Hour * time.Duration(m.kind+1) }},
+		"a slow encoder, which only reports can show": {excused: 3 * s, trouble: func(m *moment) {
+			m.delay += when(m.kind == rtc.Video && m.from(10), 90*ms)
+		}},
+		"a capture stall with continuous timestamps (bigbluebutton#25259)": {excused: 5 * s, trouble: func(m *moment) {
+			m.silent = m.kind == rtc.Audio && m.during(10, 13)
+			m.media -= when(m.kind == rtc.Audio && m.from(13), 3*s)
+		}},
+		"a long mute of a drifting sender (membrane_core#1034)": {length: 11 * time.Minute, within: jitter, trouble: func(m *moment) {
+			m.silent, m.media, m.reported = m.during(10, 600), m.media-m.age/2000, m.reported-m.age/2000
+		}},
+		"sound in rare spurts":     {length: 5 * time.Minute, trouble: func(m *moment) { m.silent = m.kind == rtc.Audio && m.age%(40*s) > s }},
+		"a track that starts late": {within: jitter, trouble: func(m *moment) { m.silent = m.kind == rtc.Audio && !m.from(20) }},
+		"a link that holds everything for 3 s": {trouble: func(m *moment) {
+			m.delay += when(m.during(10, 13), 13*s-m.age)
+		}},
+		"a standing queue (obs-studio#3863)": {within: tripJitter + jitter, trouble: func(m *moment) {
+			m.delay += when(m.from(10), 700*ms)
+			m.queue = when(m.from(11), 700*ms-tripJitter)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			random, line := rand.New(rand.NewPCG(1, 2)), timeline{flight: flight}
+			var seq [rtc.Kinds]rtc.Seq
+			var now clock.Time
+			for age := time.Duration(0); age < max(test.length, 30*s); age += 20 * ms {
+				for kind, every := range [rtc.Kinds]time.Duration{20 * ms, 60 * ms} {
+					m := moment{age: age, kind: rtc.Kind(kind), media: time.Hour + age, reported: age, delay: flight}
+					if test.trouble(&m); m.silent || age%every != 0 {
+						continue
+					}
+					seq[kind]++
+					h := rtc.Header{Seq: seq[kind], Time: uint32(timeToTicks(m.kind, clock.Time(m.media)))}
+					if !m.noReport && age%(6*s/5) == 0 {
+						line.tracks[kind].report = rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time}
+					}
+					now, line.queue = epoch.Add(age+m.delay+time.Duration(random.Int64N(int64(jitter)))), m.queue
+					now = max(now, line.tracks[kind].heard)
+					_, capture := line.stamp(now, m.kind, h)
+
+					miss, limit := capture.Sub(epoch.Add(age)), max(test.within, jitter/2, when(age < 2*s, jitter))
+					if excused := m.from(10) && age <= 10*s+test.excused && test.excused > 0; miss.Abs() > limit && !excused {
+						t.Fatalf("at %v, kind %d is stamped %v from its capture", age, kind, miss)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestALatePacketKeepsItsPlaceAndMovesNothing(t *testing.T) {
+	line := timeline{flight: 40 * ms}
+	stamp := func(seq rtc.Seq, arrival time.Duration) time.Duration {
+		_, capture := line.stamp(epoch.Add(arrival), rtc.Audio, rtc.Header{Seq: seq, Time: uint32(160 * seq)})
+		return capture.Sub(epoch)
+	}
+	for _, p := range []struct {
+		seq     rtc.Seq
+		arrival time.Duration
+	}{{0, 40 * ms}, {2, 80 * ms}, {1, 900 * ms}, {1, 901 * ms}, {44, 920 * ms}} {
+		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
+			t.Errorf("packet %d is stamped %v, want %v", p.seq, got, want)
+		}
+	}
+}
