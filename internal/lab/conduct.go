@@ -52,11 +52,8 @@ func conduct(ctx context.Context, parent *line) error {
 	if err := parent.receive(&b); err != nil {
 		return err
 	}
-	net, err := network.Loopback(), proc.Outlive()
-	if !b.Loopback && err == nil {
-		net, err = network.Isolated()
-	}
-	if err != nil {
+	net, err := b.network()
+	if err = errors.Join(err, proc.Outlive()); err != nil {
 		return parent.send(failed(err))
 	}
 	if err := parent.send(outcome{}); err != nil {
@@ -77,6 +74,16 @@ func conduct(ctx context.Context, parent *line) error {
 		return parent.send(failed(err))
 	}
 	return parent.send(outcome{Verdict: verdict, Plots: verdict.Plots})
+}
+
+func (b brief) network() (*network.Network, error) {
+	switch {
+	case b.Loopback:
+		return network.Loopback(), nil
+	case cluster.BreaksPaths(b.Scenario):
+		return network.Breakable()
+	}
+	return network.Private()
 }
 
 // perform runs the scenario on a network.

@@ -91,9 +91,16 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	return c, nil
 }
 
+// BreaksPaths reports whether a scenario needs a network whose paths can fail. A silent death is such a failure.
+func BreaksPaths(s *scenario.Scenario) bool {
+	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+		return f.Do.Kills() || f.Do == scenario.Cut || f.Do == scenario.Degrade
+	})
+}
+
 // checkNetwork refuses faults that the network can't carry out, and warns of those that it weakens.
 func checkNetwork(s *scenario.Scenario, net *network.Network) error {
-	if net.Isolated() {
+	if net.Breakable() {
 		return nil
 	}
 	for _, f := range s.Faults {
@@ -101,7 +108,7 @@ func checkNetwork(s *scenario.Scenario, net *network.Network) error {
 			return fmt.Errorf("cannot carry out %v: %w", f, network.ErrLoopback)
 		}
 	}
-	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do.Kills() }) {
+	if BreaksPaths(s) {
 		slog.Warn("without network namespaces a killed node's peers hear a reset, so its death is easier to notice")
 	}
 	return nil

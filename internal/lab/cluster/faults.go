@@ -184,7 +184,7 @@ func (c *Cluster) plight(n *node) (p plight) {
 // reconcile brings paths and nodes in line with the faults in force. The cluster's lock is held.
 func (c *Cluster) reconcile() (err error) {
 	// The paths go first, so that the resets of a dying process reach nobody.
-	if c.cfg.Network.Isolated() {
+	if c.cfg.Network.Breakable() {
 		err = c.cfg.Network.Set(c.paths())
 	}
 	kill(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !c.plight(n).dead }))

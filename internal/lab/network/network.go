@@ -5,7 +5,8 @@
 // A path is cut by giving its sender a hardware address that nobody has, so no error and no reset ever comes back,
 // and no rule is consulted for the packets of any other path. A degraded path is routed through the lab.
 //
-// Where namespaces are not to be had, Loopback offers addresses alone.
+// A hop costs a little more than loopback does, so a cluster whose paths never fail is better off with Private. Where
+// namespaces are not to be had, there is Loopback.
 package network
 
 import (
@@ -24,6 +25,7 @@ type Network struct {
 
 	hosts   []*Host
 	segment *segment // nil on loopback
+	private bool     // nothing else uses this loopback
 	faulty  map[Path]Condition
 }
 
@@ -38,6 +40,9 @@ type Host struct {
 // Ports leaves a relay one UDP port for each of its cores.
 const Ports = 256
 
+// firstPort is that of every host with an address of its own.
+const firstPort = 7000
+
 // A Path is one direction between two hosts.
 type Path struct{ From, To *Host }
 
@@ -50,16 +55,24 @@ type Condition struct {
 // ErrLoopback is the answer to a fault on a network that has no namespaces.
 var ErrLoopback = errors.New("cut and degrade need network namespaces, which this system does not grant")
 
-// Isolated builds a network around the calling process, which must be alone in a new network namespace; see Ways.
-// The network vanishes with the last process in it.
-func Isolated() (*Network, error) {
-	segment, err := newSegment()
+// Breakable builds a network whose paths can fail. The calling process must be alone in a new network namespace; see
+// Ways. The network vanishes with the last process in it.
+func Breakable() (*Network, error) {
+	n, err := Private()
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{segment: segment}
+	if n.segment, err = newSegment(); err != nil {
+		return nil, err
+	}
 	n.Clients, err = n.join(netip.AddrFrom4([4]byte{10, 0, 0, 1}), ownStack)
 	return n, err
+}
+
+// Private returns a network whose hosts are addresses on the loopback of a new network namespace, in which the calling
+// process must be alone. Its paths are always healthy.
+func Private() (*Network, error) {
+	return &Network{Clients: &Host{Addr: loopback}, private: true}, moveIn()
 }
 
 // Loopback returns a network whose hosts are ranges of ports on 127.0.0.1, and whose paths are always healthy.
@@ -67,13 +80,16 @@ func Loopback() *Network { return &Network{Clients: &Host{Addr: loopback}} }
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// Isolated reports whether the network's paths can fail.
-func (n *Network) Isolated() bool { return n.segment != nil }
+// Breakable reports whether the network's paths can fail.
+func (n *Network) Breakable() bool { return n.segment != nil }
 
-// Add makes a host. In a namespace its address is 10.0.group.index, and no group may be 0.
+// Add makes a host. In a namespace its address is 10.0.group.index or 127.0.group.index, and no group may be 0.
 func (n *Network) Add(group, index byte) (*Host, error) {
-	if n.Isolated() {
+	if n.Breakable() {
 		return n.join(netip.AddrFrom4([4]byte{10, 0, group, index}), newStack)
+	}
+	if n.private {
+		return &Host{Addr: netip.AddrFrom4([4]byte{127, 0, group, index}), Port: firstPort}, nil
 	}
 	// These ports lie above the defaults of a real cell, and below those that the kernel hands out.
 	const first, last = 16384, 32768
@@ -91,7 +107,7 @@ func (n *Network) Add(group, index byte) (*Host, error) {
 }
 
 func (n *Network) join(addr netip.Addr, open func() (*stack, error)) (host *Host, err error) {
-	host = &Host{Addr: addr, Port: 7000}
+	host = &Host{Addr: addr, Port: firstPort}
 	if host.stack, err = open(); err != nil {
 		return nil, fmt.Errorf("making a network namespace for %v: %w", addr, err)
 	}
@@ -108,7 +124,7 @@ func (n *Network) join(addr netip.Addr, open func() (*stack, error)) (host *Host
 
 // Set gives each listed path its condition, and heals all others.
 func (n *Network) Set(faulty map[Path]Condition) (err error) {
-	if !n.Isolated() && len(faulty) > 0 {
+	if !n.Breakable() && len(faulty) > 0 {
 		return ErrLoopback
 	}
 	for path, c := range faulty {

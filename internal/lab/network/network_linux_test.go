@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 }
 
 func build() (err error) {
-	shared, err = Isolated()
+	shared, err = Breakable()
 	for i, host := range []**Host{&a, &b, &c} {
 		if err == nil {
 			*host, err = shared.Add(1, byte(i))

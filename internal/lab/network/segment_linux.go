@@ -48,11 +48,6 @@ type segment struct {
 }
 
 func newSegment() (*segment, error) {
-	if devices, err := netlink.LinkList(); err != nil {
-		return nil, err
-	} else if len(devices) > 0 && devices[0].Attrs().Flags&net.FlagUp != 0 {
-		return nil, errors.New("this network namespace is in use: the lab builds only in a new one")
-	}
 	pair := &netlink.Veth{LinkAttrs: attrs("segment"), PeerName: "void", PeerTxQLen: -1}
 	if err := netlink.LinkAdd(pair); err != nil {
 		return nil, fmt.Errorf("making a veth device: %w", err)
@@ -84,12 +79,24 @@ var settings = map[string]string{
 	"ipv4/conf/default/rp_filter": "0",
 }
 
-// ownStack takes the namespace of the calling thread.
-func ownStack() (s *stack, err error) {
+// moveIn makes the new namespace of the calling thread fit to live in.
+func moveIn() error {
+	lo, err := netlink.LinkByName("lo")
+	if err != nil {
+		return err
+	}
+	if lo.Attrs().Flags&net.FlagUp != 0 {
+		return errors.New("this network namespace is in use: the lab builds only in a new one")
+	}
 	for name, value := range settings {
 		// A container may keep these read-only, and all but the largest runs do without them.
 		_ = os.WriteFile("/proc/sys/net/"+name, []byte(value), 0)
 	}
+	return netlink.LinkSetUp(lo)
+}
+
+// ownStack takes the namespace of the calling thread.
+func ownStack() (s *stack, err error) {
 	s = &stack{}
 	if s.namespace, err = netns.Get(); err != nil {
 		return nil, err
@@ -101,6 +108,9 @@ func ownStack() (s *stack, err error) {
 func newStack() (s *stack, err error) {
 	proc.OnThread(func() {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+			err = moveIn()
+		}
+		if err == nil {
 			s, err = ownStack()
 		}
 	})
@@ -125,7 +135,6 @@ func (s *segment) plug(h *Host) error {
 	return errors.Join(
 		inside.AddrAdd(plugged, &netlink.Addr{IPNet: &net.IPNet{IP: h.Addr.AsSlice(), Mask: net.CIDRMask(16, 32)}}),
 		inside.LinkSetUp(plugged),
-		inside.LinkSetUp(&netlink.Device{LinkAttrs: attrs("lo")}),
 	)
 }
 

@@ -12,6 +12,7 @@ type (
 	stack   struct{}
 )
 
+func moveIn() error                          { return ErrLoopback }
 func newSegment() (*segment, error)          { return nil, ErrLoopback }
 func (*segment) plug(*Host) error            { return ErrLoopback }
 func (*segment) steer(Path, Condition) error { return ErrLoopback }
