@@ -125,7 +125,8 @@ func (c *conn) resend(now clock.Time) {
 	var p trunk.Packet
 	for _, r := range d.resends {
 		var again parcel
-		slot, kind, ok := rtc.SlotOf(r.ssrc)
+		var ok bool
+		slot, kind, _ := rtc.SlotOf(r.ssrc)
 		if kind == rtc.Audio {
 			again.header, ok = d.sounds[slot].again(r.seq, &p)
 		} else {

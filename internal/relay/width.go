@@ -16,13 +16,13 @@ const (
 	// A link is congested when packets both wait and go missing, since random loss
 	// makes no queue and jitter loses nothing, or when they wait for very long.
 	// A listener who asks twice for 5% of the packets is far below askedShare.
-	fullQueue  = 100 * time.Millisecond
-	deepQueue  = 400 * time.Millisecond
+	fullQueue  = 150 * time.Millisecond
+	deepQueue  = 450 * time.Millisecond
 	askedShare = 4 // one request for this many packets
 
 	// After a calm of firstCalm we try one more picture. Each relapse doubles that.
-	firstCalm = 2 * time.Second
-	maxCalm   = 32 * time.Second
+	firstCalm = 3 * time.Second
+	maxCalm   = 24 * time.Second
 
 	// showBias keeps a picture on until another speaker has talked this much later,
 	// as each change costs a keyframe.
@@ -36,6 +36,7 @@ type width struct {
 	hidden    uint8 // a bit for each slot
 	suspect   bool  // the last review saw a queue
 	congested bool  // and believed it
+	trying    bool  // the last change was one more picture, so one sign is enough
 
 	sent, asked int // packets since the last review
 	reviewed    clock.Time
@@ -45,24 +46,31 @@ type width struct {
 
 func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
 
-// review halves the pictures on congestion and adds one after a calm. The
+// review halves the pictures on congestion, and tries one more after a calm. The
 // listener could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
 	suspect := queue > deepQueue || queue > fullQueue && w.asked*askedShare > w.sent
-	// One sign is enough of a link that is known to be narrow.
-	w.congested, w.suspect = suspect && (w.suspect || w.pictures < room.Slots), suspect
+	w.congested, w.suspect = suspect && (w.suspect || w.trying), suspect
 	w.sent, w.asked, w.reviewed = 0, 0, now
 
+	shown, since := min(w.pictures, offered), now.Sub(w.changed)
 	switch {
+	case w.congested && w.trying:
+		w.set(now, max(0, shown-1), false)
+		w.calm = min(maxCalm, 2*w.calm)
 	case w.congested:
-		w.pictures, w.changed = min(w.pictures, offered)/2, now
-		w.calm = min(maxCalm, max(firstCalm, 2*w.calm))
-	case suspect || now.Sub(w.changed) < w.calm:
-	case w.pictures < offered:
-		w.pictures, w.changed = w.pictures+1, now
+		w.set(now, shown/2, false)
+		w.calm = firstCalm
+	case suspect || since < firstCalm || since < w.calm && !w.trying:
+	case shown < offered:
+		w.set(now, shown+1, true)
 	default:
-		w.pictures, w.calm = room.Slots, 0
+		w.set(now, room.Slots, false)
 	}
+}
+
+func (w *width) set(now clock.Time, pictures int, trying bool) {
+	w.pictures, w.trying, w.changed, w.suspect = pictures, trying, now, false
 }
 
 // reviewWidth fits the pictures to the link, keeping those who talked last.
@@ -81,7 +89,7 @@ func (c *conn) reviewWidth(now clock.Time) {
 			talked[slot] = talked[slot].Add(showBias)
 		}
 	}
-	w.review(now, c.path.queue(), len(offered))
+	w.review(now, c.path.latest-c.path.least, len(offered))
 	if w.congested {
 		c.core().counts[countNarrowed]++
 	}
