@@ -76,6 +76,7 @@ type conn struct {
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
 	c.downlink.slots, c.downlink.width.pictures = offer.Slots, room.Slots
+	c.downlink.credit = maxCredit
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
 	}

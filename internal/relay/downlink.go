@@ -16,9 +16,11 @@ const (
 	minQuota    = 12
 
 	// A listener earns a resend for every resendCost packets, and may save up
-	// maxCredit. At 15% loss, asking twice, they need one for every three.
-	resendCost = 2
-	maxCredit  = 64 * resendCost
+	// maxCredit. At 15% loss, asking twice, they need one for every three. The
+	// last soundCredit is kept for sound.
+	resendCost  = 2
+	maxCredit   = 96 * resendCost
+	soundCredit = 16 * resendCost
 )
 
 // A downlink is the outward half of a connection: one listener's slots.
@@ -107,8 +109,9 @@ func (d *downlink) stop() {
 func (c *conn) askedToResend(ssrc uint32, seq uint16) {
 	d, core := &c.downlink, c.core()
 	d.width.asked++
+	_, kind, ok := rtc.SlotOf(ssrc)
 	// Resending pictures into a full queue would only push out something newer.
-	if _, kind, ok := rtc.SlotOf(ssrc); !ok || d.credit < resendCost || kind == rtc.Video && d.width.congested {
+	if !ok || d.credit < resendCost || kind == rtc.Video && (d.width.congested || d.credit < soundCredit) {
 		core.counts[countResendRefused]++
 		return
 	}

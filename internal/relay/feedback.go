@@ -89,7 +89,7 @@ func (c *conn) depart(now clock.Time, feedback []byte) {
 func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
 	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
-	if since := now.Sub(r.sender); probing && since >= probeEvery || c.listening && since >= senderReportEvery {
+	if since := now.Sub(r.sender); probing && since >= probeEvery || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 	}
 	if !c.listening {

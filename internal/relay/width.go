@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// reviewEvery is a little under the interval of the reports that prompt a review.
-	reviewEvery = 800 * time.Millisecond
+	// tryingReportEvery is how often we ask for the round trip while trying one more
+	// picture, since a failed try hurts until we know.
+	tryingReportEvery = 250 * time.Millisecond
 
 	// A link is congested when packets both wait and go missing, since random loss
 	// makes no queue and jitter loses nothing, or when they wait for very long.
@@ -46,6 +47,14 @@ type width struct {
 
 func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
 
+// reportEvery spaces our sender reports, whose echoes prompt the reviews.
+func (w *width) reportEvery() time.Duration {
+	if w.trying {
+		return tryingReportEvery
+	}
+	return senderReportEvery
+}
+
 // review halves the pictures on congestion, and tries one more after a calm. The
 // listener could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
@@ -76,7 +85,7 @@ func (w *width) set(now clock.Time, pictures int, trying bool) {
 // reviewWidth fits the pictures to the link, keeping those who talked last.
 func (c *conn) reviewWidth(now clock.Time) {
 	w := &c.downlink.width
-	if now.Sub(w.reviewed) < reviewEvery {
+	if now.Sub(w.reviewed) < w.reportEvery()*4/5 {
 		return
 	}
 	var talked [room.Slots]clock.Time
