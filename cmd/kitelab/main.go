@@ -19,6 +19,7 @@ import (
 type cli struct {
 	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
+	Check    checkCmd    `cmd:"" help:"Merge the records of the shards of a run, and judge them."`
 }
 
 // The exit codes, besides 0 for a run in which every promise held.

@@ -113,12 +113,16 @@ func write(path string, render func(io.Writer) error) error {
 type runCmd struct {
 	setup
 	outputs
-	Logs      string        `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and final metrics here. By default they are kept only if the run fails."`
-	Profile   string        `type:"path" placeholder:"DIR" help:"Write 10 s of CPU profile, and then the heap, of every node and of the lab."`
-	ProfileAt time.Duration `placeholder:"TIME" help:"When to begin the profiles, from the end of the ramp."`
+	Logs       string        `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and final metrics here. By default they are kept only if the run fails."`
+	Profile    string        `type:"path" placeholder:"DIR" help:"Write 10 s of CPU profile, and then the heap, of every node and of the lab."`
+	ProfileAt  time.Duration `placeholder:"TIME" help:"When to begin the profiles, from the end of the ramp."`
+	shardFlags `group:"Across machines"`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
+	if c.Cluster != "" {
+		return c.runShard(ctx)
+	}
 	opts, err := c.options()
 	if err != nil {
 		return err

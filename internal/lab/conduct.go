@@ -137,6 +137,9 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 		}
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
+	if b.Scenario.Flat {
+		watching.Go(func() { run.Gauges = gauge(crew, c) })
+	}
 	if b.Profile != "" {
 		watching.Go(func() {
 			if crew.clock.Reach(crew.ctx, b.ProfileAt) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 )
@@ -78,4 +79,19 @@ func summarize(readings []reading) map[string]record.Usage {
 		summary[role] = usage
 	}
 	return summary
+}
+
+// gauge reads what the nodes hold, all through the judged time.
+func gauge(crew *crew, c *cluster.Cluster) map[string][]float64 {
+	const readings = 120
+	series := map[string][]float64{}
+	for i := range time.Duration(readings) {
+		if !crew.clock.Reach(crew.ctx, crew.clock.Duration*i/readings) {
+			break
+		}
+		for name, value := range c.Gauges(crew.ctx) {
+			series[name] = append(series[name], value)
+		}
+	}
+	return series
 }

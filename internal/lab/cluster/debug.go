@@ -66,6 +66,28 @@ func (n *node) metrics(ctx context.Context) (map[string]float64, error) {
 	return metrics, err
 }
 
+// Gauges returns what the running nodes of each role hold in all, under names such as "relay goroutines".
+func (c *Cluster) Gauges(ctx context.Context) map[string]float64 {
+	const megabyte = 1 << 20
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	gauges := map[string]float64{}
+	for _, n := range c.running(c.nodes) {
+		role, usage := string(n.role), n.latest().Usage()
+		gauges[role+" memory in MB"] += float64(usage.RSS) / megabyte
+		gauges[role+" open files"] += float64(usage.Files)
+		metrics, _ := n.metrics(ctx) // one reading that is too low does not move a median
+		gauges[role+" goroutines"] += metrics["go_goroutines"]
+		databases, _ := filepath.Glob(filepath.Join(n.disk.Dir(), "ledger/*/member/snap/db"))
+		for _, path := range databases {
+			if info, err := os.Stat(path); err == nil {
+				gauges["etcd size in MB"] += float64(info.Size()) / megabyte
+			}
+		}
+	}
+	return gauges
+}
+
 // Profile writes a CPU profile of every running node over the time to come, and then its heap and its goroutines,
 // as NAME.cpu, NAME.heap and NAME.goroutines in dir.
 func (c *Cluster) Profile(ctx context.Context, dir string, over time.Duration) {

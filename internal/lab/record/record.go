@@ -71,4 +71,6 @@ type Run struct {
 	Invalid []string
 	// Crashes describes each time that a node stopped without being told to. A run with one has not passed.
 	Crashes []string
+	// Gauges holds evenly spaced readings of what the nodes hold, such as "relay goroutines", if it must stay flat.
+	Gauges map[string][]float64
 }

@@ -32,6 +32,7 @@ type Scenario struct {
 	NodeRooms int               `yaml:"node_rooms"` // zero lets relays and mixers find their own cap
 	CPUs      map[Role]int      `yaml:"cpus"`       // cores for each process of a role, and for Shared
 	Flags     map[Role][]string `yaml:"flags"`      // added to the command line of each node of a role
+	Flat      bool              `yaml:"flat"`       // the run also fails if what the nodes hold grows
 
 	Rooms  []Group `yaml:"rooms"`
 	Faults []Fault `yaml:"faults"` // in order of time

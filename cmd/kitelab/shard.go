@@ -1,0 +1,77 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab"
+)
+
+// shardFlags turn a run into one machine's share of the load on a cluster that is running already.
+type shardFlags struct {
+	Cluster string        `type:"path" and:"shard" placeholder:"FILE" help:"Drive the cluster that this cluster.json describes. Its faults are yours to apply."`
+	Record  string        `type:"path" and:"shard" placeholder:"DIR" help:"Where to write the record, for 'kitelab check'."`
+	Shard   string        `default:"0/1" placeholder:"I/N" help:"Drive share I of N of the rooms, counting from 0."`
+	Start   time.Time     `placeholder:"TIME" help:"When the ramp begins, as in 2027-01-04T16:00:00Z. By default, at the next multiple of 5 s."`
+	Pause   time.Duration `placeholder:"TIME" help:"Wait this long before reading back, while you restart every node."`
+}
+
+// startGrid lets shards that are launched together begin together, most of the time, without being told when.
+const startGrid = 5 * time.Second
+
+func (c *runCmd) runShard(ctx context.Context) (err error) {
+	shard := lab.Shard{Start: c.Start, Pause: c.Pause, Dir: c.Record}
+	if shard.Start.IsZero() {
+		shard.Start = time.Now().Add(startGrid + time.Second).Truncate(startGrid)
+	}
+	share := &shard.Job.Shard
+	if _, err := fmt.Sscanf(c.Shard, "%d/%d", &share.Index, &share.Of); err != nil || share.Index < 0 || share.Index >= share.Of {
+		return fmt.Errorf("--shard takes I/N, with I from 0 to N-1, not %q", c.Shard)
+	}
+	if shard.Scenario, err = c.scenario(); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(c.Cluster)
+	if err == nil {
+		err = json.Unmarshal(text, &shard.Access)
+	}
+	if err == nil && (len(shard.Access.API) == 0 || len(shard.Access.Edges) == 0) {
+		err = errors.New(`it must list "api" and "edges"`)
+	}
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", c.Cluster, err)
+	}
+	return shard.Drive(ctx)
+}
+
+type checkCmd struct {
+	Dirs       []string      `arg:"" type:"path" help:"The record of each shard."`
+	Faults     string        `type:"path" placeholder:"FILE" help:"The faults that were applied, as JSON; see docs/lab.md."`
+	ClockError time.Duration `placeholder:"TIME" help:"How far the clocks of the machines may differ, for the report."`
+	outputs
+}
+
+func (c *checkCmd) Run() error {
+	var faults []lab.OutsideFault
+	if c.Faults != "" {
+		text, err := os.ReadFile(c.Faults)
+		if err != nil {
+			return err
+		}
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&faults); err != nil {
+			return fmt.Errorf("reading %s: %w", c.Faults, err)
+		}
+	}
+	verdict, err := lab.Check(c.Dirs, faults, c.ClockError)
+	if err = errors.Join(err, c.prepare()); err != nil {
+		return err
+	}
+	return c.deliver(verdict)
+}
