@@ -1,0 +1,49 @@
+# Why do capture times rest on arrivals, and not on sender reports?
+
+The mixer must put together what was captured within 80 ms on good links, and may never mix a frame more than 300 ms
+from its capture on any link. No fault excuses either. Speakers' clocks are up to 90 s and 200 ppm wrong, and the field
+has seen reports that lie by seconds.
+
+## The options
+
+**Reports first, arrivals when they lie** was the starting design. On paper it needs a judgement of when a report
+lies, a second mapping to fall back on, and a smooth way between the two. The first report may also come 5 s after
+the first packet. We did not build it.
+
+**Arrivals first** is what we built (`internal/relay/timeline.go`). For each track we keep the least of arrival time
+minus timestamp over the last one to two seconds, and take off half the least round trip. Reports are used for the one
+thing that arrivals cannot show: that one of the sender's encoders is slower than the other. That correction is believed
+only up to 150 ms, so no report can do more harm than that, and there is no second mode.
+
+Three details came from thinking through the scenarios:
+
+- **A stall and a late burst look alike at first.** When capture stalls and the timestamps run on, every packet is
+  seconds late and we should step. When a link, or the relay itself, holds packets for seconds, they are just as late
+  and we must not, or old frames would be mixed as new. So a window fills by time in which packets *flow*: a gap counts
+  for at most 250 ms, and a burst for nothing. The price is up to two seconds out of the mix after a true stall.
+- **A queue is not a clock.** Lateness that the round trip also shows is never taken up.
+- **The first packet has no round trip.** On a link of 900 ms it would be stamped 900 ms late, and mixed. We send a
+  sender report every 40 ms after the handshake, hold a new stream back from subscribers until one is echoed, and then
+  shift what we hold. The length of the handshake cannot stand in for that: one lost flight adds 200 ms. It only says
+  how long to wait for a browser that echoes nothing.
+
+## What it gives
+
+`TestCaptureTimesSurvive` runs 18 troubles in virtual time, on a link of 40 ms with 20 ms of jitter, and checks every
+packet against its true capture time. These are its limits, all met:
+
+| trouble | error at most |
+|---|---|
+| a clock 90 s wrong or stepping; timestamps that wrap; no reports; reports 2 s ahead or senseless | 10 ms |
+| an hour at 500 ppm, either way, or with only the sound drifting | 10 ms |
+| a link that holds everything for 3 s | 10 ms |
+| a 3 s capture stall; timestamps that step back | 10 ms, from 2 s after |
+| an encoder that becomes 90 ms slower | 10 ms, from 3 s after |
+| the first 2 s of a stream; a late track; ten minutes muted while drifting; timestamps that step forward | 20 ms |
+| a standing queue of 700 ms | 70 ms |
+
+## What it cannot know
+
+Half the round trip is wrong by half of any asymmetry. The time that the quicker of a sender's two encoders takes is
+invisible, so everything from that sender is stamped later by as much; abs-capture-time would not help, as it is on the
+sender's clock too.
