@@ -52,3 +52,32 @@ func (h Histogram) Quantile(share float64) time.Duration {
 	}
 	return 0
 }
+
+// Peaks holds the greatest duration that was seen in each second from the end of the ramp.
+type Peaks []time.Duration
+
+// Add notes that d was seen at a time that is not negative.
+func (p *Peaks) Add(at Time, d time.Duration) {
+	second := int(at / time.Second)
+	if missing := second + 1 - len(*p); missing > 0 {
+		*p = append(*p, make(Peaks, missing)...)
+	}
+	(*p)[second] = max((*p)[second], d)
+}
+
+// Merge adds all that other has seen.
+func (p *Peaks) Merge(other Peaks) {
+	for second, d := range other {
+		p.Add(Time(second)*time.Second, d)
+	}
+}
+
+// Max returns the greatest that was seen in the seconds that touch span.
+func (p Peaks) Max(span Span) (greatest time.Duration) {
+	for second, d := range p {
+		if at := Time(second) * time.Second; span.From < at+time.Second && at < span.To {
+			greatest = max(greatest, d)
+		}
+	}
+	return greatest
+}

@@ -3,6 +3,7 @@ package record
 import (
 	"sync"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -13,13 +14,13 @@ type Room struct {
 	ID      room.ID // empty unless the room was admitted
 	Opening Request
 
-	Placements []Placement
-	Changes    []Change
-	Speakers   []*Speaker
-	Feed       []Part // as the probe read it, in order
+	Placement
+	Changes  []Change
+	Speakers []*Speaker
+	Feed     []Part // as the probe read it, in order
 
-	mu     sync.Mutex
-	placed uint64 // the version of the last placement
+	mu            sync.Mutex
+	relaysVersion uint64
 }
 
 // A Request is a call to the API, with all its retries under one idempotency key.
@@ -59,10 +60,9 @@ type Change struct {
 	Event room.Event // the answer, if the outcome is Done
 }
 
-// A Placement says which nodes carried a room from some time on.
+// A Placement says which nodes carried a room, and when.
 type Placement struct {
-	At                    Time
-	Relay, Standby, Mixer string
+	Relays, Standbys, Mixers []Visit
 }
 
 // Changed records a change whose request is over.
@@ -72,13 +72,22 @@ func (r *Room) Changed(c Change) {
 	r.Changes = append(r.Changes, c)
 }
 
-// Placed records where the room is, as any client or the operator learned. It ignores a version older than the
-// newest so far, so all the speakers of a room may report what they are told.
+// Placed records where the operator's API says that the room is. Speakers add what they are told of the relays,
+// which is fresher, so this only needs to be called for the mixer's sake.
 func (r *Room) Placed(at Time, p room.Placement) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.Placements) == 0 || p.Version > r.placed {
-		r.placed = p.Version
-		r.Placements = append(r.Placements, Placement{at, p.Relay.Node, p.Standby.Node, p.Mixer.Node})
+	r.Mixers = visit(r.Mixers, at, p.Mixer.Node)
+	if r.relaysVersion == 0 {
+		r.Relays, r.Standbys = visit(r.Relays, at, p.Relay.Node), visit(r.Standbys, at, p.Standby.Node)
+	}
+}
+
+func (r *Room) told(at Time, relays *api.Relays) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if relays.Version > r.relaysVersion {
+		r.relaysVersion = relays.Version
+		r.Relays, r.Standbys = visit(r.Relays, at, relays.Primary.Node), visit(r.Standbys, at, relays.Standby.Node)
 	}
 }

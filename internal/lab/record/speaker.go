@@ -1,26 +1,142 @@
 package record
 
 import (
-	"sync"
+	"time"
 
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/speaker"
 )
 
 // A Speaker is the record of one client, from its start until it stops. A guest who leaves does not come back.
+//
+// It is that client's speaker.Observer, so it is only ever called from one goroutine at a time.
 type Speaker struct {
-	ID   room.Speaker
-	Link scenario.Link
+	ID          room.Speaker
+	Link        scenario.Link
+	FirstOutage Time // of its link, or Never
 
-	mu    sync.Mutex
+	Captured Tracks                   // each frame that it sent
+	Heard    map[room.Speaker]*Tracks // each frame of another that it played
+	Ignored  map[room.Speaker]Spans   // when frames came of a seat that it had discarded
+	Signals  []Signal
+
+	Requests  []Visit // every signaling request
+	Controls  []Visit // the control nodes that it listened to
+	Relays    []Visit // those that it sent to, and so listened to
+	Keyframes []Time  // when it was asked for one
+	Rebinds   []Time
+
+	// These cover only the judged time.
+	Lag                     Histogram // from each frame's capture until it was sent
+	Received, Media, Repair int64     // packets of media, and bytes both ways; padding counts as repair
+
+	room  *Room
 	clock Clock
 }
 
+// Tracks holds a timeline for each kind of media.
+type Tracks = [rtc.Kinds]Timeline
+
+// A Signal is what a speaker was told of the seats: a change, or else all their state.
+type Signal struct {
+	At    Time
+	Event *room.Event
+	Seats *room.Seats
+}
+
+var _ speaker.Observer = (*Speaker)(nil)
+
 // Speaker adds the record of a client that is about to start. The result observes that client.
-func (r *Room) Speaker(clock Clock, id room.Speaker, link scenario.Link) *Speaker {
-	s := &Speaker{ID: id, Link: link, clock: clock}
+func (r *Room) Speaker(clock Clock, id room.Speaker, settings scenario.Link) *Speaker {
+	s := &Speaker{
+		ID: id, Link: settings, FirstOutage: Never, room: r, clock: clock,
+		Heard: map[room.Speaker]*Tracks{}, Ignored: map[room.Speaker]Spans{},
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.Speakers = append(r.Speakers, s)
 	return s
+}
+
+// Suffers notes when the outages of the speaker's link fall. Call it before the speaker starts.
+func (s *Speaker) Suffers(l *link.Link) {
+	if at, ok := l.NextOutage(time.Time{}); ok {
+		s.FirstOutage = s.clock.Of(at)
+	}
+}
+
+// Sent records a frame's capture, and how late the lab was to send it.
+func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
+	t := s.clock.Of(captured)
+	s.Captured[f.Kind].Set(f.Number, t)
+	if s.clock.Judged().Has(t) {
+		s.Lag.Add(at.Sub(captured))
+	}
+}
+
+// Played records when a frame was whole and decodable.
+func (s *Speaker) Played(f speaker.Frame, at time.Time) {
+	heard := s.Heard[f.Speaker]
+	if heard == nil {
+		heard = new(Tracks)
+		s.Heard[f.Speaker] = heard
+	}
+	heard[f.Kind].Set(f.Number, s.clock.Of(at))
+}
+
+// ignoredGap is the longest pause within one span of discarded frames. It is longer than any frame.
+const ignoredGap = 250 * time.Millisecond
+
+// Discarded records that a relay forwarded a frame of a speaker who is muted or gone.
+func (s *Speaker) Discarded(f speaker.Frame, at time.Time) {
+	t, spans := s.clock.Of(at), s.Ignored[f.Speaker]
+	if last := len(spans) - 1; last >= 0 && t-spans[last].To <= ignoredGap {
+		spans[last].To = t
+		return
+	}
+	s.Ignored[f.Speaker] = append(spans, Span{t, t})
+}
+
+// Told records a signal.
+func (s *Speaker) Told(signal api.Signal, at time.Time) {
+	switch t := s.clock.Of(at); {
+	case signal.Event != nil || signal.Seats != nil:
+		s.Signals = append(s.Signals, Signal{t, signal.Event, signal.Seats})
+	case signal.Relays != nil:
+		s.room.told(t, signal.Relays)
+	}
+}
+
+// Requested records a signaling request.
+func (s *Speaker) Requested(host string, at time.Time) {
+	s.Requests = append(s.Requests, Visit{s.clock.Of(at), host})
+}
+
+// Followed records where the speaker's stream of signals comes from.
+func (s *Speaker) Followed(host string, at time.Time) {
+	s.Controls = visit(s.Controls, s.clock.Of(at), host)
+}
+
+// AskedForKeyframe records a keyframe request.
+func (s *Speaker) AskedForKeyframe(at time.Time) { s.Keyframes = append(s.Keyframes, s.clock.Of(at)) }
+
+// Moved records the relay that the speaker sends to.
+func (s *Speaker) Moved(relay string, at time.Time) {
+	s.Relays = visit(s.Relays, s.clock.Of(at), relay)
+}
+
+// Rebound records a change of source port.
+func (s *Speaker) Rebound(at time.Time) { s.Rebinds = append(s.Rebinds, s.clock.Of(at)) }
+
+// Counted records a second's traffic.
+func (s *Speaker) Counted(up, down speaker.Traffic, at time.Time) {
+	if s.clock.Judged().Has(s.clock.Of(at)) {
+		s.Received += int64(down.Packets)
+		s.Media += int64(up.Media + down.Media)
+		s.Repair += int64(up.Repair + up.Padding + down.Repair + down.Padding)
+	}
 }

@@ -12,6 +12,9 @@ var Promises = []string{
 	"capacity",
 }
 
+// Roles lists whose costs are reported.
+var Roles = []string{"control", "relay", "mixer", "store", "edge", "lab"}
+
 // A Report is the verdict on a run. docs/scenarios.md defines each figure. Times are in milliseconds.
 type Report struct {
 	Name string `json:"name"`
@@ -50,12 +53,13 @@ type Report struct {
 	RoomsPerCore *float64           `json:"rooms_per_core"`
 
 	LabSent    float64 `json:"lab_frames_sent"` // the share of those that the profile calls for
-	LabLag     float64 `json:"lab_lag_ms_p99"`  // of the worst process
+	LabLag     float64 `json:"lab_lag_ms_p99"`
 	ClockError float64 `json:"clock_error_ms"`
 
-	Groups []Group `json:"groups"`
-	Faults []Fault `json:"faults"`
-	Plots  Plots   `json:"-"`
+	Groups  []Group  `json:"groups"`
+	Faults  []Fault  `json:"faults"`
+	Outages []Outage `json:"outages"`
+	Plots   Plots    `json:"-"`
 }
 
 // A Promise is the verdict on one promise. It counts judgments, such as one for each part or each speaker's floor.
@@ -126,11 +130,19 @@ type Fault struct {
 	Signaling      int      `json:"signaling_requests"`
 }
 
+// An Outage is a time in which only what is never excused was judged.
+type Outage struct {
+	From float64 `json:"from_s"`
+	To   float64 `json:"to_s"`
+}
+
 // Plots holds the series that only the page shows.
 type Plots struct {
-	Delay  []Series // the share of frames that took longer than so many milliseconds
-	Behind []Series // seconds behind capture, against seconds into the run
-	Cores  []Series // cores, against seconds into the run
+	Duration float64  // of the judged time, in seconds
+	Delay    []Series // the share of frames that took longer than so many milliseconds
+	Behind   []Series // seconds behind capture, against seconds into the run
+	Gaps     []Series // seconds, against seconds into the run
+	Cores    []Series // cores, against seconds into the run
 }
 
 // A Series is one line of a plot.
@@ -145,9 +157,3 @@ func (r *Report) WriteJSON(w io.Writer) error {
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(r)
 }
-
-// WriteText writes a summary for a terminal.
-func (r *Report) WriteText(w io.Writer) error { panic("unbuilt") }
-
-// WriteHTML writes a page of plots that needs no other file.
-func (r *Report) WriteHTML(w io.Writer) error { panic("unbuilt") }

@@ -1,0 +1,162 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+var (
+	absentFeed    = clause{"absent", "no part that begins after a kick or mute is acknowledged holds that speaker"}
+	absentPlayed  = clause{"absent", "speakers on good links stop playing a kicked or muted speaker within 1 s"}
+	absentRelayed = clause{"absent", "a relay without a fault stops forwarding a kicked or muted speaker within 1 s"}
+)
+
+const (
+	stopWithin         = time.Second
+	stopWithoutControl = 5 * time.Second
+	// linkQueue is how long a capped link may hold a packet.
+	linkQueue = 200 * time.Millisecond
+)
+
+// A ban is the time from the acknowledgement of a kick or mute until an unmute or a new seat is asked for.
+type ban struct {
+	record.Span
+	Op      room.Op
+	Speaker room.Speaker
+}
+
+// A linger is a banned speaker's last frame at a listener, where it came over a second into the ban.
+type linger struct {
+	Ban      ban
+	Listener int
+	At       record.Time
+}
+
+func (h *history) bans() (bans []ban) {
+	for _, c := range h.done {
+		if c.Op != room.Kick && c.Op != room.Mute {
+			continue
+		}
+		b := ban{record.Span{From: c.Answered, To: record.Never}, c.Op, c.Event.Speaker}
+		for _, lift := range h.requests {
+			// A lift that raced with the ban counts if it may have come second.
+			later := lift.Outcome == record.Done && lift.Event.Version > c.Event.Version ||
+				lift.Outcome == record.Unknown && lift.Answered >= c.Asked
+			if later && lift.Speaker == b.Speaker && (lift.Op == room.Unmute || lift.Op == room.Join) {
+				b.To = min(b.To, lift.Asked)
+			}
+		}
+		// A second mute of the muted promises nothing that the first did not.
+		repeated := slices.ContainsFunc(bans, func(first ban) bool { return first.Speaker == b.Speaker && first.Covers(b.Span) })
+		if b.Length() > 0 && !repeated {
+			bans = append(bans, b)
+		}
+	}
+	return bans
+}
+
+func (s *study) absent() {
+	for _, b := range s.history.bans() {
+		s.absentFromFeed(b)
+		for i, listener := range s.record.Speakers {
+			if sender := s.speakers[b.Speaker]; sender != nil && sender != listener {
+				s.absentAtListener(b, i, sender)
+			}
+		}
+	}
+}
+
+func (s *study) absentFromFeed(b ban) {
+	s.checked(absentFeed, 1)
+	for i := range s.record.Feed {
+		part := &s.record.Feed[i]
+		if part.Captured.To > b.To {
+			continue
+		}
+		seen := slices.ContainsFunc(part.Pictures, func(in record.Input) bool { return in.Speaker == b.Speaker })
+		heard := slices.ContainsFunc(part.Sounds, func(in record.Sound) bool { return in.Speaker == b.Speaker })
+		if (seen || heard) && s.firstCaptured(part) >= b.From {
+			s.broken(absentFeed, s.room.Name, b.From, "%v begins %s after the %s of speaker %d was acknowledged, and holds them",
+				part.File, brief(s.firstCaptured(part)-b.From), b.Op, b.Speaker)
+			return
+		}
+	}
+}
+
+// firstCaptured returns when a part's first frame was captured. That is the playlist's date, unless all the
+// frame's pictures were really captured later, so an early date can't shelter a part.
+func (s *study) firstCaptured(part *record.Part) record.Time {
+	earliest := record.Never
+	for _, in := range part.Pictures {
+		if in.At == 0 && s.sent(in, rtc.Video) {
+			earliest = min(earliest, s.speakers[in.Speaker].Captured[rtc.Video].At(in.Frame))
+		}
+	}
+	if earliest == record.Never {
+		return part.Captured.From
+	}
+	return max(part.Captured.From, earliest)
+}
+
+func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
+	listener := s.record.Speakers[index]
+	banned := record.Span{From: b.From + stopWithin + 1, To: b.To}.Within(s.room.Speakers[index].Seated)
+	if banned.Length() == 0 {
+		return
+	}
+	last := lastIn(heard(listener, sender), banned)
+	if listener.Link.Class() == scenario.Good {
+		if s.checked(absentPlayed, 1); last != record.Never {
+			s.room.Played = append(s.room.Played, linger{b, index, last})
+		}
+	}
+	for _, ignored := range listener.Ignored[sender.ID] {
+		if at := min(ignored.To, banned.To); ignored.From < banned.To && at >= banned.From && (last == record.Never || at > last) {
+			last = at
+		}
+	}
+	// What arrives now left the relay no earlier than the link's longest delay ago.
+	flight := listener.Link.Delay + listener.Link.Jitter
+	if listener.Link.Kbps > 0 {
+		flight += linkQueue
+	}
+	if s.checked(absentRelayed, 1); last != record.Never && last-flight > b.From+stopWithin {
+		s.room.Relayed = append(s.room.Relayed, linger{b, index, last - flight})
+	}
+}
+
+func (j *judgment) absent() {
+	for _, r := range j.Rooms {
+		for _, l := range r.Played {
+			listener, took := &r.Speakers[l.Listener], l.At-l.Ban.From
+			if took <= stopWithoutControl && j.failed(listener.Controls, record.Span{From: l.Ban.From, To: l.At}) {
+				j.excused(absentPlayed, 1)
+				continue
+			}
+			j.broken(absentPlayed, r.Name, l.Ban.From, "speaker %d played speaker %d %s after the %s was acknowledged",
+				listener.ID, l.Ban.Speaker, brief(took), l.Ban.Op)
+		}
+		for _, l := range r.Relayed {
+			listener := &r.Speakers[l.Listener]
+			if j.relayHadFault(listener.Relays, record.Span{From: l.Ban.From, To: l.At}) {
+				j.excused(absentRelayed, 1)
+				continue
+			}
+			j.broken(absentRelayed, r.Name, l.Ban.From, "speaker %d was forwarded to speaker %d %s after the %s was acknowledged",
+				l.Ban.Speaker, listener.ID, brief(l.At-l.Ban.From), l.Ban.Op)
+		}
+	}
+}
+
+// relayHadFault reports whether a relay that was used during span had a fault then. A cut is a fault of both its sides.
+func (j *judgment) relayHadFault(relays []record.Visit, span record.Span) bool {
+	return slices.ContainsFunc(j.faults, func(f fault) bool {
+		f.Nodes = slices.Concat(f.Nodes, f.From)
+		return f.lasts().Touches(span) && f.strikes(relays, span)
+	})
+}

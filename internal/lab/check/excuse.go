@@ -1,0 +1,130 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+const (
+	// A fault excuses the frames captured from framesBefore before it to framesAfter after.
+	framesBefore = 500 * time.Millisecond
+	framesAfter  = 3 * time.Second
+	// failoverTime is how long after a fault its failover lasts: the hold must fall within it.
+	failoverTime = 8 * time.Second
+)
+
+// A fault is one that was applied, with what it means for the promises.
+type fault struct {
+	record.Fault
+	index int
+}
+
+// excuses reports whether the fault is of a kind that excuses anything.
+func (f fault) excuses() bool {
+	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.Degrade
+}
+
+func (f fault) failover() record.Span { return record.Span{From: f.At, To: f.At + failoverTime} }
+
+func (f fault) lasts() record.Span { return record.Span{From: f.At, To: f.Undone} }
+
+func (f fault) frames() record.Span {
+	return record.Span{From: f.At - framesBefore, To: f.At + framesAfter}
+}
+
+func (f fault) onLeader() bool { return f.excuses() && slices.Contains(f.Nodes, f.Leader) }
+
+// strikes reports whether the fault is an excusing one on a node that was visited during span.
+func (f fault) strikes(visits []record.Visit, span record.Span) bool {
+	return f.excuses() && slices.ContainsFunc(f.Nodes, func(node string) bool { return record.Visited(visits, node, span) })
+}
+
+// on reports whether the fault is on the node that had a post of a room. A room that is given to the node before
+// anyone can have noticed the fault is among its rooms too.
+func (f fault) on(post []record.Visit) bool {
+	return f.strikes(post, f.lasts().Within(f.frames()))
+}
+
+// stalls reports whether the fault starts a failover for the room: it is on its relay, its mixer or the leader.
+func (f fault) stalls(r *roomTally) bool { return f.on(r.Relays) || f.on(r.Mixers) || f.onLeader() }
+
+func roleOf(node string) scenario.Role {
+	role, _, _ := strings.Cut(node, "-")
+	return scenario.Role(role)
+}
+
+// excuses is all that a run's faults excuse. The zero value excuses nothing.
+type excuses struct {
+	faults []fault
+	// outages are the times in which only what is never excused is judged, with the 10 s after each.
+	outages record.Spans
+	// weakened are the times in which some node is down, with the 10 s after each.
+	weakened record.Spans
+}
+
+func newExcuses(run record.Run) excuses {
+	var e excuses
+	for i, f := range run.Faults {
+		e.faults = append(e.faults, fault{f, i})
+	}
+	e.outages, e.weakened = downTimes(run.Scenario.Cluster, e.faults)
+	return e
+}
+
+// failovers returns the times in which the room is in a failover.
+func (e excuses) failovers(r *roomTally) record.Spans {
+	var spans []record.Span
+	for _, f := range e.faults {
+		if f.stalls(r) {
+			spans = append(spans, f.failover())
+		}
+	}
+	return record.Union(spans...)
+}
+
+// failed reports whether a node that was visited during span had an excusing fault then.
+func (e excuses) failed(visits []record.Visit, span record.Span) bool {
+	return slices.ContainsFunc(e.faults, func(f fault) bool { return f.lasts().Touches(span) && f.strikes(visits, span) })
+}
+
+// betweenSpeakers returns the capture times that speaker_delay does not judge in the room. An outage excuses
+// nothing here unless the room's relay fails in it.
+func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
+	for _, f := range e.faults {
+		if f.on(r.Relays) {
+			spans = append(spans, f.frames())
+		}
+	}
+	for _, outage := range e.outages {
+		if e.failed(r.Relays, outage) {
+			spans = append(spans, outage)
+		}
+	}
+	return spans
+}
+
+// inFeed returns the capture times that mix_complete does not judge in the room. An outage reaches back as far as
+// the fault that begins it would.
+func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
+	for _, f := range e.faults {
+		if f.on(r.Relays) || f.on(r.Mixers) {
+			spans = append(spans, f.frames())
+		}
+	}
+	for _, outage := range e.outages {
+		spans = append(spans, record.Span{From: outage.From - framesBefore, To: outage.To})
+	}
+	return spans
+}
+
+// slowChange reports whether a request about the room's seats may take 5 s: it was in flight during a failover, or
+// through a control node that had failed.
+func (e excuses) slowChange(r *roomTally, request record.Request) bool {
+	return e.failovers(r).Touches(request.Span()) || slices.ContainsFunc(request.Via, func(node string) bool {
+		return e.failed([]record.Visit{{At: request.Asked, Node: node}}, request.Span())
+	})
+}

@@ -1,0 +1,137 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A history is a room's changes as its clients came to know them.
+type history struct {
+	// requests holds every change that was asked for. One whose answer was lost counts as done if some speaker was
+	// told of it, and as answered then.
+	requests []record.Change
+	// done holds those that took effect, in the room's order.
+	done []record.Change
+	// told holds the first telling of each version.
+	told map[uint64]record.Signal
+}
+
+func newHistory(r *record.Room) history {
+	h := history{requests: slices.Clone(r.Changes), told: map[uint64]record.Signal{}}
+	slices.SortStableFunc(h.requests, func(a, b record.Change) int { return cmp.Compare(a.Asked, b.Asked) })
+	for _, s := range r.Speakers {
+		for _, signal := range s.Signals {
+			if signal.Event == nil {
+				continue
+			}
+			if first, ok := h.told[signal.Event.Version]; !ok || signal.At < first.At {
+				h.told[signal.Event.Version] = signal
+			}
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(h.told)) {
+		h.settle(h.told[version])
+	}
+	for _, c := range h.requests {
+		if c.Outcome == record.Done {
+			h.done = append(h.done, c)
+		}
+	}
+	slices.SortStableFunc(h.done, func(a, b record.Change) int { return cmp.Compare(a.Event.Version, b.Event.Version) })
+	return h
+}
+
+// settle gives an event that no answer accounts for to the earliest unanswered request that could have made it.
+func (h *history) settle(told record.Signal) {
+	event := *told.Event
+	if _, answered := h.version(event.Version); answered {
+		return
+	}
+	for i, c := range h.requests {
+		aboutSame := c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End
+		if c.Outcome == record.Unknown && c.Op == event.Op && c.By == event.By && aboutSame && c.Asked <= told.At {
+			h.requests[i].Outcome, h.requests[i].Event, h.requests[i].Answered = record.Done, event, told.At
+			return
+		}
+	}
+}
+
+// version returns the change that has the given place in the order.
+func (h *history) version(version uint64) (record.Change, bool) {
+	i := slices.IndexFunc(h.requests, func(c record.Change) bool { return c.Outcome == record.Done && c.Event.Version == version })
+	if i < 0 {
+		return record.Change{}, false
+	}
+	return h.requests[i], true
+}
+
+// A spell is a time in which a speaker is on air: from asking for a join or an unmute until someone asks for what
+// ends it.
+type spell struct {
+	record.Span
+	// Clear is when the change that ended the spell before was acknowledged. When a mute and an unmute race, only
+	// what was captured after both shows that the unmute has taken effect.
+	Clear record.Time
+	// Announced is the capture time up to which the feed had been announced when the spell ended.
+	Announced record.Time
+}
+
+// spells returns when a speaker had a seat, and when it was on air.
+func (h *history) spells(who room.Speaker, feed []record.Part) (seated record.Span, spells []spell) {
+	seated = record.Span{From: record.Never, To: record.Never}
+	onAir, cleared := false, -record.Never
+	for _, c := range h.done {
+		if c.Event.Speaker != who && c.Op != room.End {
+			continue
+		}
+		switch c.Op {
+		case room.Join, room.Unmute:
+			seated.From = min(seated.From, c.Asked)
+			if !onAir {
+				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, max(c.Asked, cleared), record.Never})
+			}
+			onAir = true
+		case room.Mute, room.Kick, room.Leave, room.End:
+			if onAir {
+				last := &spells[len(spells)-1]
+				last.To, last.Announced, cleared = c.Asked, announcedBy(feed, c.Asked), c.Answered
+			}
+			onAir = false
+		}
+	}
+	// A client goes when it has asked to, whether or not it hears the answer.
+	for _, c := range h.requests {
+		gone := c.Op == room.End || c.Speaker == who && (c.Op == room.Leave || c.Op == room.Kick)
+		if gone && (c.Outcome == record.Done || c.Outcome == record.Unknown) {
+			seated.To = min(seated.To, c.Asked)
+		}
+	}
+	for i := range spells {
+		if spells[i].To > seated.To {
+			spells[i].To, spells[i].Announced = seated.To, announcedBy(feed, seated.To)
+		}
+	}
+	return seated, spells
+}
+
+// announcedBy returns the capture time up to which the feed was announced at t.
+func announcedBy(feed []record.Part, t record.Time) record.Time {
+	for _, part := range slices.Backward(feed) {
+		if part.Announced <= t {
+			return part.Captured.To
+		}
+	}
+	return -record.Never
+}
+
+// closed returns when the room's end was asked for, or Never.
+func (h *history) closed() record.Time {
+	if i := slices.IndexFunc(h.requests, func(c record.Change) bool { return c.Op == room.End && c.By == room.Host }); i >= 0 {
+		return h.requests[i].Asked
+	}
+	return record.Never
+}

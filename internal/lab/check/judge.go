@@ -1,0 +1,124 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+// A judgment is the second of the two steps of judging. It holds a whole run's tally to the promises, less what the
+// faults excuse.
+type judgment struct {
+	*sums
+	verdicts
+	excuses
+	run    record.Run
+	judged record.Span
+
+	audiences map[string][]*record.Audience // by room
+	paths     map[path]*share
+	report    *report.Report
+}
+
+// Judge returns the verdict on the run, given its faults.
+func (t *Tally) Judge(run record.Run) *report.Report {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	run.Faults = slices.SortedStableFunc(slices.Values(run.Faults), func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
+	j := &judgment{
+		sums: t.sums, verdicts: verdicts{}, excuses: newExcuses(run), run: run, judged: record.Span{To: run.Scenario.Duration},
+		audiences: map[string][]*record.Audience{}, paths: map[path]*share{},
+	}
+	j.merge(j.Verdicts)
+	for _, a := range j.Audiences {
+		j.audiences[a.Room] = append(j.audiences[a.Room], a)
+	}
+	j.nameControlNodes()
+	j.report = j.figures()
+
+	j.savedShared()
+	j.seatOrder()
+	j.absent()
+	j.speakerDelay()
+	j.mixComplete()
+	j.live()
+	j.hold()
+	j.calm()
+	j.capacity()
+	j.validity()
+	return j.conclude()
+}
+
+// nameControlNodes replaces the addresses by which clients knew control nodes with the names that faults use.
+func (j *judgment) nameControlNodes() {
+	name := func(node *string) { *node = cmp.Or(j.run.Hosts[*node], *node) }
+	for _, r := range j.Rooms {
+		for i := range r.Opening.Via {
+			name(&r.Opening.Via[i])
+		}
+		for _, c := range r.Changes {
+			for i := range c.Via {
+				name(&c.Via[i])
+			}
+		}
+		for _, s := range r.Speakers {
+			for i := range s.Controls {
+				name(&s.Controls[i].Node)
+			}
+		}
+	}
+}
+
+// troubles returns the times in which the room is in a failover or the cluster in an outage.
+func (j *judgment) troubles(r *roomTally) record.Spans {
+	return record.Union(slices.Concat(j.failovers(r), j.outages)...)
+}
+
+func (j *judgment) conclude() *report.Report {
+	r := j.report
+	r.OK = r.Valid
+	for _, key := range report.Promises {
+		p := j.of(key)
+		p.OK = p.Broken == 0
+		r.OK, r.Promises[key] = r.OK && p.OK, p
+		slices.SortFunc(p.Breaches, func(a, b *report.Breach) int { return cmp.Compare(a.Clause, b.Clause) })
+		for _, b := range p.Breaches {
+			for i := range b.Examples {
+				b.Examples[i].Fault = j.nearestFault(record.Time(b.Examples[i].At * float64(time.Second)))
+			}
+		}
+	}
+	return r
+}
+
+// nearestFault describes the fault or undoing that last came before t, or that came just after it.
+func (j *judgment) nearestFault(t record.Time) (description string) {
+	const justAfter = 2 * time.Second // A frame can be spoilt by a fault that comes this long after its capture.
+	nearest := record.Never
+	consider := func(at record.Time, what string) {
+		if since := t - at; since > -justAfter && since.Abs() < nearest {
+			nearest, description = since.Abs(), fmt.Sprintf("%+.1fs from %s", since.Seconds(), what)
+		}
+	}
+	for _, f := range j.faults {
+		consider(f.At, "the "+f.String())
+		consider(f.Undone, "undoing the "+f.String())
+	}
+	return description
+}
+
+func (f fault) String() string {
+	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(f.Nodes, ", "))
+	if slices.Contains(f.Nodes, f.Leader) {
+		text += " (the leader)"
+	}
+	if len(f.From) > 0 {
+		text += " from " + strings.Join(f.From, ", ")
+	}
+	return text
+}

@@ -1,0 +1,100 @@
+package check
+
+import (
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+var (
+	mixGroup = clause{"mix_complete", "99% of the frames from good links are in the feed, in each group"}
+	mixFloor = clause{"mix_complete", "no speaker on a good link has under 95% in the feed"}
+	mixPoor  = clause{"mix_complete", "80% of the audio and 50% of the video from a poor link are in the feed"}
+	mixBack  = clause{"mix_complete", "a speaker is back in the feed within 3 s of an outage of its link"}
+)
+
+// findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once half of it is.
+func (s *study) findMixed() {
+	type packet struct{ number, heard uint32 }
+	playing := map[room.Speaker]packet{}
+	for _, part := range s.record.Feed {
+		for _, in := range part.Pictures {
+			if mixed := s.mixed[in.Speaker]; mixed != nil && mixed[rtc.Video].At(in.Frame) == record.Never && s.sent(in, rtc.Video) {
+				mixed[rtc.Video].Set(in.Frame, part.Captured.From+in.At)
+			}
+		}
+		for _, in := range part.Sounds {
+			p := playing[in.Speaker]
+			if p.number != in.Frame {
+				p = packet{number: in.Frame}
+			}
+			p.heard += uint32(in.To - in.From)
+			playing[in.Speaker] = p
+			if int(2*p.heard) >= synthetic.PacketSamples(s.profile) && s.sent(in.Input, rtc.Audio) {
+				s.mixed[in.Speaker][rtc.Audio].Set(in.Frame, part.Captured.From+in.At)
+			}
+		}
+	}
+}
+
+// mixComplete finds the frames that are not in the feed.
+func (s *study) mixComplete() {
+	for from, sender := range s.record.Speakers {
+		mixed := s.mixed[sender.ID]
+		if sender.Link.Class() == scenario.Worse {
+			s.noteReturnsToFeed(from)
+			continue
+		}
+		f := flow{From: from, To: theFeed}
+		s.room.show(&f, &sender.Captured[rtc.Video], &mixed[rtc.Video])
+		counts := s.room.counts(&f, s.judged, nil)
+		for kind := range f.Missed {
+			var missed framesBuilder
+			for number, at := range sender.Captured[kind].All() {
+				if counts.Has(at) && mixed[kind].At(number) == record.Never {
+					missed.add(number, at)
+				}
+			}
+			f.Missed[kind] = missed.frames()
+		}
+		s.room.Mixes = append(s.room.Mixes, f)
+	}
+}
+
+// noteReturnsToFeed looks at each outage of a link that, but for its outages, would earn a place in the feed.
+func (s *study) noteReturnsToFeed(index int) {
+	who := s.record.Speakers[index]
+	between := who.Link
+	if between.Outage = (scenario.Outage{}); between.Class() == scenario.Worse {
+		return
+	}
+	for _, chance := range chances(who, s.judged) {
+		if !s.room.Speakers[index].onAir(chance, s.judged) {
+			continue
+		}
+		if s.checked(mixBack, 1); !arrivedIn(s.mixed[who.ID], chance) {
+			s.room.Unmixed = append(s.room.Unmixed, comeback{index, chance.From, "in the feed"})
+		}
+	}
+}
+
+func (j *judgment) mixComplete() {
+	for _, r := range j.Rooms {
+		excused, troubles := j.inFeed(r), j.troubles(r)
+		for i := range r.Mixes {
+			f := &r.Mixes[i]
+			shares := j.shares(r, f, troubles, excused)
+			j.addToPath(r, f, shares)
+			if r.Speakers[f.From].Class == scenario.Good {
+				j.judgeFloor(mixFloor, r, f.From, "on a good link", shares, speakerShare)
+			} else {
+				j.judgeFloor(mixPoor, r, f.From, "on a poor link", shares, poorShare)
+			}
+		}
+		j.judgeComebacks(mixBack, r, r.Unmixed, record.Union(excused...))
+	}
+	j.judgePath(mixGroup, scenario.Good, "feed", groupShare, 1)
+	j.judgePath(mixPoor, scenario.Poor, "feed", poorShare, floorFrames)
+}

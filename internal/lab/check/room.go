@@ -1,0 +1,118 @@
+package check
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A roomTally is what must be kept of a room until the faults are known: where it was, who was on air, and
+// everything that went wrong and that some fault might excuse.
+type roomTally struct {
+	Name, Group string
+	Opening     record.Request
+	Closed      record.Time
+	record.Placement
+	Changes  []record.Change
+	Speakers []speakerTally
+
+	Flows, Mixes     []flow     // to other speakers, and to the feed
+	Unheard, Unmixed []comeback // likewise
+	Played, Relayed  []linger
+	Omissions        []omission
+	Reaches          []reach
+	Freezes          []record.Span // as the probe showed them
+	Bursts           []burst
+
+	// DateSkew is how much later than their true capture the playlist dates the pictures from good links, at the median.
+	DateSkew time.Duration
+}
+
+type speakerTally struct {
+	ID     room.Speaker
+	Class  scenario.Class
+	Seated record.Span
+	Spells []spell
+	Sent   [rtc.Kinds]frames
+
+	Rebinds          []record.Time
+	Requests         []record.Time // of signaling, within the judged time
+	Controls, Relays []record.Visit
+}
+
+func (r *roomTally) classOf(who room.Speaker) scenario.Class {
+	for _, s := range r.Speakers {
+		if s.ID == who {
+			return s.Class
+		}
+	}
+	return scenario.Good
+}
+
+// A study is the first of the two steps of judging. It reads one room's whole record where it was made, judges
+// what no fault excuses, and leaves the rest in a roomTally.
+type study struct {
+	*sums
+	verdicts
+	profile feed.Profile
+	judged  record.Span
+
+	record   *record.Room
+	history  history
+	speakers map[room.Speaker]*record.Speaker
+	mixed    map[room.Speaker]*record.Tracks // where in the feed each frame is
+	delays   *[rtc.Kinds]record.Histogram
+	room     *roomTally
+}
+
+func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
+	s := &study{
+		sums: newSums(), profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
+		record: r, history: newHistory(r), delays: new([rtc.Kinds]record.Histogram),
+		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
+	}
+	s.room = &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement, Changes: r.Changes}
+	s.verdicts, s.Rooms, s.Delays[r.Group] = s.Verdicts, []*roomTally{s.room}, s.delays
+	for _, who := range r.Speakers {
+		s.addSpeaker(who)
+	}
+	s.findMixed()
+
+	s.numbers()
+	s.content()
+	s.seatOrder()
+	s.absent()
+	s.speakerDelay()
+	s.mixComplete()
+	s.freezes()
+	s.calm()
+	s.effort()
+	return s.sums
+}
+
+func (s *study) addSpeaker(who *record.Speaker) {
+	s.speakers[who.ID], s.mixed[who.ID] = who, new(record.Tracks)
+	t := speakerTally{ID: who.ID, Class: who.Link.Class(), Rebinds: who.Rebinds, Controls: who.Controls, Relays: who.Relays}
+	t.Seated, t.Spells = s.history.spells(who.ID, s.record.Feed)
+	for kind := range t.Sent {
+		t.Sent[kind] = framesOf(&who.Captured[kind])
+	}
+	for _, request := range who.Requests {
+		if s.judged.Has(request.At) {
+			t.Requests = append(t.Requests, request.At)
+		}
+	}
+	s.room.Speakers = append(s.room.Speakers, t)
+}
+
+// sent reports whether an input of the feed is a frame that a speaker of the room really sent.
+func (s *study) sent(in record.Input, kind rtc.Kind) bool {
+	who := s.speakers[in.Speaker]
+	return who != nil && who.Captured[kind].At(in.Frame) != record.Never
+}
+
+func (s *study) frameTime() time.Duration { return s.profile.FrameTime(1) }

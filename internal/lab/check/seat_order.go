@@ -1,0 +1,262 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+var (
+	orderLinear  = clause{"seat_order", "a room's changes, with their answers, are linearizable"}
+	orderTold    = clause{"seat_order", "every speaker is told the changes, in that one order"}
+	orderQuick   = clause{"seat_order", "a valid change succeeds within 1 s at p99 (5 s in a failover)"}
+	orderReach   = clause{"seat_order", "a join or an unmute reaches the other speakers within 2 s at p99"}
+	orderReaches = clause{"seat_order", "a join or an unmute always reaches the other speakers within 5 s"}
+)
+
+const (
+	changeWithin   = time.Second
+	changeFailover = 5 * time.Second
+	reachWithin    = 2 * time.Second
+	// searchTime bounds Porcupine. Answers carry their place in the order, so a sound history takes microseconds.
+	searchTime = 10 * time.Second
+)
+
+var seatsModel = porcupine.Model{
+	Init: func() any { return seats{} },
+	Step: func(state, change, _ any) (bool, any) { return state.(seats).step(change.(record.Change)) },
+}
+
+func describe(c record.Change) string {
+	text := fmt.Sprintf("the %s of speaker %d by %d", c.Op, c.Speaker, c.By)
+	if c.Op == room.Invite || c.Op == room.End {
+		text = "the " + string(c.Op)
+	}
+	switch c.Outcome {
+	case record.Done:
+		return fmt.Sprintf("%s (done as version %d)", text, c.Event.Version)
+	case record.Unknown:
+		return fmt.Sprintf("%s (unanswered: %s)", text, c.Reason)
+	}
+	return fmt.Sprintf("%s (refused: %s)", text, c.Outcome)
+}
+
+func (s *study) seatOrder() {
+	s.linearizable()
+	states := []seats{{}}
+	for _, c := range s.history.done {
+		ok, next := states[len(states)-1].step(c)
+		if !ok {
+			break // Some change is known to nobody, or the history is not linearizable.
+		}
+		states = append(states, next)
+	}
+	for i := range s.record.Speakers {
+		s.told(i, states)
+	}
+}
+
+func (s *study) linearizable() {
+	operations := make([]porcupine.Operation, len(s.history.requests))
+	for i, c := range s.history.requests {
+		operations[i] = porcupine.Operation{ClientId: i, Input: c, Call: int64(c.Asked), Return: int64(c.Answered)}
+		if c.Outcome == record.Unknown {
+			operations[i].Return = int64(record.Never)
+		}
+	}
+	s.checked(orderLinear, len(operations))
+	result, info := porcupine.CheckOperationsVerbose(seatsModel, operations, searchTime)
+	if result == porcupine.Ok {
+		return
+	}
+	var longest []int
+	for _, partial := range slices.Concat(info.PartialLinearizations()...) {
+		if len(partial) > len(longest) {
+			longest = partial
+		}
+	}
+	for i, c := range s.history.requests {
+		if !slices.Contains(longest, i) && c.Outcome != record.Unknown {
+			s.broken(orderLinear, s.room.Name, c.Asked, "no order explains %s, after %d requests that can be explained", describe(c), len(longest))
+			return
+		}
+	}
+	s.broken(orderLinear, s.room.Name, s.record.Opening.Asked, "no order was found in %v", searchTime)
+}
+
+// An omission is a change that a speaker was never told, although it stayed for 5 s more.
+type omission struct {
+	Speaker int
+	Version uint64
+	At      record.Time
+}
+
+// told compares what a speaker was told with the answers, and with the model's state at each version.
+func (s *study) told(index int, states []seats) {
+	who := s.record.Speakers[index]
+	s.checked(orderTold, len(who.Signals))
+	var version uint64
+	for _, signal := range who.Signals {
+		if wrong := s.mistold(signal, version, states); wrong != "" {
+			s.broken(orderTold, s.room.Name, signal.At, "speaker %d was told %s", who.ID, wrong)
+			return
+		}
+		if signal.Event != nil {
+			version = signal.Event.Version
+		} else {
+			version = signal.Seats.Version
+		}
+	}
+	seated := s.room.Speakers[index].Seated.Within(s.judged)
+	for _, c := range s.history.done {
+		if c.Event.Version > version && seated.Covers(record.Span{From: c.Answered, To: c.Answered + changeFailover}) &&
+			who.Link.Class() != scenario.Worse {
+			s.room.Omissions = append(s.room.Omissions, omission{index, c.Event.Version, c.Answered})
+		}
+	}
+}
+
+// mistold says what is wrong with a signal to a speaker who knew of the given version, if anything is.
+func (s *study) mistold(signal record.Signal, known uint64, states []seats) string {
+	if snapshot := signal.Seats; snapshot != nil {
+		if snapshot.Version < known {
+			return fmt.Sprintf("the state at version %d after version %d", snapshot.Version, known)
+		}
+		if snapshot.Version < uint64(len(states)) && !states[snapshot.Version].shows(snapshot) {
+			return fmt.Sprintf("a state that is not that of version %d: %+v", snapshot.Version, snapshot.Seat)
+		}
+		return ""
+	}
+	switch c, asked := s.history.version(signal.Event.Version); {
+	case signal.Event.Version != known+1:
+		return fmt.Sprintf("version %d after version %d", signal.Event.Version, known)
+	case !asked || signal.At < c.Asked:
+		return fmt.Sprintf("%+v, which nobody had asked for", *signal.Event)
+	case c.Event != *signal.Event:
+		return fmt.Sprintf("%+v, where the answer was %+v", *signal.Event, c.Event)
+	}
+	return ""
+}
+
+// A reach is how long a join or an unmute took to show at the last of the speakers who were there to see it.
+type reach struct {
+	Speaker, Listener int
+	Asked             record.Time
+	Took              time.Duration
+}
+
+// noteReach takes in when each spell of a flow between good links first showed at the listener. One that ended
+// before it showed took at least as long as it lasted.
+func (s *study) noteReach(f *flow, arrivals []record.Time) {
+	for i, both := range s.room.spells(f) {
+		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool { return own.From == both.From })
+		r := reach{f.From, f.To, both.From, min(arrivals[i], both.To) - both.From}
+		if !begunBySender || !s.judged.Has(r.Asked) || arrivals[i] == record.Never && r.Took <= reachWithin {
+			continue
+		}
+		switch k := slices.IndexFunc(s.room.Reaches, func(o reach) bool { return o.Speaker == r.Speaker && o.Asked == r.Asked }); {
+		case k < 0:
+			s.room.Reaches = append(s.room.Reaches, r)
+		case r.Took > s.room.Reaches[k].Took:
+			s.room.Reaches[k] = r
+		}
+	}
+}
+
+// A straggler is one of the cases that a percentile allows a few of.
+type straggler struct {
+	room string
+	at   record.Time
+	what string
+}
+
+// judgeP99 breaks the clause once for each straggler if there are more than the 99th percentile allows.
+func (j *judgment) judgeP99(c clause, total int, stragglers []straggler) {
+	if j.checked(c, total); overP99(len(stragglers), total) {
+		for _, s := range stragglers {
+			j.broken(c, s.room, s.at, "%s (one of %d in %d)", s.what, len(stragglers), total)
+		}
+	}
+}
+
+func (j *judgment) seatOrder() {
+	for _, r := range j.Rooms {
+		for _, o := range r.Omissions {
+			if j.outages.Touches(record.Span{From: o.At, To: o.At + changeFailover}) {
+				j.excused(orderTold, 1)
+			} else {
+				j.broken(orderTold, r.Name, o.At, "speaker %d was never told version %d", r.Speakers[o.Speaker].ID, o.Version)
+			}
+		}
+	}
+	j.changeTimes()
+	j.reachTimes()
+}
+
+// changeTimes judges the changes that succeeded, and as infinitely late those that got no answer.
+func (j *judgment) changeTimes() {
+	var times record.Histogram
+	var slow []straggler
+	for _, r := range j.Rooms {
+		for _, c := range r.Changes {
+			if c.Outcome != record.Done && c.Outcome != record.Unknown || !j.judged.Has(c.Asked) || r.classOf(c.By) == scenario.Worse {
+				continue
+			}
+			took := c.Answered - c.Asked
+			if c.Outcome == record.Unknown {
+				took = record.Never
+			}
+			switch outage := j.outages.Touches(c.Span()); {
+			case took > changeWithin && (outage || took <= changeFailover && j.slowChange(r, c.Request)):
+				j.excused(orderQuick, 1)
+			case took > changeWithin:
+				slow = append(slow, straggler{r.Name, c.Asked, fmt.Sprintf("%s took %s through %v", describe(c), brief(took), c.Via)})
+				times.Add(took)
+			case !outage:
+				times.Add(took)
+			}
+		}
+	}
+	j.judgeP99(orderQuick, int(times.Total()), slow)
+	j.report.SeatChange = spread(times)
+}
+
+func (j *judgment) reachTimes() {
+	var times record.Histogram
+	var slow []straggler
+	for _, r := range j.Rooms {
+		troubles := j.troubles(r)
+		for _, one := range r.Reaches {
+			waited := record.Span{From: one.Asked, To: one.Asked + min(one.Took, longestJoin)}
+			if troubles.Touches(waited) || one.Took > reachWithin && j.askedThroughFailed(r, one) {
+				if one.Took > reachWithin {
+					j.excused(orderReach, 1)
+				}
+				continue
+			}
+			times.Add(one.Took)
+			what := fmt.Sprintf("speaker %d took %s to reach speaker %d", r.Speakers[one.Speaker].ID, brief(one.Took), r.Speakers[one.Listener].ID)
+			if one.Took > reachWithin {
+				slow = append(slow, straggler{r.Name, one.Asked, what})
+			}
+			if one.Took > longestJoin {
+				j.broken(orderReaches, r.Name, one.Asked, "%s", what)
+			}
+		}
+	}
+	j.judgeP99(orderReach, int(times.Total()), slow)
+	j.report.JoinReach = spread(times)
+}
+
+// askedThroughFailed reports whether the change behind a reach was in flight through a control node that failed.
+func (j *judgment) askedThroughFailed(r *roomTally, one reach) bool {
+	return slices.ContainsFunc(r.Changes, func(c record.Change) bool {
+		return c.Asked == one.Asked && c.Speaker == r.Speakers[one.Speaker].ID && j.slowChange(r, c.Request)
+	})
+}

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// seats is the lab's own model of a room's seats. It is written from the API's documentation and uses none of the
+// system's logic, so that a mistake there can't excuse itself here. It is comparable, as Porcupine needs.
+type seats struct {
+	version uint64
+	sitting [room.MaxSeats]room.Speaker
+	mutedBy [room.MaxSeats]room.Speaker
+	guests  string // for each guest so far, whether the invitation stands
+	ended   bool
+}
+
+const (
+	invited = "i"
+	kicked  = "k"
+)
+
+func (s seats) guest(who room.Speaker) int { return int(who) - int(room.Host) - 1 }
+
+func (s seats) admits(who room.Speaker) bool {
+	i := s.guest(who)
+	return who == room.Host || i >= 0 && i < len(s.guests) && s.guests[i:i+1] == invited
+}
+
+func (s seats) seatOf(who room.Speaker) int {
+	if who == room.Nobody {
+		return -1
+	}
+	return slices.Index(s.sitting[:], who)
+}
+
+// objections returns every reason for which the change may be refused. Without one, it must succeed.
+func (s seats) objections(c room.Change) (reasons []record.Outcome) {
+	object := func(applies bool, reason record.Outcome) {
+		if applies {
+			reasons = append(reasons, reason)
+		}
+	}
+	seat, hostOnly := s.seatOf(c.Speaker), c.Op == room.Invite || c.Op == room.Kick || c.Op == room.End
+	object(s.ended, record.Ended)
+	object(!s.admits(c.By), record.NotInvited)
+	object(c.By != room.Host && (hostOnly || c.Speaker != c.By), record.Forbidden)
+	switch c.Op {
+	case room.Join:
+		object(!s.admits(c.Speaker), record.NotInvited)
+		object(seat >= 0, record.Seated)
+		object(c.Speaker != room.Host && !slices.Contains(s.sitting[1:], room.Nobody), record.Full)
+	case room.Kick:
+		object(c.Speaker == room.Host, record.Forbidden)
+		object(!s.admits(c.Speaker), record.NotInvited)
+	case room.Leave, room.Mute, room.Unmute:
+		object(seat < 0, record.NotSeated)
+		object(c.Op == room.Unmute && seat >= 0 && s.mutedBy[seat] == room.Host && c.By != room.Host, record.Forbidden)
+	}
+	return reasons
+}
+
+// apply makes a change to which there is no objection.
+func (s seats) apply(c room.Change) (seats, room.Event) {
+	s.version++
+	e := room.Event{Version: s.version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.seatOf(c.Speaker)}
+	switch c.Op {
+	case room.Invite:
+		s.guests += invited
+		e.Speaker, e.Seat = room.Host+room.Speaker(len(s.guests)), -1
+	case room.Join:
+		if e.Seat = 0; c.Speaker != room.Host {
+			e.Seat = 1 + slices.Index(s.sitting[1:], room.Nobody)
+		}
+		s.sitting[e.Seat] = c.Speaker
+	case room.Mute:
+		if s.mutedBy[e.Seat] != room.Host {
+			s.mutedBy[e.Seat] = c.By
+		}
+	case room.Unmute:
+		s.mutedBy[e.Seat] = room.Nobody
+	case room.Kick, room.Leave:
+		if i := s.guest(c.Speaker); c.Op == room.Kick {
+			s.guests = s.guests[:i] + kicked + s.guests[i+1:]
+		}
+		if e.Seat >= 0 {
+			s.sitting[e.Seat], s.mutedBy[e.Seat] = room.Nobody, room.Nobody
+		}
+	case room.End:
+		s = seats{version: s.version, ended: true}
+		e.Speaker, e.Seat = room.Nobody, -1
+	}
+	return s, e
+}
+
+// step reports whether a request could have had its outcome in this state, and returns the state after it.
+//
+// A request whose outcome is unknown takes effect if it can. It is also given for ever to do so, so the search
+// covers its never doing so by putting it last.
+func (s seats) step(c record.Change) (bool, seats) {
+	objections := s.objections(c.Change)
+	switch {
+	case c.Outcome == record.NoCapacity:
+		return c.Op == room.Join || c.Op == room.Invite, s
+	case len(objections) > 0:
+		return c.Outcome == record.Unknown || slices.Contains(objections, c.Outcome), s
+	}
+	next, event := s.apply(c.Change)
+	return c.Outcome == record.Unknown || c.Outcome == record.Done && c.Event == event, next
+}
+
+// shows reports whether a snapshot that a speaker was sent is of this state.
+func (s seats) shows(snapshot *room.Seats) bool {
+	for i, seat := range snapshot.Seat {
+		if seat.Speaker != s.sitting[i] || seat.MutedBy != s.mutedBy[i] {
+			return false
+		}
+	}
+	return snapshot.Ended == s.ended
+}

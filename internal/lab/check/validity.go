@@ -1,0 +1,60 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	leastSent = 0.999
+	maxLag    = 20 * time.Millisecond
+)
+
+// effort counts what the lab's speakers sent against what the profile calls for. Sound is sent by the same loop as
+// pictures, but only while a speaker talks, so pictures are what can be counted.
+func (s *study) effort() {
+	for i, who := range s.record.Speakers {
+		s.SendLag.Merge(who.Lag)
+		pictures := s.room.Speakers[i].Sent[rtc.Video]
+		for first := range pictures.runs() {
+			sending := record.Span{From: first.first, To: s.room.Speakers[i].Seated.To}.Within(s.judged)
+			// A slow clock makes a speaker's frames fewer, and a span may just miss one at its end.
+			due := int(float64(sending.Length()) / float64(s.frameTime()) * (1 - who.Link.ClockPPM/1e6))
+			sent, _ := pictures.within(record.Spans{sending})
+			s.FramesDue, s.FramesSent = s.FramesDue+due, s.FramesSent+min(sent, due)
+			break
+		}
+	}
+}
+
+// validity decides whether the lab kept up, and looked at everything.
+func (j *judgment) validity() {
+	r := j.report
+	invalid := func(format string, args ...any) { r.Invalid = append(r.Invalid, fmt.Sprintf(format, args...)) }
+	r.Invalid = slices.Clone(j.run.Invalid)
+
+	sent := 1.0
+	if j.FramesDue > 0 {
+		sent = float64(j.FramesSent) / float64(j.FramesDue)
+	}
+	if r.LabSent = rounded(sent, 5); sent < leastSent {
+		invalid("the lab sent %.2f%% of the frames that the profile calls for", 100*sent)
+	}
+	lag := max(j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
+	if r.LabLag = milliseconds(lag); lag > maxLag {
+		invalid("the lab's scheduling lag at p99 was %v for sending frames and %v for waking; give it more cores or fewer rooms",
+			j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
+	}
+	unread := slices.IndexFunc(j.Rooms, func(room *roomTally) bool {
+		return room.Opening.Outcome == record.Done &&
+			!slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool { return a.Probed && a.Replay != nil })
+	})
+	if unread >= 0 {
+		invalid("the lab did not probe and read back every room, such as %s", j.Rooms[unread].Name)
+	}
+	r.Valid = len(r.Invalid) == 0
+}

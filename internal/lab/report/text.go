@@ -1,0 +1,121 @@
+package report
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+)
+
+// Verdict returns the outcome of the run in a word.
+func (r *Report) Verdict() string {
+	switch {
+	case !r.Valid:
+		return "INVALID"
+	case !r.OK:
+		return "FAILED"
+	}
+	return "PASSED"
+}
+
+// A Figure is a line of the summary.
+type Figure struct{ Name, Value string }
+
+// Figures returns what was measured, in words.
+func (r *Report) Figures() []Figure {
+	load := fmt.Sprintf("%g rooms (%d refused), %g speakers, %g viewers, %.0f forwarded packets/s",
+		r.Rooms, r.RoomsRefused, r.Speakers, r.Viewers, r.ForwardedPackets)
+	if r.RoomsPerCore != nil {
+		load += fmt.Sprintf(", %g rooms per core", *r.RoomsPerCore)
+	}
+	var cores, memory []string
+	for _, role := range Roles {
+		cores = append(cores, fmt.Sprintf("%s %.2f", role, r.Cores[role]))
+		memory = append(memory, fmt.Sprintf("%s %.0f", role, r.RSSMB[role]))
+	}
+	return []Figure{
+		{"load", load},
+		{"speakers", fmt.Sprintf("audio %v, video %v, longest gap %g ms", r.SpeakerDelay.Audio, r.SpeakerDelay.Video, r.SpeakerGapMax)},
+		{"viewers", fmt.Sprintf("at most %g ms behind, held %g ms (%g stalled), announcements at most %g ms apart, first picture %v",
+			r.BehindLiveMax, r.HoldMax, r.PlayerStallMax, r.AnnounceGapMax, r.FirstPicture)},
+		{"seats", fmt.Sprintf("a change %v, a join or unmute reaches the others %v", r.SeatChange, r.JoinReach)},
+		{"calm", fmt.Sprintf("repair overhead %.3f (%.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
+			r.RepairOverhead, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
+		{"cores", strings.Join(cores, ", ")},
+		{"memory, MB", strings.Join(memory, ", ")},
+		{"the lab", fmt.Sprintf("sent %.3f%% of its frames, and lagged %g ms at p99", 100*r.LabSent, r.LabLag)},
+	}
+}
+
+func (s Spread) String() string { return fmt.Sprintf("p50 %g p99 %g ms", s.P50, s.P99) }
+
+// Through returns the percentage of the frames that got through in time.
+func (d Delivery) Through() float64 { return 100 - 100*float64(d.Missed)/float64(max(1, d.Due)) }
+
+func (e Example) String() string {
+	text := fmt.Sprintf("at %.2fs", e.At)
+	if e.Room != "" {
+		text += " in " + e.Room
+	}
+	if text += ": " + e.What; e.Fault != "" {
+		text += " [" + e.Fault + "]"
+	}
+	return text
+}
+
+// WriteText writes a summary for a terminal. What broke comes last, where it is seen first.
+func (r *Report) WriteText(w io.Writer) error {
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, f := range r.Figures() {
+		fmt.Fprintf(table, "%s\t%s\n", f.Name, f.Value)
+	}
+	fmt.Fprintf(table, "\ngroup\tpath\tkind\tdue\tmissed\tin time\texcused\n")
+	for _, g := range r.Groups {
+		for _, d := range g.Delivery {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%.3f%%\t%d\n", g.Name, d.Path, d.Kind, d.Due, d.Missed, d.Through(), d.Excused)
+		}
+	}
+	r.writeFaults(table)
+	fmt.Fprintf(table, "\npromise\tverdict\tchecked\tbroken\texcused\n")
+	for _, key := range Promises {
+		p, verdict := r.Promises[key], "held"
+		if !p.OK {
+			verdict = "BROKEN"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\n", key, verdict, p.Checked, p.Broken, p.Excused)
+	}
+	_ = table.Flush() // A buffer takes everything.
+	r.writeBreaches(&text)
+	fmt.Fprintf(&text, "\n%s, seed %d: %s\n", r.Name, r.Seed, r.Verdict())
+	_, err := text.WriteTo(w)
+	return err
+}
+
+func (r *Report) writeFaults(table io.Writer) {
+	if len(r.Faults) > 0 {
+		fmt.Fprintf(table, "\nat\tfault\trooms\thold\tstall\tannounce gap\tspeaker gap\tsignaling\n")
+	}
+	for _, f := range r.Faults {
+		fmt.Fprintf(table, "%.1fs\t%s\t%d\t%g ms\t%g ms\t%g ms\t%g ms\t%d for %d\n",
+			f.At, f.What, f.Rooms, f.HoldMax, f.PlayerStallMax, f.AnnounceGapMax, f.SpeakerGapMax, f.Signaling, f.Displaced)
+	}
+	for _, o := range r.Outages {
+		fmt.Fprintf(table, "From %.1fs to %.1fs the cluster was out of service or recovering: only the never-excused were judged.\n", o.From, o.To)
+	}
+}
+
+func (r *Report) writeBreaches(w io.Writer) {
+	for _, key := range Promises {
+		for _, b := range r.Promises[key].Breaches {
+			fmt.Fprintf(w, "\n%s, broken %d times: %s\n", key, b.Count, b.Clause)
+			for _, e := range b.Examples {
+				fmt.Fprintf(w, "  %v\n", e)
+			}
+		}
+	}
+	for _, reason := range r.Invalid {
+		fmt.Fprintf(w, "\nThe run is invalid: %s.\n", reason)
+	}
+}

@@ -1,0 +1,136 @@
+package viewer
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+)
+
+// A listing is a playlist as a player needs it. It never changes, so all viewers that got the same bytes share one.
+type listing struct {
+	holdBack, partTarget time.Duration
+
+	init     string  // the path of the initialization section
+	pieces   []piece // the feed in order: parts where they are listed, and whole segments elsewhere
+	segments []piece // those that are complete
+	next     record.File
+	ended    bool
+}
+
+// A piece is a part or a whole segment.
+type piece struct {
+	file        record.File
+	path        string
+	captured    record.Span
+	independent bool
+	after       record.File // the part that follows it
+}
+
+// openSegment closes the segment that a live playlist leaves open. Without it, the parser would drop that segment's
+// date, which is the only sign of a new anchor.
+const openSegment = "\n#EXTINF:1,\nopen\n"
+
+// parseListing reads a media playlist that was found at base.
+func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, error) {
+	var m playlist.Media
+	if err := m.Unmarshal(append(slices.Clip(body), openSegment...)); err != nil {
+		return nil, fmt.Errorf("the playlist is malformed: %w", err)
+	}
+	if m.Map == nil || m.Segments[0].DateTime == nil {
+		return nil, errors.New("the playlist lacks EXT-X-MAP or EXT-X-PROGRAM-DATE-TIME")
+	}
+	l := &listing{init: resolve(base, m.Map.URI), ended: m.Endlist}
+	if m.ServerControl != nil && m.ServerControl.PartHoldBack != nil && m.PartInf != nil {
+		l.holdBack, l.partTarget = *m.ServerControl.PartHoldBack, m.PartInf.PartTarget
+	}
+	var at record.Time
+	for i, s := range m.Segments {
+		if s.DateTime != nil {
+			at = clock.Of(*s.DateTime)
+		}
+		l.add(m.MediaSequence+i, s, at, base, i < len(m.Segments)-1)
+		at += s.Duration
+	}
+	return l, nil
+}
+
+func (l *listing) add(number int, s *playlist.MediaSegment, at record.Time, base *url.URL, complete bool) {
+	whole := piece{
+		file: record.File{Segment: number, Part: record.Whole}, path: resolve(base, s.URI), independent: true,
+		captured: record.Span{From: at, To: at + s.Duration}, after: record.File{Segment: number + 1},
+	}
+	l.next = record.File{Segment: number}
+	for i, p := range s.Parts {
+		l.next.Part++
+		l.pieces = append(l.pieces, piece{
+			file: record.File{Segment: number, Part: i}, path: resolve(base, p.URI), independent: i == 0 || p.Independent,
+			captured: record.Span{From: at, To: at + p.Duration}, after: l.next,
+		})
+		at += p.Duration
+	}
+	if complete {
+		if len(s.Parts) == 0 {
+			l.pieces = append(l.pieces, whole)
+		}
+		l.pieces[len(l.pieces)-1].after = whole.after
+		l.segments = append(l.segments, whole)
+	}
+}
+
+// resolve returns what to ask an edge for. A reference that does not parse is passed on, for the edge to refuse.
+func resolve(base *url.URL, reference string) string {
+	u, err := base.Parse(reference)
+	if err != nil {
+		return url.PathEscape(reference)
+	}
+	return u.RequestURI()
+}
+
+func before(a, b record.File) bool {
+	return a.Segment < b.Segment || a.Segment == b.Segment && a.Part < b.Part
+}
+
+// reaches reports whether the listing has announced the part.
+func (l *listing) reaches(part record.File) bool { return before(part, l.next) }
+
+// from returns the pieces from the one that holds the part on. It returns none if the part has slid out of the
+// listing, or has yet to come.
+func (l *listing) from(part record.File) []piece {
+	if len(l.pieces) == 0 || part.Segment < l.pieces[0].file.Segment {
+		return nil
+	}
+	i := len(l.pieces)
+	for i > 0 && before(part, l.pieces[i-1].after) {
+		i--
+	}
+	return l.pieces[i:]
+}
+
+// running reports whether the listing spans its hold-back.
+func (l *listing) running() bool { return l.holdBack > 0 && length(l.pieces) >= l.holdBack }
+
+// start returns the capture time that lies the hold-back behind the end, and the part from which to decode for it.
+func (l *listing) start() (record.Time, record.File) {
+	i, rest := len(l.pieces)-1, l.holdBack
+	for ; i > 0 && l.pieces[i].captured.Length() < rest; i-- {
+		rest -= l.pieces[i].captured.Length()
+	}
+	at := max(l.pieces[i].captured.From, l.pieces[i].captured.To-rest)
+	for !l.pieces[i].independent {
+		i--
+	}
+	return at, record.File{Segment: l.pieces[i].file.Segment, Part: max(0, l.pieces[i].file.Part)}
+}
+
+func length(pieces []piece) (total time.Duration) {
+	for _, p := range pieces {
+		total += p.captured.Length()
+	}
+	return total
+}

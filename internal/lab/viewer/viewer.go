@@ -1,0 +1,160 @@
+package viewer
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+)
+
+// A viewer downloads a feed in order, with blocking reloads, and feeds its player.
+type viewer struct {
+	*client
+	player player
+	story  record.Viewer
+	good   bool   // its link is, so its experience counts
+	probe  *probe // nil for all but one
+
+	list    *listing
+	archive *listing    // the replay playlist, once the viewer has fallen out of the live one
+	due     record.Time // when the playlist should next grow
+	hasInit bool
+	want    record.File // the next part to download
+	got     record.Time // the capture time at which the last download ended
+	gotSize int         // the bytes of want's segment that it already has
+}
+
+func (a *Audience) newViewer(number int) *viewer {
+	v := &viewer{client: a.newClient(number), good: true}
+	now := a.Clock.Now()
+	v.story = record.Viewer{Number: number, Stay: record.Span{From: now}, FirstPicture: record.Never}
+	v.player = player{story: &v.story, now: now}
+	return v
+}
+
+// watch plays until the feed or ctx ends.
+func (v *viewer) watch(ctx context.Context) {
+	for ctx.Err() == nil && !v.player.done {
+		v.step(ctx)
+		v.catchUp()
+	}
+	v.hangUp()
+	v.story.Stay.To, v.story.Visits, v.story.Failure = v.player.now, v.visits, v.failure
+	v.audience.leave(v)
+}
+
+// step makes the one request that the viewer needs most. Whatever fails is tried again by the next step.
+func (v *viewer) step(ctx context.Context) {
+	if v.list != nil && !v.player.placed {
+		v.join()
+	}
+	switch {
+	case v.list == nil || !v.list.reaches(v.want) && !v.list.ended:
+		v.reload(ctx)
+	case !v.list.reaches(v.want):
+		v.player.done = true
+	case !v.hasInit:
+		v.hasInit = v.download(ctx, record.Init, v.list.init, func([]byte) {}) == nil
+	default:
+		v.proceed(ctx)
+	}
+}
+
+// catchUp brings the player to the present. It must be called before the player is told of anything new.
+func (v *viewer) catchUp() { v.player.advance(v.audience.Clock.Now()) }
+
+// join places the player the hold-back behind the playlist's end. A feed that has stood still for long has no live
+// end to join, so the viewer then only follows the playlist. The probe downloads everything regardless.
+func (v *viewer) join() {
+	want := v.list.next
+	if v.list.running() {
+		stale := record.MaxBehind
+		if !v.player.showing() {
+			stale += maxHold
+		}
+		if at, from := v.list.start(); v.player.now-at <= stale {
+			v.player.place(at)
+			want = from
+		}
+	}
+	if v.probe == nil {
+		v.want, v.gotSize = want, 0
+	}
+}
+
+func (v *viewer) reload(ctx context.Context) {
+	path, wait := v.audience.live.Path, time.Duration(0)
+	if v.list != nil {
+		path += "?_HLS_msn=" + strconv.Itoa(v.list.next.Segment) + "&_HLS_part=" + strconv.Itoa(v.list.next.Part)
+		wait = max(0, v.due-v.player.now)
+	}
+	var list *listing
+	err := v.get(ctx, path, wait, func(body []byte) (err error) {
+		switch list, err = v.audience.listing(body); {
+		case err != nil:
+			return err
+		case list.holdBack == 0 && !list.ended:
+			return errors.New("the playlist has no PART-HOLD-BACK")
+		case v.list != nil && !list.reaches(v.list.next) && !list.ended:
+			return errors.New("a blocking reload was answered without the part that it asked for")
+		}
+		return nil
+	})
+	if err == nil {
+		v.catchUp()
+		v.list, v.due = list, v.player.now+list.partTarget
+		v.player.listed, v.player.limit = length(list.from(v.want)), list.holdBack+list.partTarget
+		v.probe.listed(list, v.player.now)
+	}
+}
+
+// proceed downloads the next piece. A viewer never skips, so it turns to the replay playlist for what the live one
+// no longer lists.
+func (v *viewer) proceed(ctx context.Context) {
+	rest := v.list.from(v.want)
+	if len(rest) == 0 && v.archive != nil {
+		rest = v.archive.from(v.want)
+	}
+	if len(rest) == 0 {
+		v.loadArchive(ctx)
+		return
+	}
+	p := rest[0]
+	_ = v.download(ctx, p.file, p.path, func(body []byte) {
+		if p.file.Part == record.Whole && v.gotSize > 0 {
+			// A segment is its parts joined, and the first of them were downloaded while they were listed.
+			body, p.captured.From = body[min(v.gotSize, len(body)):], v.got
+		}
+		v.catchUp()
+		v.player.add(p.captured)
+		v.probe.read(v.want, p.captured, body, v.player.now)
+		v.gotSize += len(body)
+		if p.after.Part == 0 {
+			v.gotSize = 0
+		}
+		v.want, v.got, v.player.listed = p.after, p.captured.To, length(rest[1:])
+	})
+}
+
+func (v *viewer) loadArchive(ctx context.Context) {
+	_ = v.get(ctx, v.audience.replay.Path, 0, func(body []byte) (err error) {
+		if v.archive, err = v.audience.listing(body); err != nil || len(v.archive.from(v.want)) > 0 {
+			return err
+		}
+		// No playlist has it. The jump that this leaves is for the checkers to find.
+		if len(v.list.pieces) > 0 {
+			v.want, v.gotSize = record.File{Segment: v.list.pieces[0].file.Segment}, 0
+		}
+		return errors.New("the replay playlist lacks a segment that was announced")
+	})
+}
+
+func (v *viewer) download(ctx context.Context, file record.File, path string, use func([]byte)) error {
+	return v.get(ctx, path, 0, func(body []byte) error {
+		use(body)
+		v.audience.downloaded(v, file, body)
+		return nil
+	})
+}
