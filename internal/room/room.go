@@ -17,7 +17,9 @@ type ID string
 const idLength = 16
 
 // IDFrom returns the ID that the first ten bytes of an unguessable hash spell.
-func IDFrom(hash []byte) ID { return ID(strings.ToLower(base32.StdEncoding.EncodeToString(hash)[:idLength])) }
+func IDFrom(hash []byte) ID {
+	return ID(strings.ToLower(base32.StdEncoding.EncodeToString(hash)[:idLength]))
+}
 
 // Valid reports whether id could name a room.
 func (id ID) Valid() bool {

@@ -72,6 +72,8 @@ type Observer interface {
 	Told(s api.Signal, at time.Time)
 	// Requested is called for every HTTP request to the control node at host.
 	Requested(host string, at time.Time)
+	// Followed is called when the control node at host has opened the stream of signals.
+	Followed(host string, at time.Time)
 	// AskedForKeyframe is called for every keyframe request that arrives.
 	AskedForKeyframe(at time.Time)
 	// Moved is called when the speaker starts to send to a relay, the first too.
@@ -114,6 +116,7 @@ func (Unobserved) Played(Frame, time.Time)             {}
 func (Unobserved) Discarded(Frame, time.Time)          {}
 func (Unobserved) Told(api.Signal, time.Time)          {}
 func (Unobserved) Requested(string, time.Time)         {}
+func (Unobserved) Followed(string, time.Time)          {}
 func (Unobserved) AskedForKeyframe(time.Time)          {}
 func (Unobserved) Moved(string, time.Time)             {}
 func (Unobserved) Rebound(time.Time)                   {}

@@ -111,5 +111,9 @@ func newSignaling(s *speaker) *http.Client {
 func (t *signaling) RoundTrip(r *http.Request) (*http.Response, error) {
 	s := t.speaker
 	s.post(func() { s.Observer.Requested(r.URL.Host, s.loop.wall) })
-	return t.Transport.RoundTrip(r)
+	response, err := t.Transport.RoundTrip(r)
+	if err == nil && response.StatusCode == http.StatusOK && r.Method == http.MethodGet {
+		s.post(func() { s.Observer.Followed(r.URL.Host, s.loop.wall) })
+	}
+	return response, err
 }

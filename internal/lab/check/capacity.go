@@ -59,7 +59,7 @@ func (j *judgment) opening(r *roomTally, mayRefuse bool) {
 
 func (j *judgment) refusedGuest(r *roomTally, c record.Change, mayRefuse bool) {
 	took, unfair := c.Span().Length(), c.Outcome == record.NoCapacity && !mayRefuse
-	slow := took > answerWithin && r.classOf(c.By) != scenario.Worse
+	slow := took > answerWithin
 	switch j.checked(capacityClear, 1); {
 	case !slow && !unfair:
 	case j.outages.Touches(c.Span()) || !unfair && took <= changeFailover && j.slowChange(r, c.Request):

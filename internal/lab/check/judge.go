@@ -38,7 +38,6 @@ func (t *Tally) Judge(run record.Run) *report.Report {
 	for _, a := range j.Audiences {
 		j.audiences[a.Room] = append(j.audiences[a.Room], a)
 	}
-	j.nameControlNodes()
 	j.report = j.figures()
 
 	j.savedShared()
@@ -54,26 +53,6 @@ func (t *Tally) Judge(run record.Run) *report.Report {
 	return j.conclude()
 }
 
-// nameControlNodes replaces the addresses by which clients knew control nodes with the names that faults use.
-func (j *judgment) nameControlNodes() {
-	name := func(node *string) { *node = cmp.Or(j.run.Hosts[*node], *node) }
-	for _, r := range j.Rooms {
-		for i := range r.Opening.Via {
-			name(&r.Opening.Via[i])
-		}
-		for _, c := range r.Changes {
-			for i := range c.Via {
-				name(&c.Via[i])
-			}
-		}
-		for _, s := range r.Speakers {
-			for i := range s.Controls {
-				name(&s.Controls[i].Node)
-			}
-		}
-	}
-}
-
 // troubles returns the times in which the room is in a failover or the cluster in an outage.
 func (j *judgment) troubles(r *roomTally) record.Spans {
 	return record.Union(slices.Concat(j.failovers(r), j.outages)...)
@@ -81,7 +60,8 @@ func (j *judgment) troubles(r *roomTally) record.Spans {
 
 func (j *judgment) conclude() *report.Report {
 	r := j.report
-	r.OK = r.Valid
+	r.Failures = slices.Concat(j.run.Crashes, j.growth())
+	r.OK = r.Valid && len(r.Failures) == 0
 	for _, key := range report.Promises {
 		p := j.of(key)
 		p.OK = p.Broken == 0

@@ -44,15 +44,6 @@ type speakerTally struct {
 	Controls, Relays []record.Visit
 }
 
-func (r *roomTally) classOf(who room.Speaker) scenario.Class {
-	for _, s := range r.Speakers {
-		if s.ID == who {
-			return s.Class
-		}
-	}
-	return scenario.Good
-}
-
 // A study is the first of the two steps of judging. It reads one room's whole record where it was made, judges
 // what no fault excuses, and leaves the rest in a roomTally.
 type study struct {
@@ -101,9 +92,9 @@ func (s *study) addSpeaker(who *record.Speaker) {
 	for kind := range t.Sent {
 		t.Sent[kind] = framesOf(&who.Captured[kind])
 	}
-	for _, request := range who.Requests {
-		if s.judged.Has(request.At) {
-			t.Requests = append(t.Requests, request.At)
+	for _, at := range who.Requests {
+		if s.judged.Has(at) {
+			t.Requests = append(t.Requests, at)
 		}
 	}
 	s.room.Speakers = append(s.room.Speakers, t)

@@ -205,7 +205,7 @@ func (j *judgment) changeTimes() {
 	var slow []straggler
 	for _, r := range j.Rooms {
 		for _, c := range r.Changes {
-			if c.Outcome != record.Done && c.Outcome != record.Unknown || !j.judged.Has(c.Asked) || r.classOf(c.By) == scenario.Worse {
+			if c.Outcome != record.Done && c.Outcome != record.Unknown || !j.judged.Has(c.Asked) {
 				continue
 			}
 			took := c.Answered - c.Asked

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type Worker struct {
 	pool     *speaker.Pool
 	tally    *check.Tally
 	tell     func(News)
+	hosts    map[string]string // the control node at each host and port
+	records  sync.Map          // of the open rooms, by ID
 
 	clients sync.WaitGroup // everything that Drive waits for
 	counts  struct{ rooms, refused, speakers, viewers, changes atomic.Int64 }
@@ -70,6 +73,10 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 		job: job, clock: clock, venues: job.Shard.of(plan(job.Scenario)), tell: tell,
 		operator: newOperator(job.Access), tally: check.NewTally(job.Scenario), audiences: map[string]*audience{},
 	}
+	w.hosts = map[string]string{}
+	for i, url := range job.Access.API {
+		w.hosts[strings.TrimPrefix(url, "http://")] = scenario.Control.Node(i)
+	}
 	speakers := 0
 	for _, v := range job.Worker.of(w.venues) {
 		speakers += v.speakers
@@ -86,6 +93,7 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 func (w *Worker) Drive(ctx context.Context, heard <-chan News) {
 	defer w.pool.Close()
 	w.clients.Go(func() { w.tally.AddLag(record.MeasureLag(ctx, w.clock)) })
+	w.clients.Go(func() { w.trackMixers(ctx) })
 	for i := range w.venues {
 		if w.job.Worker.has(i) {
 			w.clients.Go(func() { w.hold(ctx, i) })

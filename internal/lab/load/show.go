@@ -37,7 +37,7 @@ func (w *Worker) hold(ctx context.Context, index int) {
 	lifetimes := seeded(w.job.Scenario.Seed, v.name+" lifetimes")
 	for n, at := 0, v.opens; at <= w.clock.Duration && w.clock.Reach(ctx, at); n++ {
 		s := &show{Worker: w, venue: v, index: index, people: map[room.Speaker]*person{}}
-		s.record = &record.Room{Name: v.name, Group: v.group.Name}
+		s.record = &record.Room{Name: v.name, Group: v.group.Name, Hosts: w.hosts}
 		if n > 0 {
 			s.record.Name = fmt.Sprintf("%s.%d", v.name, n)
 		}
@@ -102,9 +102,7 @@ func (s *show) open(ctx context.Context) bool {
 		return false
 	}
 	s.record.ID = created.ID
-	s.record.Placed(s.clock.Now(), room.Placement{
-		Relay: room.Post{Node: created.Relay}, Standby: room.Post{Node: created.Standby}, Mixer: room.Post{Node: created.Mixer},
-	})
+	s.record.Placed(s.clock.Now(), created.Room)
 	s.people[room.Host] = &person{token: created.HostToken}
 	return true
 }
@@ -114,6 +112,8 @@ func (s *show) open(ctx context.Context) bool {
 func (s *show) run(ctx context.Context, ends record.Time) {
 	s.counts.rooms.Add(1)
 	defer s.counts.rooms.Add(-1)
+	s.records.Store(s.record.ID, s.record)
+	defer s.records.Delete(s.record.ID)
 	var silence context.CancelFunc
 	s.offAir, silence = context.WithCancel(ctx)
 	probed := s.attract(ctx)
@@ -167,10 +167,13 @@ func (s *show) speak(who room.Speaker, p *person) {
 		settings = *s.venue.odd
 	}
 	seeds := seeded(s.job.Scenario.Seed, fmt.Sprint(s.record.Name, " speaker ", who))
+	seed, network := seeds.Uint64(), link.New(settings, seeds.Uint64(), time.Now())
+	observer := s.record.Speaker(s.clock, who, settings)
+	observer.Suffers(network)
 	cfg := speaker.Config{
 		Control: s.job.Access.API, Token: p.token, Room: s.record.ID, Speaker: who,
-		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seeds.Uint64(), Stubborn: true,
-		Link: link.New(settings, seeds.Uint64(), time.Now()),
+		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
+		Link: network, Observer: observer,
 	}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(s.offAir)

@@ -65,8 +65,6 @@ type Run struct {
 	Scenario *scenario.Scenario
 	Faults   []Fault
 	Usage    map[string]Usage // by role, and for "lab"
-	// Hosts names the control node at each host and port, which is all that clients know of it.
-	Hosts map[string]string
 	// ClockError bounds how far the clocks of the load machines may differ. It is zero on one machine.
 	ClockError time.Duration
 	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.

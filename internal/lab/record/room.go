@@ -13,6 +13,8 @@ type Room struct {
 	Group   string
 	ID      room.ID // empty unless the room was admitted
 	Opening Request
+	// Hosts names the control node at each host and port, which is all that a speaker knows of it.
+	Hosts map[string]string
 
 	Placement
 	Changes  []Change
@@ -74,12 +76,12 @@ func (r *Room) Changed(c Change) {
 
 // Placed records where the operator's API says that the room is. Speakers add what they are told of the relays,
 // which is fresher, so this only needs to be called for the mixer's sake.
-func (r *Room) Placed(at Time, p room.Placement) {
+func (r *Room) Placed(at Time, p api.Room) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Mixers = visit(r.Mixers, at, p.Mixer.Node)
+	r.Mixers = visit(r.Mixers, at, p.Mixer)
 	if r.relaysVersion == 0 {
-		r.Relays, r.Standbys = visit(r.Relays, at, p.Relay.Node), visit(r.Standbys, at, p.Standby.Node)
+		r.Relays, r.Standbys = visit(r.Relays, at, p.Relay), visit(r.Standbys, at, p.Standby)
 	}
 }
 

@@ -24,7 +24,7 @@ type Speaker struct {
 	Ignored  map[room.Speaker]Spans   // when frames came of a seat that it had discarded
 	Signals  []Signal
 
-	Requests  []Visit // every signaling request
+	Requests  []Time  // of signaling
 	Controls  []Visit // the control nodes that it listened to
 	Relays    []Visit // those that it sent to, and so listened to
 	Keyframes []Time  // when it was asked for one
@@ -112,13 +112,11 @@ func (s *Speaker) Told(signal api.Signal, at time.Time) {
 }
 
 // Requested records a signaling request.
-func (s *Speaker) Requested(host string, at time.Time) {
-	s.Requests = append(s.Requests, Visit{s.clock.Of(at), host})
-}
+func (s *Speaker) Requested(_ string, at time.Time) { s.Requests = append(s.Requests, s.clock.Of(at)) }
 
 // Followed records where the speaker's stream of signals comes from.
 func (s *Speaker) Followed(host string, at time.Time) {
-	s.Controls = visit(s.Controls, s.clock.Of(at), host)
+	s.Controls = visit(s.Controls, s.clock.Of(at), s.room.Hosts[host])
 }
 
 // AskedForKeyframe records a keyframe request.

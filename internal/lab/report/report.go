@@ -21,8 +21,9 @@ type Report struct {
 	Seed uint64 `json:"seed"`
 
 	Valid    bool                `json:"valid"`
-	Invalid  []string            `json:"invalid,omitempty"` // why not
-	OK       bool                `json:"ok"`                // the run is valid and every promise held
+	Invalid  []string            `json:"invalid,omitempty"`  // why not
+	OK       bool                `json:"ok"`                 // the run is valid, every promise held, and nothing else failed
+	Failures []string            `json:"failures,omitempty"` // that are no promise's: a node crashed, or what it holds grew
 	Promises map[string]*Promise `json:"promises"`
 
 	Rooms        float64 `json:"rooms"`
@@ -56,10 +57,11 @@ type Report struct {
 	LabLag     float64 `json:"lab_lag_ms_p99"`
 	ClockError float64 `json:"clock_error_ms"`
 
-	Groups  []Group  `json:"groups"`
-	Faults  []Fault  `json:"faults"`
-	Outages []Outage `json:"outages"`
-	Plots   Plots    `json:"-"`
+	Groups  []Group              `json:"groups"`
+	Faults  []Fault              `json:"faults"`
+	Outages []Outage             `json:"outages"`
+	Gauges  map[string][]float64 `json:"gauges,omitempty"`
+	Plots   Plots                `json:"-"`
 }
 
 // A Promise is the verdict on one promise. It counts judgments, such as one for each part or each speaker's floor.

@@ -115,6 +115,9 @@ func (r *Report) writeBreaches(w io.Writer) {
 			}
 		}
 	}
+	for _, failure := range r.Failures {
+		fmt.Fprintf(w, "\nThe run failed: %s.\n", failure)
+	}
 	for _, reason := range r.Invalid {
 		fmt.Fprintf(w, "\nThe run is invalid: %s.\n", reason)
 	}

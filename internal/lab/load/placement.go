@@ -1,0 +1,42 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+)
+
+const (
+	// lookAhead is how long before a fault we ask where the rooms are: time enough for the answer, and no more.
+	lookAhead = 300 * time.Millisecond
+	// lookEvery serves for faults that come from outside, at times that we can't know.
+	lookEvery = 5 * time.Second
+)
+
+// trackMixers keeps the records of the rooms told of their mixers, which signaling does not name. A mixer's fault
+// excuses only the rooms that were on it.
+func (w *Worker) trackMixers(ctx context.Context) {
+	var looks []record.Time
+	for _, f := range w.job.Scenario.Faults {
+		looks = append(looks, f.At-lookAhead)
+	}
+	for at := -lookAhead; at < w.clock.Duration; at += lookEvery {
+		looks = append(looks, at)
+	}
+	slices.Sort(looks)
+	for _, at := range slices.Compact(looks) {
+		if !w.clock.Reach(ctx, at) {
+			return
+		}
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		rooms, _ := w.operator.Rooms(asking) // While control can't answer, it moves no room either.
+		cancel()
+		for _, placed := range rooms {
+			if r, ok := w.records.Load(placed.ID); ok {
+				r.(*record.Room).Placed(w.clock.Now(), placed)
+			}
+		}
+	}
+}
