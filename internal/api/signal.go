@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -44,7 +45,7 @@ type Relays struct {
 }
 
 // A Notice says that a speaker's frames have begun, or ceased, to come always
-// too late for the feed.
+// too late for the feed. It lapses with its stream; the next repeats it if it holds.
 type Notice struct {
 	Speaker room.Speaker `json:"speaker"`
 	Late    bool         `json:"late"`
@@ -96,6 +97,7 @@ type follower struct {
 	hear   func(Signal)
 	resume http.Header // nil until the seats are known
 	relays uint64      // the version last heard, since another node may be behind
+	late   []room.Speaker
 }
 
 // listen follows one stream to its end, and reports whether it ever spoke.
@@ -110,6 +112,10 @@ func (f *follower) listen(ctx context.Context, node int32) (heard bool, err erro
 		return false, err
 	}
 	defer body.Close()
+	for _, who := range f.late {
+		f.hear(Signal{Notice: &Notice{Speaker: who}})
+	}
+	f.late = nil
 
 	for lines := bufio.NewScanner(body); lines.Scan(); {
 		heard = true
@@ -145,6 +151,11 @@ func (f *follower) receive(data []byte) error {
 		return nil
 	case s.Relays != nil:
 		f.relays = s.Relays.Version
+	case s.Notice != nil:
+		f.late = slices.DeleteFunc(f.late, func(who room.Speaker) bool { return who == s.Notice.Speaker })
+		if s.Notice.Late {
+			f.late = append(f.late, s.Notice.Speaker)
+		}
 	}
 	f.hear(s)
 	return nil

@@ -93,8 +93,10 @@ func (c *Cell) verdict(m *member) ledger.State {
 }
 
 // holder returns the node that holds a post, unless it is down or has restarted.
+// One that beats again keeps what it has, or the first of several nodes to come
+// back would be given the rooms of them all.
 func (c *Cell) holder(post room.Post) *member {
-	if m := c.appointee(post); m != nil && m.State != ledger.Down {
+	if m := c.appointee(post); m != nil && (m.State != ledger.Down || m.steady > 0 && !c.silent(m)) {
 		return m
 	}
 	return nil

@@ -232,10 +232,10 @@ func TestANodeRegistersAndBeats(t *testing.T) {
 			t.Errorf("a verdict on the first run befell the second: %v, %v", res.OK, err)
 		}
 
-		go ledger.KeepBeating(ctx, l, second, func() ledger.Beat { return ledger.Beat{Rooms: 7} })
+		go ledger.KeepBeating(ctx, l, second, func() ledger.Beat { return ledger.Beat{Cores: 7} })
 		heard := 0
 		ledger.WatchBeats(ctx, l, func(name string, beat ledger.Beat, _ int64) {
-			if name == "mixer-0" && beat.Run == second.Run && beat.Rooms == 7 {
+			if name == "mixer-0" && beat.Run == second.Run && beat.Cores == 7 {
 				if heard++; heard == 3 {
 					cancel()
 				}

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// nodes plays control nodes by host name, and records who was asked what.
+type nodes struct {
+	answer func(*http.Request) (int, io.Reader)
+	start  time.Time
+
+	mu   sync.Mutex
+	log  []string
+	keys map[string]bool
+}
+
+func (n *nodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	n.mu.Lock()
+	n.log = append(n.log, strings.TrimSpace(fmt.Sprint(time.Since(n.start), " ", r.Host, " ", r.Header.Get("Last-Event-Id"))))
+	n.keys[r.Header.Get(KeyHeader)] = true
+	n.mu.Unlock()
+	status, body := n.answer(r)
+	if body == nil {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: status, Body: io.NopCloser(body)}, nil
+}
+
+func play(answer func(*http.Request) (int, io.Reader)) (*nodes, *Client) {
+	n := &nodes{answer: answer, start: time.Now(), keys: map[string]bool{}}
+	return n, NewClient([]string{"http://a", "http://b", "http://c"}, "token", &http.Client{Transport: n}).Via(0)
+}
+
+func TestAChangeGoesFromNodeToNodeUnderOneKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, client := play(func(r *http.Request) (int, io.Reader) {
+			switch r.Host {
+			case "b":
+				return 503, strings.NewReader("still joining")
+			case "c":
+				return 409, strings.NewReader(`{"code":"full","reason":"no seat"}`)
+			}
+			return 0, nil
+		})
+		for range 2 {
+			if _, err := client.Change(t.Context(), "r", room.Join, 2); CodeOf(err) != Full {
+				t.Errorf("got %v, want the refusal of c", err)
+			}
+		}
+		if diff := cmp.Diff([]string{"0s a", "400ms b", "400ms c", "400ms c"}, n.log); diff != "" || len(n.keys) != 2 {
+			t.Errorf("two changes used %d keys; requests (-want +got):\n%s", len(n.keys), diff)
+		}
+	})
+}
+
+func TestSilenceLeavesTheOutcomeUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, client := play(func(*http.Request) (int, io.Reader) { return 0, nil })
+		_, err := client.Invite(t.Context(), "r")
+		if synctest.Wait(); CodeOf(err) != Unavailable || len(n.log) > int(callLimit/time.Second) {
+			t.Errorf("got %v after %d requests", err, len(n.log))
+		}
+	})
+}
+
+// silentAfter is a stream whose node dies without a word.
+type silentAfter struct{ context.Context }
+
+func (s silentAfter) Read([]byte) (int, error) {
+	<-s.Done()
+	return 0, s.Err()
+}
+
+func TestASilentStreamIsResumedElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := func(version uint64) string {
+			return string(AppendSignal(nil, Signal{Relays: &Relays{Version: version}}))
+		}
+		n, client := play(func(r *http.Request) (int, io.Reader) {
+			if r.Host == "a" {
+				seats := AppendSignal(nil, Signal{Seats: &room.Seats{Version: 7}})
+				return 200, io.MultiReader(strings.NewReader(string(seats)+relays(3)), silentAfter{r.Context()})
+			}
+			end := AppendSignal(nil, Signal{Event: &room.Event{Version: 8, Op: room.End}})
+			return 200, strings.NewReader(relays(2) + string(end) + Farewell + "\n")
+		})
+		var heard int
+		if err := client.Follow(t.Context(), "r", func(Signal) { heard++ }); err != nil || heard != 3 {
+			t.Errorf("heard %d signals and %v, want the seats, the newer relays and the end", heard, err)
+		}
+		if took := time.Since(n.start); len(n.log) != 2 || !strings.HasSuffix(n.log[1], " b 7") || took > silence+minBackoff {
+			t.Errorf("the requests were %q", n.log)
+		}
+	})
+}
+
+func FuzzSignals(f *testing.F) {
+	f.Add(string(AppendSignal(nil, Signal{Notice: &Notice{Speaker: 2, Late: true}})))
+	f.Fuzz(func(t *testing.T, stream string) {
+		_, client := play(func(*http.Request) (int, io.Reader) { return 200, strings.NewReader(stream) })
+		_, _ = (&follower{client: client, hear: func(Signal) {}}).listen(t.Context(), 0)
+	})
+}

@@ -1,0 +1,140 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+var (
+	sixes = api.NewRoom{Speakers: 6}
+	// sixesPerCore is how many such rooms fill a relay's core, at the list price.
+	sixesPerCore = fullLoad * 1e6 / float64(priceOf(feed.Standard, 6)[relayTime])
+)
+
+func TestWhatLimitsAdmission(t *testing.T) {
+	stores := func(change func(*ledger.Beat)) func(*world) {
+		return func(w *world) {
+			for i := range 3 {
+				change(&w.node(fmt.Sprint("store-", i)).beat)
+			}
+		}
+	}
+	for _, c := range []struct {
+		name   string
+		config Config
+		relays int
+		setUp  func(*world)
+		want   float64
+	}{
+		{"a single relay has no reserve", Config{}, 1, func(*world) {}, sixesPerCore},
+		{"of two relays, one is the reserve", Config{}, 2, func(*world) {}, sixesPerCore},
+		{"the largest zone is the reserve", Config{}, 2, func(w *world) { w.start(ledger.Relay, 2, "z0") }, sixesPerCore},
+		{"a dead relay leaves a smaller cell, with a reserve of its own", Config{}, 3, func(w *world) { w.node("relay-0").dead = true }, sixesPerCore},
+		{"the operator's cap", Config{NodeRooms: 50}, 3, func(*world) {}, 100},
+		{"the stores' speed", Config{}, 2, stores(func(b *ledger.Beat) { b.Throughput = 5.1e6 }), 50},
+		{"the disks' space", Config{}, 2, stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e9, 50e6+30*60*102e3 }), 30},
+		{"a full disk", Config{}, 2, stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e9, 1e6 }), 0},
+		{"cores that the nodes share", Config{}, 2, func(w *world) {
+			for _, f := range w.nodes {
+				f.beat.CoreSet = "one"
+			}
+		}, fullLoad * 1e6 / float64(priceOf(feed.Standard, 6)[relayTime]+priceOf(feed.Standard, 6)[mixerTime]+priceOf(feed.Standard, 6)[storeTime])},
+		{"busy edges", Config{}, 2, func(w *world) {
+			w.start(ledger.Edge, 0, "z0")
+			w.node("edge-0").beat.Busy = 1
+		}, 0},
+		{"nothing, with admission off", Config{Admission: "off"}, 1, func(*world) {}, 300},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, c.config, c.relays, 3)
+			c.setUp(w)
+			w.pass(15 * time.Second)
+			var requests []*Request
+			for range 300 {
+				requests = append(requests, w.opening(sixes))
+			}
+			w.ask(requests...)
+			if got := w.cell.Capacity(); got.Rooms != int(c.want) || got.RoomsLeft > 0 {
+				t.Errorf("admitted %d rooms with %d left, want %.0f", got.Rooms, got.RoomsLeft, c.want)
+			}
+		})
+	}
+}
+
+func TestMeasurementCorrectsTheListPrice(t *testing.T) {
+	for _, markup := range []float64{0.6, 2} {
+		w := newWorld(t, Config{}, 2, 3)
+		w.markup = markup
+		w.open(60, sixes)
+		w.pass(20 * time.Second)
+		got := w.cell.Capacity()
+		if ratio := float64(got.Rooms+got.RoomsLeft) / (sixesPerCore / markup); ratio < 0.85 || ratio > 1.15 {
+			t.Errorf("where rooms cost %v times the list price, %.2f of what fits would be admitted", markup, ratio)
+		}
+	}
+}
+
+func TestDesksThatRaceCannotOvershoot(t *testing.T) {
+	w := newWorld(t, Config{NodeRooms: 10}, 2, 2)
+	stale := ledger.NewMirror()
+	stale.Apply(w.kv.Since(ledger.StatePrefix, 0))
+	other := NewDesk(NewCell(stale, w.cell.config))
+	w.open(10, pairs)
+
+	late := w.opening(pairs)
+	if err := other.Round(t.Context(), w.kv, w.now, []*Request{late}); err != nil || late.Answered {
+		t.Fatalf("a desk that has not seen ten admissions answered (%v, %v)", late.Refusal, err)
+	}
+	stale.Apply(w.kv.Since(ledger.StatePrefix, stale.Rev()))
+	if err := other.Round(t.Context(), w.kv, w.now, []*Request{late}); err != nil || !late.Answered || codeOf(late) != api.AtCapacity {
+		t.Fatalf("having caught up, it answered %q (%v)", codeOf(late), err)
+	}
+}
+
+// flood opens all the rooms that fit, and then seats guests in them until none does.
+func (w *world) flood() {
+	ids := w.open(300, api.NewRoom{Speakers: 4})
+	for range room.MaxSeats {
+		for _, id := range ids {
+			w.seat(id)
+		}
+	}
+	if len(ids) == 300 || w.seat(ids[len(ids)-1]) != api.AtCapacity {
+		w.Fatal("the flood did not fill the cell")
+	}
+}
+
+func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 3)
+	first := w.open(60, sixes)
+	w.pass(5 * time.Second)
+	w.flood()
+	if _, fill := w.cell.fullest(w.cell.booked); fill > 1+churnMargin+earlyMargin {
+		t.Errorf("the flood filled the cell to %.2f", fill)
+	}
+	// They may use the reserve, too, while it is needed.
+	w.node("relay-0").dead = true
+	w.pass(2 * time.Second)
+	for _, id := range first[len(first)-20:] {
+		if code := w.seat(id); code != "" {
+			t.Fatalf("a guest of %s was refused: %s", id, code)
+		}
+	}
+}
+
+func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
+	w := newWorld(t, Config{}, 4, 4)
+	ids := w.open(int(sixesPerCore), api.NewRoom{Speakers: 6, Relay: "relay-0"})
+	for _, id := range ids {
+		w.seat(id)
+	}
+	if m := w.cell.member("relay-0"); m.rooms != len(ids) || m.fill(0) > 1+churnMargin+earlyMargin {
+		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.rooms, len(ids), m.fill(0))
+	}
+}

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A fickle ledger loses writes, loses their answers, and lets them land late.
+type fickle struct {
+	ledger.KV
+	t    *rapid.T
+	held []ledger.Txn
+}
+
+func (f *fickle) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+	if len(f.held) > 0 && rapid.Bool().Draw(f.t, "an old write lands") {
+		_, _ = f.KV.Do(ctx, f.held[0])
+		f.held = f.held[1:]
+	}
+	switch rapid.SampledFrom([]string{"answered", "answered", "unanswered", "held"}).Draw(f.t, "fate") {
+	case "answered":
+		return f.KV.Do(ctx, txn)
+	case "unanswered":
+		_, _ = f.KV.Do(ctx, txn)
+	default:
+		f.held = append(f.held, txn)
+	}
+	return ledger.Result{}, errors.New("no answer")
+}
+
+// Each change is asked for twice, as by a client that tries a second node.
+func TestAChangeHappensOnceAndHasOneAnswer(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		w := newWorld(t, Config{}, 1, 1)
+		id := w.open(1, api.NewRoom{Speakers: 3})[0]
+		before, _ := w.mirror.Room(id)
+		kv := &fickle{KV: w.kv, t: rt}
+
+		var tries []*Request
+		for range 8 {
+			op := rapid.SampledFrom([]room.Op{room.Invite, room.Join, room.Leave, room.Kick, room.Mute, room.Unmute}).Draw(rt, "op")
+			first := w.changing(id, op, room.Speaker(rapid.IntRange(2, 4).Draw(rt, "speaker")))
+			second := *first
+			tries = append(tries, first, &second)
+		}
+		for open := rapid.Permutation(tries).Draw(rt, "order"); len(open) > 0; w.catchUp() {
+			_ = w.desk.Round(t.Context(), kv, w.now, open[:min(len(open), 3)])
+			open = slices.DeleteFunc(open, func(r *Request) bool { return r.Answered })
+		}
+		for _, txn := range kv.held {
+			w.do(txn)
+		}
+		w.catchUp()
+
+		after, _ := w.mirror.Room(id)
+		events, _ := after.Seats.EventsAfter(before.Seats.Version)
+		for pair := range slices.Chunk(tries, 2) {
+			if pair[0].Event != pair[1].Event || codeOf(pair[0]) != codeOf(pair[1]) {
+				rt.Fatalf("one key had two answers: %+v and %+v", pair[0], pair[1])
+			}
+			if i := slices.Index(events, pair[0].Event); i >= 0 {
+				events = slices.Delete(events, i, i+1)
+			} else if pair[0].Refusal == nil {
+				rt.Fatalf("%+v was acknowledged, but is not in the room's order", pair[0].Event)
+			}
+		}
+		if len(events) > 0 {
+			rt.Fatalf("nobody was told of %+v", events)
+		}
+	})
+}
+
+func TestARefusalDoesNotTouchTheSeats(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	id := w.open(1, pairs)[0]
+	before, _ := w.mirror.Room(id)
+	w.ask(w.changing(id, room.Mute, 7))
+	if after, _ := w.mirror.Room(id); after.SeatsRev != before.SeatsRev {
+		t.Error("a refusal would fail the mixer's next commit")
+	}
+}
+
+func TestAGuestCannotPushOutTheHostsAnswers(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	id := w.open(1, pairs)[0]
+	first := w.changing(id, room.Invite, 0)
+	again := *first
+	w.ask(first)
+	for i := range 2 * maxAnswers {
+		w.ask(&Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: 2}})
+	}
+	if w.ask(&again); again.Event != first.Event {
+		t.Errorf("the invitation was %+v, and then %+v", first.Event, again.Event)
+	}
+	if files, _ := ledger.ReadFiles(t.Context(), w.kv, []room.ID{id}); len(files[0].Answers) != maxAnswers {
+		t.Errorf("the room holds %d answers", len(files[0].Answers))
+	}
+}

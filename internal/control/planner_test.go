@@ -1,0 +1,195 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+type counts = map[string]int
+
+func (w *world) want(of func(room.Placement) string, want counts) {
+	w.Helper()
+	if diff := cmp.Diff(want, w.tally(of)); diff != "" {
+		w.Fatalf("rooms (-want +got):\n%s", diff)
+	}
+}
+
+var pairs = api.NewRoom{Speakers: 2}
+
+func TestStandbysAreSpreadOverOtherZones(t *testing.T) {
+	w := newWorld(t, Config{}, 0, 1)
+	for i := range 4 {
+		w.start(ledger.Relay, i, fmt.Sprint("z", i%2))
+	}
+	w.open(80, pairs)
+	w.want(byPair, counts{
+		"relay-0 relay-1": 10, "relay-0 relay-3": 10, "relay-2 relay-1": 10, "relay-2 relay-3": 10,
+		"relay-1 relay-0": 10, "relay-1 relay-2": 10, "relay-3 relay-0": 10, "relay-3 relay-2": 10,
+	})
+}
+
+func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 3)
+	w.open(450, pairs)
+	w.node("mixer-1").dead = true
+	w.pass(300 * time.Millisecond)
+	w.want(byMixer, counts{"mixer-0": 150, "mixer-1": 150, "mixer-2": 150})
+	w.pass(260 * time.Millisecond)
+	w.want(byMixer, counts{"mixer-0": 225, "mixer-2": 225})
+	w.want(func(p room.Placement) string { return fmt.Sprint(p.Mixer.Epoch) }, counts{"1": 300, "2": 150})
+}
+
+func TestASilentLedgerAccusesNobody(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 2)
+	w.open(10, pairs)
+	for _, dead := range []bool{true, false} {
+		for _, f := range w.nodes {
+			f.dead = dead
+		}
+		w.pass(5 * time.Second)
+	}
+	if len(w.deeds) > 0 {
+		t.Errorf("the planner did %v", w.deeds)
+	}
+}
+
+func TestARestartIsADeath(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	id := w.open(1, pairs)[0]
+	w.start(ledger.Mixer, 0, "z0")
+	w.start(ledger.Relay, 0, "z0")
+	w.pass(planInterval)
+	r, _ := w.mirror.Room(id)
+	if p := r.Placement; p.Mixer.Run != w.node("mixer-0").Run || p.Relay.Run != w.node("relay-0").Run || p.Mixer.Epoch != 2 {
+		t.Errorf("the room was not handed to the new lives: %+v", p)
+	}
+}
+
+func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 3)
+	w.open(120, pairs)
+	w.node("relay-0").dead = true
+	w.pass(1100 * time.Millisecond)
+	w.want(byPair, counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
+	w.pass(2 * time.Second)
+	if made := w.deeds[Tended]; made == 0 || made > 2*(handovers+2*rebalanceCost) {
+		t.Errorf("%d standbys were made in the first second", made)
+	}
+	w.pass(3 * time.Second)
+	w.want(byPair, counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
+}
+
+func TestRoomsStayWhenThereIsNowhereToGo(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 2)
+	w.open(12, pairs)
+	for _, dead := range []bool{true, false} {
+		for _, f := range w.nodes {
+			f.dead = dead && (f.Role == ledger.Relay || f.Role == ledger.Mixer)
+		}
+		w.pass(10 * time.Second)
+	}
+	if diff := cmp.Diff(map[DeedKind]int{"down": 5, "up": 5}, w.deeds); diff != "" {
+		t.Errorf("deeds (-want +got):\n%s", diff)
+	}
+}
+
+func TestAMixerThatIsCutOff(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		unreachable []string
+		dead        bool // Whether they are really gone.
+		keeps       int
+	}{
+		{"from one relay keeps its rooms", []string{"relay-0"}, false, 5},
+		{"from both relays loses them", []string{"relay-0", "relay-1"}, false, 0},
+		{"from one store keeps them", []string{"store-0"}, false, 5},
+		{"from two stores loses them", []string{"store-0", "store-1"}, false, 0},
+		{"from two dead stores keeps them", []string{"store-0", "store-1"}, true, 5},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, Config{}, 2, 2)
+			w.open(10, pairs)
+			for _, peer := range c.unreachable {
+				w.node(peer).dead = c.dead
+			}
+			w.node("mixer-0").beat.Unreachable = c.unreachable
+			for _, wait := range []time.Duration{900 * time.Millisecond, 10 * time.Second} {
+				w.pass(wait)
+				if got := w.tally(byMixer)["mixer-0"]; got != c.keeps {
+					t.Fatalf("it has %d rooms after %v, want %d", got, wait, c.keeps)
+				}
+			}
+		})
+	}
+}
+
+func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 2)
+	id := w.open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
+	w.pass(settling)
+	w.drain("relay-0")
+	w.drain("mixer-0")
+	for _, want := range []string{"relay-1 relay-0 mixer-1", "relay-1 relay-0 mixer-1", "relay-1 relay-2 mixer-1"} {
+		w.pass(time.Second)
+		r, _ := w.mirror.Room(id)
+		if got := byPair(r.Placement) + " " + byMixer(r.Placement); got != want {
+			t.Fatalf("the room is on %s, want %s", got, want)
+		}
+	}
+}
+
+func TestANodeThatReturnsTakesLoadAgainAndThenAllIsStill(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 2)
+	w.open(90, pairs)
+	w.start(ledger.Relay, 2, "z2")
+	w.start(ledger.Mixer, 2, "z2")
+	w.pass(time.Minute)
+	if relayed, mixed := w.tally(byRelay)["relay-2"], w.tally(byMixer)["mixer-2"]; min(relayed, mixed) < 24 {
+		t.Errorf("the new relay has %d of 90 rooms and the new mixer %d", relayed, mixed)
+	}
+	for pair, rooms := range w.tally(byPair) {
+		if rooms > 24 {
+			t.Errorf("%d rooms are on the pair %s", rooms, pair)
+		}
+	}
+	clear(w.deeds)
+	if w.pass(10 * time.Second); len(w.deeds) > 0 {
+		t.Errorf("the planner still does %v", w.deeds)
+	}
+}
+
+func TestAWishOutweighsBalanceButNotDeath(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 2)
+	w.open(30, api.NewRoom{Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})
+	w.pass(10 * time.Second)
+	w.want(byRelay, counts{"relay-1": 30})
+	w.want(byMixer, counts{"mixer-1": 30})
+	w.node("mixer-1").dead = true
+	w.pass(time.Second)
+	w.want(byMixer, counts{"mixer-0": 30})
+}
+
+func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	ids := w.open(2, pairs)
+	w.ask(w.changing(ids[0], room.End, 0), w.changing(ids[1], room.End, 0))
+	ended := feed.Head{Profile: feed.Standard, Ended: true}
+	w.do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[0]), ended.Encode())}})
+	w.pass(afterlife + time.Second)
+
+	if rooms := w.mirror.Rooms(); len(rooms) != 1 || rooms[0].ID != ids[1] {
+		t.Fatalf("%d rooms are left, want only the one whose mixer has not finished", len(rooms))
+	}
+	change, reopen := w.changing(ids[0], room.Invite, 0), &Request{Room: ids[0], Open: &pairs}
+	if w.ask(change, reopen); codeOf(change) != api.Ended || codeOf(reopen) != api.KeyReused {
+		t.Errorf("a retired room answers a change with %q and its own opening with %q", codeOf(change), codeOf(reopen))
+	}
+}

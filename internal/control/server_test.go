@@ -1,0 +1,278 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+var secret = mesh.Secret("the secret of a cell under test")
+
+// A front is two control nodes that serve HTTP over a ledger in memory. They run
+// no planner, so the relay and the mixer stay up without beating.
+type front struct {
+	testing.TB
+	kv       *memory.Ledger
+	servers  []*server
+	urls     []string
+	operator *api.Client
+}
+
+func newFront(t testing.TB, config Config) *front {
+	f := &front{TB: t, kv: memory.New()}
+	relay := httptest.NewTLSServer(trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {
+		if !strings.HasPrefix(o.SDP, "v=0") {
+			return "", trunk.ErrBadOffer
+		}
+		return fmt.Sprint("an answer for speaker ", o.Speaker), nil
+	}))
+	t.Cleanup(relay.Close)
+	var rev int64
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		rev = must(ledger.Register(t.Context(), f.kv, ledger.Node{Name: string(role) + "-0", Role: role, Addr: relay.Listener.Addr().String()})).Rev
+	}
+	for range 2 {
+		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
+		go s.mirror.Follow(t.Context(), f.kv)
+		go s.queue.serve(t.Context(), NewDesk(s.cell), f.kv, s.clock)
+		go s.signals.follow(t.Context())
+		s.signals.heard.Store(int64(s.clock.Now().Add(time.Hour)))
+		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
+			t.Fatal(err)
+		}
+		public := httptest.NewServer(s.routes())
+		t.Cleanup(public.Close)
+		f.servers, f.urls = append(f.servers, s), append(f.urls, public.URL)
+	}
+	f.operator = api.NewClient(f.urls, token.ForOperator(secret, time.Hour), nil).Via(0)
+	return f
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// show opens a room with a seated host and seated guests, and returns their
+// tokens by speaker.
+func (f *front) show(guests int) (room.ID, []string) {
+	r := must(f.operator.CreateRoom(f.Context(), api.NewRoom{}))
+	tokens := []string{"", r.HostToken}
+	for range guests {
+		tokens = append(tokens, must(f.operator.As(r.HostToken).Invite(f.Context(), r.ID)).Token)
+	}
+	for _, t := range tokens[room.Host:] {
+		must(f.operator.As(t).Change(f.Context(), r.ID, room.Join, room.Nobody))
+	}
+	return r.ID, tokens
+}
+
+// raw sends a request as curl would, to the node that has not seen the setup.
+func (f *front) raw(request, bearer, key, body string) (*http.Response, string) {
+	method, path, _ := strings.Cut(request, " ")
+	r := must(http.NewRequest(method, f.urls[1]+path, strings.NewReader(body)))
+	r.Header.Set("Authorization", "Bearer "+bearer)
+	r.Header.Set(api.KeyHeader, key)
+	res := must(http.DefaultClient.Do(r))
+	defer res.Body.Close()
+	return res, string(must(io.ReadAll(res.Body)))
+}
+
+func TestBadInputIsRefusedClearlyAndHarmsNothing(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(8)
+	host, guest, kicked := tokens[1], tokens[2], tokens[3]
+	must(f.operator.Change(t.Context(), id, room.Kick, 3))
+	must(f.operator.Change(t.Context(), id, room.Join, must(f.operator.Invite(t.Context(), id)).Speaker))
+	tenth := must(f.operator.Invite(t.Context(), id)).Token
+	ended, others := f.show(0)
+	must(f.operator.EndRoom(t.Context(), ended))
+	operator := token.ForOperator(secret, time.Hour)
+	at := "/v1/rooms/" + string(id)
+	f.raw("POST "+at+"/changes", host, "used", `{"op":"unmute"}`)
+	before := must(f.operator.Room(t.Context(), id))
+
+	const join, offer = `{"op":"join"}`, `{"sdp":"v=0"}`
+	for _, c := range []struct {
+		name, request, token, key, body string
+		status                          int
+		code                            api.Code
+	}{
+		{"a tenth speaker", "POST " + at + "/changes", tenth, "", join, 409, api.Full},
+		{"a second seat", "POST " + at + "/changes", guest, "", join, 409, api.Seated},
+		{"a guest who kicks", "POST " + at + "/changes", guest, "", `{"op":"kick","speaker":4}`, 403, api.Forbidden},
+		{"a guest who mutes another", "POST " + at + "/changes", guest, "", `{"op":"mute","speaker":1}`, 403, api.Forbidden},
+		{"a guest who invites", "POST " + at + "/invitations", guest, "", "", 403, api.Forbidden},
+		{"a guest who ends the room", "DELETE " + at, guest, "", "", 403, api.Forbidden},
+		{"a host who opens a room", "POST /v1/rooms", host, "", "", 403, api.Forbidden},
+		{"a host who drains", "POST /v1/nodes/relay-0/drain", host, "", "", 403, api.Forbidden},
+		{"a kick of the host", "POST " + at + "/changes", operator, "", `{"op":"kick","speaker":1}`, 403, api.Forbidden},
+		{"no token", "GET /v1/rooms", "", "", "", 401, api.Unauthorized},
+		{"a forged token", "GET /v1/rooms", token.ForOperator(mesh.Secret("another"), time.Hour), "", "", 401, api.Unauthorized},
+		{"an expired token", "GET /v1/rooms", token.ForOperator(secret, -time.Minute), "", "", 401, api.Unauthorized},
+		{"another room's token", "POST " + at + "/changes", others[1], "", `{"op":"kick","speaker":2}`, 403, api.Forbidden},
+		{"a kicked guest who joins", "POST " + at + "/changes", kicked, "", join, 403, api.NotInvited},
+		{"a kicked guest who listens", "GET " + at + "/signals", kicked, "", "", 403, api.NotInvited},
+		{"a kicked guest who looks", "GET " + at, kicked, "", "", 403, api.NotInvited},
+		{"a kicked guest's offer", "POST " + at + "/offers", kicked, "", offer, 403, api.NotInvited},
+		{"an offer with no seat", "POST " + at + "/offers", tenth, "", offer, 409, api.NotSeated},
+		{"an offer to a strange relay", "POST " + at + "/offers", guest, "", `{"relay":"relay-9","sdp":"v=0"}`, 409, api.Moved},
+		{"broken SDP", "POST " + at + "/offers", guest, "", `{"sdp":"hello"}`, 400, api.BadRequest},
+		{"a huge offer", "POST " + at + "/offers", guest, "", `{"sdp":"` + strings.Repeat("a", maxBody) + `"}`, 413, api.BadRequest},
+		{"broken JSON", "POST " + at + "/changes", host, "", `{"op":`, 400, api.BadRequest},
+		{"no body", "POST " + at + "/changes", host, "", "", 400, api.BadRequest},
+		{"an unknown op", "POST " + at + "/changes", host, "", `{"op":"end"}`, 400, api.BadRequest},
+		{"a negative speaker", "POST " + at + "/changes", host, "", `{"op":"kick","speaker":-1}`, 400, api.BadRequest},
+		{"an unknown field", "POST /v1/rooms", operator, "", `{"seats":3}`, 400, api.BadRequest},
+		{"too many speakers", "POST /v1/rooms", operator, "", `{"speakers":10}`, 400, api.BadRequest},
+		{"a wish for no node", "POST /v1/rooms", operator, "", `{"relay":"mixer-0"}`, 400, api.BadRequest},
+		{"a key that is reused", "POST " + at + "/changes", host, "used", `{"op":"mute"}`, 422, api.KeyReused},
+		{"an unknown room", "GET /v1/rooms/nowhere", operator, "", "", 404, api.NotFound},
+		{"a change in an unknown room", "DELETE /v1/rooms/nowhere", operator, "", "", 404, api.NotFound},
+		{"an impossible room", "GET /v1/rooms/..%2Fnodes", operator, "", "", 400, api.BadRequest},
+		{"an ended room", "POST /v1/rooms/" + string(ended) + "/changes", others[1], "", join, 410, api.Ended},
+		{"an unknown node", "POST /v1/nodes/nobody/drain", operator, "", "", 404, api.NotFound},
+	} {
+		res, body := f.raw(c.request, c.token, c.key, c.body)
+		var got api.Error
+		if json.Unmarshal([]byte(body), &got) != nil || res.StatusCode != c.status || got.Code != c.code || got.Reason == "" {
+			t.Errorf("%s: got %d %.200s, want %d %s", c.name, res.StatusCode, body, c.status, c.code)
+		}
+	}
+	if diff := cmp.Diff(before, must(f.operator.Room(t.Context(), id))); diff != "" {
+		t.Errorf("the room changed:\n%s", diff)
+	}
+	if answer := must(f.operator.As(guest).Offer(t.Context(), id, "", "v=0")); answer.SDP != "an answer for speaker 2" {
+		t.Errorf("a good offer got %+v", answer)
+	}
+}
+
+func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
+	f := newFront(t, Config{NodeRooms: 1})
+	operator := token.ForOperator(secret, time.Hour)
+	for range 2 {
+		if res, body := f.raw("POST /v1/rooms", operator, "key", ""); res.StatusCode != http.StatusCreated {
+			t.Fatalf("got %d %s", res.StatusCode, body)
+		}
+	}
+	if rooms := must(f.operator.Rooms(t.Context())); len(rooms) != 1 || rooms[0].Relay != "relay-0" || rooms[0].Mixer != "mixer-0" {
+		t.Errorf("the rooms are %+v", rooms)
+	}
+	res, body := f.raw("POST /v1/rooms", operator, "", "{}")
+	if res.StatusCode != http.StatusServiceUnavailable || res.Header.Get("Retry-After") != "5" || !strings.Contains(body, "at capacity (relay)") {
+		t.Errorf("got %d %v %s", res.StatusCode, res.Header, body)
+	}
+}
+
+func TestTheDescriptionNeedsNoToken(t *testing.T) {
+	res, body := newFront(t, Config{}).raw("GET /openapi.json", "", "", "")
+	if res.StatusCode != http.StatusOK || !strings.Contains(body, "/v1/rooms/{room}/signals") || !strings.Contains(body, api.KeyHeader) {
+		t.Errorf("got %d %.300s", res.StatusCode, body)
+	}
+}
+
+// follow returns a transcript of what a client hears, line by line.
+func (f *front) follow(c *api.Client, id room.ID) (expect func(...string)) {
+	lines := make(chan string, 256)
+	go func() {
+		lines <- fmt.Sprint("over: ", c.Follow(f.Context(), id, func(s api.Signal) {
+			switch {
+			case s.Seats != nil:
+				lines <- fmt.Sprint("seats ", s.Seats.Version)
+			case s.Event != nil:
+				lines <- fmt.Sprint(s.Event.Version, " ", s.Event.Op, " ", s.Event.Speaker)
+			case s.Relays != nil:
+				lines <- "on " + s.Relays.Primary.Node
+			default:
+				lines <- fmt.Sprintf("%+v", *s.Notice)
+			}
+		}))
+	}()
+	return func(want ...string) {
+		f.Helper()
+		for _, line := range want {
+			select {
+			case got := <-lines:
+				if got != line {
+					f.Fatalf("heard %q, want %q", got, line)
+				}
+			case <-time.After(time.Minute):
+				f.Fatalf("heard nothing, want %q", line)
+			}
+		}
+	}
+}
+
+func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(2)
+	change := func(op room.Op, who room.Speaker) { must(f.operator.Change(t.Context(), id, op, who)) }
+	host, guest, other := f.follow(f.operator.As(tokens[1]).Via(0), id), f.follow(f.operator.As(tokens[2]).Via(0), id), f.follow(f.operator.As(tokens[3]).Via(0), id)
+	for _, hears := range []func(...string){host, guest, other} {
+		hears("seats 5", "on relay-0")
+	}
+	f.servers[0].signals.hear("mixer-0", []ledger.Guest{{Room: id, Speaker: 2}})
+	host("{Speaker:2 Late:true}")
+	guest("{Speaker:2 Late:true}")
+
+	f.servers[0].signals.close()
+	change(room.Mute, 2)
+	change(room.Leave, 3)
+	guest("{Speaker:2 Late:false}", "6 mute 2", "7 leave 3")
+	other("6 mute 2", "7 leave 3")
+	host("{Speaker:2 Late:false}", "6 mute 2", "7 leave 3")
+	change(room.Kick, 2)
+	must(f.operator.EndRoom(t.Context(), id))
+	guest("8 kick 2", "over: <nil>")
+	host("8 kick 2", "9 end 0", "over: <nil>")
+	other("8 kick 2", "9 end 0", "over: <nil>")
+}
+
+func TestAClientTooFarBehindGetsTheWholeState(t *testing.T) {
+	r := ledger.Room{SeatsRev: 1}
+	for range room.Remembered + 1 {
+		r.Seats, _, _ = r.Seats.Apply(room.Change{Op: room.Invite, By: room.Host})
+	}
+	for after, want := range []string{`id: 65` + "\n" + `data: {"seats":`, `id: 2` + "\n" + `data: {"event":`} {
+		if text, _ := newStream("r", room.Host, int64(after)).news(&r, nil); !strings.HasPrefix(string(text), want) {
+			t.Errorf("after version %d, it hears %.60q", after, text)
+		}
+	}
+}
+
+func FuzzRequests(f *testing.F) {
+	front := newFront(f, Config{})
+	id, tokens := front.show(1)
+	routes := front.servers[0].routes()
+	f.Add("changes", `{"op":"mute","speaker":2}`)
+	f.Add("offers", `{"relay":"relay-0","sdp":"v=0"}`)
+	f.Fuzz(func(t *testing.T, route, body string) {
+		r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
+		r.URL.Path = "/v1/rooms/" + string(id) + "/" + route
+		r.Header.Set("Authorization", "Bearer "+tokens[2])
+		w := httptest.NewRecorder()
+		if routes.ServeHTTP(w, r); w.Code >= http.StatusInternalServerError {
+			t.Errorf("got %d %s", w.Code, w.Body)
+		}
+	})
+}
