@@ -21,6 +21,7 @@ type cli struct {
 
 	Control controlCmd `cmd:"" group:"Run one node" help:"Serve the API and signaling, place rooms, and hold the ledger."`
 	Relay   relayCmd   `cmd:"" group:"Run one node" help:"Forward speakers to each other and to the mixer."`
+	Mixer   mixerCmd   `cmd:"" group:"Run one node" help:"Merge the speakers of each room into one feed."`
 	Store   storeCmd   `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
 	Edge    edgeCmd    `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 

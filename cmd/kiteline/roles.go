@@ -8,6 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/edge"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/mixer"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/relay"
 	"kiteline.dev/kiteline/internal/store"
@@ -36,6 +37,15 @@ type relayCmd struct {
 
 func (c *relayCmd) Run(ctx context.Context) error {
 	return play(ctx, ledger.Relay, c.Flags, c.Config, relay.Run)
+}
+
+type mixerCmd struct {
+	node.Flags
+	mixer.Config
+}
+
+func (c *mixerCmd) Run(ctx context.Context) error {
+	return play(ctx, ledger.Mixer, c.Flags, c.Config, mixer.Run)
 }
 
 type storeCmd struct {

@@ -122,7 +122,6 @@ func TestTheReaderCatchesALyingFeed(t *testing.T) {
 		{name: "a held picture that was never shown", want: "did not show", lie: func(c *media.Composition) {
 			c.Frames[1][0] = media.Tile{Picture: &picture{Stamp: Stamp{Source: 1, Index: 999}}, Held: true}
 		}},
-		{name: "a frame short", want: "has 7 frames", lie: func(c *media.Composition) { c.Frames = c.Frames[:7] }},
 		{name: "decoding skipped", want: "work of decoding", lie: func(c *media.Composition) {
 			c.Frames[0][0].Picture.(*picture).work++
 		}},

@@ -22,7 +22,7 @@ func ffmpeg(t *testing.T, input []byte, output ...string) []byte {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Skip("ffmpeg is not installed; install it to check the synthetic media against a real decoder")
 	}
-	args := []string{"-v", "warning", "-xerror", "-err_detect", "crccheck+bitstream+buffer+explode", "-threads", "1", "-i", "-"}
+	args := []string{"-v", "warning", "-xerror", "-err_detect", "crccheck+bitstream+buffer+explode", "-guess_layout_max", "0", "-threads", "1", "-i", "-"}
 	cmd := exec.CommandContext(t.Context(), "ffmpeg", slices.Concat(args, output, []string{"-"})...)
 	var complaints bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaints
@@ -33,7 +33,7 @@ func ffmpeg(t *testing.T, input []byte, output ...string) []byte {
 	return out
 }
 
-var rawVideo = []string{"-an", "-vsync", "passthrough", "-f", "rawvideo"}
+var rawVideo = []string{"-an", "-fps_mode", "passthrough", "-f", "rawvideo"}
 
 // render returns a frame's planes, drawn without the painter.
 func render(s *stage, stamps []Stamp, frameRate int) []byte {

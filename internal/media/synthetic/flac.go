@@ -14,7 +14,8 @@ const wastedBits = 2
 func appendFLAC(dst []byte, number uint64, samples []int16) []byte {
 	start := len(dst)
 	dst = append(dst, 0xFF, 0xF9, 0x74, 0x08) // blocks of any size, 8 kHz, mono, 16 bits
-	dst = appendCodedNumber(dst, number%(1<<36))
+	// The format has 36 bits for the number, and ffmpeg reads 31. Players go by the container anyway.
+	dst = appendCodedNumber(dst, number%(1<<31))
 	dst = binary.BigEndian.AppendUint16(dst, uint16(len(samples)-1))
 	dst = append(dst, crc8(dst[start:]))
 	if slices.ContainsFunc(samples, func(s int16) bool { return s != 0 }) {
@@ -25,7 +26,7 @@ func appendFLAC(dst []byte, number uint64, samples []int16) []byte {
 	return binary.BigEndian.AppendUint16(dst, crc16(dst[start:]))
 }
 
-// appendCodedNumber writes v the way UTF-8 would, if it went on to 36 bits.
+// appendCodedNumber writes v the way UTF-8 would, if it went on to 31 bits.
 func appendCodedNumber(dst []byte, v uint64) []byte {
 	if v < 0x80 {
 		return append(dst, byte(v))

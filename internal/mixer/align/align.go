@@ -1,0 +1,188 @@
+// Package align decides what each part of a room's feed holds. It reassembles
+// the speakers' packets, has them decoded, and lays pictures and sound on the
+// feed's time by when they were captured.
+//
+// It waits for nobody: a part is composed of what has come. Whatever comes, and
+// in whatever order, no speaker's frames repeat or run backward, and none is
+// mixed far from its capture time. That holds across mixers too, since all that
+// it rests on is in the cursors, which are committed with each part.
+//
+// An Aligner is a state machine with no clock, and is not safe for concurrent use.
+package align
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// entryMargin is how long after we learn of a join or an unmute the speaker
+	// goes on air. What was captured while muted must stay out, even if its capture
+	// time is a little off.
+	entryMargin = 100 * time.Millisecond
+	// memory is how long a stream is kept after its last packet. A relay's replay
+	// reaches back less far, so it cannot bring a forgotten one back.
+	memory = 15 * time.Second
+)
+
+// An Aligner aligns one room.
+type Aligner struct {
+	profile feed.Profile
+	engine  media.Engine
+
+	speakers []*speaker
+	spells   [room.MaxSeats]spell
+	cursors  [room.MaxSeats]cursor
+
+	composition media.Composition
+	report      Report
+}
+
+// A spell is one unbroken time on air, from a join or an unmute.
+type spell struct {
+	speaker room.Speaker
+	since   uint64     // room.Seat.Since; 0 if the seat is not on air
+	from    clock.Time // nothing captured earlier is mixed
+}
+
+// A Report is what an Aligner has to say since it was last asked.
+type Report struct {
+	// Stuck are streams whose pictures cannot go on without a keyframe.
+	Stuck []trunk.Stream
+
+	Decoded     int // frames of video
+	Late        int // of those, the ones that came after their part was composed
+	Undecodable int // frames and packets that the engine refused
+	Overflowed  int // packets dropped because their speaker sent more than a share
+}
+
+// New returns the aligner of an empty room.
+func New(profile feed.Profile, engine media.Engine) *Aligner {
+	return &Aligner{profile: profile, engine: engine}
+}
+
+// Seat takes the room's seats, which were learned just now. Whoever is off air
+// is in no part composed from here on, whatever time that part covers.
+func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
+	for i, seat := range seats.Seat {
+		if !seat.Live() {
+			a.spells[i] = spell{}
+		} else if seat.Since != a.spells[i].since {
+			a.spells[i] = spell{seat.Speaker, seat.Since, now.Add(entryMargin)}
+		}
+	}
+}
+
+// Receive keeps a copy of what is new in a run. It does not ask for a seat, since
+// a relay may have learned of one before we have.
+func (a *Aligner) Receive(run trunk.Run) {
+	s := a.speaker(run.Speaker).stream(run.Stream, a.engine)
+	for p := range run.Packets() {
+		a.report.Overflowed += s.receive(&p)
+	}
+}
+
+func (a *Aligner) speaker(id room.Speaker) *speaker {
+	for _, s := range a.speakers {
+		if s.id == id {
+			return s
+		}
+	}
+	s := &speaker{id: id, credit: maxCredit}
+	a.speakers = append(a.speakers, s)
+	return s
+}
+
+// Reach returns how long before a part's start its speakers' streams must be
+// decodable, for the part to go on seamlessly from the one before.
+func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + pictureWindow(a.profile) }
+
+// Compose lays out the part that starts at a time on the room clock, and moves
+// the cursors past it. The result is valid until the next call.
+func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
+	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
+	c := &a.composition
+	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
+	c.Frames = slices.Grow(c.Frames[:0], g.frames)[:g.frames]
+	for i := range c.Frames {
+		c.Frames[i] = c.Frames[i][:0]
+	}
+	for seat, spell := range a.spells {
+		cur := &a.cursors[seat]
+		if cur.since != spell.since {
+			*cur = cursor{since: spell.since, from: spell.from}
+		}
+		if spell.since == 0 {
+			continue
+		}
+		s := a.speaker(spell.speaker)
+		s.decode(g, &a.report)
+		s.show(c, seat, cur, g)
+		s.play(c, seat, cur, g)
+	}
+	return c
+}
+
+// Forget drops what only parts that start before a time could use. The caller
+// will not rewind to any of those.
+func (a *Aligner) Forget(before clock.Time) {
+	a.speakers = slices.DeleteFunc(a.speakers, func(s *speaker) bool {
+		s.forget(before.Add(-a.Reach()))
+		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })
+		return !onAir && len(s.streams) == 0
+	})
+}
+
+// Late returns the speakers on air whose pictures have kept coming too late to be mixed.
+func (a *Aligner) Late() (late []room.Speaker) {
+	for _, spell := range a.spells {
+		if spell.since != 0 && a.speaker(spell.speaker).late {
+			late = append(late, spell.speaker)
+		}
+	}
+	return late
+}
+
+// Report returns what there is to say, and starts afresh.
+func (a *Aligner) Report() Report {
+	r := a.report
+	a.report = Report{}
+	return r
+}
+
+// A grid is the frames and samples of one part, on the room clock.
+type grid struct {
+	at       clock.Time
+	frames   int
+	interval time.Duration
+	window   time.Duration // see pictureWindow
+
+	sampleRate  int
+	firstSample int64 // counted from the feed's start
+	samples     int
+}
+
+func newGrid(p feed.Profile, sampleRate int, part feed.Part, at clock.Time) *grid {
+	first, end := p.FirstFrame(part), p.FirstFrame(part+1)
+	firstSample := media.FirstSample(p, sampleRate, first)
+	return &grid{
+		at: at, frames: int(end - first), interval: p.FrameTime(1), window: pictureWindow(p),
+		sampleRate: sampleRate, firstSample: int64(firstSample),
+		samples: int(media.FirstSample(p, sampleRate, end) - firstSample),
+	}
+}
+
+func (g *grid) frame(i int) clock.Time { return g.at.Add(time.Duration(i) * g.interval) }
+
+func (g *grid) length() time.Duration { return time.Duration(g.frames) * g.interval }
+
+// samplesIn rounds to microseconds first, so that no wrong time can overflow.
+func (g *grid) samplesIn(d time.Duration) int {
+	return int(d.Microseconds() * int64(g.sampleRate) / 1e6)
+}

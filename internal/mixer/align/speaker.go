@@ -1,0 +1,179 @@
+package align
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// pictureSlack is what keeps a camera in step with the feed. Were each picture
+	// shown in the nearest frame, a camera whose pictures fall halfway between two
+	// would have them land on either side by chance, and lose one in four.
+	pictureSlack = 15 * time.Millisecond
+	// soundSlack is how far sound may drift from its capture time before a gap or
+	// a cut puts it right. It is under a packet's length, so a cut loses none whole.
+	soundSlack = 10 * time.Millisecond
+
+	// maxStreams is a connection to each relay, and the two that those replaced.
+	maxStreams = 4
+	// A speaker earns credit to have 64 frames a second decoded, and may save up for
+	// a replay from an old keyframe. Frames beyond that are dropped.
+	creditPerPart, maxCredit = 32, 512
+	// maxDecoded bounds a speaker's decoded pictures, and sounds. The earliest make way.
+	maxDecoded = 1024
+	// lateParts is how many more parts must have missed most of a speaker's frames
+	// than had them, before we call the speaker late. It is five seconds' worth.
+	lateParts = 10
+)
+
+// pictureWindow is how far from its capture time a picture may be shown.
+func pictureWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + pictureSlack }
+
+type picture struct {
+	place
+	image media.Picture
+	shown bool
+}
+
+type sound struct {
+	place
+	rtpTime int64
+	media.Sound
+}
+
+func (p place) captured() clock.Time { return p.capture }
+
+// insert keeps a list in the order of capture, and within its bound.
+func insert[T interface{ captured() clock.Time }](list []T, item T) []T {
+	if len(list) == maxDecoded {
+		list = slices.Delete(list, 0, maxDecoded/2)
+	}
+	i := len(list)
+	for i > 0 && list[i-1].captured() > item.captured() {
+		i--
+	}
+	return slices.Insert(list, i, item)
+}
+
+// A speaker is all that has come from one person. What is decoded stays until its
+// part is committed, so a part that the ledger refuses is composed again at once.
+type speaker struct {
+	id       room.Speaker
+	streams  []*stream
+	pictures []picture
+	sounds   []sound
+
+	credit   int
+	lateness int
+	late     bool
+}
+
+func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
+	for _, st := range s.streams {
+		if st.id == id {
+			return st
+		}
+	}
+	if len(s.streams) == maxStreams {
+		slices.SortStableFunc(s.streams, func(a, b *stream) int { return cmp.Compare(b.latest, a.latest) })
+		s.streams = s.streams[:maxStreams-1]
+	}
+	s.streams = append(s.streams, newStream(id, engine))
+	return s.streams[len(s.streams)-1]
+}
+
+// decode brings pictures and sounds up to the end of a part.
+func (s *speaker) decode(g *grid, report *Report) {
+	s.credit = min(maxCredit, s.credit+creditPerPart)
+	decoded, late := report.Decoded, report.Late
+	for _, st := range s.streams {
+		st.decodeSound(s, g, report)
+		st.decodePictures(s, g, report)
+	}
+	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded {
+		s.lateness = min(lateParts, s.lateness+1)
+	} else if decoded > 0 {
+		s.lateness = max(0, s.lateness-1)
+	}
+	s.late = s.lateness == lateParts || s.late && s.lateness > 0
+}
+
+// show gives each frame the earliest picture within its window that the feed has
+// not had. The windows overlap, so a picture that just misses one frame takes the
+// next, and those behind it queue up after it rather than push it out.
+func (s *speaker) show(c *media.Composition, seat int, cur *cursor, g *grid) {
+	var image media.Picture
+	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture) }); cur.showing && i >= 0 {
+		image, s.pictures[i].shown = s.pictures[i].image, true
+	}
+	rest := s.pictures
+	for i := range c.Frames {
+		held := true
+		for at := g.frame(i); held && len(rest) > 0 && rest[0].capture <= at.Add(g.window); rest = rest[1:] {
+			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(cur.picture, p.place) {
+				cur.picture.advance(p.place)
+				image, held, p.shown = p.image, false, true
+			}
+		}
+		if image != nil {
+			c.Frames[i] = append(c.Frames[i], media.Tile{Seat: seat, Picture: image, Held: held})
+		}
+	}
+	cur.showing = image != nil
+}
+
+// play lays the speaker's packets on the part. Each follows the last as its RTP
+// time says, which makes no click, for as long as that is near its capture time.
+func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
+	lay := func(snd *sound, start, notBefore int) {
+		from := max(start, notBefore)
+		if n := min(start+len(snd.PCM), g.samples) - from; n > 0 {
+			c.Spans = append(c.Spans, media.Span{Seat: seat, Sound: snd.Sound, From: from - start, Len: n, Offset: from})
+		}
+	}
+	end := int(cur.soundEnd - g.firstSample) // within the part
+	if i := slices.IndexFunc(s.sounds, func(snd sound) bool { return snd.is(cur.sound) }); end > 0 && i >= 0 {
+		lay(&s.sounds[i], end-len(s.sounds[i].PCM), 0)
+	}
+	slack := g.samplesIn(soundSlack)
+	for i := range s.sounds {
+		snd := &s.sounds[i]
+		if !cur.admits(cur.sound, snd.place) {
+			continue
+		}
+		start := g.samplesIn(snd.capture.Sub(g.at))
+		if next := end + int(snd.rtpTime-cur.soundEndRTP); snd.stream == cur.sound.stream && max(next-start, start-next) <= slack {
+			start = next
+		}
+		if max(start, end) >= g.samples {
+			break
+		}
+		if start+len(snd.PCM) > max(0, end) {
+			lay(snd, start, max(0, end))
+			end = start + len(snd.PCM)
+			cur.sound.advance(snd.place)
+			cur.soundEnd, cur.soundEndRTP = g.firstSample+int64(end), snd.rtpTime+int64(len(snd.PCM))
+		}
+	}
+}
+
+// forget drops what was captured before a time, but for the last picture shown,
+// which may be held for ever.
+func (s *speaker) forget(before clock.Time) {
+	var held place
+	for _, p := range s.pictures {
+		if p.shown && p.capture < before {
+			held = p.place
+		}
+	}
+	s.pictures = slices.DeleteFunc(s.pictures, func(p picture) bool { return p.capture < before && p.place != held })
+	s.sounds = slices.DeleteFunc(s.sounds, func(snd sound) bool { return snd.capture < before })
+	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool { return st.latest < before.Add(-memory) })
+}

@@ -1,0 +1,220 @@
+package align
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// maxWaiting bounds the packets of one track that await decoding. It is four
+	// seconds of a 2.5 Mbit/s camera. Past it, the older half is dropped.
+	maxWaiting = 1024
+	// stale is how long before a part a packet must have been captured for us to
+	// skip it if we can, as after an outage.
+	stale = time.Second
+	// keyframeSpacing is the least time between two requests for one stream. The
+	// relay paces them too, and a keyframe takes a round trip to come.
+	keyframeSpacing = 1500 * time.Millisecond
+)
+
+// An inbox holds one track's packets, in the order of their numbers, until they are decoded.
+type inbox struct {
+	packets []trunk.Packet
+	next    int64    // packets before this are done with
+	spare   [][]byte // the memory of those, for the payloads to come
+}
+
+// add keeps a copy of p unless it is a duplicate, and returns how many packets made way.
+func (in *inbox) add(p *trunk.Packet) (dropped int) {
+	if len(in.packets) == maxWaiting {
+		dropped = maxWaiting / 2
+		in.drop(dropped)
+	}
+	i := len(in.packets)
+	for i > 0 && in.packets[i-1].Seq > p.Seq {
+		i--
+	}
+	if p.Seq < in.next || i > 0 && in.packets[i-1].Seq == p.Seq {
+		return dropped
+	}
+	var payload []byte
+	if last := len(in.spare) - 1; last >= 0 {
+		payload, in.spare = in.spare[last], in.spare[:last]
+	}
+	in.packets = slices.Insert(in.packets, i, *p)
+	in.packets[i].Payload = append(payload, p.Payload...)
+	return dropped
+}
+
+// drop is done with the first n packets, and with any missing among them.
+func (in *inbox) drop(n int) {
+	for _, p := range in.packets[:n] {
+		in.spare = append(in.spare, p.Payload[:0])
+		in.next = p.Seq + 1
+	}
+	in.packets = in.packets[:copy(in.packets, in.packets[n:])]
+}
+
+// due returns how many packets lead up to the last one captured by a time. Counting
+// from the back keeps one packet with a wrong time from holding up the rest.
+func (in *inbox) due(by clock.Time) int {
+	n := len(in.packets)
+	for n > 0 && in.packets[n-1].Capture > by {
+		n--
+	}
+	return n
+}
+
+// A stream is what a speaker sends over one connection.
+type stream struct {
+	id     trunk.Stream
+	latest clock.Time // the capture time of the last packet to come
+
+	audio, video inbox
+	ear          media.AudioDecoder
+	eye          media.VideoDecoder
+
+	// follows is the number of the packet that opens the next delta frame. It is
+	// noChain while only a keyframe will do.
+	follows  int64
+	blocked  bool // at the last part, frames that were due could not be decoded
+	asked    clock.Time
+	payloads [][]byte
+}
+
+const noChain = math.MinInt64
+
+func newStream(id trunk.Stream, engine media.Engine) *stream {
+	return &stream{
+		id: id, ear: engine.NewAudioDecoder(), eye: engine.NewVideoDecoder(),
+		audio: inbox{next: math.MinInt64}, video: inbox{next: math.MinInt64}, follows: noChain,
+	}
+}
+
+func (s *stream) receive(p *trunk.Packet) (dropped int) {
+	if len(p.Payload) > 0 {
+		s.latest = p.Capture
+	}
+	if p.Video {
+		return s.video.add(p)
+	}
+	return s.audio.add(p)
+}
+
+// decodeSound decodes the packets that begin within the part, or before it.
+func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
+	due := s.audio.due(g.at.Add(g.length() + soundSlack))
+	for _, p := range s.audio.packets[:due] {
+		if len(p.Payload) == 0 || p.Capture < g.at.Add(-stale) {
+			continue
+		}
+		if decoded, err := s.ear.Decode(p.Payload); err != nil {
+			report.Undecodable++
+		} else {
+			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture}, p.Time, decoded})
+		}
+	}
+	s.audio.drop(due)
+}
+
+// decodePictures decodes the frames that the part could show, and all before
+// them: one that is too late to be shown is still needed by the next. Frames
+// behind a hole stay, until it is filled or a keyframe passes them.
+func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
+	s.skipStale(g.at.Add(-stale))
+	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
+	for i := 0; i < due; {
+		p := &packets[i]
+		n := 0
+		if p.Key || p.Seq == s.follows {
+			n = frameLength(packets[i:])
+		}
+		if n == 0 {
+			i++
+			continue
+		}
+		s.follows = packets[i+n-1].Seq + 1
+		if len(p.Payload) > 0 && !s.decodeFrame(packets[i:i+n], to, g, report) {
+			s.follows = noChain
+		}
+		i += n
+		done = i
+	}
+	s.video.drop(done)
+	s.askForKeyframe(done == 0, due > done, g.at, report)
+}
+
+// skipStale drops all before the last keyframe that is older than a time.
+func (s *stream) skipStale(before clock.Time) {
+	for i, p := range slices.Backward(s.video.packets[:s.video.due(before)]) {
+		if p.Key && (i == 0 || s.video.packets[i-1].Time != p.Time) {
+			s.video.drop(i)
+			return
+		}
+	}
+}
+
+// frameLength returns how many packets make the frame that opens packets, or 0 if
+// it is not whole. Padding between frames counts as a frame of its own.
+func frameLength(packets []trunk.Packet) int {
+	first := &packets[0]
+	if len(first.Payload) == 0 {
+		return 1
+	}
+	for i := range packets {
+		switch p := &packets[i]; {
+		case p.Seq != first.Seq+int64(i):
+			return 0
+		case len(p.Payload) == 0:
+		case p.Time != first.Time:
+			return i // The sender set no marker.
+		case p.Marker:
+			return i + 1
+		}
+	}
+	return 0
+}
+
+func (s *stream) decodeFrame(packets []trunk.Packet, to *speaker, g *grid, report *Report) bool {
+	if to.credit == 0 {
+		report.Overflowed += len(packets)
+		return false
+	}
+	to.credit--
+	s.payloads = s.payloads[:0]
+	for _, p := range packets {
+		if len(p.Payload) > 0 {
+			s.payloads = append(s.payloads, p.Payload)
+		}
+	}
+	decoded, err := s.eye.Decode(s.payloads)
+	if err != nil {
+		report.Undecodable++
+		return false
+	}
+	report.Decoded++
+	if packets[0].Capture < g.at.Add(-g.window) {
+		report.Late++
+	}
+	to.pictures = insert(to.pictures, picture{place: place{s.id, packets[0].Seq, packets[0].Capture}, image: decoded})
+	return true
+}
+
+// askForKeyframe asks once a hole has outlasted a whole part, which is longer
+// than any resend takes, while the speaker still sends and no keyframe is on its way.
+func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
+	stuck := s.blocked && stood && waiting
+	s.blocked = waiting
+	if !stuck || s.latest < at.Add(-stale) || at.Sub(s.asked) < keyframeSpacing {
+		return
+	}
+	if !slices.ContainsFunc(s.video.packets, func(p trunk.Packet) bool { return p.Key && p.Capture > at }) {
+		s.asked = at
+		report.Stuck = append(report.Stuck, s.id)
+	}
+}

@@ -1,0 +1,50 @@
+package mixer
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+)
+
+type metrics struct {
+	rooms prometheus.Gauge
+	lag   prometheus.Histogram
+
+	decoded, late, undecodable, overflowed, keyframes, jumps prometheus.Counter
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	factory := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "kiteline_mixer_" + name + "_total", Help: help})
+	}
+	return &metrics{
+		rooms: factory.NewGauge(prometheus.GaugeOpts{Name: "kiteline_mixer_rooms", Help: "Rooms placed on this mixer."}),
+		lag: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "kiteline_mixer_cut_lag_seconds", Help: "How long after it was due each part was cut.",
+			Buckets: []float64{.05, .1, .2, .3, .5, .75, 1, 1.5, 2, 3},
+		}),
+		decoded:     counter("frames_decoded", "Speakers' video frames decoded."),
+		late:        counter("frames_late", "Frames decoded only for the sake of the next, as their part was cut already."),
+		undecodable: counter("frames_undecodable", "Frames and audio packets that a decoder refused."),
+		overflowed:  counter("packets_overflowed", "Packets dropped because their speaker sent more than a share."),
+		keyframes:   counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
+		jumps:       counter("jumps", "Outages too long to fill, after which a feed went on from the present."),
+	}
+}
+
+func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
+	m.lag.Observe(lag.Seconds())
+	m.decoded.Add(float64(r.Decoded))
+	m.late.Add(float64(r.Late))
+	m.undecodable.Add(float64(r.Undecodable))
+	m.overflowed.Add(float64(r.Overflowed))
+	m.keyframes.Add(float64(len(r.Stuck)))
+	if part.Anchor != 0 && part.Number > 0 {
+		m.jumps.Inc()
+	}
+}

@@ -1,0 +1,258 @@
+// Package mixer is the role that turns each of its rooms into one feed.
+//
+// A mixer holds nothing that cannot be rebuilt. It is given rooms by their
+// placements, claims each one's head, pulls its packets from the relays from
+// where the head ends, and publishes part after part. So any mixer can continue
+// any other, and one that was paused or cut off finds its commits refused.
+//
+// [Room] is the state machine for one room, over package align. [Run] drives
+// them all, with package publish behind it.
+package mixer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// Config holds a mixer's own settings. It needs none.
+type Config struct{}
+
+const (
+	// round is how often the mixer looks for rooms that are due.
+	round = 25 * time.Millisecond
+	// maxLate bounds the late guests in a beat.
+	maxLate = 64
+)
+
+// A mixer belongs to the goroutine that runs its rounds, but for outcomes and beat.
+type mixer struct {
+	node      *node.Node
+	disks     *bucket.Disks
+	publisher *publish.Service
+	engines   map[feed.Profile]media.Engine
+	metrics   *metrics
+
+	relays map[string]*relay
+	posts  map[room.ID]*post
+	due    []*post
+
+	// outcomes needs no bound of its own: a room has at most a window's worth.
+	outcomes struct {
+		sync.Mutex
+		list []publish.Outcome
+	}
+	beat atomic.Pointer[ledger.Beat]
+}
+
+// A post is our appointment to mix one room.
+type post struct {
+	id        room.ID
+	placement room.Placement
+	taps      taps
+	claimed   bool
+	over      bool // the feed has ended, or a later epoch has it
+
+	// These say when to cut, and spare each round a look into every room.
+	due        clock.Time // 0 while the room waits for something else
+	catchingUp bool       // it has not been on time since we took it over
+	late       []room.Speaker
+
+	mu   sync.Mutex // keeps the trunks' deliveries out
+	room *Room
+}
+
+// Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
+func Run(ctx context.Context, n *node.Node, _ Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	m := &mixer{
+		node: n, disks: bucket.Open(n), metrics: newMetrics(n.Metrics),
+		relays: map[string]*relay{}, posts: map[room.ID]*post{},
+		engines: map[feed.Profile]media.Engine{
+			feed.Standard: synthetic.NewEngine(feed.Standard),
+			feed.Thin:     synthetic.NewEngine(feed.Thin),
+		},
+	}
+	m.beat.Store(&ledger.Beat{})
+	m.publisher = publish.NewService(n.Ledger, m.disks, n.Clock, n.Metrics)
+	go m.publisher.Run(ctx, m.tell)
+
+	changes := n.Mirror.Subscribe()
+	defer changes.Close()
+	if err := n.Announce(ctx, func() ledger.Beat { return *m.beat.Load() }); err != nil {
+		return err
+	}
+	rounds := time.NewTicker(round)
+	defer rounds.Stop()
+	for !m.drained() {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-rounds.C:
+		}
+		m.follow(ctx, changes.Take())
+		m.hearOutcomes()
+		for _, r := range m.relays {
+			r.listen()
+		}
+		m.cutDue()
+		m.report()
+	}
+	return nil
+}
+
+// drained reports whether we were asked to stop, and have no feed left to mix.
+func (m *mixer) drained() bool {
+	select {
+	case <-m.node.Draining():
+	default:
+		return false
+	}
+	for _, p := range m.posts {
+		if !p.over {
+			return false
+		}
+	}
+	return true
+}
+
+// follow brings the trunks and the posts into line with the ledger.
+func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
+	if changes.Nodes && m.followRelays(ctx) {
+		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.posts))
+	}
+	for _, id := range changes.Rooms {
+		state, _ := m.node.Mirror.Room(id)
+		m.followRoom(id, state)
+	}
+}
+
+// followRelays keeps a trunk to every relay, with or without rooms there. So a
+// takeover waits for no handshake, and control knows whom we cannot reach before
+// it gives us a room. It reports whether any trunk is new.
+func (m *mixer) followRelays(ctx context.Context) (changed bool) {
+	for _, n := range m.node.Mirror.Nodes(ledger.Relay) {
+		old := m.relays[n.Name]
+		if old != nil && old.run == n.Run {
+			continue
+		}
+		if old != nil {
+			old.trunk.Close()
+		}
+		m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
+	}
+	return changed
+}
+
+func (m *mixer) followRoom(id room.ID, state ledger.Room) {
+	p, placement := m.posts[id], state.Placement
+	if p != nil && p.placement.Mixer != placement.Mixer {
+		m.retire(p)
+		delete(m.posts, id)
+		p = nil
+	}
+	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) {
+		return
+	}
+	if p == nil {
+		p = m.take(id, placement)
+	}
+	p.placement = placement
+	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
+}
+
+func (m *mixer) take(id room.ID, placement room.Placement) *post {
+	engine := m.engines[placement.Profile]
+	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true}
+	p.taps = taps{room: id, deliver: func(run trunk.Run) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.room.Receive(run)
+	}}
+	m.posts[id] = p
+	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, engine.Init())
+	return p
+}
+
+func (m *mixer) retire(p *post) {
+	p.over, p.due, p.late = true, 0, nil
+	p.taps.follow(nil, nil, 0, 0)
+	m.publisher.Release(p.id)
+}
+
+// change applies news to a room, and then sees what the room needs.
+func (m *mixer) change(p *post, apply func(now clock.Time)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := m.node.Clock.Now()
+	apply(now)
+	if p.claimed && !p.over {
+		p.due, _ = p.room.Due(now)
+		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), now, p.room.Since(now))
+	}
+}
+
+func (m *mixer) relayAt(post room.Post) *relay {
+	if r := m.relays[post.Node]; r != nil && r.run == post.Run {
+		return r
+	}
+	return nil
+}
+
+// tell is called by the publisher.
+func (m *mixer) tell(outcomes []publish.Outcome) {
+	m.outcomes.Lock()
+	defer m.outcomes.Unlock()
+	m.outcomes.list = append(m.outcomes.list, outcomes...)
+}
+
+func (m *mixer) hearOutcomes() {
+	m.outcomes.Lock()
+	outcomes := m.outcomes.list
+	m.outcomes.list = nil
+	m.outcomes.Unlock()
+
+	for _, o := range outcomes {
+		p := m.posts[o.Room]
+		switch {
+		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
+		case o.Kind == publish.Deposed || o.Head.Ended:
+			m.retire(p)
+		default:
+			p.claimed = true
+			m.change(p, func(now clock.Time) { p.room.Hear(now, o) })
+		}
+	}
+}
+
+// report leaves our next beat where the node will find it.
+func (m *mixer) report() {
+	beat := &ledger.Beat{Unreachable: m.disks.Unreachable()}
+	for name, r := range m.relays {
+		if r.silent() {
+			beat.Unreachable = append(beat.Unreachable, name)
+		}
+	}
+	for _, p := range m.posts {
+		for _, who := range p.late[:min(len(p.late), maxLate-len(beat.Late))] {
+			beat.Late = append(beat.Late, ledger.Guest{Room: p.id, Speaker: who})
+		}
+	}
+	m.metrics.rooms.Set(float64(len(m.posts)))
+	m.beat.Store(beat)
+}

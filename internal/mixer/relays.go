@@ -1,0 +1,157 @@
+package mixer
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// silence is how long a trunk may bring nothing before we stop counting on it.
+	// It ticks every 50 ms, and speakers give a relay up after as long.
+	silence = 300 * time.Millisecond
+	// detourTime lets a relay fetch its peer's streams for us, when we cannot.
+	detourTime = 150 * time.Millisecond
+	// verdictTime is by when control has taken a dead relay out of a placement. One
+	// that is silent and still there is alive, and only cut off from us.
+	verdictTime = 1500 * time.Millisecond
+	// longestWait is how long a room's feed waits for relays that deliver nothing
+	// new. That gives control time to move the room to a mixer that can hear them.
+	longestWait = 2 * time.Second
+)
+
+// A relay is our trunk to one life of a relay.
+type relay struct {
+	run   uint64
+	trunk *trunk.Client
+
+	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
+	heard clock.Time
+	// quiet is counted in rounds, so that a pause of our own accuses nobody.
+	quiet time.Duration
+}
+
+func connect(ctx context.Context, dialer trunk.Dialer, n ledger.Node) *relay {
+	return &relay{run: n.Run, trunk: trunk.Connect(ctx, dialer, n.Addr)}
+}
+
+// listen notes whether the trunk has brought anything since the last round.
+func (r *relay) listen() {
+	heard := r.trunk.Heard()
+	if r.busy.Swap(false) || heard != r.heard {
+		r.heard, r.quiet = heard, 0
+	} else {
+		r.quiet += round
+	}
+}
+
+func (r *relay) silent() bool { return r.quiet > silence }
+
+// A tap is one room's subscription at one relay.
+type tap struct {
+	relay *relay
+	sub   *trunk.Subscription
+	scope trunk.Scope
+	since clock.Time  // when it was subscribed
+	used  atomic.Bool // a speaker has sent through it
+}
+
+// taps pull one room's packets from its two relays. Each gives the speakers who
+// send to it. If we cannot hear one, the other is asked for its speakers too.
+type taps struct {
+	room    room.ID
+	deliver func(trunk.Run)
+
+	primary, standby *tap // nil where the post is vacant
+	waitingSince     clock.Time
+}
+
+// follow moves the taps to these relays, either of which may be nil. New ones start at since.
+func (t *taps) follow(primary, standby *relay, now, since clock.Time) {
+	old := [...]*tap{t.primary, t.standby}
+	open := func(r *relay) *tap {
+		if r == nil {
+			return nil
+		}
+		for i, tp := range old {
+			if tp != nil && tp.relay == r {
+				old[i] = nil
+				return tp
+			}
+		}
+		tp := &tap{relay: r}
+		t.subscribe(tp, trunk.Local, now, since)
+		return tp
+	}
+	t.primary, t.standby = open(primary), open(standby)
+	for _, tp := range old {
+		if tp != nil {
+			tp.sub.Close()
+		}
+	}
+}
+
+func (t *taps) subscribe(tp *tap, scope trunk.Scope, now, since clock.Time) {
+	if tp.sub != nil {
+		tp.sub.Close()
+	}
+	tp.scope, tp.since = scope, now
+	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, func(run trunk.Run) {
+		tp.relay.busy.Store(true)
+		tp.used.Store(true)
+		t.deliver(run)
+	})
+}
+
+// reroute has each relay cover for the other while that is needed. A change of
+// scope costs a replay, so none is made for a relay that no speaker uses.
+func (t *taps) reroute(now, since clock.Time) {
+	if t.primary == nil || t.standby == nil {
+		return
+	}
+	for _, pair := range [...][2]*tap{{t.primary, t.standby}, {t.standby, t.primary}} {
+		tp, other := pair[0], pair[1]
+		matters := other == t.primary || other.used.Load() || other.relay.quiet > verdictTime
+		switch {
+		case !matters || tp.relay.silent():
+		case tp.scope == trunk.Local && other.relay.silent():
+			t.subscribe(tp, trunk.Everything, now, since)
+		case tp.scope == trunk.Everything && !other.relay.silent() && other.sub.UpTo() > now.Add(-silence):
+			t.subscribe(tp, trunk.Local, now, since)
+		}
+	}
+}
+
+// delivered reports whether a part that is due may be cut: every relay that we
+// hear has delivered up to then, or we have waited for as long as we will.
+func (t *taps) delivered(now, due clock.Time) bool {
+	heard, behind := false, false
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil && !tp.relay.silent() {
+			heard = true
+			behind = behind || tp.sub.UpTo() < due || tp.scope == trunk.Everything && now.Sub(tp.since) < detourTime
+		}
+	}
+	if heard && !behind {
+		t.waitingSince = 0
+		return true
+	}
+	if t.waitingSince == 0 {
+		t.waitingSince = now
+	}
+	return now.Sub(t.waitingSince) > longestWait
+}
+
+// requestKeyframe asks both relays, since only the stream's own will act on it.
+func (t *taps) requestKeyframe(stream trunk.Stream) {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil {
+			tp.sub.RequestKeyframe(stream)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package mixer
+
+import (
+	"hash/crc32"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// Deadline is how long after a part's end its packets may still reach the relay.
+	// It leaves a good link time for two resends, and every millisecond of it puts
+	// viewers further from live.
+	Deadline = 400 * time.Millisecond
+	// longestFill is the furthest behind that a feed is still filled in. A relay's
+	// replay reaches no further, and by then viewers have given the time up.
+	longestFill = 4 * time.Second
+)
+
+// A Room cuts one room's feed into parts. It is a state machine that is handed
+// the time, and is not safe for concurrent use.
+//
+// Its driver tells it the seats, the packets and the publisher's outcomes, and
+// calls Cut once the relays have delivered up to Due.
+type Room struct {
+	id      room.ID
+	profile feed.Profile
+	engine  media.Engine
+	aligner *align.Aligner
+
+	seatsRev int64
+	ending   bool
+
+	turn turn
+}
+
+// A turn is an unbroken run of parts, from where the publisher said to resume.
+type turn struct {
+	number   uint64 // 0 while the room is not ours to cut
+	seatsRev int64  // the oldest seats that the ledger might accept
+	encoder  media.Encoder
+
+	committed feed.Part
+	next      feed.Part
+	origin    clock.Time // where the current anchor puts media time zero
+}
+
+// NewRoom returns a room that cuts nothing until it is told to resume.
+func NewRoom(id room.ID, profile feed.Profile, engine media.Engine) *Room {
+	return &Room{id: id, profile: profile, engine: engine, aligner: align.New(profile, engine)}
+}
+
+// Seat takes the room's seats as of a revision of the ledger, learned just now.
+func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
+	if rev > r.seatsRev {
+		r.seatsRev, r.ending = rev, seats.Ended
+		r.aligner.Seat(now, &seats)
+	}
+}
+
+// Receive takes packets from a relay, and keeps none of the run's memory.
+func (r *Room) Receive(run trunk.Run) { r.aligner.Receive(run) }
+
+// Hear takes an outcome of the room's claim. Taking over from another mixer and
+// having a part refused are the same: go on from the committed head.
+func (r *Room) Hear(now clock.Time, o publish.Outcome) {
+	t := &r.turn
+	switch {
+	case o.Kind == publish.Deposed || o.Head.Ended:
+		*t = turn{}
+	case o.Kind == publish.Resume:
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), committed: o.Head.Next, next: o.Head.Next}
+		t.origin = now.Add(-r.phase())
+		if t.next > 0 {
+			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
+		}
+		r.aligner.Rewind(o.Head.Cursors)
+	case o.Head.Next > t.committed && t.number != 0:
+		t.committed = o.Head.Next
+		r.aligner.Forget(o.Head.CapturedAt(t.committed))
+	}
+}
+
+// phase spreads rooms that open together over a segment, and their work with them.
+func (r *Room) phase() time.Duration {
+	return time.Duration(crc32.ChecksumIEEE([]byte(r.id))) * time.Millisecond % feed.SegmentDuration
+}
+
+func (r *Room) start(part feed.Part) clock.Time { return r.turn.origin.Add(r.profile.Start(part)) }
+
+// Since returns the time from which the next part needs the room's packets. It
+// means something once the room has been told to resume.
+func (r *Room) Since(now clock.Time) clock.Time {
+	start := r.start(r.turn.next)
+	if r.adrift(now) {
+		start = now.Add(-2 * feed.SegmentDuration) // See jump.
+	}
+	return start.Add(-r.aligner.Reach())
+}
+
+// adrift reports whether the next part is too far from the present to be filled:
+// behind it after an outage, or ahead of it after the whole cell restarted with
+// another idea of the time.
+func (r *Room) adrift(now clock.Time) bool { return now.Sub(r.start(r.turn.next)).Abs() > longestFill }
+
+// Due returns the time up to which the relays should have delivered before the
+// next part is cut. It reports false while the room waits for something else:
+// its claim, newer seats, or commits.
+func (r *Room) Due(now clock.Time) (clock.Time, bool) {
+	t := &r.turn
+	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || t.next-t.committed >= publish.Window {
+		return 0, false
+	}
+	if r.ending || r.adrift(now) {
+		return now.Add(-feed.SegmentDuration), true // There is nothing to wait for.
+	}
+	return r.start(t.next + 1).Add(Deadline), true
+}
+
+// Cut composes the next part of whatever has come, and encodes it onto buf. The
+// room must be due. The caller gives the part to the publisher.
+func (r *Room) Cut(now clock.Time, buf []byte) publish.Part {
+	t := &r.turn
+	p := publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev}
+	opens := t.next.Index() == 0
+	if r.ending && opens && t.next > 0 {
+		t.number, p.Last = 0, true
+		return p
+	}
+	jumps := opens && r.adrift(now)
+	if jumps {
+		r.jump(now)
+	}
+	if jumps || t.next == 0 {
+		p.Anchor = r.start(t.next)
+	}
+	p.Data = t.encoder.Encode(buf, r.aligner.Compose(t.next, r.start(t.next)))
+	p.Cursors = r.aligner.Cursors()
+	t.next++
+	return p
+}
+
+// jump moves the next segment to the present. It moves by whole segments, so the
+// room keeps its phase, and no more than it must for the first part to be due.
+func (r *Room) jump(now clock.Time) {
+	t := &r.turn
+	behind := now.Sub(r.start(t.next + 1).Add(Deadline))
+	skip := behind.Truncate(feed.SegmentDuration)
+	if behind < 0 {
+		skip -= feed.SegmentDuration
+	}
+	t.origin = t.origin.Add(skip)
+	r.aligner.Jump(r.start(t.next))
+}
+
+// Report returns what the room has had to say since it was last asked.
+func (r *Room) Report() align.Report { return r.aligner.Report() }
+
+// Late returns the speakers whose media keeps coming too late to be mixed.
+func (r *Room) Late() []room.Speaker { return r.aligner.Late() }
