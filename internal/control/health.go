@@ -77,9 +77,9 @@ func (c *Cell) missed(m *member) float64 {
 
 func (c *Cell) silent(m *member) bool { return c.missed(m) > missedBeats }
 
-// suspect reports whether a node is halfway to a verdict. Nodes that fail
+// suspect reports whether a node is down or halfway there. Nodes that fail
 // together are found out one by one, and must not be given each other's rooms.
-func (c *Cell) suspect(m *member) bool { return c.missed(m) > missedBeats/2 }
+func (c *Cell) suspect(m *member) bool { return m.State == ledger.Down || c.missed(m) > missedBeats/2 }
 
 // verdict returns the state that a node should be in.
 func (c *Cell) verdict(m *member) ledger.State {

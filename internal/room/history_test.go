@@ -1,0 +1,28 @@
+package room
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestHistoryGivesBackTheLatestEvents(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var seats Seats
+		var all []Event
+		speakers := rapid.SampledFrom([]Speaker{Host, Host, 2, 3, 4, 5})
+		for range rapid.IntRange(0, 8*Remembered).Draw(t, "changes") {
+			c := Change{Op: rapid.SampledFrom(ops[:len(ops)-1]).Draw(t, "op"), Speaker: speakers.Draw(t, "who"), By: speakers.Draw(t, "by")}
+			if next, e, err := seats.Apply(c); err == nil {
+				seats, all = next, append(all, e)
+			}
+		}
+		for version := range len(all) + 2 {
+			events, ok := seats.EventsAfter(uint64(version))
+			if want := version <= len(all) && len(all)-version <= Remembered; ok != want || ok && !slices.Equal(events, all[version:]) {
+				t.Fatalf("after version %d of %d: %v, %v", version, len(all), events, ok)
+			}
+		}
+	})
+}
