@@ -42,7 +42,8 @@ type Node struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 
-	public    *http.Server // of a control node or an edge
+	public    *http.Server   // of a control node or an edge
+	member    *member.Member // of the ledger, if this node has one
 	gate      gate
 	announced atomic.Bool
 	draining  chan struct{}
@@ -63,11 +64,10 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.C
 		return err
 	}
 	if self := n.memberIndex(); self >= 0 {
-		m, err := n.startMember(identity, self)
-		if err != nil {
+		if n.member, err = n.startMember(identity, self); err != nil {
 			return err
 		}
-		defer m.Close()
+		defer n.member.Close()
 	}
 	endpoints, err := member.Endpoints(n.Join)
 	if err != nil {

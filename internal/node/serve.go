@@ -103,7 +103,7 @@ func (n *Node) debugRoutes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !n.announced.Load() {
+		if !n.announced.Load() || n.member != nil && !n.member.Voting() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})

@@ -102,14 +102,21 @@ func (m *Member) run(ctx context.Context, id uint64, e *etcd) error {
 		return fmt.Errorf("a peer that is behind took this member for %x, which it no longer is", got)
 	}
 	e.ResumeSending()
-	for led := time.Now(); ctx.Err() == nil; sleep(ctx, surveyInterval) {
+	led, committed := time.Now(), e.CommittedIndex()
+	for ; ctx.Err() == nil; sleep(ctx, surveyInterval) {
+		// A learner never forgets its leader, so the proof that there is one is a
+		// commit or, when all is idle, the leader's own word.
 		switch {
 		case e.stopped():
 			return fmt.Errorf("its identity %x was removed from the cluster", id)
-		case e.Lead() != 0:
-			led = time.Now()
-		case time.Since(led) > leaderlessLimit && m.survey(ctx).stranded(m.cfg.Self):
-			return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
+		case e.CommittedIndex() > committed:
+			led, committed = time.Now(), e.CommittedIndex()
+		case time.Since(led) > leaderlessLimit/2:
+			if s := m.survey(ctx); s.invitation(m.cfg.Self) != nil {
+				led = time.Now()
+			} else if time.Since(led) > leaderlessLimit && s.stranded(m.cfg.Self) {
+				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
+			}
 		}
 		if e.leads() {
 			m.tend(ctx, e)
