@@ -11,6 +11,7 @@ package viewer
 
 import (
 	"context"
+	"net"
 	"net/url"
 	"slices"
 	"sync"
@@ -46,6 +47,7 @@ type Config struct {
 type Audience struct {
 	Config
 	live, replay *url.URL
+	dial         dialer
 	scout        chan struct{} // held by whoever is finding out whether the feed runs
 
 	mu         sync.Mutex
@@ -71,6 +73,7 @@ func NewAudience(cfg Config) *Audience {
 		Config:     cfg,
 		live:       &url.URL{Path: folder + "/index.m3u8"},
 		replay:     &url.URL{Path: folder + "/replay.m3u8"},
+		dial:       (&net.Dialer{KeepAlive: -1}).DialContext,
 		scout:      make(chan struct{}, 1),
 		paths:      map[record.File]string{},
 		partCounts: map[int]int{},

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -14,7 +13,7 @@ import (
 const (
 	// overdue is how long past its due time a viewer waits for an answer.
 	overdue = 750 * time.Millisecond
-	// retryPause keeps a viewer that fails at one edge after another from spinning.
+	// retryPause is the least time between the requests of a viewer that fails at one edge after another.
 	retryPause = 100 * time.Millisecond
 )
 
@@ -27,14 +26,14 @@ type client struct {
 
 	edge     int
 	conn     *connection
-	failures int // in a row
+	asked    record.Time // when the last request began
+	failures int         // in a row
 	visits   []record.Visit
 	failure  string
 }
 
 func (a *Audience) newClient(number int) *client {
-	c := &client{audience: a, rand: rand.New(rand.NewPCG(a.Seed, uint64(number)))}
-	c.dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	c := &client{audience: a, dial: a.dial, rand: rand.New(rand.NewPCG(a.Seed, uint64(number)))}
 	c.visit(c.rand.IntN(len(a.Edges)))
 	return c
 }
@@ -58,9 +57,10 @@ func (c *client) hangUp() {
 // keep it. If that fails, or use does, the client turns to another edge for its next request.
 func (c *client) get(ctx context.Context, path string, wait time.Duration, use func([]byte) error) error {
 	if c.failures > 1 {
-		sleep(ctx, retryPause)
+		c.audience.Clock.Reach(ctx, c.asked+retryPause)
 	}
-	body, err := c.exchange(ctx, path, time.Now().Add(wait+overdue))
+	c.asked = c.audience.Clock.Now()
+	body, err := c.exchange(ctx, path, c.audience.Clock.Zero.Add(c.asked+wait+overdue))
 	if err == nil {
 		err = use(body.Bytes())
 		bodies.Put(body)
@@ -90,11 +90,4 @@ func (c *client) exchange(ctx context.Context, path string, deadline time.Time) 
 		}
 	}
 	return c.conn.get(path, deadline)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
