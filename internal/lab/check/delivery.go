@@ -36,7 +36,7 @@ var kindNames = [rtc.Kinds]string{rtc.Audio: "audio", rtc.Video: "video"}
 // A flow is one speaker's media on its way to one listener, or to the feed.
 type flow struct {
 	From, To int // among the room's speakers; To may be theFeed
-	// Shown holds, for each of the flow's spells, the capture time of the first picture that arrived, or Never.
+	// Shown holds, for each of the flow's spells, when the first picture that was captured in it arrived, or Never.
 	Shown []record.Time
 	// Missed holds the frames that would count if no fault excused them, and that came late or not at all.
 	Missed [rtc.Kinds]frames
@@ -64,19 +64,17 @@ func (r *roomTally) spells(f *flow) []spell {
 	return both
 }
 
-// show fills in when each of the flow's spells showed, given when each picture arrived. It returns those arrivals.
-func (r *roomTally) show(f *flow, captured, arrived *record.Timeline) (at []record.Time) {
+// show fills in when each of the flow's spells showed, given when each picture was captured and when it arrived.
+func (r *roomTally) show(f *flow, captured, arrived *record.Timeline) {
 	for _, s := range r.spells(f) {
-		shown, first := record.Never, record.Never
-		for number, t := range arrived.All() {
+		shown := record.Never
+		for number, at := range arrived.All() {
 			if c := captured.At(number); s.Clear <= c && c < s.To {
-				shown, first = c, t
-				break
+				shown = min(shown, at)
 			}
 		}
-		f.Shown, at = append(f.Shown, shown), append(at, first)
+		f.Shown = append(f.Shown, shown)
 	}
-	return at
 }
 
 // counts returns the capture times that count against a flow's delivery. Failovers and outages only take times
@@ -146,9 +144,8 @@ func (j *judgment) shares(r *roomTally, f *flow, troubles record.Spans, excused 
 		s := &shares[kind]
 		s.due, _ = r.Speakers[f.From].Sent[kind].within(judged)
 		s.missed, s.worst.Span = f.Missed[kind].within(judged)
-		s.missed, s.worst.room, s.worst.flow = min(s.missed, s.due), r, f
 		all, _ := f.Missed[kind].within(record.Spans{j.judged})
-		s.excused = all - s.missed
+		s.due, s.excused, s.worst.room, s.worst.flow = max(s.due, s.missed), all-s.missed, r, f
 	}
 	return shares
 }

@@ -153,11 +153,11 @@ type reach struct {
 
 // noteReach takes in when each spell of a flow between good links first showed at the listener. One that ended
 // before it showed took at least as long as it lasted.
-func (s *study) noteReach(f *flow, arrivals []record.Time) {
+func (s *study) noteReach(f *flow) {
 	for i, both := range s.room.spells(f) {
 		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool { return own.From == both.From })
-		r := reach{f.From, f.To, both.From, min(arrivals[i], both.To) - both.From}
-		if !begunBySender || !s.judged.Has(r.Asked) || arrivals[i] == record.Never && r.Took <= reachWithin {
+		r := reach{f.From, f.To, both.From, min(f.Shown[i], both.To) - both.From}
+		if !begunBySender || !s.judged.Has(r.Asked) || f.Shown[i] == record.Never && r.Took <= reachWithin {
 			continue
 		}
 		switch k := slices.IndexFunc(s.room.Reaches, func(o reach) bool { return o.Speaker == r.Speaker && o.Asked == r.Asked }); {

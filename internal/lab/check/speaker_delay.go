@@ -50,7 +50,7 @@ func (s *study) speakerDelay() {
 				continue
 			}
 			played := heard(listener, sender)
-			arrivals := s.room.show(&f, &sender.Captured[rtc.Video], &played[rtc.Video])
+			s.room.show(&f, &sender.Captured[rtc.Video], &played[rtc.Video])
 			counts := s.room.counts(&f, s.judged, nil)
 			for kind := range f.Missed {
 				delays := new(record.Histogram)
@@ -60,7 +60,7 @@ func (s *study) speakerDelay() {
 				f.Missed[kind] = findLate(&sender.Captured[kind], &played[kind], counts, limit, delays)
 			}
 			if limit == goodDelay {
-				s.noteReach(&f, arrivals)
+				s.noteReach(&f)
 				s.noteGaps(&played[rtc.Video], counts)
 			}
 			s.room.Flows = append(s.room.Flows, f)
