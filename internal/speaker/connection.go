@@ -32,9 +32,11 @@ const (
 type connection struct {
 	speaker *speaker
 	post    room.Post
-	offerAt clock.Time
-	backoff time.Duration
 	closed  bool
+
+	// The offer goes at offerAt, or at urgentAt if the speaker is stranded.
+	offerAt, urgentAt clock.Time
+	backoff           time.Duration
 
 	ours      rtc.Credentials
 	relay     rtc.Answer
@@ -54,7 +56,7 @@ type connection struct {
 }
 
 func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
-	return &connection{speaker: s, post: post, offerAt: offerAt, backoff: minBackoff, uplink: newUplink(s.random)}
+	return &connection{speaker: s, post: post, offerAt: offerAt, urgentAt: offerAt, backoff: minBackoff, uplink: newUplink(s.random)}
 }
 
 // later is speaker.post for work that dies with the connection.

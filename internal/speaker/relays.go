@@ -18,7 +18,9 @@ const (
 	probation = 2 * time.Second
 	// offerSpread spreads the offers that one change of placement causes, when a
 	// failed relay's thousands of speakers all hear of it at once.
+	// A speaker with nowhere to send waits only this share of that.
 	offerSpread = 1500 * time.Millisecond
+	urgentShare = 5
 )
 
 // place starts a connection to each relay that we have none to.
@@ -32,11 +34,13 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 		if post.Vacant() || s.connection(post) != nil {
 			continue
 		}
-		offerAt := now
-		if !first || post != relays.Primary {
-			offerAt = now.Add(s.within(offerSpread))
+		wait := s.within(offerSpread)
+		if first && post == relays.Primary {
+			wait = 0
 		}
-		s.conns = append(s.conns, newConnection(s, post, offerAt))
+		c := newConnection(s, post, now.Add(wait))
+		c.urgentAt = now.Add(wait / urgentShare)
+		s.conns = append(s.conns, c)
 	}
 }
 
@@ -74,10 +78,15 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 		// At the start the standby may merely have won the race to connect.
 		s.move(now, standby)
 	}
-	if s.active == nil || s.silentAt() <= now {
-		return now.Add(probeInterval) // an answer from any relay wakes us sooner
+	if s.active != nil && s.silentAt() > now {
+		return s.silentAt()
 	}
-	return s.silentAt()
+	for _, c := range s.conns {
+		if s.active != nil && c.offerAt != never {
+			c.offerAt = c.urgentAt
+		}
+	}
+	return now.Add(probeInterval) // an answer from any relay wakes us sooner
 }
 
 // silentAt returns when the active relay counts as silent. It can't know of a
