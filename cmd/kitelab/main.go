@@ -20,6 +20,7 @@ type cli struct {
 	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
 	Check    checkCmd    `cmd:"" help:"Merge the records of the shards of a run, and judge them."`
+	Inspect  inspectCmd  `cmd:"" help:"Print who and what is in a segment, and verify it."`
 }
 
 // The exit codes, besides 0 for a run in which every promise held.

@@ -1,0 +1,216 @@
+package mixer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const opening = clock.Time(1_800_000_000e9)
+
+// A show is a thin room of two, with the test in the place of the relay and of the publisher.
+type show struct {
+	t        *testing.T
+	now      clock.Time
+	room     *Room
+	seats    room.Seats
+	cameras  [2]*synthetic.Camera
+	history  []trunk.Run
+	filmedTo clock.Time
+
+	turn    uint64
+	pending []publish.Part
+	head    feed.Head
+	reader  synthetic.Reader
+}
+
+func newShow(t *testing.T) *show {
+	s := &show{t: t, now: opening, filmedTo: opening, head: feed.Head{Profile: feed.Thin}}
+	s.cameras = [...]*synthetic.Camera{synthetic.NewCamera(feed.Thin, 1), synthetic.NewCamera(feed.Thin, 2)}
+	s.takeOver()
+	s.change(room.Join, 1)
+	s.change(room.Invite, 0)
+	s.change(room.Join, 2)
+	return s
+}
+
+func (s *show) change(op room.Op, who room.Speaker) {
+	var err error
+	if s.seats, _, err = s.seats.Apply(room.Change{Op: op, Speaker: who, By: room.Host}); err != nil {
+		s.t.Fatal(err)
+	}
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+}
+
+func (s *show) takeOver() {
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.refuse()
+	for _, run := range s.history {
+		s.room.Receive(run)
+	}
+}
+
+func (s *show) refuse() {
+	s.turn, s.pending = s.turn+1, nil
+	s.room.Hear(s.now, publish.Outcome{Kind: publish.Resume, Head: s.head, Turn: s.turn, SeatsRev: int64(s.seats.Version)})
+}
+
+// wait lets time pass, with the cameras running and nothing cut.
+func (s *show) wait(d time.Duration) {
+	for s.now = s.now.Add(d); s.filmedTo < s.now; s.filmedTo = s.filmedTo.Add(feed.Thin.FrameTime(1)) {
+		for i, camera := range s.cameras {
+			shot, payloads := camera.Capture(int64(s.filmedTo))
+			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
+			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.Stream(i + 1)}
+			for j := range 4 {
+				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Capture: s.filmedTo}
+				if j < len(payloads) {
+					p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
+				}
+				run.Records = p.Append(run.Records)
+			}
+			s.history = append(s.history, run)
+			s.room.Receive(run)
+		}
+	}
+}
+
+func (s *show) cut() {
+	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
+		s.pending = append(s.pending, s.room.Cut(s.now, nil))
+	}
+}
+
+// commit returns a line for each part: its number, then each frame's pictures by
+// their cameras' numbers. A keyframe has a star.
+func (s *show) commit() (lines []string) {
+	for _, p := range s.pending {
+		if s.head.Ended = p.Last; p.Last {
+			lines = append(lines, "end")
+			break
+		}
+		part, err := s.reader.Read(p.Data)
+		if err != nil || part.Number != s.head.Next {
+			s.t.Fatalf("after %d parts, part %d: %v", s.head.Next, p.Number, err)
+		}
+		line := fmt.Sprintf("%d.%d", p.Number.Segment(), p.Number.Index())
+		if p.Anchor != 0 {
+			s.head.Anchors = append(s.head.Anchors, feed.Anchor{Segment: p.Number.Segment(), At: p.Anchor})
+			line += fmt.Sprintf(" @%v", p.Anchor.Sub(opening))
+		}
+		if at := s.head.CapturedAt(p.Number); part.Frames[0].At != at {
+			s.t.Fatalf("part %d shows %v, and the head says %v", p.Number, part.Frames[0].At, at)
+		}
+		s.head.Next, s.head.Cursors = p.Number+1, p.Cursors
+		lines = append(lines, line+describe(part.Frames))
+	}
+	s.pending = nil
+	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head})
+	return lines
+}
+
+func describe(frames []synthetic.Frame) (line string) {
+	for _, f := range frames {
+		var indexes []uint32
+		for _, in := range f.Inputs {
+			indexes = append(indexes, in.Index)
+		}
+		if line += fmt.Sprint(" ", indexes); f.Key {
+			line += "*"
+		}
+	}
+	return line
+}
+
+func (s *show) expect(want ...string) {
+	s.t.Helper()
+	s.cut()
+	if got, want := strings.Join(s.commit(), "\n"), strings.Join(want, "\n"); got != want {
+		s.t.Fatalf("the feed got\n%s\nwant\n%s", got, want)
+	}
+}
+
+// started returns a show whose feed stands in the middle of segment 1.
+func started(t *testing.T) *show {
+	s := newShow(t)
+	s.wait(2*time.Second - s.room.phase())
+	s.expect(
+		"0.0 @-857ms []* [] []",
+		"0.1 [] []",
+		"1.0 [1 1]* [2 2] [3 3]")
+	return s
+}
+
+func TestASuccessorFillsTheMissedTimeAndOpensWithAKeyframe(t *testing.T) {
+	s := started(t)
+	s.wait(500 * time.Millisecond)
+	s.cut() // This part dies with its mixer.
+	s.wait(time.Second)
+	s.takeOver()
+	s.expect(
+		"1.1 [4 4]* [5 5]",
+		"2.0 [6 6]* [7 7] [8 8]",
+		"2.1 [9 9] [10 10]")
+}
+
+func TestARefusedPartIsCutAgainUnderTheNewSeats(t *testing.T) {
+	s := started(t)
+	s.wait(time.Second)
+	s.cut()
+	s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
+	s.refuse()
+	s.expect() // The room has not heard of the kick yet, and waits until it has.
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.expect(
+		"1.1 [4]* [5]",
+		"2.0 [6]* [7] [8]")
+}
+
+func TestAnOutageTooLongToFillMovesTheAnchorAtTheNextSegment(t *testing.T) {
+	s := started(t)
+	s.wait(time.Minute)
+	s.history = s.history[len(s.history)-40:]
+	s.takeOver()
+	s.expect(
+		"1.1 []* []",
+		"2.0 @1m0.143s [301 301]* [302 302] [303 303]")
+}
+
+func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
+	s := started(t)
+	s.now, s.filmedTo, s.history = opening.Add(-time.Hour), opening.Add(-time.Hour), nil
+	s.cameras[0].RequestKeyframe()
+	s.takeOver()
+	s.wait(1500 * time.Millisecond)
+	s.expect(
+		"1.1 []* []",
+		"2.0 @-59m59.857s [7]* [8] [9]")
+}
+
+func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
+	s := started(t)
+	for range 20 {
+		s.wait(500 * time.Millisecond)
+		s.cut()
+	}
+	if len(s.pending) != publish.Window {
+		t.Errorf("%d parts are under way", len(s.pending))
+	}
+}
+
+func TestAnEndedRoomFinishesItsSegment(t *testing.T) {
+	s := started(t)
+	s.change(room.End, 0)
+	s.expect("1.1 []* []", "end")
+	s.wait(time.Second)
+	s.expect()
+}
