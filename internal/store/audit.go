@@ -23,9 +23,9 @@ const (
 	// absentAfter is how long a store may be down before others take over its
 	// packs. A restart or an upgrade should move nothing.
 	absentAfter = 30 * time.Second
-	// restoreRate, in bytes a second, refills a disk several times faster than a
-	// busy cell filled it, and leaves it time for the packs that viewers wait for.
-	restoreRate = 200 << 20
+	// restoreRate, in bytes a second, refills a disk faster than a thousand rooms
+	// fill it, and leaves it time for the packs that viewers wait for.
+	restoreRate = 128 << 20
 	// restorers keep the disk busy through each other's syncs.
 	restorers = 8
 )

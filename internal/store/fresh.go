@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/store/disk"
 )
 
 // Edges ask for a part within a second of its commit, or for a new viewer within
@@ -17,7 +18,7 @@ const (
 
 type freshPacks struct {
 	mu       sync.Mutex
-	buffers  map[feed.PackID]*buffer
+	buffers  map[feed.PackID]*disk.Buffer
 	arrivals []arrival
 	size     int
 }
@@ -28,29 +29,29 @@ type arrival struct {
 }
 
 // add holds buf for a while.
-func (f *freshPacks) add(id feed.PackID, buf *buffer, now time.Time) {
+func (f *freshPacks) add(id feed.PackID, buf *disk.Buffer, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.buffers[id] != nil {
 		return
 	}
-	buf.hold()
-	f.buffers[id], f.arrivals, f.size = buf, append(f.arrivals, arrival{id, now}), f.size+len(buf.data)
+	buf.Hold()
+	f.buffers[id], f.arrivals, f.size = buf, append(f.arrivals, arrival{id, now}), f.size+len(buf.Data)
 	for f.size > maxFresh || now.Sub(f.arrivals[0].at) > freshFor {
 		old := f.buffers[f.arrivals[0].id]
 		delete(f.buffers, f.arrivals[0].id)
-		f.arrivals, f.size = f.arrivals[1:], f.size-len(old.data)
-		old.release()
+		f.arrivals, f.size = f.arrivals[1:], f.size-len(old.Data)
+		old.Release()
 	}
 }
 
 // get returns a pack for the caller to release, or nil.
-func (f *freshPacks) get(id feed.PackID) *buffer {
+func (f *freshPacks) get(id feed.PackID) *disk.Buffer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	buf := f.buffers[id]
 	if buf != nil {
-		buf.hold()
+		buf.Hold()
 	}
 	return buf
 }

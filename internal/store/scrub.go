@@ -16,7 +16,7 @@ import (
 // stroll covers 0.7 TB a day, and costs too little to measure.
 const (
 	strollRate = 8 << 20
-	runRate    = 400 << 20
+	runRate    = 200 << 20
 )
 
 // A scrubber reads the disk over and over, for damage that no viewer has met yet.
@@ -49,7 +49,7 @@ func (s *scrubber) scrub(ctx context.Context) error {
 			return err
 		}
 		for _, seq := range seqs {
-			if err := s.pace.WaitN(ctx, min(s.check(shelf.Pack(seq)), pack.MaxSize)); err != nil {
+			if err := s.pace.WaitN(ctx, s.check(shelf.Pack(seq))); err != nil {
 				return err
 			}
 			if !running && s.stock.damageFound() > finds {
@@ -68,14 +68,16 @@ func (s *store) check(id feed.PackID) int {
 	if s.stock.isDamaged(id) {
 		return 0
 	}
-	data, err := s.disk.Get(id)
+	size := 0
+	buf, err := s.disk.Get(id)
 	if err == nil {
-		err = pack.Verify(id, data)
+		size, err = len(buf.Data), pack.Verify(id, buf.Data)
+		buf.Release()
 	}
-	s.metrics.scrubbed.Add(float64(len(data)))
+	s.metrics.scrubbed.Add(float64(size))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.stock.spoiled(id) {
 		s.metrics.damaged.Inc()
 		s.warn("found a damaged pack, and will restore it; if this goes on, replace the disk", err)
 	}
-	return len(data)
+	return size
 }

@@ -101,7 +101,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 	s := &store{
 		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.Open(n),
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
-		fresh: freshPacks{buffers: map[feed.PackID]*buffer{}}, warnings: rate.Sometimes{Interval: 5 * time.Second},
+		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}
 	if err := s.stock.take(d); err != nil {
 		return nil, err
@@ -134,27 +134,27 @@ func (s *store) warn(what string, err error) { s.warnings.Do(func() { s.log.Warn
 // Write implements [bucket.Server]. The copies are made side by side, so a slow
 // disk here does not keep the others from answering.
 func (s *store) Write(id feed.PackID, r io.Reader, size int, onward []string) (<-chan bucket.Copy, error) {
-	buf := newBuffer(size)
-	defer buf.release()
-	if _, err := io.ReadFull(r, buf.data); err != nil {
+	buf := disk.NewBuffer(size)
+	defer buf.Release()
+	if _, err := io.ReadFull(r, buf.Data); err != nil {
 		return nil, err
 	}
-	if err := pack.Verify(id, buf.data); err != nil {
+	if err := pack.Verify(id, buf.Data); err != nil {
 		return nil, err
 	}
 	s.fresh.add(id, buf, time.Now())
 	copies := make(chan bucket.Copy, 1+len(onward))
 	start := func(store string, save func() error) {
-		buf.hold()
+		buf.Hold()
 		go func() {
-			defer buf.release()
+			defer buf.Release()
 			copies <- bucket.Copy{Store: store, Err: save()}
 		}()
 	}
 	for _, name := range onward {
-		start(name, func() error { return s.peers.Pass(s.ctx, name, pack.Pack{ID: id, Chunks: [][]byte{buf.data}}) })
+		start(name, func() error { return s.peers.Pass(s.ctx, name, pack.Pack{ID: id, Chunks: [][]byte{buf.Data}}) })
 	}
-	start(s.name, func() error { return s.save(id, buf.data) })
+	start(s.name, func() error { return s.save(id, buf.Data) })
 	return copies, nil
 }
 
@@ -180,34 +180,39 @@ func (s *store) save(id feed.PackID, data []byte) error {
 // Read implements [bucket.Server].
 func (s *store) Read(ref feed.Ref, use func([]byte)) error {
 	if buf := s.fresh.get(ref.Pack); buf != nil {
-		defer buf.release()
+		defer buf.Release()
 		// The pack was verified as it came, and the reader verifies again.
 		s.metrics.served.Add(float64(ref.Size))
-		use(pack.Slice(buf.data, ref))
+		use(pack.Slice(buf.Data, ref))
 		return nil
 	}
-	buf := newBuffer(int(ref.Size))
-	defer buf.release()
-	err := s.disk.ReadAt(ref.Pack, buf.data, ref.Offset)
+	buf := disk.NewBuffer(int(ref.Size))
+	defer buf.Release()
+	err := s.disk.ReadAt(ref.Pack, buf.Data, ref.Offset)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s.lacks(ref.Pack)
 	}
-	if err != nil || !ref.Proves(buf.data) {
+	if err != nil || !ref.Proves(buf.Data) {
 		s.check(ref.Pack)
 		return fmt.Errorf("%s has a damaged copy of pack %s", s.name, ref.Pack)
 	}
 	s.metrics.served.Add(float64(ref.Size))
-	use(buf.data)
+	use(buf.Data)
 	return nil
 }
 
 // Fetch implements [bucket.Server].
-func (s *store) Fetch(id feed.PackID) ([]byte, error) {
-	data, err := s.disk.Get(id)
+func (s *store) Fetch(id feed.PackID, use func([]byte)) error {
+	buf, err := s.disk.Get(id)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, s.lacks(id)
+		return s.lacks(id)
 	}
-	return data, err
+	if err != nil {
+		return err
+	}
+	defer buf.Release()
+	use(buf.Data)
+	return nil
 }
 
 // List implements [bucket.Server]. It leaves out the copies known to be damaged,

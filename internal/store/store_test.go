@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -33,6 +34,16 @@ func TestASilentStoreStopsNeitherWritesNorReads(t *testing.T) {
 
 	c.start(0, c.stores[0].dir, Config{})
 	c.converge(three)
+}
+
+func TestASilentStoreIsReported(t *testing.T) {
+	c := newCell(t, 3)
+	c.silence(1)
+	for began := time.Now(); !slices.Contains(c.client.Unreachable(), "store-1"); time.Sleep(50 * time.Millisecond) {
+		if c.save(1); time.Since(began) > time.Minute {
+			t.Fatal("the silent store is not among the unreachable")
+		}
+	}
 }
 
 func TestOneCopyIsNotEnough(t *testing.T) {
@@ -146,7 +157,7 @@ func TestANewStoreTakesItsShare(t *testing.T) {
 	for _, ref := range c.refs {
 		homes := bucket.Homes(ref.Pack, c.mirror.Nodes(ledger.Store))
 		for _, m := range c.stores {
-			_, err := m.disk.Get(ref.Pack)
+			_, err := os.Stat(m.disk.Path(ref.Pack))
 			if home := slices.ContainsFunc(homes, func(n ledger.Node) bool { return n.Name == m.name }); home != (err == nil) {
 				t.Errorf("%s is a home of pack %s: %v; reading it there gives %v", m.name, ref.Pack, home, err)
 			}

@@ -26,7 +26,6 @@ const (
 // A flight is one pack on its way: first to the stores, then to the ledger.
 type flight struct {
 	id     feed.PackID
-	sealed clock.Time
 	shares []share
 
 	// job is what must be done next. It is nil between the write and the commit.
@@ -76,19 +75,9 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	return jobs, wake
 }
 
-// Unwritten returns when the oldest pack that is not durable yet was sealed, or zero.
-func (p *Publisher) Unwritten() clock.Time {
-	for _, fl := range p.flights {
-		if _, writing := fl.job.(*writeJob); writing {
-			return fl.sealed
-		}
-	}
-	return 0
-}
-
 // seal makes a pack of the rooms that have waited longest.
 func (p *Publisher) seal(now clock.Time) {
-	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, sealed: now}
+	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}}
 	job := &writeJob{flight: fl}
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
@@ -174,6 +163,9 @@ func (s share) advance() ledger.Advance {
 		}
 		h.Recent = append(slices.Clip(h.Recent), s.refs[i])
 		h.Next, h.Cursors = part.Number+1, part.Cursors
+	}
+	if h.Ended {
+		h.Cursors = nil // the head stays for the replay, and nobody will resume it
 	}
 	// The first part has the oldest seats. If those still stand, all have the same.
 	return ledger.Advance{Room: s.feed.bid.Room, From: s.feed.head.Rev, SeatsRev: s.parts[0].SeatsRev, Head: h}

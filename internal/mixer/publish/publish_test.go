@@ -175,9 +175,6 @@ func TestNothingIsAnnouncedUntilItIsDurable(t *testing.T) {
 	m.add("red", "ab")
 	m.want("")
 	w.wantFeed("red", "")
-	if m.Unwritten() == 0 {
-		t.Error("the publisher does not say that it waits for the stores")
-	}
 	w.storesDown = false
 	m.want("red committed 2")
 	w.wantFeed("red", "^ab")

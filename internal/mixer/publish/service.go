@@ -63,16 +63,6 @@ func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) 
 // Release is [Publisher.Release].
 func (s *Service) Release(id room.ID) { s.change(func(p *Publisher) { p.Release(id) }) }
 
-// Stalled returns how long the oldest pack that is not durable has waited for the stores.
-func (s *Service) Stalled() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if sealed := s.publisher.Unwritten(); sealed != 0 {
-		return s.clock.Now().Sub(sealed)
-	}
-	return 0
-}
-
 func (s *Service) change(apply func(*Publisher)) {
 	s.mu.Lock()
 	apply(s.publisher)

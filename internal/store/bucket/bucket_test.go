@@ -50,9 +50,9 @@ func (script) SetDeadline(time.Time) error  { return nil }
 // agreeable is a server that holds nothing, and says yes to everything.
 type agreeable struct{}
 
-func (agreeable) Read(_ feed.Ref, use func([]byte)) error { use(nil); return nil }
-func (agreeable) Fetch(feed.PackID) ([]byte, error)       { return nil, nil }
-func (agreeable) List(pack.Shelf) ([]uint64, error)       { return []uint64{1}, nil }
+func (agreeable) Read(_ feed.Ref, use func([]byte)) error     { use(nil); return nil }
+func (agreeable) Fetch(_ feed.PackID, use func([]byte)) error { use(nil); return nil }
+func (agreeable) List(pack.Shelf) ([]uint64, error)           { return []uint64{1}, nil }
 
 func (agreeable) Write(_ feed.PackID, r io.Reader, size int, onward []string) (<-chan Copy, error) {
 	copies := make(chan Copy, 1+len(onward))

@@ -79,10 +79,10 @@ func (d *Disks) peer(store ledger.Node) *peer {
 func (d *Disks) lineUp(id feed.PackID) (line []*peer, notUp int) {
 	var tiers [3][]ledger.Node
 	for _, s := range d.mirror.Nodes(ledger.Store) {
-		switch p := d.peer(s); {
+		switch trusted, _ := d.peer(s).standing(); {
 		case s.State != ledger.Up:
 			tiers[2] = append(tiers[2], s)
-		case !p.trusted():
+		case !trusted:
 			tiers[1] = append(tiers[1], s)
 		default:
 			tiers[0] = append(tiers[0], s)
@@ -234,7 +234,7 @@ func (p *patience) hedge(ctx context.Context, line []*peer, tries *sync.WaitGrou
 func (d *Disks) Unreachable() []string {
 	var names []string
 	for _, s := range d.mirror.Nodes(ledger.Store) {
-		if d.peer(s).unreachable() && s.State == ledger.Up {
+		if _, silent := d.peer(s).standing(); silent && s.State == ledger.Up {
 			names = append(names, s.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,12 @@ const (
 	// maxCalls bounds the streams to one store. Further calls wait for a place,
 	// within their timeout.
 	maxCalls = 128
-	// doubtFor is how long a store that was late is passed over before it is pinged.
-	doubtFor = time.Second
+	// A store that was late is passed over for doubtFor at least, and pinged meanwhile.
+	doubtFor     = time.Second
+	pingInterval = 250 * time.Millisecond
+	// silentAfter is how long a ping may take. Control moves the rooms of a mixer
+	// that reaches too few stores, and should do so before viewers notice.
+	silentAfter = 500 * time.Millisecond
 )
 
 // A peer is the way to one run of one store.
@@ -36,9 +41,9 @@ type peer struct {
 
 	mu      sync.Mutex
 	idle    []net.Conn
-	doubted time.Time // when it was last late or silent; zero if it has answered a ping since
+	doubted time.Time // when it was last late; zero if it is trusted
+	asked   time.Time // when the oldest unanswered ping was sent, or zero
 	pinging bool
-	silent  bool // its last ping failed
 }
 
 func newPeer(m *mesh.Mesh, store ledger.Node) *peer {
@@ -110,38 +115,40 @@ func (p *peer) hangUp() {
 	p.idle = nil
 }
 
-// doubt puts the store last in line, until it has answered a ping.
+// doubt puts the store last in line for a while, and until it answers a ping.
 func (p *peer) doubt() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.doubted = time.Now()
 }
 
-// trusted reports whether the store is beyond doubt, and starts a ping if one is due.
-func (p *peer) trusted() bool {
+// standing reports what we think of the store, and starts a ping if one is due.
+// So a store is pinged only while it is doubted and somebody cares.
+func (p *peer) standing() (trusted, silent bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.doubted.IsZero() && !p.pinging && time.Since(p.doubted) > doubtFor {
-		p.pinging = true
+	if !p.doubted.IsZero() && !p.pinging {
+		p.pinging, p.asked = true, cmp.Or(p.asked, time.Now())
 		go p.ping()
 	}
-	return p.doubted.IsZero()
+	return p.doubted.IsZero(), !p.asked.IsZero() && time.Since(p.asked) > silentAfter
 }
 
 func (p *peer) ping() {
 	_, err := p.ask(context.Background(), request{Verb: verbPing})
+	time.AfterFunc(pingInterval, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.pinging = false
+	})
+	if err != nil {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.pinging, p.silent = false, err != nil; err == nil {
+	if p.asked = (time.Time{}); time.Since(p.doubted) > doubtFor {
 		p.doubted = time.Time{}
 	}
-}
-
-func (p *peer) unreachable() bool {
-	trusted := p.trusted()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return !trusted && p.silent
 }
 
 // ask makes a request that has one answer.

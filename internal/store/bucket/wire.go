@@ -125,8 +125,8 @@ type Server interface {
 	Write(id feed.PackID, r io.Reader, size int, onward []string) (<-chan Copy, error)
 	// Read calls use with the bytes that ref proves, which are valid until it returns.
 	Read(ref feed.Ref, use func([]byte)) error
-	// Fetch returns a pack as it is on the disk.
-	Fetch(id feed.PackID) ([]byte, error)
+	// Fetch is like Read for a whole pack, as it is on the disk.
+	Fetch(id feed.PackID, use func([]byte)) error
 	// List returns the sequence numbers of the packs on a shelf.
 	List(shelf pack.Shelf) ([]uint64, error)
 }
@@ -154,14 +154,9 @@ func answer(ctx context.Context, conn net.Conn, s Server, req request) error {
 	case verbWrite:
 		return answerWrite(ctx, conn, s, req)
 	case verbRead:
-		var broken error
-		if err := s.Read(req.Ref, func(data []byte) { broken = writeAnswer(conn, data, nil) }); err != nil {
-			return writeAnswer(conn, nil, err)
-		}
-		return broken
+		return lend(conn, func(use func([]byte)) error { return s.Read(req.Ref, use) })
 	case verbFetch:
-		data, err := s.Fetch(req.Ref.Pack)
-		return writeAnswer(conn, data, err)
+		return lend(conn, func(use func([]byte)) error { return s.Fetch(req.Ref.Pack, use) })
 	case verbList:
 		seqs, err := s.List(pack.ShelfOf(req.Ref.Pack))
 		var body []byte
@@ -174,6 +169,14 @@ func answer(ctx context.Context, conn net.Conn, s Server, req request) error {
 	default:
 		return fmt.Errorf("unknown request %d", req.Verb)
 	}
+}
+
+// lend answers with bytes that are ours only during a call.
+func lend(conn net.Conn, call func(use func([]byte)) error) (broken error) {
+	if err := call(func(data []byte) { broken = writeAnswer(conn, data, nil) }); err != nil {
+		return writeAnswer(conn, nil, err)
+	}
+	return broken
 }
 
 func answerWrite(ctx context.Context, conn net.Conn, s Server, req request) error {

@@ -148,8 +148,8 @@ func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
 	return err
 }
 
-// Get returns a whole pack, unverified.
-func (d *Disk) Get(id feed.PackID) ([]byte, error) {
+// Get returns a whole pack, unverified, for the caller to release.
+func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
 	f, err := os.Open(d.Path(id))
 	if err != nil {
 		return nil, err
@@ -159,12 +159,15 @@ func (d *Disk) Get(id feed.PackID) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, min(info.Size(), pack.MaxSize))
-	n, err := direct(f, data, f.Read)
+	buf := NewBuffer(int(min(info.Size(), pack.MaxSize)))
+	n, err := direct(f, buf.Data, f.Read)
 	if err == nil {
-		_, err = io.ReadFull(f, data[n:])
+		_, err = io.ReadFull(f, buf.Data[n:])
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return buf, nil
 }
 
 // Delete removes a pack. A loss of power may bring it back.
