@@ -191,7 +191,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 
 func (m *mixer) retire(p *post) {
 	p.over, p.due, p.late = true, 0, nil
-	p.taps.follow(nil, nil, 0, 0)
+	p.taps.follow(nil, nil, 0)
 	m.publisher.Release(p.id)
 }
 
@@ -203,7 +203,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	apply(now)
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
-		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), now, p.room.Since(now))
+		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.room.Since(now))
 	}
 }
 

@@ -15,8 +15,6 @@ const (
 	// silence is how long a trunk may bring nothing before we stop counting on it.
 	// It ticks every 50 ms, and speakers give a relay up after as long.
 	silence = 300 * time.Millisecond
-	// detourTime lets a relay fetch its peer's streams for us, when we cannot.
-	detourTime = 150 * time.Millisecond
 	// verdictTime is by when control has taken a dead relay out of a placement. One
 	// that is silent and still there is alive, and only cut off from us.
 	verdictTime = 1500 * time.Millisecond
@@ -57,7 +55,6 @@ type tap struct {
 	relay *relay
 	sub   *trunk.Subscription
 	scope trunk.Scope
-	since clock.Time  // when it was subscribed
 	used  atomic.Bool // a speaker has sent through it
 }
 
@@ -72,7 +69,7 @@ type taps struct {
 }
 
 // follow moves the taps to these relays, either of which may be nil. New ones start at since.
-func (t *taps) follow(primary, standby *relay, now, since clock.Time) {
+func (t *taps) follow(primary, standby *relay, since clock.Time) {
 	old := [...]*tap{t.primary, t.standby}
 	open := func(r *relay) *tap {
 		if r == nil {
@@ -85,7 +82,7 @@ func (t *taps) follow(primary, standby *relay, now, since clock.Time) {
 			}
 		}
 		tp := &tap{relay: r}
-		t.subscribe(tp, trunk.Local, now, since)
+		t.subscribe(tp, trunk.Local, since)
 		return tp
 	}
 	t.primary, t.standby = open(primary), open(standby)
@@ -96,11 +93,11 @@ func (t *taps) follow(primary, standby *relay, now, since clock.Time) {
 	}
 }
 
-func (t *taps) subscribe(tp *tap, scope trunk.Scope, now, since clock.Time) {
+func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	if tp.sub != nil {
 		tp.sub.Close()
 	}
-	tp.scope, tp.since = scope, now
+	tp.scope = scope
 	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
 		tp.used.Store(true)
@@ -120,9 +117,9 @@ func (t *taps) reroute(now, since clock.Time) {
 		switch {
 		case !matters || tp.relay.silent():
 		case tp.scope == trunk.Local && other.relay.silent():
-			t.subscribe(tp, trunk.Everything, now, since)
+			t.subscribe(tp, trunk.Everything, since)
 		case tp.scope == trunk.Everything && !other.relay.silent() && other.sub.UpTo() > now.Add(-silence):
-			t.subscribe(tp, trunk.Local, now, since)
+			t.subscribe(tp, trunk.Local, since)
 		}
 	}
 }
@@ -134,7 +131,7 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {
 			heard = true
-			behind = behind || tp.sub.UpTo() < due || tp.scope == trunk.Everything && now.Sub(tp.since) < detourTime
+			behind = behind || tp.sub.UpTo() < due
 		}
 	}
 	if heard && !behind {
