@@ -117,7 +117,9 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || t.next-t.committed >= publish.Window {
 		return 0, false
 	}
-	if r.ending || r.adrift(now) {
+	// The end comes when the next part would have. If it came with the last part,
+	// hls.js would never load that part.
+	if r.adrift(now) {
 		return now.Add(-feed.SegmentDuration), true // There is nothing to wait for.
 	}
 	return r.start(t.next + 1).Add(Deadline), true
