@@ -14,7 +14,6 @@ import (
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/network"
-	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
 )
@@ -53,7 +52,7 @@ func conduct(ctx context.Context, parent *line) error {
 		return err
 	}
 	net, err := b.network()
-	if err = errors.Join(err, proc.Outlive()); err != nil {
+	if err != nil {
 		return parent.send(failed(err))
 	}
 	if err := parent.send(outcome{}); err != nil {
@@ -131,9 +130,13 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	run := record.Run{Scenario: b.Scenario}
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		var err error
-		if run.Faults, err = c.Play(crew.ctx, crew.clock); err != nil {
-			run.Invalid = append(run.Invalid, fmt.Sprint("the lab could not carry out ", err))
+		crew.clock.Reach(crew.ctx, 0)
+		err := c.Snapshot()
+		if err == nil {
+			run.Faults, err = c.Play(crew.ctx, crew.clock, b.Scenario.Faults)
+		}
+		if err != nil {
+			run.Invalid = append(run.Invalid, fmt.Sprint("the lab could not carry out its faults: ", err))
 		}
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })

@@ -38,12 +38,12 @@ type step struct {
 	begins bool
 }
 
-// Play does the scenario's faults, each at its time, and returns them as they were applied. It returns when there
-// is nothing left to do, when ctx ends, or when a fault could not be applied. Faults still in force stay so.
-func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []record.Fault, err error) {
+// Play does faults of the cluster's scenario, each at its time, and returns them as they were applied. It returns when
+// there is nothing left to do, when ctx ends, or when a fault could not be applied. Faults still in force stay so.
+func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenario.Fault) (applied []record.Fault, err error) {
 	var steps []step
-	faults := make([]*fault, len(c.cfg.Scenario.Faults))
-	for i, f := range c.cfg.Scenario.Faults {
+	faults := make([]*fault, len(planned))
+	for i, f := range planned {
 		faults[i] = &fault{Fault: f, draw: rand.New(rand.NewPCG(c.cfg.Scenario.Seed, uint64(i)))}
 		steps = append(steps, step{f.At, faults[i], true})
 		if f.For != nil && f.Do != scenario.Corrupt {
@@ -52,9 +52,6 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []recor
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 
-	if clock.Reach(ctx, 0) {
-		err = c.snapshot()
-	}
 	for _, s := range steps {
 		if err != nil || s.at > clock.Duration || !clock.Reach(ctx, s.at) {
 			break
@@ -76,8 +73,8 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock) (applied []recor
 	return applied, err
 }
 
-// snapshot saves the disks that a fault may rewind.
-func (c *Cluster) snapshot() error {
+// Snapshot saves the disks that a fault may rewind, as they are now.
+func (c *Cluster) Snapshot() error {
 	var saving sync.WaitGroup
 	errs := make([]error, len(c.nodes))
 	for i, n := range c.nodes {

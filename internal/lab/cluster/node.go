@@ -96,7 +96,7 @@ func (c *Cluster) start(n *node) (err error) {
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	cmd := exec.Command(c.cfg.Binary, c.arguments(n)...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, proc.Mortal()
 
 	prepare := []func() error{n.host.Enter, func() error { return proc.PinThread(c.cfg.Cores.Nodes[n.name]) }}
 	if c.mayMeet(n, scenario.SlowDisk) || n.role == scenario.Store && c.mayMeet(n, scenario.PowerLoss) {

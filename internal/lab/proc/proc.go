@@ -1,6 +1,4 @@
 // Package proc starts the lab's child processes, confines them to cores, and asks the kernel what they cost.
-//
-// On Linux no child outlives the lab, however the lab ends.
 package proc
 
 import (
@@ -30,7 +28,6 @@ func Start(cmd *exec.Cmd, prepare ...func() error) (*Process, error) {
 		cmd.SysProcAttr = &syscall.SysProcAttr{}
 	}
 	cmd.SysProcAttr.Setpgid = true
-	dieWithParent(cmd.SysProcAttr)
 
 	p := &Process{cmd: cmd, done: make(chan struct{})}
 	started := make(chan error)

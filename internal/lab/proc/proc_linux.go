@@ -25,7 +25,9 @@ func OnThread(f func()) {
 	<-done
 }
 
-func dieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
+// Mortal returns the attributes of a child that the kernel kills when its parent dies. They are for one that could
+// not notice that death by itself.
+func Mortal() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
 // Cores lists the cores that the calling process may use.
 func Cores() ([]int, error) {
@@ -56,6 +58,3 @@ func PinThread(cores []int) error {
 	}
 	return nil
 }
-
-// Outlive lets the calling child live on after its parent, to clean up. It must notice that death by itself.
-func Outlive() error { return unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0) }

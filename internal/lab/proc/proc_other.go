@@ -10,7 +10,8 @@ import (
 // OnThread runs f. Nothing is done to threads on this system, so it needs none of its own.
 func OnThread(f func()) { f() }
 
-func dieWithParent(*syscall.SysProcAttr) {}
+// Mortal returns no attributes: this system has no way to end a child with its parent.
+func Mortal() *syscall.SysProcAttr { return nil }
 
 // Cores fails on this system.
 func Cores() ([]int, error) {
@@ -19,6 +20,3 @@ func Cores() ([]int, error) {
 
 // PinThread has nothing to do, as Cores gives none to pin to.
 func PinThread([]int) error { return nil }
-
-// Outlive has nothing to do, as no child dies with its parent on this system.
-func Outlive() error { return nil }

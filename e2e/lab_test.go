@@ -1,0 +1,150 @@
+package e2e
+
+import (
+	"bufio"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+// runLab runs kitelab to its end, and returns its exit code and all that it printed.
+func runLab(t *testing.T, args ...string) (code int, output string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), kitelab, args...)
+	text, err := cmd.CombinedOutput()
+	if cmd.ProcessState == nil {
+		t.Fatalf("run `make build` first: %v", err)
+	}
+	return cmd.ProcessState.ExitCode(), string(text)
+}
+
+func writeScenario(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "scenario.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func readReport(path string) (r report.Report) {
+	if err := json.Unmarshal(must(os.ReadFile(path)), &r); err != nil {
+		panic(err)
+	}
+	return r
+}
+
+func TestSmallScenariosKeepEveryPromise(t *testing.T) {
+	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy"} {
+		t.Run(name, func(t *testing.T) {
+			dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
+			code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
+			if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
+				t.Skip(output)
+			}
+			if code != 0 {
+				t.Fatalf("exit code %d:\n%s", code, output)
+			}
+			for key, promise := range readReport(path).Promises {
+				if promise.Checked == 0 && (key != "absent" || name != "lossy") {
+					t.Errorf("%s was never put to the test", key)
+				}
+			}
+			if left := must(os.ReadDir(dir)); len(left) > 0 {
+				t.Errorf("the run left %v behind", left)
+			}
+		})
+	}
+}
+
+const tiny = "ramp: 1s\nduration: 6s\ncluster: {control: 1, relay: 2, mixer: 2, store: 3, edge: 1}\n"
+
+func TestTheLabSaysWhatWentWrong(t *testing.T) {
+	const room = "rooms: [{count: 2, speakers: {2: 1}}]\n"
+	for _, test := range []struct {
+		name, file string
+		args       []string
+		code       int
+		says       string
+	}{
+		{"a bad flag", tiny + room, []string{"--colour"}, 2, "unknown flag"},
+		{"a bad file", tiny + room + "colour: red", nil, 2, `unknown key "colour"`},
+		{"too few cores", tiny + room + "cpus: {relay: 1000}", nil, 2, "`cpus`"},
+		{"a node that won't start", tiny + room, []string{"--flag", "edge=--colour"}, 2, "edge-0 stopped by itself"},
+		{"a cut on loopback", tiny + room + "faults: [{do: cut, node: 'relay:0'}]", []string{"--loopback"}, 2, "namespaces"},
+		{"a room refused", tiny + room + "node_rooms: 1", nil, 1, "capacity"},
+	} {
+		args := append([]string{"run", writeScenario(t, test.file), "--dir", t.TempDir()}, test.args...)
+		if code, output := runLab(t, args...); code != test.code || !strings.Contains(output, test.says) {
+			t.Errorf("%s: exit code %d, want %d and %q in:\n%s", test.name, code, test.code, test.says, output)
+		}
+	}
+}
+
+func TestTheLabLeavesNothingHoweverItEnds(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("looks for processes in /proc")
+	}
+	file := writeScenario(t, tiny+"rooms: [{count: 1, speakers: {2: 1}}]\nfaults: [{do: pause, node: 'mixer:0'}]")
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		dir := t.TempDir()
+		cmd := exec.Command(kitelab, "run", file, "--dir", dir)
+		lines := bufio.NewScanner(must(cmd.StderrPipe()))
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		for lines.Scan() && !strings.Contains(lines.Text(), "pause") {
+			t.Log(lines.Text())
+		}
+		if len(mentioning(dir)) < 2 {
+			t.Error("found no nodes while they should run")
+		}
+		_ = cmd.Process.Signal(signal)
+		_ = cmd.Wait()
+		eventually(t, "the nodes and their disks to go after "+signal.String(), func() bool {
+			return len(mentioning(dir)) == 0 && len(must(os.ReadDir(dir))) == 0
+		})
+	}
+}
+
+// mentioning lists the processes that have a word in their command line.
+func mentioning(word string) (found []string) {
+	for _, path := range must(filepath.Glob("/proc/[0-9]*/cmdline")) {
+		if line, _ := os.ReadFile(path); strings.Contains(string(line), word) {
+			found = append(found, path)
+		}
+	}
+	return found
+}
+
+func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
+	c := startCell(t)
+	file := writeScenario(t, tiny+"rooms: [{count: 4, speakers: {3: 1}, viewers: {total: 8, arrive_over: 1s}}]")
+	records, path := []string{t.TempDir(), t.TempDir()}, filepath.Join(t.TempDir(), "report.json")
+	t.Run("shards", func(t *testing.T) {
+		for i, share := range []string{"0/2", "1/2"} {
+			t.Run(share, func(t *testing.T) {
+				t.Parallel()
+				code, output := runLab(t, "run", file, "--cluster", filepath.Join(c.dir, "cluster.json"), "--shard", share, "--record", records[i])
+				if code != 0 {
+					t.Errorf("exit code %d:\n%s", code, output)
+				}
+			})
+		}
+	})
+	if code, output := runLab(t, "check", records[0]); code != 2 || !strings.Contains(output, "one of 2 shards") {
+		t.Errorf("half a run got exit code %d:\n%s", code, output)
+	}
+	if code, output := runLab(t, "check", records[0], records[1], "--report", path); code != 0 {
+		t.Fatalf("exit code %d:\n%s", code, output)
+	}
+	if r := readReport(path); r.RoomsPeak != 4 {
+		t.Errorf("the shards had %d rooms in all, want 4", r.RoomsPeak)
+	}
+}
