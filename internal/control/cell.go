@@ -199,5 +199,5 @@ func (m *member) cores() float64 { return cmp.Or(m.beat.Cores, 1) }
 
 // settled reports whether the room has stayed where it is for d.
 func (t *tenant) settled(now clock.Time, d time.Duration) bool {
-	return now.Sub(t.placement.Since) >= d
+	return now.Sub(t.placement.Since).Abs() >= d // Whoever moved it may have had the time wrong.
 }

@@ -31,7 +31,7 @@ type pulse struct {
 
 func (p *pulse) beat(now clock.Time) {
 	gap := now.Sub(p.last)
-	if gap > stall {
+	if gap > stall || gap < 0 {
 		gap = stallCredit
 	}
 	p.last, p.elapsed = now, p.elapsed+gap

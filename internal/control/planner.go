@@ -108,7 +108,7 @@ func (p *Planner) plan(now clock.Time) (plan []Deed, ended []room.ID) {
 			}
 		}
 	}
-	due := now.Sub(p.swept) >= sweepInterval
+	due := now.Sub(p.swept).Abs() >= sweepInterval
 	if len(plan) > 0 || !due && p.upsets == c.upsets {
 		return plan, nil
 	}

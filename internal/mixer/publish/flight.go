@@ -51,6 +51,9 @@ func (s share) stale() bool { return s.turn != s.feed.turn }
 // the publisher, and at wake unless that is zero.
 func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	due := func(at clock.Time) bool {
+		if at.Sub(now) > packInterval {
+			return true // No wait is this long, so the clock has stepped back.
+		}
 		if at > now && (wake == 0 || at < wake) {
 			wake = at
 		}
