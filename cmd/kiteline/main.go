@@ -26,9 +26,10 @@ type cli struct {
 	Edge    edgeCmd    `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
+	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List and drain nodes."`
 	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the cell will admit."`
-	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print an operator's token."`
+	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print a token for the operator or for a room, or the webhook's secret."`
 	Secret   secretCmd   `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
 }
 

@@ -67,10 +67,14 @@ func (c *edgeCmd) Run(ctx context.Context) error {
 }
 
 type secretCmd struct {
-	File string `arg:"" type:"path" help:"Where to write it. A secret that is there already is kept."`
+	File   string `arg:"" type:"path" help:"Where to write it. A secret that is there already is kept."`
+	Rotate string `enum:",add,use,drop" default:"" placeholder:"STEP" help:"Take one step of a rotation: add, then use, then drop. After each, copy the file to every node and restart them one at a time. Tokens under the old secret end with drop."`
 }
 
 func (c *secretCmd) Run() error {
+	if c.Rotate != "" {
+		return mesh.RotateSecret(c.File, c.Rotate)
+	}
 	_, err := mesh.CreateSecret(c.File)
 	return err
 }

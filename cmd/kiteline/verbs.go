@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"text/tabwriter"
-	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/up"
 )
 
@@ -76,9 +72,9 @@ type roomCmd struct {
 }
 
 func printRooms(w io.Writer, rooms []api.Room) {
-	fmt.Fprintln(w, "ROOM\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER")
+	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER")
 	for _, r := range rooms {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", r.ID, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer)
 	}
 }
 
@@ -98,12 +94,8 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 		func(cell *api.Client) (api.RoomDetail, error) { return cell.Room(ctx, c.Room) },
 		func(w io.Writer, r api.RoomDetail) {
 			printRooms(w, []api.Room{r.Room})
-			fmt.Fprintln(w, "\nSEAT\tSPEAKER\tMUTED")
-			for i, seat := range r.State.Seat {
-				if seat.Speaker != room.Nobody {
-					fmt.Fprintf(w, "%d\t%d\t%t\n", i, seat.Speaker, !seat.Live())
-				}
-			}
+			fmt.Fprintln(w)
+			printSeats(w, r.State)
 			fmt.Fprintln(w, "\nFEED")
 			for _, url := range r.Feeds {
 				fmt.Fprintln(w, url)
@@ -114,18 +106,19 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 type roomCreateCmd struct {
 	operator
 	Profile  feed.Profile `enum:"standard,thin" default:"standard" help:"The media rates: ${enum}."`
+	Engine   room.Engine  `enum:"synthetic,real" default:"synthetic" help:"How to mix: ${enum}. Cameras and microphones need real."`
 	Speakers int          `placeholder:"N" help:"How many speakers to hold capacity for, with the host."`
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
-	ask := api.NewRoom{Profile: c.Profile, Speakers: c.Speakers, Relay: c.Relay, Mixer: c.Mixer}
+	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Relay: c.Relay, Mixer: c.Mixer}
 	return operate(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {
 			printRooms(w, []api.Room{r.Room})
-			fmt.Fprintf(w, "\nHOST'S TOKEN\n%s\n", r.HostToken)
+			fmt.Fprintf(w, "\nHOST'S TOKEN\n%s\n\nAUDIENCE'S TOKEN\n%s\n", r.HostToken, r.AudienceToken)
 		})
 }
 
@@ -184,20 +177,4 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 				fmt.Fprintf(w, "%s\t%.0f%%\t%s\n", r.Name, 100*r.Fill, r.Reserve)
 			}
 		})
-}
-
-type tokenCmd struct {
-	SecretFile string        `required:"" type:"path" help:"The file with the cell's secret."`
-	Life       time.Duration `default:"24h" help:"How long the token is good for (${default})."`
-}
-
-func (c *tokenCmd) Run() error {
-	if c.Life <= 0 {
-		return errors.New("--life must be positive")
-	}
-	secret, err := mesh.ReadSecret(c.SecretFile)
-	if err == nil {
-		fmt.Println(token.ForOperator(secret, c.Life))
-	}
-	return err
 }

@@ -17,6 +17,7 @@ const KeyHeader = "Idempotency-Key"
 // NewRoom asks for a room. The zero value is a fine request.
 type NewRoom struct {
 	Profile  feed.Profile `json:"profile,omitempty" enum:"standard,thin" doc:"The media rates. The default is standard."`
+	Engine   room.Engine  `json:"engine,omitempty" enum:"synthetic,real" doc:"Real mixes cameras and microphones, at far greater cost. The default is synthetic."`
 	Speakers int          `json:"speakers,omitempty" minimum:"0" maximum:"9" doc:"How many speakers are expected, with the host. Capacity is held for them until they have come. The default is 4."`
 	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
 	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`
@@ -26,6 +27,7 @@ type NewRoom struct {
 type Room struct {
 	ID       room.ID      `json:"id"`
 	Profile  feed.Profile `json:"profile"`
+	Engine   room.Engine  `json:"engine"`
 	Relay    string       `json:"relay"`
 	Standby  string       `json:"standby,omitempty" doc:"The relay that speakers move to when the first goes silent."`
 	Mixer    string       `json:"mixer"`
@@ -35,14 +37,25 @@ type Room struct {
 // CreatedRoom is a new room. Its seats are empty: the host joins like anyone else.
 type CreatedRoom struct {
 	Room
-	HostToken string `json:"host_token" doc:"The token of the host, who is speaker 1."`
+	HostToken     string `json:"host_token" doc:"The token of the host, who is speaker 1."`
+	AudienceToken string `json:"audience_token" doc:"Lets any viewer who has it ask for a seat, and do nothing else."`
 }
 
 // RoomDetail is a room with its seats and the places to watch it.
 type RoomDetail struct {
 	Room
-	State room.Seats `json:"state"`
-	Feeds []string   `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
+	State      room.Seats  `json:"state"`
+	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
+	Watch      []string    `json:"watch" doc:"The watch page's URL at each edge that is up."`
+	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent."`
+	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the asker's own, and good for a day."`
+}
+
+// ICEServer is a TURN server, in the form that a browser takes.
+type ICEServer struct {
+	URLs       []string `json:"urls"`
+	Username   string   `json:"username"`
+	Credential string   `json:"credential"`
 }
 
 // RoomList holds every live room, ordered by id.
@@ -50,7 +63,8 @@ type RoomList struct {
 	Rooms []Room `json:"rooms"`
 }
 
-// Invitation lets one guest join one room, until that guest is kicked.
+// Invitation names a new guest of one room. One who was invited may join until
+// kicked; one who asked must first be accepted, and may follow the room meanwhile.
 type Invitation struct {
 	room.Event
 	Token string `json:"token" doc:"The guest's token."`
@@ -58,8 +72,36 @@ type Invitation struct {
 
 // SeatChange asks for a change of one speaker's seat.
 type SeatChange struct {
-	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute"`
-	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks."`
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight"`
+	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks, and for a spotlight nobody, which shows the grid."`
+	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call a speaker who joins."`
+}
+
+// SeatRequest is a viewer's request for a seat.
+type SeatRequest struct {
+	Name string `json:"name" minLength:"1" maxLength:"40" doc:"What the host should call the viewer."`
+}
+
+// TokenRequest asks for a fresh token for someone whom a room knows already.
+type TokenRequest struct {
+	Speaker room.Speaker `json:"speaker" doc:"1 is the host, and 0 the audience."`
+}
+
+// Token is a bearer token.
+type Token struct {
+	Token string `json:"token"`
+}
+
+// A Delivery is the body of a webhook: what has happened in one room since the
+// last that was accepted. One may come twice; versions tell which events are new.
+type Delivery struct {
+	Room Room `json:"room"`
+	// Opened is set in a room's first delivery.
+	Opened bool `json:"opened,omitempty"`
+	// Events follow on from the last delivery's. If the receiver has been away for
+	// more than room.Remembered of them, State stands in their place.
+	Events []room.Event `json:"events,omitempty"`
+	State  *room.Seats  `json:"state,omitempty"`
 }
 
 // Offer is a seated speaker's WebRTC offer to one of the room's relays.
@@ -100,7 +142,7 @@ type Capacity struct {
 
 // Resource is one thing that a cell can run out of.
 type Resource struct {
-	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge,cores"`
+	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge,cores,engine"`
 	Fill    float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve string  `json:"reserve" doc:"The loss that the reserve covers."`
 }

@@ -89,10 +89,26 @@ func (c *Client) Invite(ctx context.Context, id room.ID) (Invitation, error) {
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/invitations", nil)
 }
 
-// Change joins, leaves, kicks, mutes or unmutes who, and returns the change's
-// place in the room's order. Nobody stands for whoever holds the token.
+// Ask asks the host for a seat. It takes the audience's token.
+func (c *Client) Ask(ctx context.Context, id room.ID, name string) (Invitation, error) {
+	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/asks", SeatRequest{name})
+}
+
+// Change does op to who, and returns the change's place in the room's order.
+// Nobody stands for whoever holds the token.
 func (c *Client) Change(ctx context.Context, id room.ID, op room.Op, who room.Speaker) (room.Event, error) {
-	return call[room.Event](ctx, c, http.MethodPost, roomPath(id)+"/changes", SeatChange{op, who})
+	return call[room.Event](ctx, c, http.MethodPost, roomPath(id)+"/changes", SeatChange{Op: op, Speaker: who})
+}
+
+// JoinAs takes a seat under a name.
+func (c *Client) JoinAs(ctx context.Context, id room.ID, name string) (room.Event, error) {
+	return call[room.Event](ctx, c, http.MethodPost, roomPath(id)+"/changes", SeatChange{Op: room.Join, Name: name})
+}
+
+// Token returns a fresh token for who, or with Nobody for the audience. It takes
+// the host's token, or the operator's.
+func (c *Client) Token(ctx context.Context, id room.ID, who room.Speaker) (Token, error) {
+	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{who})
 }
 
 // Nodes lists the cell's nodes. It takes the operator's token.
@@ -165,7 +181,7 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 			next.Reset(min(patience*time.Duration(1+tries/len(c.urls)), maxPatience))
 			node, tries = c.after(node), tries+1
 		case r := <-replies:
-			if err = r.err; CodeOf(err) != Unavailable {
+			if err = r.err; !passing(err) {
 				c.node.Store(r.node)
 				return r.answer, err
 			}

@@ -9,21 +9,22 @@ import (
 // Code says, for a program, why a request was refused.
 type Code string
 
-// The reasons for a refusal. All but Unavailable mean that nothing was changed.
+// The reasons for a refusal. All but the last two mean that nothing was changed.
 const (
 	BadRequest   Code = "bad_request"
 	Unauthorized Code = "unauthorized" // the token is missing, forged or expired
 	Forbidden    Code = "forbidden"    // the token is good, but not for this
 	NotFound     Code = "not_found"
-	KeyReused    Code = "key_reused"  // the idempotency key was used for another change
-	Ended        Code = "ended"       // room.ErrEnded
-	Full         Code = "full"        // room.ErrFull
-	NotInvited   Code = "not_invited" // room.ErrNotInvited
-	Seated       Code = "seated"      // room.ErrSeated
-	NotSeated    Code = "not_seated"  // room.ErrNotSeated
-	Moved        Code = "moved"       // the relay does not carry the room; signaling says which do
-	AtCapacity   Code = "at_capacity" // ask again after RetryAfter, with a new key
-	Unavailable  Code = "unavailable" // the outcome is unknown; ask another node, with the same key
+	KeyReused    Code = "key_reused"   // the idempotency key was used for another change
+	Ended        Code = "ended"        // room.ErrEnded
+	Full         Code = "full"         // room.ErrFull or ErrQueueFull
+	NotInvited   Code = "not_invited"  // room.ErrNotInvited
+	Seated       Code = "seated"       // room.ErrSeated
+	NotSeated    Code = "not_seated"   // room.ErrNotSeated or ErrNotAsking
+	Moved        Code = "moved"        // the relay does not carry the room; signaling says which do
+	AtCapacity   Code = "at_capacity"  // ask again after RetryAfter, with a new key
+	RateLimited  Code = "rate_limited" // this try did nothing; ask again after RetryAfter, with the same key
+	Unavailable  Code = "unavailable"  // the outcome is unknown; ask another node, with the same key
 )
 
 // Status returns the HTTP status that goes with c.
@@ -41,6 +42,8 @@ func (c Code) Status() int {
 		return http.StatusGone
 	case KeyReused:
 		return http.StatusUnprocessableEntity
+	case RateLimited:
+		return http.StatusTooManyRequests
 	case AtCapacity, Unavailable:
 		return http.StatusServiceUnavailable
 	default:
@@ -51,7 +54,7 @@ func (c Code) Status() int {
 // Error is the body of every refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,full,not_invited,seated,not_seated,moved,at_capacity,unavailable"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,full,not_invited,seated,not_seated,moved,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`
@@ -73,3 +76,6 @@ func CodeOf(err error) Code {
 	}
 	return Unavailable
 }
+
+// passing reports whether another try could have a different answer.
+func passing(err error) bool { return CodeOf(err) == Unavailable || CodeOf(err) == RateLimited }

@@ -75,7 +75,7 @@ func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) erro
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		node := c.node.Load()
 		heard, err := f.listen(ctx, node)
-		if CodeOf(err) != Unavailable {
+		if !passing(err) {
 			return err
 		}
 		if heard {

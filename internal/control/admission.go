@@ -31,8 +31,11 @@ const (
 )
 
 // terms fills in what a request for a room leaves open.
-func terms(ask api.NewRoom) (feed.Profile, room.Booking) {
-	return cmp.Or(ask.Profile, feed.Standard), room.Booking{Speakers: cmp.Or(ask.Speakers, usualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer}
+func terms(ask api.NewRoom) room.Placement {
+	return room.Placement{
+		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Synthetic),
+		Booking: room.Booking{Speakers: cmp.Or(ask.Speakers, usualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer},
+	}
 }
 
 // admitRoom places a new room, and supposes it open.
@@ -40,11 +43,13 @@ func (c *Cell) admitRoom(now clock.Time, id room.ID, ask api.NewRoom) (room.Plac
 	if refusal := cmp.Or(c.known(ledger.Relay, ask.Relay), c.known(ledger.Mixer, ask.Mixer)); refusal != nil {
 		return room.Placement{}, refusal
 	}
-	p := room.Placement{Version: 1, Since: now}
-	p.Profile, p.Booking = terms(ask)
-	p.Booking.At = now
+	p := terms(ask)
+	p.Version, p.Since, p.Booking.At = 1, now, now
 	t := newTenant(ledger.Room{ID: id, Placement: p})
-	if role := c.house(t); role != "" {
+	switch role := c.house(t); {
+	case role == ledger.Mixer && p.Engine == room.Real:
+		return p, refuse(api.AtCapacity, "no mixer that is up has the real engine; a mixer's log says what it lacks")
+	case role != "":
 		return p, refuse(api.AtCapacity, "no %s is up; start one", role)
 	}
 	g, fill := c.fullest(c.booked.plus(t.booked, 1))
@@ -118,7 +123,7 @@ func (c *Cell) Capacity() api.Capacity {
 	rooms := c.booked[roomCount]
 	sample, count := c.booked, float64(rooms)
 	if rooms == 0 {
-		sample, count = priceOf(feed.Standard, usualSpeakers), 1
+		sample, count = priceOf(&room.Placement{}, usualSpeakers), 1
 	}
 	left := math.Inf(1)
 	var resources []api.Resource

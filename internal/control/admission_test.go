@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 var (
 	sixes = api.NewRoom{Speakers: 6}
+	six   = priceOf(&room.Placement{}, 6)
 	// sixesPerCore is how many such rooms fill a relay's core, at the list price.
-	sixesPerCore = fullLoad * 1e6 / float64(priceOf(feed.Standard, 6)[relayTime])
+	sixesPerCore = fullLoad * 1e6 / float64(six[relayTime])
 )
 
 func TestWhatLimitsAdmission(t *testing.T) {
@@ -44,7 +44,7 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			for _, f := range w.nodes {
 				f.beat.CoreSet = "one"
 			}
-		}, fullLoad * 1e6 / float64(priceOf(feed.Standard, 6)[relayTime]+priceOf(feed.Standard, 6)[mixerTime]+priceOf(feed.Standard, 6)[storeTime])},
+		}, fullLoad * 1e6 / float64(six[relayTime]+six[mixerTime]+six[storeTime])},
 		{"busy edges", Config{}, 2, func(w *world) {
 			w.start(ledger.Edge, 0, "z0")
 			w.node("edge-0").beat.Busy = 1

@@ -59,6 +59,7 @@ type tenant struct {
 	id             room.ID
 	placement      room.Placement
 	placementRev   int64
+	version        uint64 // Of the seats.
 	ended          bool
 	booked, seated price
 }
@@ -128,12 +129,12 @@ func newTenant(r ledger.Room) *tenant {
 	if r.Placement.Version == 0 {
 		return nil
 	}
-	t := &tenant{id: r.ID, placement: r.Placement, placementRev: r.PlacementRev, ended: r.Seats.Ended}
+	t := &tenant{id: r.ID, placement: r.Placement, placementRev: r.PlacementRev, version: r.Seats.Version, ended: r.Seats.Ended}
 	if !t.ended {
-		t.seated = priceOf(r.Placement.Profile, r.Seats.Taken())
+		t.seated = priceOf(&r.Placement, r.Seats.Taken())
 		t.booked = t.seated
 		if expected := r.Placement.Booking.Speakers; r.Seats.Peak < expected {
-			t.booked = priceOf(r.Placement.Profile, expected)
+			t.booked = priceOf(&r.Placement, expected)
 		}
 	}
 	return t
@@ -192,6 +193,13 @@ func (c *Cell) appointee(post room.Post) *member {
 		return m
 	}
 	return nil
+}
+
+// first reports whether a control node is the one that does the chores. For a
+// moment two may think so, which wastes a little work.
+func (c *Cell) first(name string) bool {
+	up := c.up(ledger.Control)
+	return len(up) == 0 || up[0].Name == name
 }
 
 // cores returns how many a node has. Until its first beat, it has at least one.

@@ -15,10 +15,13 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -31,12 +34,19 @@ import (
 type Config struct {
 	NodeRooms int    `placeholder:"N" help:"The most rooms on any one relay or mixer. By default, that is worked out from their cores and what their rooms are seen to cost."`
 	Admission string `enum:"on,off" default:"on" help:"With off, nothing is refused for lack of capacity. That is only for finding out what a cell can carry."`
+
+	Webhook    string   `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
+	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
+	TURNSecret string   `name:"turn-secret" and:"turn" help:"The secret from which the TURN servers check credentials (coturn's static-auth-secret). Best given in the environment."`
 }
 
 // Validate refuses settings that cannot work.
 func (c *Config) Validate() error {
 	if c.NodeRooms < 0 {
 		return errors.New("--node-rooms cannot be negative")
+	}
+	if u, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+		return errors.New("--webhook must be an http or https URL")
 	}
 	return nil
 }
@@ -69,7 +79,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // A server is one control node.
 type server struct {
+	config  Config
 	name    string
+	secret  mesh.Secret
 	ledger  ledger.Ledger
 	mirror  *ledger.Mirror
 	clock   *clock.Clock
@@ -78,18 +90,19 @@ type server struct {
 	roomKey []byte // Turns an idempotency key into a room's id.
 	metrics *metrics
 
-	cell    *Cell
-	queue   *queue
-	signals *signals
+	cell     *Cell
+	queue    *queue
+	signals  *signals
+	limiters *otter.Cache[token.Holder, *rate.Limiter]
 }
 
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
 	cell := NewCell(mirror, config)
 	metrics := newMetrics(registry, cell)
 	return &server{
-		name: name, ledger: l, mirror: mirror, clock: clock, peers: peers,
+		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: clock, peers: peers,
 		tokens: token.NewKey(secret), roomKey: secret.Key("room ids"), metrics: metrics,
-		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics),
+		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
 	}
 }
 
@@ -99,6 +112,9 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.plan(ctx) })
+	if s.config.Webhook != "" {
+		wg.Go(func() { s.callWebhook(ctx) })
+	}
 	ledger.WatchBeats(ctx, s.ledger, func(name string, beat ledger.Beat, rev int64) {
 		s.cell.Hear(s.clock.Now(), name, beat, rev)
 		s.signals.hear(name, beat.Late)

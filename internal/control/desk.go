@@ -118,7 +118,7 @@ func (d *draft) open(ask api.NewRoom) (room.Placement, *api.Error) {
 		return room.Placement{}, refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", d.ID)
 	}
 	if p := d.Placement; p.Version > 0 {
-		if profile, booking := terms(ask); profile != p.Profile || booking.Speakers != p.Booking.Speakers {
+		if asked := terms(ask); asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking.Speakers != p.Booking.Speakers {
 			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", d.ID)
 		}
 		return p, nil
@@ -142,7 +142,7 @@ func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
 	}
 	next, event, err := d.Seats.Apply(c)
 	refusal := refusalOf(d.ID, err)
-	if d.Seats.Ended || !d.Seats.Admits(c.By) {
+	if d.Seats.Ended || c.By != room.Nobody && !d.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
@@ -174,7 +174,7 @@ func missing(f ledger.File) *api.Error {
 // repeat gives an answer to the change that asks for it.
 func repeat(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
 	switch {
-	case a.Event.Op != c.Op || c.Op != room.Invite && a.Event.Speaker != c.Speaker:
+	case a.Event.Op != c.Op || c.Op != room.Invite && c.Op != room.Ask && a.Event.Speaker != c.Speaker:
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
 	case a.Code != "":
 		return room.Event{}, refuse(api.Code(a.Code), "%s", a.Reason)

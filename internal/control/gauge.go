@@ -51,12 +51,18 @@ func (g *gauge) fill(p price) float64 { return g.use(p) / max(g.limit, 1e-9) }
 // and the meter.
 func (c *Cell) calibrate() {
 	c.gauges = []gauge{c.carrierGauge(ledger.Relay), c.carrierGauge(ledger.Mixer)}
+	synthetic := func(m *member) bool { return !m.beat.Real }
+	if able := slices.DeleteFunc(slices.Clone(c.roster[ledger.Mixer]), synthetic); len(able) > 0 && len(able) < len(c.roster[ledger.Mixer]) {
+		g := reserved(ledger.Mixer, able)
+		g.name, g.guestLimit, g.rates[realTime] = "engine", 0, c.coresPer(ledger.Mixer)
+		c.gauges = append(c.gauges, g)
+	}
 	if stores := c.up(ledger.Store); len(stores) > 0 {
 		c.gauges = append(c.gauges, syncGauge(stores), diskGauge(stores))
 	}
 	if edges := c.up(ledger.Edge); len(edges) > 0 {
 		// An edge's work follows its viewers, who are not booked.
-		g := c.reserved(ledger.Edge)
+		g := reserved(ledger.Edge, c.roster[ledger.Edge])
 		for _, m := range edges {
 			g.base += m.busy
 		}
@@ -66,8 +72,10 @@ func (c *Cell) calibrate() {
 }
 
 // up returns the nodes of a role that may be given work.
-func (c *Cell) up(role ledger.Role) []*member {
-	return slices.DeleteFunc(slices.Clone(c.roster[role]), func(m *member) bool { return m.State != ledger.Up })
+func (c *Cell) up(role ledger.Role) []*member { return upOf(c.roster[role]) }
+
+func upOf(nodes []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.State != ledger.Up })
 }
 
 // weigh returns what a room counts for on a relay or a mixer. Under the
@@ -92,7 +100,7 @@ func (c *Cell) carrierGauge(role ledger.Role) gauge {
 		g.rates[roomCount], g.limit = 1, float64(nodes*limit)
 		return g
 	}
-	g, rate := c.reserved(role), c.coresPer(role)
+	g, rate := reserved(role, c.roster[role]), c.coresPer(role)
 	g.rates[timeOf[role]] = rate
 	for _, m := range c.roster[role] {
 		m.size = fullLoad * m.cores() / rate
@@ -102,10 +110,10 @@ func (c *Cell) carrierGauge(role ledger.Role) gauge {
 
 func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
 
-// reserved returns a gauge of a role's cores, less those of its largest zone.
-func (c *Cell) reserved(role ledger.Role) gauge {
-	up, spare, loss := survivors(c.up(role))
-	_, planned, _ := survivors(c.roster[role])
+// reserved returns a gauge of the nodes' cores, less those of their largest zone.
+func reserved(role ledger.Role, nodes []*member) gauge {
+	up, spare, loss := survivors(upOf(nodes))
+	_, planned, _ := survivors(nodes)
 	g := gauge{name: string(role), limit: fullLoad * spare, guestLimit: fullLoad * min(up, planned), reserve: noReserve(role)}
 	if loss != "" {
 		g.reserve = "any one " + loss

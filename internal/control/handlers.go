@@ -16,15 +16,10 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
-	"kiteline.dev/kiteline/internal/trunk"
 )
 
-const (
-	// tokenLife outlasts any show.
-	tokenLife = 24 * time.Hour
-	// relayPatience is how long a relay may take to answer an offer. A dead one is silent.
-	relayPatience = 3 * time.Second
-)
+// tokenLife outlasts any show.
+const tokenLife = 24 * time.Hour
 
 // InRoom is the part of a request that names a room.
 type InRoom struct {
@@ -48,6 +43,17 @@ type keyedInRoom struct {
 	Keyed
 }
 
+type inRoomBody[T any] struct {
+	InRoom
+	Body T
+}
+
+type keyedBody[T any] struct {
+	InRoom
+	Keyed
+	Body T
+}
+
 type output[T any] struct{ Body T }
 
 func respond[T any](body T, refusal *api.Error) (*output[T], error) {
@@ -69,7 +75,8 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return nil, reply(refusal)
 	}
-	return respond(api.CreatedRoom{Room: describe(ledger.Room{ID: r.Room, Placement: r.Placement}), HostToken: s.sign(r.Room, room.Host)}, nil)
+	opened := describe(ledger.Room{ID: r.Room, Placement: r.Placement})
+	return respond(api.CreatedRoom{Room: opened, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil)
 }
 
 func (s *server) sign(id room.ID, who room.Speaker) string {
@@ -78,7 +85,10 @@ func (s *server) sign(id room.ID, who room.Speaker) string {
 
 func describe(r ledger.Room) api.Room {
 	p := r.Placement
-	return api.Room{ID: r.ID, Profile: p.Profile, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, Speakers: r.Seats.Taken()}
+	return api.Room{
+		ID: r.ID, Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
+		Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node,
+	}
 }
 
 func (s *server) listRooms(ctx context.Context, _ *struct{}) (*output[api.RoomList], error) {
@@ -105,7 +115,7 @@ func (s *server) listRooms(ctx context.Context, _ *struct{}) (*output[api.RoomLi
 // node has just acknowledged, so a refusal comes from the ledger itself.
 func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Room) bool) (ledger.Room, *api.Error) {
 	who := holder(ctx).Speaker
-	if r, ok := s.mirror.Room(id); ok && !r.Seats.Ended && r.Seats.Admits(who) && enough(&r) {
+	if r, ok := s.mirror.Room(id); ok && !r.Seats.Ended && r.Seats.Knows(who) && enough(&r) {
 		return r, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
@@ -120,26 +130,39 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 		return r, refusal
 	case r.Seats.Ended:
 		return r, refusalOf(id, room.ErrEnded)
-	case !r.Seats.Admits(who):
+	case !r.Seats.Knows(who):
 		return r, refusalOf(id, room.ErrNotInvited)
 	}
 	return r, refusalOf(id, s.mirror.WaitFor(ctx, max(r.SeatsRev, r.PlacementRev)))
 }
 
+// nothing makes lookUp ask the ledger.
+func nothing(*ledger.Room) bool { return false }
+
 func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDetail], error) {
-	r, refusal := s.lookUp(ctx, in.Room, func(*ledger.Room) bool { return false })
-	detail := api.RoomDetail{Room: describe(r), State: r.Seats, Feeds: []string{}}
-	detail.State.History = nil
-	for _, edge := range s.mirror.Nodes(ledger.Edge) {
-		if edge.State == ledger.Up {
-			detail.Feeds = append(detail.Feeds, edge.URL+"/live/"+string(r.ID)+"/index.m3u8")
+	r, refusal := s.lookUp(ctx, in.Room, nothing)
+	detail := api.RoomDetail{
+		Room: describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
+		ICEServers: s.iceServers(holder(ctx)),
+	}
+	for _, n := range s.mirror.Nodes(ledger.Control, ledger.Edge) {
+		switch {
+		case n.Role == ledger.Control:
+			detail.Control = append(detail.Control, n.URL)
+		case n.State == ledger.Up:
+			detail.Feeds = append(detail.Feeds, n.URL+"/live/"+string(r.ID)+"/index.m3u8")
+			detail.Watch = append(detail.Watch, n.URL+"/watch/"+string(r.ID))
 		}
 	}
 	return respond(detail, refusal)
 }
 
-func (s *server) change(ctx context.Context, in keyedInRoom, op room.Op, who room.Speaker) (room.Event, *api.Error) {
-	r := &Request{Room: in.Room, Key: in.key(), Change: room.Change{Op: op, Speaker: who, By: holder(ctx).Speaker}}
+// change has the desk decide c, on behalf of the request's holder.
+func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change) (room.Event, *api.Error) {
+	if c.Op != room.Ask {
+		c.By = holder(ctx).Speaker
+	}
+	r := &Request{Room: id, Key: k.key(), Change: c}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, refusal
 	}
@@ -147,57 +170,40 @@ func (s *server) change(ctx context.Context, in keyedInRoom, op room.Op, who roo
 }
 
 func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Event], error) {
-	return respond(s.change(ctx, *in, room.End, room.Nobody))
+	return respond(s.change(ctx, in.Room, in.Keyed, room.Change{Op: room.End}))
+}
+
+func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {
+	c := room.Change{Op: in.Body.Op, Speaker: in.Body.Speaker, Name: in.Body.Name}
+	if c.Op != room.Spotlight {
+		c.Speaker = cmp.Or(c.Speaker, holder(ctx).Speaker)
+	}
+	return respond(s.change(ctx, in.Room, in.Keyed, c))
 }
 
 func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invitation], error) {
-	event, refusal := s.change(ctx, *in, room.Invite, room.Nobody)
+	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Invite})
+}
+
+func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*output[api.Invitation], error) {
+	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Ask, Name: in.Body.Name})
+}
+
+func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
+	event, refusal := s.change(ctx, id, k, c)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
-	return respond(api.Invitation{Event: event, Token: s.sign(in.Room, event.Speaker)}, nil)
+	return respond(api.Invitation{Event: event, Token: s.sign(id, event.Speaker)}, nil)
 }
 
-func (s *server) changeSeat(ctx context.Context, in *struct {
-	InRoom
-	Keyed
-	Body api.SeatChange
-},
-) (*output[room.Event], error) {
-	return respond(s.change(ctx, keyedInRoom{in.InRoom, in.Keyed}, in.Body.Op, cmp.Or(in.Body.Speaker, holder(ctx).Speaker)))
-}
-
-func (s *server) offer(ctx context.Context, in *struct {
-	InRoom
-	Body api.Offer
-},
-) (*output[api.Answer], error) {
-	who := holder(ctx).Speaker
-	postIn := func(r *ledger.Room) room.Post {
-		switch p := &r.Placement; in.Body.Relay {
-		case "", p.Relay.Node:
-			return p.Relay
-		case p.Standby.Node:
-			return p.Standby
-		}
-		return room.Post{}
+func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*output[api.Token], error) {
+	who := in.Body.Speaker
+	r, refusal := s.lookUp(ctx, in.Room, nothing)
+	if refusal == nil && who != room.Nobody && !r.Seats.Knows(who) {
+		refusal = refusalOf(in.Room, room.ErrNotInvited)
 	}
-	r, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return r.Seats.Find(who) >= 0 && !postIn(r).Vacant() })
-	post := postIn(&r)
-	relay, _ := s.mirror.Node(post.Node)
-	switch {
-	case refusal != nil:
-		return nil, reply(refusal)
-	case r.Seats.Find(who) < 0:
-		return nil, reply(refusalOf(r.ID, room.ErrNotSeated))
-	case post.Vacant():
-		return nil, reply(refusalOf(r.ID, trunk.ErrNotHere))
-	}
-	ctx, cancel := context.WithTimeout(ctx, relayPatience)
-	defer cancel()
-	offer := trunk.Offer{Room: r.ID, Speaker: who, Revision: max(r.SeatsRev, r.PlacementRev), SDP: in.Body.SDP}
-	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
-	return respond(api.Answer{Relay: post, SDP: sdp}, refusalOf(r.ID, err))
+	return respond(api.Token{Token: s.sign(in.Room, who)}, refusal)
 }
 
 func (s *server) follow(ctx context.Context, in *struct {

@@ -60,7 +60,7 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 	} else if rev > m.Rev {
 		m.steady += m.Role.BeatInterval()
 	}
-	resized := beat.Cores != m.beat.Cores
+	resized := beat.Cores != m.beat.Cores || beat.Real != m.beat.Real
 	if slices.ContainsFunc(beat.Unreachable, func(peer string) bool { return !slices.Contains(m.beat.Unreachable, peer) }) {
 		m.complained = c.pulse.elapsed
 	}

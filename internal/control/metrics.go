@@ -8,7 +8,7 @@ import (
 )
 
 type metrics struct {
-	answers, deeds            *prometheus.CounterVec
+	answers, deeds, hooks     *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
 	streams                   prometheus.Gauge
 }
@@ -21,8 +21,9 @@ func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "rooms_left", Help: "How many more rooms would be admitted, or -1 if nothing limits that."},
 		func() float64 { return float64(cell.Capacity().RoomsLeft) })
 	return &metrics{
-		answers:   with.NewCounterVec(counter("answers_total", "Requests to open or change a room, by their outcome."), []string{"code"}),
+		answers:   with.NewCounterVec(counter("answers_total", "Requests that the desk answered or a guard turned away, by their outcome."), []string{"code"}),
 		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
+		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
 		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the desk's queue was full.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),

@@ -28,6 +28,9 @@ func (t *tenant) on(name string) bool {
 	return t.placement.Relay.Node == name || t.placement.Mixer.Node == name
 }
 
+// mixes reports whether a mixer has the room's engine.
+func (m *member) mixes(t *tenant) bool { return t.placement.Engine != room.Real || m.beat.Real }
+
 // best returns the node of a role that is up and has the least finite cost, or nil.
 func (c *Cell) best(role ledger.Role, cost func(*member) float64) (best *member) {
 	least := math.Inf(1)
@@ -57,7 +60,10 @@ func (c *Cell) bestRelay(t *tenant) *member {
 func (c *Cell) bestMixer(t *tenant) *member {
 	weight := c.weigh(t.booked, ledger.Mixer)
 	return c.best(ledger.Mixer, func(m *member) float64 {
-		if c.cutOff(m, &t.placement) {
+		switch {
+		case !m.mixes(t):
+			return math.Inf(1)
+		case c.cutOff(m, &t.placement):
 			return cutOffPenalty + m.fill(weight)
 		}
 		return m.fill(weight)
@@ -104,7 +110,7 @@ func (c *Cell) house(t *tenant) (lacking ledger.Role) {
 // otherwise the best.
 func (c *Cell) wished(t *tenant, wish string, best func(*tenant) *member) *member {
 	m := c.member(wish)
-	if m.State == ledger.Up && (m.fill(c.weigh(t.booked, m.Role)) <= 1 || !c.config.admits()) {
+	if m.State == ledger.Up && (m.Role == ledger.Relay || m.mixes(t)) && (m.fill(c.weigh(t.booked, m.Role)) <= 1 || !c.config.admits()) {
 		return m
 	}
 	return best(t)

@@ -18,6 +18,8 @@ const (
 	// afterlife is how long an ended room keeps its state, so that a request to end
 	// it that is tried again still finds its answer.
 	afterlife = 30 * time.Second
+	// limbo is how long it keeps it for a webhook that has not accepted its end.
+	limbo = time.Hour
 )
 
 // A Planner passes verdicts on nodes, and keeps every room on nodes that are up.
@@ -33,8 +35,12 @@ type Planner struct {
 	upsets uint64 // The cell's count at the last sweep.
 	wrote  int64  // Nothing is planned until the cell shows this revision.
 	cursor int    // The first of the rooms that the next sweep may rebalance.
-	ended  map[room.ID]clock.Time
+	ended  map[room.ID]ending
 }
+
+// An ending is when a planner first saw that a room had ended, and when it next
+// tries to retire it.
+type ending struct{ seen, due clock.Time }
 
 // A Deed is one thing that a planner did.
 type Deed struct {
@@ -56,14 +62,14 @@ const (
 
 // NewPlanner returns the planner of the control node called self.
 func NewPlanner(cell *Cell, self string) *Planner {
-	return &Planner{cell: cell, self: self, ended: map[room.ID]clock.Time{}}
+	return &Planner{cell: cell, self: self}
 }
 
 // Step does whatever is due, and returns what took effect. A call with nothing
 // due costs a walk over the nodes; how often it is made adds to every takeover.
 // After an error, the next call plans afresh.
 func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Deed, error) {
-	plan, ended := p.plan(now)
+	plan, retirements := p.plan(now)
 	var done []Deed
 	for batch := range slices.Chunk(plan, ledger.RoomsPerTxn) {
 		did, err := p.carryOut(ctx, kv, batch)
@@ -71,7 +77,7 @@ func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Dee
 			return done, err
 		}
 	}
-	retired, err := p.retire(ctx, kv, ended)
+	retired, err := p.retire(ctx, kv, retirements)
 	return append(done, retired...), err
 }
 
@@ -93,8 +99,8 @@ func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, deeds []Deed) (don
 	return done, nil
 }
 
-// plan returns what to do, and the rooms that ended long enough ago to retire.
-func (p *Planner) plan(now clock.Time) (plan []Deed, ended []room.ID) {
+// plan returns what to do, and the rooms to retire if their feeds have ended.
+func (p *Planner) plan(now clock.Time) (plan, retirements []Deed) {
 	c := p.cell
 	c.open()
 	defer c.close()
@@ -120,7 +126,7 @@ func (p *Planner) plan(now clock.Time) (plan []Deed, ended []room.ID) {
 	}
 	p.swept = now
 	c.measure()
-	if up := c.up(ledger.Control); len(up) > 0 && up[0].Name != p.self || len(s.deeds) > 0 {
+	if !c.first(p.self) || len(s.deeds) > 0 {
 		return s.deeds, nil
 	}
 	s.allow()
@@ -128,7 +134,7 @@ func (p *Planner) plan(now clock.Time) (plan []Deed, ended []room.ID) {
 	if len(s.deeds) == 0 {
 		s.pass(Rebalanced, p.window(), s.rebalance)
 	}
-	return s.deeds, p.expired(now)
+	return s.deeds, p.retirements(now)
 }
 
 // window returns the next few rooms. Weighing a room against every node is dear,
@@ -142,32 +148,41 @@ func (p *Planner) window() []*tenant {
 	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
 }
 
-// expired returns the rooms that were first seen ended an afterlife ago.
-func (p *Planner) expired(now clock.Time) (ids []room.ID) {
-	ended := map[room.ID]clock.Time{}
+// retirements returns a batch of the rooms that ended at least an afterlife ago.
+func (p *Planner) retirements(now clock.Time) (deeds []Deed) {
+	ended := map[room.ID]ending{}
 	for _, t := range p.cell.rooms {
 		if !t.ended {
 			continue
 		}
-		since, seen := p.ended[t.id]
-		if due := seen && now.Sub(since) >= afterlife && len(ids) < ledger.RoomsPerTxn; due {
-			ids, since = append(ids, t.id), now
-		} else if !seen {
-			since = now
+		e, seen := p.ended[t.id]
+		if !seen {
+			e = ending{now, now.Add(afterlife)}
 		}
-		ended[t.id] = since
+		if now >= e.due && len(deeds) < ledger.RoomsPerTxn {
+			var only []ledger.Compare
+			if p.cell.config.Webhook != "" && now.Sub(e.seen) < limbo {
+				only = append(only, ledger.IsTold(t.id, t.version))
+			}
+			deeds, e.due = append(deeds, Deed{Retired, string(t.id), ledger.Retire(t.id, only...)}), now.Add(afterlife)
+		}
+		ended[t.id] = e
 	}
 	p.ended = ended
-	return ids
+	return deeds
 }
 
 // retire removes the state of those rooms whose mixer has finished their feed.
-func (p *Planner) retire(ctx context.Context, kv ledger.KV, ids []room.ID) ([]Deed, error) {
+func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Deed) ([]Deed, error) {
+	ids := make([]room.ID, len(candidates))
+	for i, d := range candidates {
+		ids[i] = room.ID(d.Subject)
+	}
 	heads, err := ledger.Heads(ctx, kv, ids)
 	var deeds []Deed
 	for i, head := range heads {
 		if head.Ended {
-			deeds = append(deeds, Deed{Retired, string(ids[i]), ledger.Retire(ids[i])})
+			deeds = append(deeds, candidates[i])
 		}
 	}
 	if len(deeds) == 0 {

@@ -20,7 +20,7 @@ func refuse(code api.Code, format string, args ...any) *api.Error {
 	switch code {
 	case api.AtCapacity:
 		refusal.RetryAfter = retryAfter
-	case api.Unavailable:
+	case api.Unavailable, api.RateLimited:
 		refusal.RetryAfter = time.Second
 	}
 	return refusal
@@ -38,6 +38,10 @@ var codes = []struct {
 	{room.ErrNotSeated, api.NotSeated},
 	{room.ErrForbidden, api.Forbidden},
 	{room.ErrKickHost, api.Forbidden},
+	{room.ErrWaiting, api.Forbidden},
+	{room.ErrNotAsking, api.NotSeated},
+	{room.ErrQueueFull, api.Full},
+	{room.ErrBadName, api.BadRequest},
 	{trunk.ErrBadOffer, api.BadRequest},
 	{trunk.ErrNotHere, api.Moved},
 }
@@ -55,12 +59,17 @@ func refusalOf(id room.ID, err error) *api.Error {
 	return refuse(api.Unavailable, "room %s: %v", id, err)
 }
 
-// reply turns a refusal into a handler's error, with the header that it calls for.
-func reply(refusal *api.Error) error {
-	if refusal.RetryAfter == 0 {
-		return refusal
+// reply turns a refusal into a handler's error.
+func reply(refusal *api.Error) error { return huma.ErrorWithHeaders(refusal, headersOf(refusal)) }
+
+func headersOf(refusal *api.Error) http.Header {
+	switch {
+	case refusal.Code == api.Unauthorized:
+		return http.Header{"WWW-Authenticate": {"Bearer"}}
+	case refusal.RetryAfter > 0:
+		return http.Header{"Retry-After": {strconv.Itoa(int(refusal.RetryAfter.Seconds()))}}
 	}
-	return huma.ErrorWithHeaders(refusal, http.Header{"Retry-After": {strconv.Itoa(int(refusal.RetryAfter.Seconds()))}})
+	return http.Header{}
 }
 
 // What huma refuses by itself, such as broken JSON, has the form of our refusals.

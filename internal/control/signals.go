@@ -198,7 +198,7 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 // news returns what the client has yet to hear of r, and whether that is the last.
 func (st *stream) news(r *ledger.Room, late []room.Speaker) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
-	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Admits(st.who) {
+	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
@@ -220,9 +220,7 @@ func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
 	events, remembered := seats.EventsAfter(uint64(st.seats))
 	st.seats = int64(seats.Version)
 	if !remembered {
-		state := *seats
-		state.History = nil
-		return api.AppendSignal(text, api.Signal{Seats: &state})
+		return api.AppendSignal(text, api.Signal{Seats: new(seats.Public())})
 	}
 	for _, e := range events {
 		text = api.AppendSignal(text, api.Signal{Event: &e})

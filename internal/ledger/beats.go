@@ -27,6 +27,8 @@ type Beat struct {
 	DiskSize int64 `json:"disk_size,omitempty"`
 	// Unreachable names the relays and stores that the node cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Real says that a mixer has the real engine.
+	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.
 	Late []Guest `json:"late,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -146,8 +147,44 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 
 // Retire is the transaction that removes all of a room but its feed, which must
 // have ended.
-func Retire(id room.ID) Txn {
-	return Txn{Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(answersKey(id))}}
+func Retire(id room.ID, only ...Compare) Txn {
+	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(answersKey(id)), Delete(toldKey(id))}}
+}
+
+// toldKey holds the version of a room's seats that the webhook has accepted.
+func toldKey(id room.ID) string { return "told/" + string(id) }
+
+// Told is how far the webhook has been told of a room. Rev is 0 if not at all.
+type Told struct {
+	Version uint64
+	Rev     int64
+}
+
+// ReadTold returns how far the webhook has been told of up to [RoomsPerTxn] rooms.
+func ReadTold(ctx context.Context, kv KV, ids []room.ID) ([]Told, error) {
+	gets := make([]Op, len(ids))
+	for i, id := range ids {
+		gets[i] = Get(toldKey(id))
+	}
+	res, err := kv.Do(ctx, Txn{Then: gets})
+	told := make([]Told, len(ids))
+	for i := 0; err == nil && i < len(ids); i++ {
+		told[i].Version, told[i].Rev, err = decodeWithRev[uint64](res.Ops[i].Entry())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read what the webhook knows of %d rooms: %w", len(ids), err)
+	}
+	return told, nil
+}
+
+// Tell is the transaction that records that the webhook has accepted a version.
+func Tell(id room.ID, before Told, version uint64) Txn {
+	return Txn{If: []Compare{Present(SeatsKey(id)), Unchanged(toldKey(id), before.Rev)}, Then: []Op{PutJSON(toldKey(id), version)}}
+}
+
+// IsTold holds if the webhook has accepted exactly that version.
+func IsTold(id room.ID, version uint64) Compare {
+	return ValueIs(toldKey(id), Equal, strconv.AppendUint(nil, version, 10))
 }
 
 // DoEach runs txns at one revision, which it returns. Each succeeds or fails alone.

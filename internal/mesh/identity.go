@@ -2,9 +2,7 @@ package mesh
 
 import (
 	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -15,47 +13,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 )
-
-// A Secret is what the nodes of one cell share. Every key is derived from it.
-type Secret []byte
-
-// minSecret is 128 bits in the base32 of CreateSecret.
-const minSecret = 26
-
-// ReadSecret reads a secret from its file.
-func ReadSecret(path string) (Secret, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the cluster secret (`kiteline secret FILE` makes one): %w", err)
-	}
-	secret := Secret(strings.TrimSpace(string(text)))
-	if len(secret) < minSecret {
-		return nil, fmt.Errorf("the cluster secret in %s has under %d characters; `kiteline secret FILE` makes a good one", path, minSecret)
-	}
-	return secret, nil
-}
-
-// CreateSecret writes a new secret to path, unless one is there, and reads it.
-func CreateSecret(path string) (Secret, error) {
-	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
-		if err := os.WriteFile(path, []byte(rand.Text()+rand.Text()+"\n"), 0o600); err != nil {
-			return nil, fmt.Errorf("write the cluster secret: %w", err)
-		}
-	}
-	return ReadSecret(path)
-}
-
-// Key derives a 256-bit key for one purpose.
-func (s Secret) Key(purpose string) []byte {
-	key, err := hkdf.Key(sha256.New, s, nil, "kiteline "+purpose, 32)
-	if err != nil {
-		panic(err) // only for a length that SHA-256 cannot give
-	}
-	return key
-}
 
 // ServerName is in every node's certificate. Nodes prove that they belong to
 // the cell, not which of them they are.
@@ -63,19 +22,22 @@ const ServerName = "node.kiteline"
 
 // An Identity is a node's certificate, signed by the cell's authority.
 type Identity struct {
-	authority *x509.Certificate
-	leaf      tls.Certificate
+	authorities []*x509.Certificate // one, but for while the secret is being rotated
+	leaf        tls.Certificate
 }
 
 // NewIdentity derives the cell's authority from the secret, and has it sign a
 // fresh key for a node that is reached at hosts.
 func NewIdentity(secret Secret, name string, hosts ...string) (*Identity, error) {
-	signer := ed25519.NewKeyFromSeed(secret.Key("mesh authority"))
-	root := template("kiteline cell")
-	root.IsCA, root.BasicConstraintsValid, root.KeyUsage = true, true, x509.KeyUsageCertSign
-	authority, err := sign(root, root, signer, signer)
-	if err != nil {
-		return nil, err
+	var authorities []*x509.Certificate
+	for _, each := range secret.All() {
+		root := template("kiteline cell")
+		root.IsCA, root.BasicConstraintsValid, root.KeyUsage = true, true, x509.KeyUsageCertSign
+		authority, err := sign(root, root, authorityKey(each), authorityKey(each))
+		if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, authority)
 	}
 
 	own := template(name)
@@ -92,11 +54,15 @@ func NewIdentity(secret Secret, name string, hosts ...string) (*Identity, error)
 	if err != nil {
 		return nil, err
 	}
-	leaf, err := sign(own, authority, key, signer)
+	leaf, err := sign(own, authorities[0], key, authorityKey(secret))
 	if err != nil {
 		return nil, err
 	}
-	return &Identity{authority, tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}}, nil
+	return &Identity{authorities, tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}}, nil
+}
+
+func authorityKey(secret Secret) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(secret.Key("mesh authority"))
 }
 
 // template is valid for all time: a node whose wall clock is wrong still belongs.
@@ -121,7 +87,9 @@ func sign(cert, parent *x509.Certificate, key, signer ed25519.PrivateKey) (*x509
 // TLS returns a new configuration for either end of a connection between nodes.
 func (id *Identity) TLS() *tls.Config {
 	cell := x509.NewCertPool()
-	cell.AddCert(id.authority)
+	for _, authority := range id.authorities {
+		cell.AddCert(authority)
+	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{id.leaf},
@@ -143,14 +111,16 @@ func (id *Identity) WriteFiles(dir string) (Files, error) {
 	if err != nil {
 		return Files{}, err
 	}
-	write := func(path, kind string, der []byte) error {
-		return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
+	encode := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
+	var authorities []byte
+	for _, authority := range id.authorities {
+		authorities = append(authorities, encode("CERTIFICATE", authority.Raw)...)
 	}
 	f := Files{filepath.Join(dir, "cell.crt"), filepath.Join(dir, "node.crt"), filepath.Join(dir, "node.key")}
 	return f, errors.Join(
 		os.MkdirAll(dir, 0o700),
-		write(f.Authority, "CERTIFICATE", id.authority.Raw),
-		write(f.Cert, "CERTIFICATE", id.leaf.Leaf.Raw),
-		write(f.Key, "PRIVATE KEY", key),
+		os.WriteFile(f.Authority, authorities, 0o600),
+		os.WriteFile(f.Cert, encode("CERTIFICATE", id.leaf.Leaf.Raw), 0o600),
+		os.WriteFile(f.Key, encode("PRIVATE KEY", key), 0o600),
 	)
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"strconv"
+	"strings"
 )
 
 // Flags are the settings that every role has.
@@ -18,6 +20,9 @@ type Flags struct {
 	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P and up, one for each of a relay's cores."`
 	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger, in the same order on every node. A control node that is not listed serves the API only."`
 	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
+	TLSCert    string     `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API or the feeds over HTTPS with this PEM certificate chain. A renewed file is picked up within a minute."`
+	TLSKey     string     `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
+	PublicURL  string     `placeholder:"URL" help:"Where the public reaches a control node or an edge, if that is not at its advertised address: its name in the certificate, a proxy, or a CDN."`
 	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz, /metrics and /debug/pprof here, in the clear. Keep it private."`
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
@@ -37,6 +42,9 @@ func (f *Flags) Validate() error {
 	if ip := net.ParseIP(f.Listen); f.Advertise == "" && ip != nil && ip.IsUnspecified() {
 		return errors.New("--listen names every address, so --advertise must say at which one others reach this node")
 	}
+	if u, err := url.Parse(f.PublicURL); f.PublicURL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+		return fmt.Errorf("--public-url must be like https://live.example.com, not %q", f.PublicURL)
+	}
 	for _, addr := range f.Join {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join takes HOST:PORT: %w", err)
@@ -47,5 +55,16 @@ func (f *Flags) Validate() error {
 
 // Addr returns the address at which other nodes reach this one.
 func (f *Flags) Addr() string { return hostPort(f.Advertise, f.Port) }
+
+// url returns where the public reaches a control node or an edge.
+func (f *Flags) url() string {
+	switch {
+	case f.PublicURL != "":
+		return strings.TrimSuffix(f.PublicURL, "/")
+	case f.TLSCert != "":
+		return "https://" + hostPort(f.Advertise, f.Port+publicPort)
+	}
+	return "http://" + hostPort(f.Advertise, f.Port+publicPort)
+}
 
 func hostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -176,7 +176,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr()}
 	if n.public != nil {
-		record.URL = "http://" + hostPort(n.Advertise, n.Port+publicPort)
+		record.URL = n.url()
 	}
 	for {
 		registered, err := ledger.Register(ctx, n.Ledger, record)

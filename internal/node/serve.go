@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -37,8 +38,16 @@ func (n *Node) listen(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if n.TLSCert != "" {
+			config, err := publicTLS(ctx, n.TLSCert, n.TLSKey)
+			if err != nil {
+				return err
+			}
+			public = tls.NewListener(public, config)
+		}
 		// Until the role is ready, a client is better off hearing "not here" at
 		// once, and trying another node, than waiting in the backlog.
+		n.gate.ready = n.ready
 		n.public = n.serve(ctx, public, &n.gate)
 	}
 	if n.DebugAddr != "" {
@@ -85,10 +94,21 @@ func (n *Node) ServePublic(ctx context.Context, handler http.Handler) {
 	_ = n.public.Shutdown(grace) // what is left is closed with the node
 }
 
-// A gate refuses requests until it has a handler.
-type gate struct{ handler atomic.Pointer[http.Handler] }
+// A gate answers health checks, and refuses all else until it has a handler.
+type gate struct {
+	ready   http.HandlerFunc
+	handler atomic.Pointer[http.Handler]
+}
 
 func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case "/healthz":
+		alive(w, r)
+		return
+	case "/readyz":
+		g.ready(w, r)
+		return
+	}
 	if handler := g.handler.Load(); handler != nil {
 		(*handler).ServeHTTP(w, r)
 		return
@@ -99,14 +119,20 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, "this node is still joining its cell; try another", http.StatusServiceUnavailable)
 }
 
+func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
+
+func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
+	if !n.announced.Load() || n.member != nil && !n.member.Voting() {
+		http.Error(w, "this node is still joining its cell", http.StatusServiceUnavailable)
+		return
+	}
+	alive(w, r)
+}
+
 func (n *Node) debugRoutes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !n.announced.Load() || n.member != nil && !n.member.Voting() {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-	})
+	mux.HandleFunc("GET /healthz", alive)
+	mux.HandleFunc("GET /readyz", n.ready)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -11,40 +11,64 @@ const Remembered = 64
 
 // History is a room's latest events, oldest first. It travels with the Seats to
 // every node, so any control node can resume any speaker's signaling from
-// memory. That is why it is packed, eventSize bytes to an event.
+// memory. That is why it is packed.
+//
+// An event is its op, its seat, its speaker in four bytes, and its name after a
+// byte of length. Who asked needs only a flag: if not the host, it was the speaker.
 type History []byte
 
-// An event packs as its op with a flag for "by the host", its seat and its speaker.
-// Whoever is not the host can only have asked about themselves.
 const (
-	eventSize = 6
-	byHost    = 0x80
+	eventHeader = 7
+	byHost      = 0x80
 )
 
-var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, End}
+var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End}
+
+// split returns the packed events.
+func (h History) split() (events []History) {
+	for len(h) >= eventHeader {
+		size := min(eventHeader+int(h[eventHeader-1]), len(h))
+		events, h = append(events, h[:size]), h[size:]
+	}
+	return events
+}
 
 // with returns a copy of h that ends with e.
 func (h History) with(e Event) History {
-	op := byte(slices.Index(ops, e.Op))
+	packed := History{byte(slices.Index(ops, e.Op)), byte(e.Seat)}
 	if e.By == Host {
-		op |= byHost
+		packed[0] |= byHost
 	}
-	kept := h[max(0, len(h)-(Remembered-1)*eventSize):]
-	return slices.Concat(kept, binary.BigEndian.AppendUint32([]byte{op, byte(e.Seat)}, uint32(e.Speaker)))
+	packed = append(binary.BigEndian.AppendUint32(packed, uint32(e.Speaker)), byte(len(e.Name)))
+	if events := h.split(); len(events) == Remembered {
+		h = h[len(events[0]):]
+	}
+	return slices.Concat(h, packed, History(e.Name))
+}
+
+// Public returns s as a client is shown it, without its history.
+func (s Seats) Public() Seats {
+	s.History = nil
+	return s
 }
 
 // EventsAfter returns the events that lead from version to s, if it still
 // remembers them all.
 func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
-	if version > s.Version || s.Version-version > uint64(len(s.History)/eventSize) {
+	packed := s.History.split()
+	if version > s.Version || s.Version-version > uint64(len(packed)) {
 		return nil, false
 	}
-	for b := range slices.Chunk(s.History[len(s.History)-int(s.Version-version)*eventSize:], eventSize) {
+	for _, b := range packed[len(packed)-int(s.Version-version):] {
 		version++
-		who := Speaker(binary.BigEndian.Uint32(b[2:]))
-		e := Event{Version: version, Op: ops[b[0]&^byHost], Speaker: who, By: who, Seat: int(int8(b[1]))}
+		e := Event{
+			Version: version, Op: ops[b[0]&^byHost], Seat: int(int8(b[1])),
+			Speaker: Speaker(binary.BigEndian.Uint32(b[2:])), Name: string(b[eventHeader:]),
+		}
 		if b[0]&byHost != 0 {
 			e.By = Host
+		} else if e.Op != Ask {
+			e.By = e.Speaker
 		}
 		events = append(events, e)
 	}

@@ -11,9 +11,10 @@ func TestHistoryGivesBackTheLatestEvents(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var seats Seats
 		var all []Event
-		speakers := rapid.SampledFrom([]Speaker{Host, Host, 2, 3, 4, 5})
+		speakers := rapid.SampledFrom([]Speaker{Nobody, Host, Host, Host, 2, 3, 4, 5})
 		for range rapid.IntRange(0, 8*Remembered).Draw(t, "changes") {
 			c := Change{Op: rapid.SampledFrom(ops[:len(ops)-1]).Draw(t, "op"), Speaker: speakers.Draw(t, "who"), By: speakers.Draw(t, "by")}
+			c.Name = rapid.StringN(0, maxName, -1).Draw(t, "name")
 			if next, e, err := seats.Apply(c); err == nil {
 				seats, all = next, append(all, e)
 			}

@@ -21,11 +21,21 @@ func (p Post) Vacant() bool { return p.Node == "" }
 // HeldBy reports whether the post belongs to this incarnation of a node.
 func (p Post) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
 
+// An Engine names the way in which a room is mixed. A room keeps it for life.
+type Engine string
+
+// The engines. Every mixer has the first.
+const (
+	Synthetic Engine = "synthetic" // checkable media that stands in for people
+	Real      Engine = "real"      // decodes and encodes cameras and microphones
+)
+
 // A Placement says which nodes carry a room. It changes apart from the Seats, so
 // that moving a standby never makes a mixer's commit fail.
 type Placement struct {
 	Version uint64       `json:"version"`
 	Profile feed.Profile `json:"profile"`
+	Engine  Engine       `json:"engine,omitempty"`
 	Relay   Post         `json:"relay,omitzero"`
 	Standby Post         `json:"standby,omitzero"`
 	Mixer   Post         `json:"mixer,omitzero"`

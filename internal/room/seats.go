@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // Op is a kind of change.
@@ -18,28 +21,35 @@ const (
 	Mute   Op = "mute"   // removes sound and picture; the seat stays
 	Unmute Op = "unmute"
 	End    Op = "end" // empties the room; nothing follows
+
+	Ask       Op = "ask"       // names a new guest, who waits for the host; a kick declines, a leave withdraws
+	Accept    Op = "accept"    // invites a guest who asked
+	Spotlight Op = "spotlight" // fills the feed with one speaker, or with Nobody shows the grid
 )
 
 // A Change is something that a speaker asks of a room.
 type Change struct {
 	Op Op
-	// Speaker is whom the change is about. Invite and End ignore it.
+	// Speaker is whom the change is about. Invite, Ask and End ignore it.
 	Speaker Speaker
-	// By is who asks. The operator acts as the Host.
+	// By is who asks. The operator acts as the Host, and a viewer as Nobody.
 	By Speaker
+	// Name is what to call whoever joins or asks. Other changes ignore it.
+	Name string
 }
 
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
 	Version uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end"`
+	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight"`
 	Speaker Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
-	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1."`
+	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer as 0."`
 	Seat    int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
+	Name    string  `json:"name,omitempty" doc:"What to call whoever joined or asked."`
 }
 
 // Change returns the change that, applied to the version before, makes e.
-func (e Event) Change() Change { return Change{Op: e.Op, Speaker: e.Speaker, By: e.By} }
+func (e Event) Change() Change { return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Name: e.Name} }
 
 // Why a change is refused.
 var (
@@ -50,15 +60,29 @@ var (
 	ErrNotSeated  = errors.New("that speaker has no seat")
 	ErrForbidden  = errors.New("only the host may do that")
 	ErrKickHost   = errors.New("the host cannot be kicked; end the room instead")
+	ErrWaiting    = errors.New("the host has not accepted the request for a seat yet")
+	ErrNotAsking  = errors.New("that guest is not asking for a seat")
+	ErrQueueFull  = errors.New("too many viewers are asking for a seat; try again when the host has answered some")
+	ErrBadName    = errors.New("a name is at most 40 characters, on one line")
 )
 
-// MaxInvited bounds a room's record. Past it, the oldest invitation that has no
-// seat lapses.
-const MaxInvited = 64
+// These bound a room's record.
+const (
+	MaxInvited = 64 // Past it, the oldest invitation that has no seat lapses.
+	MaxAsking  = 16
+	maxName    = 40
+)
+
+// An Asker is a viewer who waits to be accepted as a guest.
+type Asker struct {
+	Speaker Speaker `json:"speaker"`
+	Name    string  `json:"name,omitempty"`
+}
 
 // A Seat is one microphone.
 type Seat struct {
 	Speaker Speaker `json:"speaker,omitempty"`
+	Name    string  `json:"name,omitempty"`
 	// MutedBy is who muted the seat, or Nobody. A guest can undo only their own mute.
 	MutedBy Speaker `json:"muted_by,omitempty"`
 	// Since is the version of the join or unmute that began the current spell on
@@ -71,13 +95,15 @@ func (s Seat) Live() bool { return s.Speaker != Nobody && s.MutedBy == Nobody }
 
 // Seats is a room's state after Version changes. The zero value is a new room.
 type Seats struct {
-	Version uint64         `json:"version"`
-	Seat    [MaxSeats]Seat `json:"seats"`
-	Invited []Speaker      `json:"invited,omitempty"` // the guests who may join, oldest first
-	Guests  uint32         `json:"guests,omitempty"`  // how many were ever invited
-	Peak    int            `json:"peak,omitempty"`    // the most seats that were ever taken at once
-	Ended   bool           `json:"ended,omitempty"`
-	History History        `json:"history,omitempty" hidden:"true"`
+	Version   uint64         `json:"version"`
+	Seat      [MaxSeats]Seat `json:"seats"`
+	Invited   []Speaker      `json:"invited,omitempty"`   // the guests who may join, oldest first
+	Asking    []Asker        `json:"asking,omitempty"`    // oldest first
+	Spotlight Speaker        `json:"spotlight,omitempty"` // who fills the feed, or Nobody for the grid
+	Guests    uint32         `json:"guests,omitempty"`    // how many were ever named
+	Peak      int            `json:"peak,omitempty"`      // the most seats that were ever taken at once
+	Ended     bool           `json:"ended,omitempty"`
+	History   History        `json:"history,omitempty" hidden:"true"`
 }
 
 // Find returns the seat of who, or -1.
@@ -98,6 +124,14 @@ func (s *Seats) Taken() (n int) {
 // Admits reports whether who is the host or a guest whose invitation stands.
 func (s *Seats) Admits(who Speaker) bool { return who == Host || slices.Contains(s.Invited, who) }
 
+// Knows reports whether who is admitted or asking. Once that has ceased to be so,
+// it never is again.
+func (s *Seats) Knows(who Speaker) bool { return s.Admits(who) || s.asker(who) >= 0 }
+
+func (s *Seats) asker(who Speaker) int {
+	return slices.IndexFunc(s.Asking, func(a Asker) bool { return a.Speaker == who })
+}
+
 // Apply returns the state after c and the event that records it, or why c is
 // refused. It shares no memory that it writes with s, which stays valid.
 func (s Seats) Apply(c Change) (Seats, Event, error) {
@@ -108,55 +142,101 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.Version++
 	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.Find(c.Speaker)}
 
-	var err error
-	switch c.Op {
-	case Invite:
-		e.Speaker, e.Seat = next.invite(), -1
-	case Join:
-		e.Seat, err = next.join(c.Speaker)
-	case Kick:
-		err = next.kick(c.Speaker)
-	case Leave, Mute, Unmute:
-		err = next.alter(e)
-	case End:
-		e.Speaker, e.Seat = Nobody, -1
-		next.Seat, next.Invited, next.Ended = [MaxSeats]Seat{}, nil, true
-	default:
-		err = fmt.Errorf("there is no change called %q", c.Op)
-	}
-	if err != nil {
+	if err := next.change(&e, c.Name); err != nil {
 		return s, Event{}, err
+	}
+	if next.Find(next.Spotlight) < 0 {
+		next.Spotlight = Nobody
 	}
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }
 
-// permit lets the host do anything, and a guest look after their own seat.
+// permit lets the host do anything, a guest look after their own seat, and a viewer ask.
 func (s *Seats) permit(c Change) error {
+	own := c.Speaker == c.By && slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op)
 	switch {
 	case s.Ended:
 		return ErrEnded
-	case !s.Admits(c.By):
+	case !utf8.ValidString(c.Name) || utf8.RuneCountInString(c.Name) > maxName || strings.ContainsFunc(c.Name, unicode.IsControl):
+		return ErrBadName
+	case c.By == Nobody && c.Op == Ask:
+		return nil
+	case !s.Knows(c.By):
 		return ErrNotInvited
-	case c.By != Host && (c.Speaker != c.By || c.Op == Invite || c.Op == Kick || c.Op == End):
+	case c.By != Host && !own:
 		return ErrForbidden
 	}
 	return nil
 }
 
-func (s *Seats) invite() Speaker {
+// change makes the change that e describes, and completes e.
+func (s *Seats) change(e *Event, name string) (err error) {
+	asker := s.asker(e.Speaker)
+	switch e.Op {
+	case Invite:
+		e.Speaker, e.Seat = s.nextGuest(), -1
+		s.invite(e.Speaker)
+	case Ask:
+		if len(s.Asking) == MaxAsking {
+			return ErrQueueFull
+		}
+		e.Speaker, e.By, e.Seat, e.Name = s.nextGuest(), Nobody, -1, name
+		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name}})
+	case Accept:
+		if asker < 0 {
+			return ErrNotAsking
+		}
+		s.Asking = without(s.Asking, asker)
+		s.invite(e.Speaker)
+	case Join:
+		e.Name = name
+		e.Seat, err = s.join(e.Speaker, name)
+	case Kick, Leave:
+		switch {
+		case asker >= 0:
+			s.Asking = without(s.Asking, asker)
+		case e.Op == Kick:
+			err = s.kick(e.Speaker)
+		default:
+			err = s.alter(*e)
+		}
+	case Mute, Unmute:
+		err = s.alter(*e)
+	case Spotlight:
+		if e.Seat < 0 && e.Speaker != Nobody {
+			return ErrNotSeated
+		}
+		s.Spotlight = e.Speaker
+	case End:
+		e.Speaker, e.Seat = Nobody, -1
+		s.Seat, s.Invited, s.Asking, s.Ended = [MaxSeats]Seat{}, nil, nil, true
+	default:
+		err = fmt.Errorf("there is no change called %q", e.Op)
+	}
+	return err
+}
+
+// without returns a copy of list that lacks element i.
+func without[T any](list []T, i int) []T { return slices.Concat(list[:i], list[i+1:]) }
+
+func (s *Seats) nextGuest() Speaker {
 	s.Guests++
-	guest := Host + Speaker(s.Guests)
+	return Host + Speaker(s.Guests)
+}
+
+func (s *Seats) invite(guest Speaker) {
 	s.Invited = slices.Concat(s.Invited, []Speaker{guest})
 	if len(s.Invited) > MaxInvited {
 		oldest := slices.IndexFunc(s.Invited, func(g Speaker) bool { return s.Find(g) < 0 })
 		s.Invited = slices.Delete(s.Invited, oldest, oldest+1)
 	}
-	return guest
 }
 
-func (s *Seats) join(who Speaker) (seat int, err error) {
+func (s *Seats) join(who Speaker, name string) (seat int, err error) {
 	switch {
+	case s.asker(who) >= 0:
+		return -1, ErrWaiting
 	case !s.Admits(who):
 		return -1, ErrNotInvited
 	case s.Find(who) >= 0:
@@ -167,7 +247,7 @@ func (s *Seats) join(who Speaker) (seat int, err error) {
 			return -1, ErrFull
 		}
 	}
-	s.Seat[seat] = Seat{Speaker: who, Since: s.Version}
+	s.Seat[seat] = Seat{Speaker: who, Name: name, Since: s.Version}
 	return seat, nil
 }
 
@@ -179,7 +259,7 @@ func (s *Seats) kick(who Speaker) error {
 	case i < 0:
 		return ErrNotInvited
 	}
-	s.Invited = slices.Concat(s.Invited[:i], s.Invited[i+1:])
+	s.Invited = without(s.Invited, i)
 	if seat := s.Find(who); seat >= 0 {
 		s.Seat[seat] = Seat{}
 	}

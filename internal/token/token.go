@@ -1,4 +1,4 @@
-// Package token signs and checks the bearer tokens of operators, hosts and guests.
+// Package token signs and checks the bearer tokens of operators, hosts, guests and viewers.
 //
 // A token is a JWT that expires, under a key derived from the cell's secret, so
 // any node can check what any other signed. It says who its holder is. Whether a
@@ -7,7 +7,7 @@
 package token
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -27,6 +27,7 @@ const (
 	Operator Role = "operator" // anything, and in any room as its host
 	Host     Role = "host"     // anything in one room
 	Guest    Role = "guest"    // look after one seat
+	Audience Role = "audience" // ask for a seat
 )
 
 // Holder is who a token says its bearer is.
@@ -36,9 +37,12 @@ type Holder struct {
 	Speaker room.Speaker `json:"speaker"`
 }
 
-// Speaker returns the holder of a host's or a guest's token.
+// Speaker returns the holder of a token for one room. Nobody is its audience.
 func Speaker(id room.ID, who room.Speaker) Holder {
-	if who == room.Host {
+	switch who {
+	case room.Nobody:
+		return Holder{Audience, id, who}
+	case room.Host:
 		return Holder{Host, id, who}
 	}
 	return Holder{Guest, id, who}
@@ -49,17 +53,21 @@ func ForOperator(secret mesh.Secret, life time.Duration) string {
 	return NewKey(secret).Sign(Holder{Role: Operator, Speaker: room.Host}, time.Now().Add(life))
 }
 
-// A Key signs and checks one cell's tokens.
+// A Key signs and checks one cell's tokens. While the cell's secret is being
+// rotated, it signs under one and accepts either; each token names its own.
 type Key struct {
-	id     string // named in each token, so that one of another cell is told apart
-	secret []byte
+	id       string
+	accepted map[string][]byte
 }
 
 // NewKey derives the key from the cell's secret.
 func NewKey(secret mesh.Secret) Key {
-	key := secret.Key("tokens")
-	sum := sha256.Sum256(key)
-	return Key{hex.EncodeToString(sum[:4]), key}
+	k := Key{accepted: map[string][]byte{}}
+	for _, each := range secret.All() {
+		id := hex.EncodeToString(each.Key("token key's id")[:4])
+		k.id, k.accepted[id] = cmp.Or(k.id, id), each.Key("tokens")
+	}
+	return k
 }
 
 type claims struct {
@@ -71,7 +79,7 @@ type claims struct {
 func (k Key) Sign(h Holder, expires time.Time) string {
 	t := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{h, jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(expires)}})
 	t.Header["kid"] = k.id
-	text, err := t.SignedString(k.secret)
+	text, err := t.SignedString(k.accepted[k.id])
 	if err != nil {
 		panic(err) // HMAC fails only for a key that is not bytes.
 	}
@@ -101,8 +109,9 @@ func (k Key) Check(text string, now time.Time) (Holder, error) {
 }
 
 func (k Key) find(t *jwt.Token) (any, error) {
-	if id, _ := t.Header["kid"].(string); id != k.id {
-		return nil, fmt.Errorf("unknown key %q", id)
+	id, _ := t.Header["kid"].(string)
+	if key, ok := k.accepted[id]; ok {
+		return key, nil
 	}
-	return k.secret, nil
+	return nil, fmt.Errorf("unknown key %q", id)
 }

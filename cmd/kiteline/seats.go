@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// The commands of type seatChangeCmd are named after their room.Op.
+type seatCmd struct {
+	List      seatListCmd   `cmd:"" help:"List a room's speakers, and the viewers who ask for a seat."`
+	Invite    seatInviteCmd `cmd:"" help:"Name a new guest, and print their token."`
+	Accept    seatChangeCmd `cmd:"" help:"Let a viewer who asked take a seat."`
+	Mute      seatChangeCmd `cmd:"" help:"Take a speaker's sound and picture off the air."`
+	Unmute    seatChangeCmd `cmd:"" help:"Put them back."`
+	Spotlight seatChangeCmd `cmd:"" help:"Fill the feed with one speaker, or with speaker 0 show the grid."`
+	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, or decline a viewer who asked."`
+}
+
+func printSeats(w io.Writer, seats room.Seats) {
+	fmt.Fprintln(w, "SEAT\tSPEAKER\tNAME\tSTATE")
+	for i, seat := range seats.Seat {
+		state := "on air"
+		switch {
+		case seat.Speaker == room.Nobody:
+			continue
+		case !seat.Live():
+			state = "muted"
+		case seat.Speaker == seats.Spotlight:
+			state = "in the spotlight"
+		}
+		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", i, seat.Speaker, seat.Name, state)
+	}
+	for _, asker := range seats.Asking {
+		fmt.Fprintf(w, "none\t%d\t%s\tasking\n", asker.Speaker, asker.Name)
+	}
+}
+
+type seatListCmd struct {
+	operator
+	Room room.ID `arg:""`
+}
+
+func (c *seatListCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(cell *api.Client) (room.Seats, error) {
+		r, err := cell.Room(ctx, c.Room)
+		return r.State, err
+	}, printSeats)
+}
+
+type seatInviteCmd struct {
+	operator
+	Room room.ID `arg:""`
+}
+
+func (c *seatInviteCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.Invitation, error) { return cell.Invite(ctx, c.Room) },
+		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })
+}
+
+type seatChangeCmd struct {
+	operator
+	Room    room.ID      `arg:""`
+	Speaker room.Speaker `arg:"" help:"The speaker's number, from 'kiteline seat list'."`
+}
+
+func (c *seatChangeCmd) Run(ctx context.Context, command *kong.Context) error {
+	op := room.Op(command.Selected().Name)
+	if c.Speaker == room.Nobody && op != room.Spotlight {
+		return errors.New("speakers are numbered from 1, which is the host")
+	}
+	return operate(&c.operator,
+		func(cell *api.Client) (room.Event, error) { return cell.Change(ctx, c.Room, op, c.Speaker) },
+		func(w io.Writer, e room.Event) { fmt.Fprintf(w, "Done, as change %d of room %s.\n", e.Version, c.Room) })
+}
+
+type tokenCmd struct {
+	Operator operatorTokenCmd `cmd:"" default:"withargs" help:"Sign an operator's token with the cell's secret."`
+	Room     roomTokenCmd     `cmd:"" help:"Renew the token of a room's host, guest or audience."`
+	Webhook  webhookSecretCmd `cmd:"" help:"Print the secret with which a receiver checks the webhook's signatures."`
+}
+
+type secretFlag struct {
+	SecretFile string `required:"" type:"path" help:"The file with the cell's secret."`
+}
+
+// derive prints something that follows from the cell's secret.
+func (f secretFlag) derive(from func(mesh.Secret) string) error {
+	secret, err := mesh.ReadSecret(f.SecretFile)
+	if err == nil {
+		fmt.Println(from(secret))
+	}
+	return err
+}
+
+type operatorTokenCmd struct {
+	secretFlag
+	Life time.Duration `default:"24h" help:"How long the token is good for (${default})."`
+}
+
+func (c *operatorTokenCmd) Run() error {
+	return c.derive(func(secret mesh.Secret) string { return token.ForOperator(secret, c.Life) })
+}
+
+type webhookSecretCmd struct{ secretFlag }
+
+func (c *webhookSecretCmd) Run() error { return c.derive(control.WebhookSecret) }
+
+type roomTokenCmd struct {
+	operator
+	Room    room.ID      `arg:""`
+	Speaker room.Speaker `arg:"" help:"1 for the host, a guest's number, or 0 for the audience."`
+}
+
+func (c *roomTokenCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.Token, error) { return cell.Token(ctx, c.Room, c.Speaker) },
+		func(w io.Writer, t api.Token) { fmt.Fprintln(w, t.Token) })
+}

@@ -1,0 +1,101 @@
+package control
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"fmt"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// relayPatience is how long a relay may take to answer an offer. A dead one is silent.
+const relayPatience = 3 * time.Second
+
+func (s *server) offer(ctx context.Context, in *inRoomBody[api.Offer]) (*output[api.Answer], error) {
+	return respond(s.connect(ctx, in.Room, in.Body))
+}
+
+// connect passes the offer of the request's holder to a relay of the room.
+func (s *server) connect(ctx context.Context, id room.ID, o api.Offer) (api.Answer, *api.Error) {
+	who := holder(ctx).Speaker
+	postIn := func(r *ledger.Room) room.Post {
+		switch p := &r.Placement; o.Relay {
+		case "", p.Relay.Node:
+			return p.Relay
+		case p.Standby.Node:
+			return p.Standby
+		}
+		return room.Post{}
+	}
+	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(who) >= 0 && !postIn(r).Vacant() })
+	post := postIn(&r)
+	switch {
+	case refusal != nil:
+		return api.Answer{}, refusal
+	case r.Seats.Find(who) < 0:
+		return api.Answer{}, refusalOf(id, room.ErrNotSeated)
+	case post.Vacant():
+		return api.Answer{}, refusalOf(id, trunk.ErrNotHere)
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayPatience)
+	defer cancel()
+	relay, _ := s.mirror.Node(post.Node)
+	offer := trunk.Offer{Room: id, Speaker: who, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
+	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
+	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
+}
+
+type whipSession struct {
+	Location    string `header:"Location"`
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+// whip is RFC 9725: one request takes a seat and connects it. A speaker has one
+// session, so the token tells them apart and they can share a URL. An encoder has
+// no standby; when its relay dies it posts again, and still has its seat.
+func (s *server) whip(ctx context.Context, in *struct {
+	InRoom
+	Name    string `query:"name" maxLength:"40" doc:"What to call the speaker."`
+	RawBody []byte `contentType:"application/sdp"`
+},
+) (*whipSession, error) {
+	who := holder(ctx).Speaker
+	_, refusal := s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Join, Speaker: who, Name: in.Name})
+	joined := refusal == nil
+	if !joined && refusal.Code != api.Seated {
+		return nil, reply(refusal)
+	}
+	answer, refusal := s.connect(ctx, in.Room, api.Offer{SDP: string(in.RawBody)})
+	if refusal != nil {
+		if joined {
+			// With no session, the encoder would never give the seat back. If this fails too, the host can.
+			_, _ = s.change(context.WithoutCancel(ctx), in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: who})
+		}
+		return nil, reply(refusal)
+	}
+	return &whipSession{"/v1/rooms/" + string(in.Room) + "/whip", "application/sdp", []byte(answer.SDP)}, nil
+}
+
+func (s *server) endWHIP(ctx context.Context, in *InRoom) (*output[room.Event], error) {
+	return respond(s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: holder(ctx).Speaker}))
+}
+
+// iceServers returns the TURN servers, with the kind of expiring credential that
+// coturn checks under use-auth-secret.
+func (s *server) iceServers(h token.Holder) []api.ICEServer {
+	if len(s.config.TURN) == 0 {
+		return []api.ICEServer{}
+	}
+	user := fmt.Sprintf("%d:%s-%d", s.clock.Now().Add(tokenLife).UTC().Unix(), h.Room, h.Speaker)
+	mac := hmac.New(sha1.New, []byte(s.config.TURNSecret))
+	mac.Write([]byte(user))
+	return []api.ICEServer{{URLs: s.config.TURN, Username: user, Credential: base64.StdEncoding.EncodeToString(mac.Sum(nil))}}
+}
