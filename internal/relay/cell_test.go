@@ -345,7 +345,7 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 		_, _ = binary.Encode(payload, binary.BigEndian, s)
 		key := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind]}
 		h := key
-		h.Time, h.Type, h.Marker = uint32(timeToTicks(kind, now)), rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
+		h.Time, h.Type, h.Marker = uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now)), rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
 		e.sent[key] = e.cipher.SealRTP(nil, h, payload, 0)
 		e.send(e.sent[key])
 		e.seq[kind]++

@@ -79,6 +79,7 @@ func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Cred
 	c.downlink.credit = maxCredit
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
+		c.timeline.tracks[kind].codec = offer.Formats.Codec(rtc.Kind(kind))
 	}
 	return c
 }
@@ -156,6 +157,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 // keep the timeline running, and go no further.
 func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
+	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
 	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
 

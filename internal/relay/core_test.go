@@ -53,7 +53,7 @@ func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 		for i, p := range packets[1:] {
 			before, s := packets[i], readStamp(p.Payload)
 			was := readStamp(before.Payload)
-			stepped := ticksToTime(rtc.Kind(kind), int64(int32(p.Time-before.Time)))
+			stepped := rtc.SpeakerFormats.Codec(rtc.Kind(kind)).Time(int64(int32(p.Time - before.Time)))
 			if p.Seq != before.Seq+1 || time.Duration(stepped-(s.Captured-was.Captured)).Abs() > 50*ms || stepped < 0 {
 				t.Fatalf("kind %d: %+v follows %+v", kind, p.Header, before.Header)
 			}

@@ -69,8 +69,11 @@ func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
 		if !sound.from.get(rtc.Audio, sound.seq, &p) {
 			continue
 		}
+		if _, ok := c.formats.SlotType(codecOf(&p)); !ok {
+			continue
+		}
 		if h, ok := c.downlink.sounds[slot].forward(sound.from, &p); ok {
-			out.add(parcel{header: c.address(h, slot, rtc.Audio), payload: p.Payload})
+			out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload})
 			sent++
 		}
 	}
@@ -84,14 +87,15 @@ func (c *conn) deliverPicture(out *outbox, slot, quota int) (sent int) {
 		if record == nil {
 			return sent
 		}
-		out.add(parcel{header: c.address(h, slot, rtc.Video), payload: p.Payload, record: record})
+		out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload, record: record})
 	}
 	c.stage.hurry()
 	return sent
 }
 
-func (c *conn) address(h rtc.Header, slot int, kind rtc.Kind) rtc.Header {
-	h.SSRC, h.Type = rtc.SlotSSRC(slot, kind), c.formats.Media[kind]
+func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
+	h.SSRC = rtc.SlotSSRC(slot, kindOf(p))
+	h.Type, _ = c.formats.SlotType(codecOf(p))
 	return h
 }
 
@@ -139,7 +143,7 @@ func (c *conn) resend(now clock.Time) {
 			d.credit += resendCost // a listener may guess at packets that were never sent
 			continue
 		}
-		again.header, again.payload = c.address(again.header, slot, kind), p.Payload
+		again.header, again.payload = c.address(again.header, slot, &p), p.Payload
 		core.outbox.add(again)
 		core.counts[countResent]++
 	}
@@ -158,10 +162,10 @@ func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {
 func (d *downlink) appendReports(now clock.Time, b []byte) []byte {
 	for slot := range room.Slots {
 		if s := &d.sounds[slot]; s.from != nil || slot == 0 {
-			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Audio), s.reading(now, rtc.Audio))
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Audio), s.reading(now, s.codec))
 		}
 		if s := &d.pictures[slot]; s.from != nil {
-			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Video), s.reading(now, rtc.Video))
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Video), s.reading(now, rtc.H264))
 		}
 	}
 	return b

@@ -55,6 +55,8 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
+	// publicTCP is where speakers who have no UDP reach any of the loops.
+	publicTCP netip.AddrPort
 
 	mu    sync.Mutex
 	rooms map[room.ID]*posting
@@ -90,6 +92,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	for _, l := range r.loops {
 		loops.Go(func() { l.run(ctx) })
+	}
+	if err := r.listenTCP(&loops); err != nil {
+		return err
 	}
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
@@ -242,18 +247,22 @@ func (r *relay) home(id room.ID) *loop {
 
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
-	offer, err := rtc.ParseOffer(o.SDP)
-	if err != nil {
-		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
-	}
 	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
 		return "", err
+	}
+	sound := rtc.PCMU
+	if state, _ := r.node.Mirror.Room(o.Room); state.Placement.Engine == room.Real {
+		sound = rtc.Opus
+	}
+	offer, err := rtc.ParseOffer(o.SDP, sound)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
 	}
 	l := r.update(o.Room)
 	if l == nil {
 		return "", trunk.ErrNotHere
 	}
-	credentials, admitted := rtc.NewCredentials(), make(chan error, 1)
+	credentials, admitted := l.newCredentials(), make(chan error, 1)
 	l.post(func(now clock.Time) { admitted <- l.core.admit(now, o.Room, o.Speaker, offer, credentials) })
 	select {
 	case err = <-admitted:
@@ -263,5 +272,5 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return offer.Answer(credentials, r.identity, l.public), nil
+	return offer.Answer(credentials, r.identity, l.public, r.publicTCP), nil
 }

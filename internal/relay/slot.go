@@ -33,8 +33,8 @@ type numbering struct {
 	skew   uint32 // of the timestamps from the room clock
 }
 
-func (n *numbering) reading(now clock.Time, kind rtc.Kind) rtc.Reading {
-	return rtc.Reading{NTP: rtc.NTPAt(now), Time: uint32(timeToTicks(kind, now)) + n.skew, Packets: uint32(n.newest), Bytes: n.bytes}
+func (n *numbering) reading(now clock.Time, codec rtc.Codec) rtc.Reading {
+	return rtc.Reading{NTP: rtc.NTPAt(now), Time: uint32(codec.Ticks(now)) + n.skew, Packets: uint32(n.newest), Bytes: n.bytes}
 }
 
 // A soundSlot passes sound on as it comes, holes and all, since a late packet
@@ -42,6 +42,7 @@ func (n *numbering) reading(now clock.Time, kind rtc.Kind) rtc.Reading {
 type soundSlot struct {
 	numbering
 	from       *stream
+	codec      rtc.Codec
 	first      rtc.Seq // the first number of this source
 	seqOffset  int64
 	timeOffset uint32
@@ -50,9 +51,9 @@ type soundSlot struct {
 // forward returns the header with which to pass p on, unless p is from before the
 // slot took up its stream.
 func (s *soundSlot) forward(from *stream, p *trunk.Packet) (rtc.Header, bool) {
-	onRoomClock := uint32(timeToTicks(rtc.Audio, p.Capture))
+	onRoomClock := uint32(codecOf(p).Ticks(p.Capture))
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxSoundGap {
-		s.from, s.first = from, s.newest+1
+		s.from, s.codec, s.first = from, codecOf(p), s.newest+1
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
 	}
 	h := s.header(p)
@@ -146,7 +147,7 @@ func (s *pictureSlot) take(p *trunk.Packet) (rtc.Header, *sentPacket) {
 			continue
 		}
 		if !s.midFrame {
-			s.time = max(s.time+frameStep, timeToTicks(rtc.Video, p.Capture))
+			s.time = max(s.time+frameStep, rtc.H264.Ticks(p.Capture))
 		}
 		s.midFrame = !p.Marker
 		s.newest++

@@ -26,19 +26,6 @@ const (
 	maxLag = 150 * time.Millisecond
 )
 
-// clockRate is how many RTP ticks each kind has in a second.
-var clockRate = [rtc.Kinds]int64{rtc.Audio: 8000, rtc.Video: 90000}
-
-func ticksToTime(kind rtc.Kind, ticks int64) clock.Time {
-	rate := clockRate[kind]
-	return clock.Time(ticks/rate*1e9 + ticks%rate*1e9/rate)
-}
-
-func timeToTicks(kind rtc.Kind, t clock.Time) int64 {
-	rate := clockRate[kind]
-	return int64(t)/1e9*rate + int64(t)%1e9*rate/1e9
-}
-
 // A timeline maps one connection's RTP timestamps to the room clock.
 //
 // It rests on arrival times, which a sender cannot get wrong. The packet whose
@@ -55,6 +42,7 @@ type timeline struct {
 }
 
 type trackClock struct {
+	codec rtc.Codec
 	heard clock.Time // when the newest packet came; 0 before the first
 	seq   rtc.Seq    // its number
 	ticks int64      // its timestamp, widened
@@ -76,12 +64,12 @@ func (t *trackClock) floor() clock.Time { return min(t.floors[0], t.floors[1]) }
 func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
 	t := &l.tracks[kind]
 	if t.heard == 0 {
-		transit := now - ticksToTime(kind, int64(h.Time))
+		transit := now - t.codec.Time(int64(h.Time))
 		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
 		t.offset = l.target(now, kind)
 	}
 	ticks := t.widen(h.Time)
-	media := ticksToTime(kind, ticks)
+	media := t.codec.Time(ticks)
 	if h.Seq > t.seq && ticks != t.ticks { // a frame's first packet, and not a resent one
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
@@ -117,7 +105,7 @@ func (l *timeline) target(now clock.Time, kind rtc.Kind) clock.Time {
 // which both tracks share, if there is a report and the track is running.
 func (l *timeline) senderTransit(now clock.Time, kind rtc.Kind) (clock.Time, bool) {
 	t := &l.tracks[kind]
-	transit := t.floor() + ticksToTime(kind, t.widen(t.report.Time)) - t.report.NTP.Time()
+	transit := t.floor() + t.codec.Time(t.widen(t.report.Time)) - t.report.NTP.Time()
 	return transit, t.report.NTP != 0 && now.Sub(t.heard) < 2*floorWindow
 }
 

@@ -52,7 +52,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 		"a step of the timestamps forward":  {within: jitter, trouble: func(m *moment) { m.media += when(m.from(10), time.Minute) }},
 		"a step of the timestamps backward": {excused: 2 * s, trouble: func(m *moment) { m.media -= when(m.from(10), time.Minute) }},
 		"timestamps that wrap": {trouble: func(m *moment) {
-			m.media += time.Duration(ticksToTime(m.kind, 1<<32)) - 10*s
+			m.media += time.Duration(rtc.SpeakerFormats.Codec(m.kind).Time(1<<32)) - 10*s
 		}},
 		"no reports": {trouble: func(m *moment) { m.noReport = true }},
 		"reports 2 s ahead of the media (livekit#1740)": {trouble: func(m *moment) { m.reported += when(m.kind == rtc.Video, 2*s) }},
@@ -79,6 +79,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			random, line := rand.New(rand.NewPCG(1, 2)), timeline{flight: flight}
+			line.tracks[rtc.Video].codec = rtc.H264
 			var seq [rtc.Kinds]rtc.Seq
 			var now clock.Time
 			for age := time.Duration(0); age < max(test.length, 30*s); age += 20 * ms {
@@ -88,7 +89,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 						continue
 					}
 					seq[kind]++
-					h := rtc.Header{Seq: seq[kind], Time: uint32(timeToTicks(m.kind, clock.Time(m.media)))}
+					h := rtc.Header{Seq: seq[kind], Time: uint32(rtc.SpeakerFormats.Codec(m.kind).Ticks(clock.Time(m.media)))}
 					if !m.noReport && age%(6*s/5) == 0 {
 						line.tracks[kind].report = rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time}
 					}

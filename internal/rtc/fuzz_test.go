@@ -76,8 +76,8 @@ func FuzzOffer(f *testing.F) {
 	f.Add(SpeakerOffer(credentials, id))
 	f.Fuzz(func(_ *testing.T, text string) {
 		_, _ = ParseAnswer(text)
-		if offer, err := ParseOffer(text); err == nil {
-			offer.Answer(credentials, id, netip.MustParseAddrPort("192.0.2.1:1"))
+		if offer, err := ParseOffer(text, Opus); err == nil {
+			offer.Answer(credentials, id, netip.AddrPort{}, netip.AddrPort{})
 		}
 	})
 }

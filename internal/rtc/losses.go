@@ -48,7 +48,7 @@ const (
 // newest did not end its frame, or else when the next frame is overdue. A wrong
 // guess costs one request, which the sender ignores.
 type losses struct {
-	kind    Kind
+	codec   Codec
 	started bool
 	first   Seq
 	newest  Seq
@@ -74,8 +74,8 @@ type hole struct {
 	rebuilt bool // it is not missing, but whether the original arrives is still of interest
 }
 
-func newLosses(kind Kind) losses {
-	return losses{kind: kind, next: never, reorderWait: firstReorderWait}
+func newLosses(codec Codec) losses {
+	return losses{codec: codec, next: never, reorderWait: firstReorderWait}
 }
 
 // arrived notes a packet that came off the wire.
@@ -149,12 +149,12 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 	} else {
 		l.openHoles(now, h.Seq)
 	}
-	l.cadence.observe(now, l.kind, h.Time, h.Seq == l.newest+1)
+	l.cadence.observe(now, l.codec, h.Time, h.Seq == l.newest+1)
 	l.expected += int64(h.Seq - l.newest)
 	l.newest = h.Seq
 
 	l.tail = hole{seq: h.Seq + 1, noticed: now, due: l.cadence.overdue(now), guess: true}
-	if l.kind == Video && !h.Marker {
+	if l.codec == H264 && !h.Marker {
 		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
 		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
 	}
@@ -238,8 +238,8 @@ const (
 	slack = 5 * time.Millisecond
 )
 
-func (c *cadence) observe(now clock.Time, kind Kind, rtpTime uint32, consecutive bool) {
-	step := span(kind, int32(rtpTime-c.time))
+func (c *cadence) observe(now clock.Time, codec Codec, rtpTime uint32, consecutive bool) {
+	step := time.Duration(codec.Time(int64(int32(rtpTime - c.time))))
 	if c.arrival != 0 && step == 0 {
 		return
 	}

@@ -34,7 +34,7 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 		if i < Kinds {
 			r, direction = uplink, "sendonly"
 		}
-		w.section(mid, kind, r, SpeakerFormats, h264)
+		w.section(mid, kind, SpeakerFormats.list(kind, r, h264))
 		w.transport(ours, "actpass")
 		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
 		if kind == Video {

@@ -23,7 +23,7 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver for the first stream that it is given.
 func NewReceiver(kind Kind, formats Formats) *Receiver {
-	return &Receiver{formats: formats, losses: newLosses(kind)}
+	return &Receiver{formats: formats, losses: newLosses(formats.Codec(kind))}
 }
 
 // SSRC returns the stream's SSRC, or 0 before its first packet.
@@ -105,7 +105,7 @@ func (r *Receiver) Report(now clock.Time) Reception {
 	lost := l.expected - l.originals
 	report := Reception{
 		SSRC: r.ssrc, Lost: int32(lost), Newest: uint32(l.newest),
-		Jitter: uint32(int64(l.cadence.deviation) * rate(l.kind) / int64(time.Second)),
+		Jitter: uint32(l.codec.Ticks(clock.Time(l.cadence.deviation))),
 	}
 	if l.expected > r.expected {
 		report.FractionLost = uint8(max(0, min(255, 256*(lost-r.lost)/(l.expected-r.expected))))

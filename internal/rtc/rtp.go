@@ -8,7 +8,6 @@ package rtc
 
 import (
 	"encoding/binary"
-	"time"
 
 	"kiteline.dev/kiteline/internal/media"
 )
@@ -24,19 +23,6 @@ const (
 	Video = media.Video
 	Kinds = media.Kinds
 )
-
-// rate returns the RTP clock's ticks in a second.
-func rate(k Kind) int64 {
-	if k == Audio {
-		return 8000
-	}
-	return 90000
-}
-
-// span returns how long a number of RTP ticks lasts.
-func span(k Kind, ticks int32) time.Duration {
-	return time.Duration(int64(ticks) * int64(time.Second) / rate(k))
-}
 
 // Protocol is what a datagram on a WebRTC port holds.
 type Protocol uint8

@@ -35,26 +35,6 @@ func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
 	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
 }
 
-// Formats are the numbers that a connection has agreed on. Those of repair and
-// of transport-cc are for the uplink only, and are 0 where not offered.
-type Formats struct {
-	Media       [Kinds]uint8 // the payload types of PCMU and H.264
-	Redundant   uint8        // the payload type of redundant audio
-	Parity      uint8        // the payload type of FlexFEC for video
-	TransportCC uint8        // the header extension of transport-wide sequence numbers
-}
-
-// KindOf returns the kind of stream that a payload type belongs to.
-func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
-	switch payloadType {
-	case f.Media[Audio], f.Redundant: // PCMU is always 0, as is a format not offered
-		return Audio, true
-	case f.Media[Video], f.Parity:
-		return Video, true
-	}
-	return 0, false
-}
-
 // An Offer is what a speaker proposes: at most one audio and one video section
 // that send, and up to eight of each that only receive, which are its slots.
 type Offer struct {
@@ -84,8 +64,9 @@ const (
 	downlink
 )
 
-// ParseOffer reads a speaker's offer. Its errors are fit to show to the speaker.
-func ParseOffer(text string) (*Offer, error) {
+// ParseOffer reads a speaker's offer, and has them send sound in the given codec
+// if they can. Its errors are fit to show to the speaker.
+func ParseOffer(text string, sound Codec) (*Offer, error) {
 	d, err := parseSession(text)
 	if err != nil {
 		return nil, err
@@ -95,7 +76,7 @@ func ParseOffer(text string) (*Offer, error) {
 	}
 	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint}
 	for _, m := range d.MediaDescriptions {
-		if err := o.add(m); err != nil {
+		if err := o.add(m, sound); err != nil {
 			return nil, err
 		}
 	}
@@ -105,7 +86,7 @@ func ParseOffer(text string) (*Offer, error) {
 	return o, nil
 }
 
-func (o *Offer) add(m *sdp.MediaDescription) error {
+func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	if mid, _ := m.Attribute("mid"); mid == "" {
 		return errors.New("every section of the offer needs an a=mid")
 	}
@@ -122,40 +103,62 @@ func (o *Offer) add(m *sdp.MediaDescription) error {
 		}
 	}
 	o.sections = append(o.sections, s)
-	if s.role == refused {
-		return nil
+	if s.role == uplink {
+		o.chooseTransportCC(s)
 	}
-	return o.chooseFormats(s)
+	switch {
+	case s.role == refused:
+		return nil
+	case s.kind == Audio:
+		return o.chooseSound(s, sound)
+	}
+	return o.choosePicture(s)
 }
 
 var kindNames = [Kinds]string{Audio: "audio", Video: "video"}
 
-func (o *Offer) chooseFormats(s section) error {
+func (o *Offer) chooseSound(s section, preferred Codec) error {
 	f := &o.Formats
-	if s.kind == Video && o.h264 == "" {
+	pcmu := slices.Contains(s.MediaName.Formats, strconv.Itoa(pcmuType))
+	opus, _ := findFormat(s.MediaDescription, "opus/48000/2")
+	switch {
+	case s.role == downlink && pcmu:
+		if s.slot > 0 && opus != f.SlotOpus {
+			opus = 0
+		}
+		f.SlotOpus = opus
+	case s.role == uplink && opus != 0 && (preferred == Opus || !pcmu):
+		f.Sound, f.Media[Audio] = Opus, opus
+	case pcmu:
+		f.Redundant, _ = findFormat(s.MediaDescription, "red/8000")
+	default:
+		return errors.New("every audio section of the offer must list PCMU, or, if it only sends, Opus")
+	}
+	return nil
+}
+
+func (o *Offer) choosePicture(s section) error {
+	f := &o.Formats
+	if o.h264 == "" {
 		// Constrained Baseline is what every listener can decode.
 		f.Media[Video], o.h264 = findFormat(s.MediaDescription, "H264/90000", "packetization-mode=1", "profile-level-id=42e0")
 	}
-	offered := slices.Contains(s.MediaName.Formats, strconv.Itoa(int(f.Media[s.kind])))
-	switch {
-	case s.kind == Audio && !offered:
-		return errors.New("every audio section of the offer must list PCMU")
-	case s.kind == Video && (!offered || o.h264 == ""):
+	if o.h264 == "" || !slices.Contains(s.MediaName.Formats, strconv.Itoa(int(f.Media[Video]))) {
 		return errors.New("every video section of the offer must list H.264 Constrained Baseline with packetization-mode=1")
-	case s.role != uplink:
-		return nil
-	case s.kind == Audio:
-		f.Redundant, _ = findFormat(s.MediaDescription, "red/8000")
-	default:
+	}
+	if s.role == uplink {
 		f.Parity, _ = findFormat(s.MediaDescription, "flexfec/90000")
 	}
+	return nil
+}
+
+func (o *Offer) chooseTransportCC(s section) {
 	for _, a := range s.Attributes {
 		if id, uri, _ := strings.Cut(a.Value, " "); a.Key == "extmap" && uri == transportCCURI {
 			n, _ := strconv.ParseUint(id, 10, 8)
-			f.TransportCC = uint8(n)
+			o.Formats.TransportCC = uint8(n)
 		}
 	}
-	return nil
 }
 
 // findFormat returns the first payload type of a codec that has all the wanted
@@ -184,8 +187,9 @@ func has(m *sdp.MediaDescription, key, value string) bool {
 	return slices.Contains(m.Attributes, sdp.Attribute{Key: key, Value: value})
 }
 
-// Answer returns the relay's answer: ICE-lite, with addr as its one candidate.
-func (o *Offer) Answer(ours Credentials, id *Identity, addr netip.AddrPort) string {
+// Answer returns the relay's answer: ICE-lite, with a UDP candidate, and a passive
+// TCP one of lower priority for networks that block UDP.
+func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) string {
 	var mids []string
 	for _, s := range o.sections {
 		if mid, _ := s.Attribute("mid"); s.role != refused {
@@ -202,31 +206,34 @@ func (o *Offer) Answer(ours Credentials, id *Identity, addr netip.AddrPort) stri
 			w.line("a=mid:%s", mid)
 			continue
 		}
-		w.section(mid, s.kind, s.role, o.Formats, o.h264)
+		formats := o.Formats.list(s.kind, s.role, o.h264)
+		w.section(mid, s.kind, formats)
 		w.transport(ours, "passive")
 		if mid == mids[0] {
-			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", addr.Addr(), addr.Port())
+			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
+			w.line("a=candidate:2 1 tcp 1671430143 %s %d typ host tcptype passive", tcp.Addr(), tcp.Port())
 			w.line("a=end-of-candidates")
 		}
-		o.answerSection(w, s)
+		o.answerSection(w, s, formats)
 	}
 	return w.String()
 }
 
-func (o *Offer) answerSection(w *writer, s section) {
+func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	echo := func(key, value string) {
 		if has(s.MediaDescription, key, value) {
 			w.line("a=%s", strings.TrimSuffix(key+":"+value, ":"))
 		}
 	}
-	media := strconv.Itoa(int(o.Formats.Media[s.kind]))
 	echo("rtcp-rsize", "")
-	for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
-		echo("rtcp-fb", media+" "+feedback)
+	for _, f := range formats {
+		for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
+			echo("rtcp-fb", fmt.Sprint(f.payloadType, " ", feedback))
+		}
 	}
 	if s.role == uplink {
 		w.line("a=recvonly")
-		echo("rtcp-fb", media+" transport-cc")
+		echo("rtcp-fb", fmt.Sprint(formats[0].payloadType, " transport-cc"))
 		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
 		return
 	}
@@ -286,25 +293,46 @@ func beginSession(mids []string, id *Identity) *writer {
 	return w
 }
 
-func (w *writer) section(mid string, kind Kind, r role, f Formats, h264 string) {
-	media, repair := f.Media[kind], [Kinds]uint8{Audio: f.Redundant, Video: f.Parity}[kind]
-	formats := strconv.Itoa(int(media))
-	if r != uplink {
-		repair = 0
+// A format is a payload type with its a=rtpmap and its a=fmtp.
+type format struct {
+	payloadType      uint8
+	name, parameters string
+}
+
+// list returns the formats of a section, the preferred one first.
+func (f Formats) list(kind Kind, r role, h264 string) []format {
+	const opus, opusParameters = "opus/48000/2", "minptime=10;useinbandfec=1"
+	pcmu, picture := format{pcmuType, "PCMU/8000", ""}, format{f.Media[Video], "H264/90000", h264}
+	var first, second format
+	switch {
+	case kind == Video && r == uplink:
+		first, second = picture, format{f.Parity, "flexfec/90000", "repair-window=200000"}
+	case kind == Video:
+		first = picture
+	case r == downlink:
+		first, second = pcmu, format{f.SlotOpus, opus, opusParameters}
+	case f.Sound == Opus:
+		first = format{f.Media[Audio], opus, opusParameters}
+	default:
+		first, second = pcmu, format{f.Redundant, "red/8000", "0/0"}
 	}
-	if repair != 0 {
-		formats += " " + strconv.Itoa(int(repair))
+	if second.payloadType == 0 {
+		return []format{first}
 	}
-	w.line("m=%s 9 UDP/TLS/RTP/SAVPF %s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", kindNames[kind], formats, mid)
-	if kind == Audio {
-		w.line("a=rtpmap:%d PCMU/8000", media)
-	} else {
-		w.line("a=rtpmap:%d H264/90000\r\na=fmtp:%[1]d %s", media, h264)
+	return []format{first, second}
+}
+
+func (w *writer) section(mid string, kind Kind, formats []format) {
+	var types string
+	for _, f := range formats {
+		types += " " + strconv.Itoa(int(f.payloadType))
 	}
-	if repair != 0 && kind == Audio {
-		w.line("a=rtpmap:%d red/8000\r\na=fmtp:%[1]d %d/%[2]d", repair, media)
-	} else if repair != 0 {
-		w.line("a=rtpmap:%d flexfec/90000\r\na=fmtp:%[1]d repair-window=200000", repair)
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF%s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", kindNames[kind], types, mid)
+	for _, f := range formats {
+		w.line("a=rtpmap:%d %s", f.payloadType, f.name)
+		if f.parameters != "" {
+			w.line("a=fmtp:%d %s", f.payloadType, f.parameters)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ func testIdentity(t testing.TB) *Identity {
 func TestOurOfferAndAnswerAgree(t *testing.T) {
 	speaker, relay := testIdentity(t), testIdentity(t)
 	speakers, relays := NewCredentials(), NewCredentials()
-	offer, err := ParseOffer(SpeakerOffer(speakers, speaker))
+	offer, err := ParseOffer(SpeakerOffer(speakers, speaker), Opus)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -26,8 +26,31 @@ func TestOurOfferAndAnswerAgree(t *testing.T) {
 		t.Errorf("the offer was read as %+v", offer)
 	}
 	want := Answer{relays, relay.Fingerprint, netip.MustParseAddrPort("[2001:db8::1]:7000")}
-	if got, err := ParseAnswer(offer.Answer(relays, relay, want.Addr)); err != nil || got != want {
+	if got, err := ParseAnswer(offer.Answer(relays, relay, want.Addr, netip.MustParseAddrPort("192.0.2.1:1"))); err != nil || got != want {
 		t.Errorf("the answer was read as %+v, %v; want %+v", got, err, want)
+	}
+}
+
+func TestWhichSoundASpeakerSends(t *testing.T) {
+	pcmu := SpeakerOffer(NewCredentials(), testIdentity(t))
+	both := strings.ReplaceAll(pcmu, "a=rtpmap:0 ", "a=rtpmap:111 opus/48000/2\r\na=rtpmap:0 ")
+	for _, c := range []struct {
+		name, offer     string
+		preferred, want Codec
+		slotsTakeOpus   bool
+	}{
+		{"a synthetic speaker in a real room", pcmu, Opus, PCMU, false},
+		{"a browser in a synthetic room", both, PCMU, PCMU, true},
+		{"a browser in a real room", both, Opus, Opus, true},
+		{"an encoder that has only Opus", strings.Replace(both, "SAVPF 0 97", "SAVPF 111", 1), PCMU, Opus, true},
+	} {
+		offer, err := ParseOffer(c.offer, c.preferred)
+		if err != nil {
+			t.Fatalf("%s: %v", c.name, err)
+		}
+		if _, ok := offer.Formats.SlotType(Opus); offer.Formats.Sound != c.want || ok != c.slotsTakeOpus {
+			t.Errorf("%s: agreed on %+v", c.name, offer.Formats)
+		}
 	}
 }
 
@@ -43,7 +66,7 @@ func TestABadOfferSaysWhatIsWrong(t *testing.T) {
 		{"H264", "VP8", "H.264"},
 		{"m=audio", "m=audio 9 RTP/AVP 0\r\nm=audio", "sections"},
 	} {
-		if _, err := ParseOffer(strings.ReplaceAll(good, c.old, c.new)); err == nil || !strings.Contains(err.Error(), c.want) {
+		if _, err := ParseOffer(strings.ReplaceAll(good, c.old, c.new), PCMU); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("with %q for %q: %v; want an error about %s", c.new, c.old, err, c.want)
 		}
 	}

@@ -25,10 +25,11 @@ type Stream uint64
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
 	Video   bool       // H.264 as in RFC 6184; otherwise sound
+	Opus    bool       // of sound, which is otherwise PCMU
 	Marker  bool       // RTP's marker bit: in video, the last packet of a frame
 	Key     bool       // the first packet of a keyframe
 	Seq     int64      // the sequence number, widened so that it never wraps
-	Time    int64      // the RTP timestamp, widened likewise
+	Time    int64      // the RTP timestamp, widened likewise, in the codec's own ticks
 	Capture clock.Time // on the room clock
 	Payload []byte     // without padding; empty if the packet was only padding
 }
@@ -40,6 +41,7 @@ const (
 	flagVideo = 1 << iota
 	flagMarker
 	flagKey
+	flagOpus
 )
 
 // Append appends the packet's record to b. A relay keeps its history in this
@@ -54,6 +56,9 @@ func (p *Packet) Append(b []byte) []byte {
 	}
 	if p.Key {
 		flags |= flagKey
+	}
+	if p.Opus {
+		flags |= flagOpus
 	}
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
 	b = le.AppendUint64(b, uint64(p.Seq))
@@ -73,6 +78,7 @@ func (p *Packet) Read(b []byte) int {
 		return 0
 	}
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
+	p.Opus = b[2]&flagOpus != 0
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[19:]))

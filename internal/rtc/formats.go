@@ -1,0 +1,67 @@
+package rtc
+
+import "kiteline.dev/kiteline/internal/clock"
+
+// A Codec is what a stream's payloads hold. Each has an RTP clock of its own.
+type Codec uint8
+
+// The codecs that a speaker may send.
+const (
+	PCMU Codec = iota
+	Opus
+	H264
+)
+
+// rate returns the RTP clock's ticks in a second.
+func (c Codec) rate() int64 { return [...]int64{PCMU: 8000, Opus: 48000, H264: 90000}[c] }
+
+// Time returns the moment that is so many ticks after time's zero.
+func (c Codec) Time(ticks int64) clock.Time {
+	rate := c.rate()
+	return clock.Time(ticks/rate*1e9 + ticks%rate*1e9/rate)
+}
+
+// Ticks is the inverse of Time.
+func (c Codec) Ticks(t clock.Time) int64 { return int64(t)/1e9*c.rate() + int64(t)%1e9*c.rate()/1e9 }
+
+// pcmuType is fixed by RFC 3551. Every other payload type is agreed on, and is never 0.
+const pcmuType = 0
+
+// Formats are the numbers that a connection has agreed on. Those that it may do
+// without are 0 if they were not offered.
+type Formats struct {
+	// Media is the payload types in which the speaker sends, and Sound the codec of the first.
+	Media [Kinds]uint8
+	Sound Codec
+	// These are for the uplink only.
+	Redundant   uint8 // the payload type of redundant audio
+	Parity      uint8 // the payload type of FlexFEC for video
+	TransportCC uint8 // the header extension of transport-wide sequence numbers
+	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
+	SlotOpus uint8
+}
+
+// Codec returns the codec in which the speaker sends a kind.
+func (f Formats) Codec(kind Kind) Codec {
+	if kind == Video {
+		return H264
+	}
+	return f.Sound
+}
+
+// KindOf returns the kind of the speaker's stream that a payload type belongs to.
+func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
+	switch agreed := payloadType != pcmuType; {
+	case payloadType == f.Media[Audio], agreed && payloadType == f.Redundant:
+		return Audio, true
+	case agreed && (payloadType == f.Media[Video] || payloadType == f.Parity):
+		return Video, true
+	}
+	return 0, false
+}
+
+// SlotType returns the payload type in which the slots take a codec, if they do.
+func (f Formats) SlotType(c Codec) (payloadType uint8, ok bool) {
+	payloadType = [...]uint8{PCMU: pcmuType, Opus: f.SlotOpus, H264: f.Media[Video]}[c]
+	return payloadType, c == PCMU || payloadType != 0
+}
