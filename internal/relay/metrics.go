@@ -24,6 +24,7 @@ const (
 	countPeerDropped
 	countOfferRefused
 	countHandshakeFailed
+	countBridgeRefused
 	counts
 )
 
@@ -45,6 +46,7 @@ var countNames = [counts]struct{ name, help string }{
 	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
 	countOfferRefused:    {"refused_offers", "Offers refused because too many connections were being set up."},
 	countHandshakeFailed: {"failed_handshakes", "DTLS handshakes that failed or timed out."},
+	countBridgeRefused:   {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},
 }
 
 type counters [counts]prometheus.Counter

@@ -34,6 +34,14 @@ type Packet struct {
 	Payload []byte     // without padding; empty if the packet was only padding
 }
 
+// SoundRate returns the ticks in a second of the Time of a packet of sound.
+func (p *Packet) SoundRate() int {
+	if p.Opus {
+		return 48000
+	}
+	return 8000
+}
+
 // RecordHeader is the size of a packet's record without its payload.
 const RecordHeader = 27
 

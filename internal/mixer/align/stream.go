@@ -116,7 +116,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 		if decoded, err := s.ear.Decode(p.Payload); err != nil {
 			report.Undecodable++
 		} else {
-			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture}, p.Time, decoded})
+			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
 		}
 	}
 	s.audio.drop(due)
