@@ -116,6 +116,7 @@ type runCmd struct {
 	Logs       string        `type:"path" placeholder:"DIR" help:"Keep the nodes' logs and final metrics here. By default they are kept only if the run fails."`
 	Profile    string        `type:"path" placeholder:"DIR" help:"Write 10 s of CPU profile, and then the heap, of every node and of the lab."`
 	ProfileAt  time.Duration `placeholder:"TIME" help:"When to begin the profiles, from the end of the ramp."`
+	Raw        string        `type:"path" placeholder:"DIR" help:"Keep the whole record of every room, to debug from. It takes much memory."`
 	shardFlags `group:"Across machines"`
 }
 
@@ -127,7 +128,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opts.Logs, opts.Profile, opts.ProfileAt = c.Logs, c.Profile, c.ProfileAt
+	opts.Logs, opts.Profile, opts.ProfileAt, opts.Raw = c.Logs, c.Profile, c.ProfileAt, c.Raw
 	if err := errors.Join(c.prepare(), os.MkdirAll(filepath.Clean(c.Profile), 0o755)); err != nil {
 		return err
 	}

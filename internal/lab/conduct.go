@@ -96,7 +96,7 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	}
 	defer c.Stop()
 
-	crew, err := hire(ctx, assignment{Job: load.Job{Scenario: s, Access: c.Access}, Profile: b.Profile, ProfileAt: b.ProfileAt})
+	crew, err := hire(ctx, assignment{Job: load.Job{Scenario: s, Access: c.Access, Raw: b.Raw}, Profile: b.Profile, ProfileAt: b.ProfileAt})
 	if err != nil {
 		return nil, err
 	}

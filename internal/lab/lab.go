@@ -29,6 +29,7 @@ type Options struct {
 	Binary   string // kiteline
 	Dir      string // in which to make the run's directory; by default the system's for temporary files
 	Logs     string // where to put the nodes' logs and metrics; by default they are kept only if the run fails
+	Raw      string // where to put the whole record, which by default is dropped as it is judged
 	Loopback bool   // do without network namespaces
 
 	Profile   string        // where to put profiles of every node and worker

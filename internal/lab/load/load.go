@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
@@ -29,8 +30,9 @@ import (
 type Job struct {
 	Scenario *scenario.Scenario
 	Access   cluster.Access
-	Shard    Share // of the scenario's rooms, for this machine
-	Worker   Share // of the shard's
+	Shard    Share  // of the scenario's rooms, for this machine
+	Worker   Share  // of the shard's
+	Raw      string // the folder for the worker's whole record, if that is to be kept
 }
 
 // A Worker does a Job: first Drive, then ReadBack, then Save.
@@ -50,6 +52,7 @@ type Worker struct {
 
 	mu        sync.Mutex
 	audiences map[string]*audience // by the name of the room
+	raw       record.Archive
 }
 
 // Progress says how a worker's load stands.
@@ -141,5 +144,25 @@ func (w *Worker) ReadBack(ctx context.Context) {
 	_ = reading.Wait() // a failure to read is part of the record
 }
 
+// judge takes the record of a room whose clients have stopped.
+func (w *Worker) judge(r *record.Room) {
+	w.tally.AddRoom(r)
+	if w.job.Raw != "" {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.raw.Rooms = append(w.raw.Rooms, r)
+	}
+}
+
 // Save writes the worker's tally, for check.Tally.Merge.
-func (w *Worker) Save(to io.Writer) error { return w.tally.Save(to) }
+func (w *Worker) Save(to io.Writer) error {
+	if w.job.Raw != "" {
+		for _, a := range w.audiences {
+			w.raw.Audiences = append(w.raw.Audiences, a.Record())
+		}
+		if err := w.raw.Save(filepath.Join(w.job.Raw, fmt.Sprintf("worker-%d.gob.gz", w.job.Worker.Index))); err != nil {
+			return err
+		}
+	}
+	return w.tally.Save(to)
+}

@@ -98,7 +98,7 @@ func (s *show) open(ctx context.Context) bool {
 	})
 	if s.record.Opening.Outcome != record.Done {
 		s.counts.refused.Add(1)
-		s.tally.AddRoom(s.record)
+		s.judge(s.record)
 		return false
 	}
 	s.record.ID = created.ID
@@ -138,7 +138,7 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 	s.clients.Go(func() {
 		s.record.Feed = <-probed
 		s.talking.Wait()
-		s.tally.AddRoom(s.record)
+		s.judge(s.record)
 	})
 }
 

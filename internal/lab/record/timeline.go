@@ -1,6 +1,8 @@
 package record
 
 import (
+	"encoding/binary"
+	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -68,4 +70,31 @@ func (t *Timeline) All() iter.Seq2[uint32, Time] {
 			}
 		}
 	}
+}
+
+// GobEncode writes each frame's number and time, as steps from the frame before.
+func (t Timeline) GobEncode() (data []byte, _ error) {
+	var number uint32
+	var last Time
+	for frame, at := range t.All() {
+		data = binary.AppendVarint(binary.AppendVarint(data, int64(frame-number)), (at - last).Milliseconds())
+		number, last = frame, at
+	}
+	return data, nil
+}
+
+// GobDecode is the inverse of GobEncode.
+func (t *Timeline) GobDecode(data []byte) error {
+	var number uint32
+	var last Time
+	for len(data) > 0 {
+		frames, n := binary.Varint(data)
+		milliseconds, m := binary.Varint(data[max(n, 0):])
+		if n <= 0 || m <= 0 {
+			return errors.New("a timeline is cut short")
+		}
+		number, last, data = number+uint32(frames), last+Time(milliseconds)*time.Millisecond, data[n+m:]
+		t.Set(number, last)
+	}
+	return nil
 }

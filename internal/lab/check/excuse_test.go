@@ -1,0 +1,203 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// with adds a fault at 10 s to what plant does.
+func with(plant func(*sample), do scenario.Action, nodes ...string) func(*sample) {
+	return func(s *sample) {
+		plant(s)
+		s.fault(10, do, nodes...)
+	}
+}
+
+func TestWhatAFaultExcusesOfFrames(t *testing.T) {
+	unheard := func(from, to float64) func(*sample) {
+		return func(s *sample) { s.delayAll(rtc.Video, during(from, to), record.Never) }
+	}
+	unmixed := func(from, to float64) func(*sample) {
+		return func(s *sample) { unmix(s.quiet, rtc.Video, during(from, to), s.good...) }
+	}
+	expect(t, []planting{
+		{"a relay, from 500 ms before to 3 s after", with(unheard(9.5, 13), scenario.Kill, "relay"), nothing},
+		{"a relay, not earlier", with(unheard(9.1, 13), scenario.Kill, "relay"), delayGroup},
+		{"a relay, not later", with(unheard(9.5, 13.4), scenario.Kill, "relay"), delayGroup},
+		{"a relay, in the feed too", with(unmixed(9.5, 13), scenario.Degrade, "relay"), nothing},
+		{"not a standby", with(unheard(10, 11), scenario.Kill, "standby"), delayGroup},
+		{"not an undoing", with(unheard(14, 15), scenario.Pause, "relay"), delayGroup},
+		{"not a drain", with(unheard(10, 11), scenario.Drain, "relay"), delayGroup},
+		{"not a skew", with(unheard(10, 11), scenario.Skew, "relay"), delayGroup},
+		{"a mixer, in the feed", with(unmixed(9.5, 13), scenario.Cut, "mixer"), nothing},
+		{"a mixer, not later", with(unmixed(9.5, 13.4), scenario.Cut, "mixer"), mixGroup},
+		{"a mixer, not between speakers", with(unheard(10, 11), scenario.Kill, "mixer"), delayGroup},
+		{"not the leader", with(unmixed(10, 11), scenario.Kill, "control-0"), mixGroup},
+		{"not a mixer that the room had left", func(s *sample) {
+			with(unmixed(10, 11), scenario.Kill, "mixer")(s)
+			s.quiet.Mixers = append(s.quiet.Mixers, record.Visit{At: sec(9.9), Node: "mixer-9"})
+		}, mixGroup},
+		{"an outage, and 10 s after, in the feed", with(unmixed(10, 24), scenario.Kill, "store-0", "store-1"), nothing},
+		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"an outage, not where the relay lives", with(unheard(15, 16), scenario.Kill, "control-0", "control-1"), delayGroup},
+		{"an outage, where it does not", with(unheard(10, 24), scenario.Kill, "relay-0", "relay-1", "relay-2"), nothing},
+	})
+}
+
+func TestAnEndingInAFailoverReachesBackToTheLastAnnouncedPart(t *testing.T) {
+	kicked := func(failover bool) func(*sample) {
+		return func(s *sample) {
+			kick := s.change(room.Kick)
+			last := partAt(s.busy, kick.Asked-sec(3.5))
+			for i := range s.busy.Feed {
+				if part := &s.busy.Feed[i]; part.Captured.From > last.Captured.From {
+					part.Announced = max(part.Announced, kick.Answered)
+				}
+			}
+			unmix(s.busy, rtc.Video, record.Span{From: last.Captured.To, To: record.Never}, speakerOf(s.busy, kick.Speaker))
+			if failover {
+				s.fault(kick.Asked.Seconds()-2, scenario.Kill, "control-0")
+			}
+		}
+	}
+	expect(t, []planting{{"in one", kicked(true), nothing}, {"outside one", kicked(false), mixGroup}})
+}
+
+func TestWhatAFaultExcusesOfViewers(t *testing.T) {
+	twice := stalls(during(11, 12.5), during(16.5, 18))
+	expect(t, []planting{
+		{"3 s in all, for a mixer", with(twice, scenario.Kill, "mixer"), nothing},
+		{"for a relay", with(twice, scenario.PowerLoss, "relay"), nothing},
+		{"for the leader", with(twice, scenario.Rewind, "control-0"), nothing},
+		{"for its own edge", with(twice, scenario.Pause, "edge-0"), nothing},
+		{"not for another edge", with(twice, scenario.Pause, "edge-1"), holdNone},
+		{"not for a follower", with(twice, scenario.Kill, "control-1"), holdNone},
+		{"not for one store", with(twice, scenario.Wipe, "store-0"), holdNone},
+		{"not for a slow disk", with(twice, scenario.SlowDisk, "control-0"), holdNone},
+		{"no more than 3 s", with(stalls(during(11, 12.501), during(16.5, 18)), scenario.Kill, "mixer"), holdShort},
+		{"nor for two nodes at once", with(stalls(during(11, 14.5)), scenario.Kill, "mixer", "control-0"), holdShort},
+		{"a freeze adds to a stall", with(func(s *sample) { twice(s); freezes(during(10, 11))(s) }, scenario.Kill, "mixer"), holdShort},
+		{"not past 8 s", with(stalls(during(17, 18.001)), scenario.Kill, "mixer"), holdNone},
+		{"not before the fault", with(stalls(during(9.999, 11)), scenario.Kill, "mixer"), holdNone},
+		{"any hold in an outage", with(stalls(during(11, 24)), scenario.Kill, "edge-0", "edge-1"), nothing},
+		{"not after its 10 s", with(stalls(during(11, 24.001)), scenario.Kill, "edge-0", "edge-1"), holdNone},
+		{"a rejoin after an outage", with(func(s *sample) { s.viewer().Jumps = []record.Jump{{At: sec(15), By: sec(4)}} },
+			scenario.Kill, "control-1", "control-2"), nothing},
+
+		{"6.9 s behind, for 20 s", with(behind(12, 30, 6.9), scenario.Kill, "mixer"), nothing},
+		{"not over 7 s", with(behind(12, 30, 7.1), scenario.Kill, "mixer"), liveExcused},
+		{"not for longer", with(behind(12, 30.001, 5), scenario.Kill, "mixer"), liveAgain},
+		{"not for a drain", with(behind(12, 13, 5), scenario.Drain, "mixer"), liveBehind},
+		{"any distance in an outage", with(behind(12, 20, 12), scenario.SlowDisk, "store-0", "store-2"), nothing},
+	})
+}
+
+func TestWhatAFaultExcusesOfRequests(t *testing.T) {
+	slow := func(took float64, node string) func(*sample) {
+		return func(s *sample) {
+			c := s.change(room.Invite)
+			c.Asked, c.Via = c.Answered-sec(took), []string{"control-1"}
+			s.fault(c.Answered.Seconds()-1, scenario.Kill, node)
+		}
+	}
+	// lingering plants a fault on one of the host's nodes as the busy room's last kick is acknowledged.
+	lingering := func(after float64, played bool, control, relay bool) func(*sample) {
+		return func(s *sample) {
+			lingers(after, played)(s)
+			at, host := s.change(room.Kick).Answered.Seconds(), s.busy.Speakers[0]
+			if control {
+				s.fault(at, scenario.Pause, host.Controls[0].Node)
+			}
+			if relay {
+				s.fault(at-1, scenario.Cut, host.Relays[0].Node)
+			}
+		}
+	}
+	down := func(plant func(*sample), undone float64) func(*sample) {
+		return func(s *sample) { plant(s); s.fault(5, scenario.Drain, "edge-1").Undone = sec(undone) }
+	}
+	expect(t, []planting{
+		{"5 s for the leader", slow(5, "control-0"), nothing},
+		{"no more", slow(5.001, "control-0"), orderQuick},
+		{"through a follower", slow(5, "control-1"), nothing},
+		{"not beside it", slow(2, "control-2"), orderQuick},
+		{"not for a store", slow(2, "store-0"), orderQuick},
+		{"a join in a failover", func(s *sample) {
+			slowReach(5)(s)
+			s.fault(s.change(room.Join).Asked.Seconds(), scenario.Kill, "control-0")
+		}, nothing},
+
+		{"playing for 5 s without a control node", lingering(4.9, true, true, true), nothing},
+		{"no longer", lingering(5.1, true, true, true), absentPlayed},
+		{"playing, not for a relay", lingering(2, true, false, true), absentPlayed},
+		{"forwarding, for a relay", lingering(2, false, false, true), nothing},
+		{"forwarding, not for a control node", lingering(2, false, true, false), absentRelayed},
+
+		{"a room refused 10 s after a node is back", down(refused(record.NoCapacity, 5, false), 10), nothing},
+		{"not later", down(refused(record.NoCapacity, 0, false), 9.999), capacityEnough},
+		{"not slower", down(refused(record.NoCapacity, 5.001, false), 20), capacityClear},
+		{"not a guest", down(guestRefused(0, false), 30), capacityEnough},
+	})
+}
+
+func TestWhatIsNeverExcused(t *testing.T) {
+	dark := func(plant func(*sample)) func(*sample) {
+		return func(s *sample) {
+			plant(s)
+			s.fault(0, scenario.PowerLoss, "control-0", "control-1", "store-0", "store-1", "relay", "mixer").Undone = record.Never
+		}
+	}
+	expect(t, []planting{
+		{"saved", dark(func(s *sample) { s.audience.Files[record.File{Segment: 9}].Lost = "503" }), savedBack},
+		{"numbers", dark(func(s *sample) { s.quiet.Feed[20].Video.From++ }), numbersStamps},
+		{"content", dark(func(s *sample) { s.shift(s.poor, rtc.Audio, sec(0.4)) }), contentOnTime},
+		{"absent", dark(lingers(5.1, true)), absentPlayed},
+		{"the order", dark(func(s *sample) { s.change(room.Mute).Event.Version++ }), orderLinear},
+	})
+}
+
+func TestWhatWasExcusedIsStillReported(t *testing.T) {
+	s := loadSample(t)
+	s.delayAll(rtc.Video, during(10, 12), record.Never)
+	stalls(during(12, 13), during(14, 14.5))(s)
+	s.fault(10, scenario.Kill, "relay")
+	r := s.judge(t)
+	const frames = 2 * 15 * 4 * 3
+	if !r.OK || r.Promises["speaker_delay"].Excused != frames || r.HoldMax != 1500 || r.PlayerStallMax != 1500 ||
+		r.SpeakerGapMax < 2000 || r.SpeakerDelay.Video.P99 > 400 {
+		t.Errorf("%d frames were excused: %+v", r.Promises["speaker_delay"].Excused, r)
+	}
+}
+
+func TestOutages(t *testing.T) {
+	cluster := map[scenario.Role]int{scenario.Control: 3, scenario.Relay: 1, scenario.Mixer: 2, scenario.Store: 3, scenario.Edge: 2}
+	do := func(at, undone float64, action scenario.Action, nodes []string, from ...string) fault {
+		return fault{Fault: record.Fault{At: sec(at), Undone: sec(undone), Do: action, Nodes: nodes, From: from}}
+	}
+	one := func(node string) []string { return []string{node} }
+	for name, c := range map[string]struct {
+		faults []fault
+		want   record.Spans
+	}{
+		"one store":                  {faults: []fault{do(1, 5, scenario.Kill, one("store-0"))}},
+		"two stores in turn":         {faults: []fault{do(1, 5, scenario.Kill, one("store-0")), do(5, 9, scenario.Kill, one("store-1"))}},
+		"two stores that overlap":    {[]fault{do(1, 5, scenario.Kill, one("store-0")), do(4, 9, scenario.Pause, one("store-1"))}, record.Spans{during(4, 15)}},
+		"two slow disks":             {[]fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "control-2"})}, record.Spans{during(1, 15)}},
+		"slow disks of two roles":    {faults: []fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "store-0", "relay-0"})}},
+		"the only relay is drained":  {[]fault{do(1, 5, scenario.Drain, one("relay-0"))}, record.Spans{during(1, 15)}},
+		"or cut from speakers":       {[]fault{do(1, 5, scenario.Cut, one("relay-0"), "speakers")}, record.Spans{during(1, 15)}},
+		"or from one mixer":          {faults: []fault{do(1, 5, scenario.Cut, one("relay-0"), "mixer-0")}},
+		"a control node is cut off":  {faults: []fault{do(1, 5, scenario.Cut, one("control-0"))}},
+		"and then the two are split": {[]fault{do(1, 5, scenario.Cut, one("control-0")), do(2, 3, scenario.Cut, one("control-1"), "control-2")}, record.Spans{during(2, 13)}},
+	} {
+		if got, _ := downTimes(cluster, c.faults); !cmp.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
