@@ -46,9 +46,10 @@ type turn struct {
 	seatsRev int64  // the oldest seats that the ledger might accept
 	encoder  media.Encoder
 
-	committed feed.Part
-	next      feed.Part
-	origin    clock.Time // where the current anchor puts media time zero
+	committed   feed.Part
+	committedTo clock.Time // we never go back before this
+	next        feed.Part
+	origin      clock.Time // where the current anchor puts media time zero
 }
 
 // NewRoom returns a room that cuts nothing until it is told to resume.
@@ -82,8 +83,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		}
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
-		t.committed = o.Head.Next
-		r.aligner.Forget(o.Head.CapturedAt(t.committed))
+		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 	}
 }
 
@@ -142,6 +142,7 @@ func (r *Room) Cut(now clock.Time, buf []byte) publish.Part {
 	if jumps || t.next == 0 {
 		p.Anchor = r.start(t.next)
 	}
+	r.aligner.Forget(t.committedTo)
 	p.Data = t.encoder.Encode(buf, r.aligner.Compose(t.next, r.start(t.next)))
 	p.Cursors = r.aligner.Cursors()
 	t.next++

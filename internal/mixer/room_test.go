@@ -210,7 +210,10 @@ func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 func TestAnEndedRoomFinishesItsSegment(t *testing.T) {
 	s := started(t)
 	s.change(room.End, 0)
-	s.expect("1.1 []* []", "end")
+	s.wait(400 * time.Millisecond)
+	s.expect("1.1 []* []")
+	s.wait(600 * time.Millisecond)
+	s.expect("end")
 	s.wait(time.Second)
 	s.expect()
 }

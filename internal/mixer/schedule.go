@@ -55,6 +55,7 @@ func (m *mixer) cutDue() {
 					return
 				}
 				m.cut(m.due[i])
+				runtime.Gosched() // On one core, beats and commits would otherwise wait to preempt us.
 			}
 		})
 	}

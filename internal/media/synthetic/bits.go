@@ -9,32 +9,34 @@ import (
 type bitWriter struct {
 	buf     []byte
 	pending uint64
-	n       uint // bits in pending; under 32 between calls
+	n       uint // bits in pending; under 8 between calls
 }
 
 // put writes v in width bits, 32 at most.
 func (w *bitWriter) put(v uint32, width uint) {
 	w.pending = w.pending<<(width&63) | uint64(v)
 	w.n += width
-	if w.n >= 32 {
-		w.n -= 32
-		w.buf = binary.BigEndian.AppendUint32(w.buf, uint32(w.pending>>(w.n&63)))
-	}
+	// Storing every time, and keeping the whole bytes, leaves no branch to mispredict.
+	w.buf = binary.BigEndian.AppendUint64(w.buf, w.pending<<(-w.n&63))[:len(w.buf)+int(w.n/8)]
+	w.n %= 8
 }
 
-// unsigned writes an Exp-Golomb code for v, which is under 65,535.
-func (w *bitWriter) unsigned(v int) {
-	w.put(uint32(v+1), uint(2*bits.Len32(uint32(v+1))-1))
+// A code is up to 32 bits.
+type code struct {
+	bits  uint32
+	width uint
 }
 
-// signed writes a signed Exp-Golomb code.
-func (w *bitWriter) signed(v int) { w.unsigned(max(2*v-1, -2*v)) }
+func (c code) then(d code) code { return code{c.bits<<d.width | d.bits, c.width + d.width} }
+
+// golomb returns the Exp-Golomb code for v, which is under 65,535.
+func golomb(v int) code { return code{uint32(v + 1), uint(2*bits.Len32(uint32(v+1)) - 1)} }
+
+func signedGolomb(v int) code { return golomb(max(2*v-1, -2*v)) }
+
+func (w *bitWriter) putCode(c code) { w.put(c.bits, c.width) }
+func (w *bitWriter) unsigned(v int) { w.putCode(golomb(v)) }
+func (w *bitWriter) signed(v int)   { w.putCode(signedGolomb(v)) }
 
 // align fills the last byte with zeros, after which buf is complete.
-func (w *bitWriter) align() {
-	w.put(0, -w.n%8)
-	for w.n > 0 {
-		w.n -= 8
-		w.buf = append(w.buf, byte(w.pending>>w.n))
-	}
-}
+func (w *bitWriter) align() { w.put(0, -w.n%8) }

@@ -141,20 +141,18 @@ func (w *nalWriter) flatMacroblock(from prediction, was, is colour, besideRaw bo
 	}
 }
 
-type code struct {
-	bits  uint32
-	width uint
-}
+// sameMacroblock is flatMacroblock for most of a picture: as on its left, with no raw neighbour.
+func (w *nalWriter) sameMacroblock() { w.put(0b011_010_1_1, 8) }
 
 // coefficient writes a CAVLC block that has at most its first coefficient, given
 // the tokens for none and for one. The level is never 1 or -1, which have a
 // syntax of their own: see toColour.
 func (w *nalWriter) coefficient(level int, none, one code) {
 	if level == 0 {
-		w.put(none.bits, none.width)
+		w.putCode(none)
 		return
 	}
-	w.put(one.bits, one.width)
+	w.putCode(one)
 	switch n := uint32(max(2*level-4, -2*level-3)); {
 	case n < 14:
 		w.put(1, uint(n)+1)
@@ -173,15 +171,10 @@ type vector struct{ x, y int16 }
 // of what lay at v from it in the frame before. Its three neighbours predict v.
 func (w *nalWriter) movedMacroblock(skipped int, v, left, above, aboveRight vector) {
 	dx, dy := v.x-median(left.x, above.x, aboveRight.x), v.y-median(left.y, above.y, aboveRight.y)
-	if skipped == 0 && dx == 0 && dy == 0 {
-		w.put(0b11111, 5) // What follows, for the inside of a moving face.
-		return
-	}
-	w.unsigned(skipped)
-	w.unsigned(0) // P_L0_16x16
-	w.signed(4 * int(dx))
-	w.signed(4 * int(dy))
-	w.unsigned(0) // no residual
+	// The lone bits say that the type is P_L0_16x16, and that there is no residual.
+	w.putCode(golomb(skipped).then(code{1, 1}))
+	w.putCode(signedGolomb(4 * int(dx)))
+	w.putCode(signedGolomb(4 * int(dy)).then(code{1, 1}))
 }
 
 func median(a, b, c int16) int16 { return max(min(a, b), min(max(a, b), c)) }

@@ -35,9 +35,7 @@ func (p *painter) paint(dst []byte, key bool, number uint64) []byte {
 		p.depth = 0
 		w = newNAL(dst, nalKey)
 		w.keyHeader(uint8(number))
-		for y := range p.height {
-			p.drawRow(&w, y)
-		}
+		p.draw(&w)
 	} else {
 		p.depth++
 		w = newNAL(dst, nalDelta)
@@ -51,43 +49,43 @@ func (p *painter) paint(dst []byte, key bool, number uint64) []byte {
 // A cell is what a keyframe has in one macroblock: part of a face, or only a wall.
 type cell struct {
 	wall colour
-	face *figure
+	face uint8 // which figure's, from 1
 }
 
-func (p *painter) row(y int) (cells [widestStage]cell) {
-	for x := range p.width {
-		cells[x].wall = backdrop
-	}
-	for i := range p.next {
-		f := &p.next[i]
-		if y < f.tile.Min.Y || y >= f.tile.Max.Y {
-			continue
-		}
-		face := f.blocks()
-		for x := f.tile.Min.X; x < f.tile.Max.X; x++ {
-			cells[x].wall = walls[f.look]
-			if image.Pt(x, y).In(face) {
-				cells[x].face = f
+func (p *painter) draw(w *nalWriter) {
+	var rows [2][widestStage]cell
+	for y := range p.height {
+		row, above := rows[y&1][:p.width], rows[y&1^1][:p.width]
+		p.plan(row, y)
+		for x, c := range row {
+			switch {
+			case c.face != 0:
+				w.rawMacroblock()
+				w.buf = p.next[c.face-1].appendSamples(w.buf, x, y)
+			case x > 0 && c == row[x-1] && above[x].face == 0:
+				w.sameMacroblock()
+			case x > 0 && row[x-1].face == 0:
+				w.flatMacroblock(fromLeft, row[x-1].wall, c.wall, above[x].face != 0)
+			case y > 0:
+				w.flatMacroblock(fromAbove, above[x].wall, c.wall, x > 0)
+			default:
+				w.flatMacroblock(fromGrey, colour{128, 128, 128}, c.wall, false)
 			}
 		}
 	}
-	return cells
 }
 
-func (p *painter) drawRow(w *nalWriter, y int) {
-	above, row := p.row(y-1), p.row(y)
-	for x, c := range row[:p.width] {
-		switch {
-		case c.face != nil:
-			w.rawMacroblock()
-			w.buf = c.face.appendSamples(w.buf, x, y)
-		case x > 0 && row[x-1].face == nil:
-			w.flatMacroblock(fromLeft, row[x-1].wall, c.wall, above[x].face != nil)
-		case y > 0:
-			w.flatMacroblock(fromAbove, above[x].wall, c.wall, x > 0)
-		default:
-			w.flatMacroblock(fromGrey, colour{128, 128, 128}, c.wall, false)
+func (p *painter) plan(row []cell, y int) {
+	fill := func(r image.Rectangle, c cell) {
+		for x := r.Min.X; x < r.Max.X && y >= r.Min.Y && y < r.Max.Y; x++ {
+			row[x] = c
 		}
+	}
+	fill(image.Rect(0, 0, p.width, p.height), cell{wall: backdrop})
+	for i := range p.next {
+		f := &p.next[i]
+		fill(f.tile, cell{wall: walls[f.look]})
+		fill(f.blocks, cell{face: uint8(i + 1)})
 	}
 }
 
@@ -126,15 +124,14 @@ func (m *motion) at(x, y int) vector {
 	return vector{int16((m.corner.X - x) * mbSize), int16((m.corner.Y - y) * mbSize)}
 }
 
-// move writes a delta frame's macroblocks. Those it skips stand still, since no
-// two figures are near enough to pass a vector on to one.
+// move writes a delta frame's macroblocks. One that is skipped moves as its
+// neighbours to the left and above do, and stands still if either of them does.
 func (p *painter) move(w *nalWriter) {
 	motions := make([]motion, 0, room.MaxSeats)
-	for i, is := range p.next {
-		was := p.shown[i]
+	for i := range p.next {
+		was, is := &p.shown[i], &p.next[i]
 		if d := was.face.Min.Sub(is.face.Min); d != (image.Point{}) {
-			face := is.blocks()
-			motions = append(motions, motion{face.Union(was.blocks()), face, is.tile.Min, vector{int16(d.X), int16(d.Y)}})
+			motions = append(motions, motion{is.blocks.Union(was.blocks), is.blocks, is.tile.Min, vector{int16(d.X), int16(d.Y)}})
 		}
 	}
 	var rows [2][widestStage]vector
@@ -148,9 +145,11 @@ func (p *painter) move(w *nalWriter) {
 				continue
 			}
 			for x := m.changed.Min.X; x < m.changed.Max.X; x++ {
-				row[x] = m.at(x, y)
-				w.movedMacroblock(y*p.width+x-written, row[x], row[x-1], above[x], above[x+1])
-				written = y*p.width + x + 1
+				v := m.at(x, y)
+				if row[x] = v; v != row[x-1] || v != above[x] {
+					w.movedMacroblock(y*p.width+x-written, v, row[x-1], above[x], above[x+1])
+					written = y*p.width + x + 1
+				}
 			}
 		}
 	}

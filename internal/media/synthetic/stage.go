@@ -19,9 +19,10 @@ var grids = [...]struct{ columns, rows int }{{2, 1}, {2, 2}, {3, 2}, {3, 3}}
 
 // A figure is one speaker's place on a stage, in one frame.
 type figure struct {
-	look look
-	tile image.Rectangle // in macroblocks
-	face image.Rectangle // in pixels
+	look   look
+	tile   image.Rectangle // in macroblocks
+	face   image.Rectangle // in pixels
+	blocks image.Rectangle // the macroblocks that the face touches
 }
 
 // arrange appends a figure for each stamp, in rows from the top, each row centred.
@@ -37,7 +38,9 @@ func (s *stage) arrange(dst []figure, stamps []Stamp, frameRate int) []figure {
 		inRow := min(columns, len(stamps)-row*columns)
 		corner := image.Pt((s.width+s.gutter-inRow*pitch.X)/2+column*pitch.X, s.gutter+row*pitch.Y)
 		tile := image.Rectangle{corner, corner.Add(pitch).Sub(image.Pt(s.gutter, s.gutter))}
-		dst = append(dst, figure{lookOf(stamp.Source), tile, s.pose(tile, s.faces[g], stamp, frameRate)})
+		face := s.pose(tile, s.faces[g], stamp, frameRate)
+		blocks := image.Rectangle{face.Min.Div(mbSize), face.Max.Add(image.Pt(mbSize-1, mbSize-1)).Div(mbSize)}
+		dst = append(dst, figure{lookOf(stamp.Source), tile, face, blocks})
 	}
 	return dst
 }
@@ -62,11 +65,6 @@ func swing(t, period int64, reach int) int {
 	u := t % period * 2 * one / period
 	u = min(u, 2*one-u)
 	return int(u * u * (3*one - 2*u) * int64(reach) / (one * one * one))
-}
-
-// blocks returns the macroblocks that the face touches.
-func (f *figure) blocks() image.Rectangle {
-	return image.Rectangle{f.face.Min.Div(mbSize), f.face.Max.Add(image.Pt(mbSize-1, mbSize-1)).Div(mbSize)}
 }
 
 func (f *figure) portrait() *image.YCbCr { return portraits[f.look][f.face.Dx()/mbSize]() }

@@ -33,6 +33,7 @@ const (
 
 // An Aligner aligns one room.
 type Aligner struct {
+	tray    tray
 	profile feed.Profile
 	engine  media.Engine
 
@@ -79,12 +80,12 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 	}
 }
 
-// Receive keeps a copy of what is new in a run. It does not ask for a seat, since
+// Receive keeps a copy of a run. It does not ask for a seat, since
 // a relay may have learned of one before we have.
 func (a *Aligner) Receive(run trunk.Run) {
-	s := a.speaker(run.Speaker).stream(run.Stream, a.engine)
-	for p := range run.Packets() {
-		a.report.Overflowed += s.receive(&p)
+	if a.tray.put(run) {
+		a.sortTray()
+		a.turnTray()
 	}
 }
 
@@ -106,6 +107,8 @@ func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + pictur
 // Compose lays out the part that starts at a time on the room clock, and moves
 // the cursors past it. The result is valid until the next call.
 func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
+	a.sortTray()
+	defer a.turnTray()
 	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
 	c := &a.composition
 	c.Part, c.At, c.Spans = part, at, c.Spans[:0]

@@ -24,12 +24,11 @@ const (
 
 // An inbox holds one track's packets, in the order of their numbers, until they are decoded.
 type inbox struct {
-	packets []trunk.Packet
-	next    int64    // packets before this are done with
-	spare   [][]byte // the memory of those, for the payloads to come
+	packets []packet
+	next    int64 // packets before this are done with
 }
 
-// add keeps a copy of p unless it is a duplicate, and returns how many packets made way.
+// add keeps p unless it is a duplicate, and returns how many packets made way.
 func (in *inbox) add(p *trunk.Packet) (dropped int) {
 	if len(in.packets) == maxWaiting {
 		dropped = maxWaiting / 2
@@ -42,22 +41,16 @@ func (in *inbox) add(p *trunk.Packet) (dropped int) {
 	if p.Seq < in.next || i > 0 && in.packets[i-1].Seq == p.Seq {
 		return dropped
 	}
-	var payload []byte
-	if last := len(in.spare) - 1; last >= 0 {
-		payload, in.spare = in.spare[last], in.spare[:last]
-	}
-	in.packets = slices.Insert(in.packets, i, *p)
-	in.packets[i].Payload = append(payload, p.Payload...)
+	in.packets = slices.Insert(in.packets, i, packet{Packet: *p})
 	return dropped
 }
 
 // drop is done with the first n packets, and with any missing among them.
 func (in *inbox) drop(n int) {
-	for _, p := range in.packets[:n] {
-		in.spare = append(in.spare, p.Payload[:0])
-		in.next = p.Seq + 1
+	if n > 0 {
+		in.next = in.packets[n-1].Seq + 1
+		in.packets = slices.Delete(in.packets, 0, n)
 	}
-	in.packets = in.packets[:copy(in.packets, in.packets[n:])]
 }
 
 // due returns how many packets lead up to the last one captured by a time. Counting
@@ -161,7 +154,7 @@ func (s *stream) skipStale(before clock.Time) {
 
 // frameLength returns how many packets make the frame that opens packets, or 0 if
 // it is not whole. Padding between frames counts as a frame of its own.
-func frameLength(packets []trunk.Packet) int {
+func frameLength(packets []packet) int {
 	first := &packets[0]
 	if len(first.Payload) == 0 {
 		return 1
@@ -180,7 +173,7 @@ func frameLength(packets []trunk.Packet) int {
 	return 0
 }
 
-func (s *stream) decodeFrame(packets []trunk.Packet, to *speaker, g *grid, report *Report) bool {
+func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
 	if to.credit == 0 {
 		report.Overflowed += len(packets)
 		return false
@@ -213,7 +206,7 @@ func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Repo
 	if !stuck || s.latest < at.Add(-stale) || at.Sub(s.asked) < keyframeSpacing {
 		return
 	}
-	if !slices.ContainsFunc(s.video.packets, func(p trunk.Packet) bool { return p.Key && p.Capture > at }) {
+	if !slices.ContainsFunc(s.video.packets, func(p packet) bool { return p.Key && p.Capture > at }) {
 		s.asked = at
 		report.Stuck = append(report.Stuck, s.id)
 	}
