@@ -138,3 +138,18 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.rooms, len(ids), m.fill(0))
 	}
 }
+
+func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 3)
+	camera := api.NewRoom{Engine: room.Real, Speakers: 2}
+	if len(w.open(1, camera)) > 0 {
+		t.Fatal("a real room was admitted with no engine for it")
+	}
+	w.node("mixer-1").beat.Real, w.node("mixer-2").beat.Real = true, true
+	w.pass(time.Second)
+	w.open(10, camera)
+	w.want(byMixer, counts{"mixer-1": 2, "mixer-2": 1})
+	w.node("mixer-1").dead = true
+	w.pass(time.Second)
+	w.want(byMixer, counts{"mixer-2": 3})
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/pion/turn/v5"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -87,13 +89,17 @@ func (f *front) show(guests int) (room.ID, []string) {
 	return r.ID, tokens
 }
 
-// raw sends a request as curl would, to the node that has not seen the setup.
-func (f *front) raw(request, bearer, key, body string) (*http.Response, string) {
+// send makes a request as curl would, of the node that has not seen the setup.
+func (f *front) send(request, bearer, key, body string) *http.Response {
 	method, path, _ := strings.Cut(request, " ")
 	r := must(http.NewRequest(method, f.urls[1]+path, strings.NewReader(body)))
 	r.Header.Set("Authorization", "Bearer "+bearer)
 	r.Header.Set(api.KeyHeader, key)
-	res := must(http.DefaultClient.Do(r))
+	return must(http.DefaultClient.Do(r))
+}
+
+func (f *front) raw(request, bearer, key, body string) (*http.Response, string) {
+	res := f.send(request, bearer, key, body)
 	defer res.Body.Close()
 	return res, string(must(io.ReadAll(res.Body)))
 }
@@ -184,13 +190,6 @@ func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
 	}
 }
 
-func TestTheDescriptionNeedsNoToken(t *testing.T) {
-	res, body := newFront(t, Config{}).raw("GET /openapi.json", "", "", "")
-	if res.StatusCode != http.StatusOK || !strings.Contains(body, "/v1/rooms/{room}/signals") || !strings.Contains(body, api.KeyHeader) {
-		t.Errorf("got %d %.300s", res.StatusCode, body)
-	}
-}
-
 // follow returns a transcript of what a client hears, line by line.
 func (f *front) follow(c *api.Client, id room.ID) (expect func(...string)) {
 	lines := make(chan string, 256)
@@ -275,4 +274,38 @@ func FuzzRequests(f *testing.F) {
 			t.Errorf("got %d %s", w.Code, w.Body)
 		}
 	})
+}
+
+func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(0)
+	guest, whip := must(f.operator.Invite(t.Context(), id)).Token, "/v1/rooms/"+string(id)+"/whip"
+	for _, step := range []struct {
+		request, body string
+		status        int
+		seat          room.Speaker
+	}{
+		{"POST " + whip, "hello", 400, room.Nobody},
+		{"POST " + whip + "?name=OBS", "v=0", 201, 2},
+		{"POST " + whip, "v=0", 201, 2},
+		{"DELETE " + whip, "", 200, room.Nobody},
+	} {
+		res, body := f.raw(step.request, guest, "", step.body)
+		if seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]; res.StatusCode != step.status || seat.Speaker != step.seat {
+			t.Fatalf("%s: got %s %s, and the seat is %+v", step.request, res.Status, body, seat)
+		}
+		if step.status == 201 && (res.Header.Get("Location") != whip || res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
+			t.Errorf("the session is %v %s", res.Header, body)
+		}
+	}
+}
+
+func TestAnotherImplementationDerivesTheSameTURNCredential(t *testing.T) {
+	f := newFront(t, Config{TURN: []string{"turn:turn.example.com"}, TURNSecret: "shared"})
+	id, tokens := f.show(0)
+	server := must(f.operator.As(tokens[room.Host]).Room(t.Context(), id)).ICEServers[0]
+	_, key, ok := turn.LongTermTURNRESTAuthHandler("shared", nil)(&turn.RequestAttributes{Username: server.Username, Realm: "realm"})
+	if !ok || !bytes.Equal(key, turn.GenerateAuthKey(server.Username, "realm", server.Credential)) {
+		t.Errorf("%+v is refused", server)
+	}
 }

@@ -113,3 +113,46 @@ func TestEveryOtherSeatHasASlotOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerAsksForASeat(t *testing.T) {
+	const ann, bob, cy Speaker = 2, 3, 4
+	var seats Seats
+	for i, step := range []struct {
+		Change
+		err error
+	}{
+		{Change{Op: Ask, Name: "Ann"}, nil},
+		{Change{Op: Ask, Name: "Bob"}, nil},
+		{Change{Op: Ask, Name: "Cy"}, nil},
+		{Change{Op: Ask, Name: "two\nlines"}, ErrBadName},
+		{Change{Op: Invite}, ErrNotInvited},
+		{Change{Op: Join, Speaker: ann, By: ann}, ErrWaiting},
+		{Change{Op: Accept, Speaker: ann, By: ann}, ErrForbidden},
+		{Change{Op: Accept, Speaker: ann, By: Host}, nil},
+		{Change{Op: Spotlight, Speaker: ann, By: Host}, ErrNotSeated},
+		{Change{Op: Join, Speaker: ann, By: ann, Name: "Ann"}, nil},
+		{Change{Op: Spotlight, Speaker: ann, By: ann}, ErrForbidden},
+		{Change{Op: Spotlight, Speaker: ann, By: Host}, nil},
+		{Change{Op: Kick, Speaker: bob, By: Host}, nil},
+		{Change{Op: Accept, Speaker: bob, By: Host}, ErrNotAsking},
+		{Change{Op: Leave, Speaker: cy, By: cy}, nil},
+		{Change{Op: Join, Speaker: cy, By: cy}, ErrNotInvited},
+	} {
+		var err error
+		if seats, _, err = seats.Apply(step.Change); !errors.Is(err, step.err) {
+			t.Fatalf("step %d, %+v: %v", i, step.Change, err)
+		}
+	}
+	if seats.Seat[1].Name != "Ann" || seats.Spotlight != ann || len(seats.Asking) != 0 {
+		t.Fatalf("the room is %+v", seats)
+	}
+	if seats, _, _ = seats.Apply(Change{Op: Leave, Speaker: ann, By: ann}); seats.Spotlight != Nobody {
+		t.Error("the spotlight is on an empty seat")
+	}
+	for i := range MaxAsking + 1 {
+		var err error
+		if seats, _, err = seats.Apply(Change{Op: Ask}); errors.Is(err, ErrQueueFull) != (i == MaxAsking) {
+			t.Fatalf("viewer %d: %v", i, err)
+		}
+	}
+}

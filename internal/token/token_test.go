@@ -48,3 +48,12 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestATokenOutlivesARotationUntilItsSecretIsDropped(t *testing.T) {
+	old := key.Sign(guest, now.Add(time.Hour))
+	for secret, want := range map[string]error{"ours\nnext": nil, "next\nours": nil, "next": ErrForged} {
+		if _, err := NewKey(mesh.Secret(secret)).Check(old, now); !errors.Is(err, want) {
+			t.Errorf("under %q: %v", secret, err)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package control
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// The routes are read from the API's own description, so a new one fails this
+// test until it has a line here.
+func TestEveryRouteAgainstEveryCredential(t *testing.T) {
+	table := map[string]struct{ body, allowed string }{
+		"POST /v1/rooms":                    {"", "operator"},
+		"GET /v1/rooms":                     {"", "operator"},
+		"GET /v1/nodes":                     {"", "operator"},
+		"GET /v1/capacity":                  {"", "operator"},
+		"POST /v1/nodes/{node}/drain":       {"", "operator"},
+		"DELETE /v1/rooms/{room}":           {"", "operator host"},
+		"POST /v1/rooms/{room}/invitations": {"", "operator host"},
+		"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
+		"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
+		"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
+		"POST /v1/rooms/{room}/whip":        {"v=0", "operator host guest"},
+		"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
+		"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
+		"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},
+		"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host guest asker kicked audience"},
+	}
+	for _, route := range newFront(t, Config{}).described() {
+		row, listed := table[route]
+		if !listed {
+			t.Errorf("%s is not in the table", route)
+			continue
+		}
+		f := newFront(t, Config{Admission: "off"})
+		_, elsewhere := f.show(0)
+		for _, name := range strings.Fields("none forged expired stranger audience kicked asker guest host operator") {
+			id, credentials := f.cast()
+			credentials["stranger"] = elsewhere[room.Host]
+			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0").Replace(route), credentials[name], "", row.body)
+			res.Body.Close()
+			passed, refused := res.StatusCode/100 == 2, slices.Contains([]int{401, 403, 409}, res.StatusCode)
+			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
+				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
+			}
+		}
+	}
+}
+
+// described returns the routes in the API's description, which needs no token.
+func (f *front) described() (routes []string) {
+	var description struct{ Paths map[string]map[string]any }
+	if _, body := f.raw("GET /openapi.json", "", "", ""); json.Unmarshal([]byte(body), &description) != nil || len(description.Paths) == 0 {
+		f.Fatalf("the description is %.300s", body)
+	}
+	for path, methods := range description.Paths {
+		for method := range methods {
+			routes = append(routes, strings.ToUpper(method)+" "+path)
+		}
+	}
+	return routes
+}
+
+// cast opens a room, and returns every kind of credential for it.
+func (f *front) cast() (room.ID, map[string]string) {
+	id, tokens := f.show(2)
+	must(f.operator.Change(f.Context(), id, room.Kick, 3))
+	audience := must(f.operator.Token(f.Context(), id, room.Nobody)).Token
+	return id, map[string]string{
+		"forged":   token.ForOperator(mesh.Secret("another"), time.Hour),
+		"expired":  token.ForOperator(secret, -time.Minute),
+		"audience": audience,
+		"asker":    must(f.operator.As(audience).Ask(f.Context(), id, "Ann")).Token,
+		"kicked":   tokens[3],
+		"guest":    tokens[2],
+		"host":     tokens[1],
+		"operator": token.ForOperator(secret, time.Hour),
+	}
+}
+
+func TestAGuestWhoFloodsIsLimitedAlone(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(2)
+	mute := func(bearer string) *http.Response {
+		res, _ := f.raw("POST /v1/rooms/"+string(id)+"/changes", bearer, "", `{"op":"mute"}`)
+		return res
+	}
+	res := mute(tokens[2])
+	for tries := 0; res.StatusCode == http.StatusOK && tries < 10*allowances[token.Guest].burst; tries++ {
+		res = mute(tokens[2])
+	}
+	if res.StatusCode != api.RateLimited.Status() || res.Header.Get("Retry-After") == "" {
+		t.Errorf("the flood got %s", res.Status)
+	}
+	if res := mute(tokens[3]); res.StatusCode != http.StatusOK {
+		t.Errorf("another guest got %s", res.Status)
+	}
+}

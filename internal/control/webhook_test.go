@@ -1,0 +1,88 @@
+package control
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// signed checks a delivery as a receiver would, from the printed secret alone.
+func signed(h http.Header, body []byte) bool {
+	mac := hmac.New(sha256.New, must(base64.StdEncoding.DecodeString(strings.TrimPrefix(WebhookSecret(secret), "whsec_"))))
+	mac.Write([]byte(h.Get("webhook-id") + "." + h.Get("webhook-timestamp") + "." + string(body)))
+	return h.Get("webhook-signature") == "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
+func TestTheWebhookHearsEveryEventInOrderThroughFailures(t *testing.T) {
+	deliveries := make(chan api.Delivery, 1000)
+	var calls atomic.Int32
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var d api.Delivery
+		if body, err := io.ReadAll(r.Body); err != nil || calls.Add(1)%2 == 1 {
+			w.WriteHeader(http.StatusBadGateway)
+		} else if !signed(r.Header, body) || json.Unmarshal(body, &d) != nil {
+			t.Errorf("a bad delivery: %v %s", r.Header, body)
+		} else {
+			deliveries <- d
+		}
+	}))
+	defer receiver.Close()
+
+	var version uint64
+	var opened bool
+	hear := func(until uint64) {
+		for version < until {
+			select {
+			case d := <-deliveries:
+				opened = opened || d.Opened
+				for _, e := range d.Events {
+					if e.Version > version+1 || !opened {
+						t.Fatalf("heard event %d after %d", e.Version, version)
+					}
+					version = max(version, e.Version)
+				}
+			case <-time.After(time.Minute):
+				t.Fatalf("heard nothing after event %d", version)
+			}
+		}
+	}
+
+	f := newFront(t, Config{Webhook: receiver.URL})
+	first, die := context.WithCancel(t.Context())
+	go f.servers[0].callWebhook(first)
+	id, _ := f.show(2)
+	hear(5)
+	die()
+	must(f.operator.Change(t.Context(), id, room.Kick, 2))
+	go f.servers[1].callWebhook(t.Context())
+	hear(must(f.operator.EndRoom(t.Context(), id)).Version)
+}
+
+func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
+	w := newWorld(t, Config{Webhook: "http://receiver"}, 1, 1)
+	id := w.open(1, pairs)[0]
+	end, ended := w.changing(id, room.End, 0), feed.Head{Profile: feed.Standard, Ended: true}
+	w.ask(end)
+	w.do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), ended.Encode())}})
+	if w.pass(afterlife + time.Second); len(w.mirror.Rooms()) == 0 {
+		t.Fatal("the room was retired untold")
+	}
+	w.do(ledger.Tell(id, ledger.Told{}, end.Event.Version))
+	if w.pass(afterlife); len(w.mirror.Rooms()) != 0 {
+		t.Error("the room was never retired")
+	}
+}
