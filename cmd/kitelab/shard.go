@@ -29,7 +29,7 @@ func (c *runCmd) runShard(ctx context.Context) (err error) {
 	if shard.Start.IsZero() {
 		shard.Start = time.Now().Add(startGrid + time.Second).Truncate(startGrid)
 	}
-	share := &shard.Job.Shard
+	share := &shard.Shard
 	if _, err := fmt.Sscanf(c.Shard, "%d/%d", &share.Index, &share.Of); err != nil || share.Index < 0 || share.Index >= share.Of {
 		return fmt.Errorf("--shard takes I/N, with I from 0 to N-1, not %q", c.Shard)
 	}
