@@ -76,7 +76,6 @@ type conn struct {
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
 	c.downlink.slots, c.downlink.width.pictures = offer.Slots, room.Slots
-	c.downlink.credit = maxCredit
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
 		c.timeline.tracks[kind].codec = offer.Formats.Codec(rtc.Kind(kind))
@@ -195,7 +194,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 				c.measure(now, trip)
 			}
 		case rtc.Nack:
-			c.askedToResend(m.SSRC, m.Seq)
+			c.askedToResend(now, m.SSRC, m.Seq)
 		case rtc.KeyframeRequest:
 			c.askedForKeyframe(now, m.SSRC)
 		}

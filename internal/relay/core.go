@@ -60,7 +60,7 @@ type core struct {
 // from any other core's.
 func newCore(d driver, lane uint8, seed trunk.Stream) *core {
 	return &core{
-		driver: d, lane: lane, lastStream: seed,
+		driver: d, tick: shortTick, lane: lane, lastStream: seed,
 		stagesByRoom: map[room.ID]*stage{}, byUfrag: map[string]*conn{}, byAddr: map[netip.AddrPort]*conn{},
 		outbox: outbox{write: d.write}, feedback: make([]byte, 0, rtc.MaxDatagram),
 	}

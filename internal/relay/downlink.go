@@ -14,13 +14,6 @@ const (
 	// minQuota in a tick, which is a keyframe and two frames of the standard profile.
 	catchUpPace = 2 * time.Millisecond
 	minQuota    = 12
-
-	// A listener earns a resend for every resendCost packets, and may save up
-	// maxCredit. At 15% loss, asking twice, they need one for every three. The
-	// last soundCredit is kept for sound.
-	resendCost  = 2
-	maxCredit   = 96 * resendCost
-	soundCredit = 16 * resendCost
 )
 
 // A downlink is the outward half of a connection: one listener's slots.
@@ -30,14 +23,8 @@ type downlink struct {
 	pictures [room.Slots]pictureSlot
 	ticked   clock.Time
 
-	resends []resend // asked for since the last step; credit bounds them
-	credit  int
+	resends resends
 	width   width
-}
-
-type resend struct {
-	ssrc uint32
-	seq  uint16
 }
 
 // deliver puts in the outbox what the other seats have for this listener.
@@ -58,7 +45,7 @@ func (c *conn) deliver(now clock.Time) {
 			sent += c.deliverPicture(out, slot, quota)
 		}
 	}
-	d.credit = min(maxCredit, d.credit+sent)
+	d.resends.earn(sent)
 	d.width.sent += sent
 	c.core().counts[countForwarded] += uint64(sent)
 }
@@ -108,47 +95,6 @@ func (d *downlink) stop() {
 	for slot := range room.Slots {
 		d.sounds[slot].from, d.pictures[slot].from = nil, nil
 	}
-}
-
-func (c *conn) askedToResend(ssrc uint32, seq uint16) {
-	d, core := &c.downlink, c.core()
-	d.width.asked++
-	_, kind, ok := rtc.SlotOf(ssrc)
-	// Resending pictures into a full queue would only push out something newer.
-	if !ok || d.credit < resendCost || kind == rtc.Video && (d.width.congested || d.credit < soundCredit) {
-		core.counts[countResendRefused]++
-		return
-	}
-	if len(d.resends) == 0 {
-		core.asking = append(core.asking, c)
-	}
-	d.credit -= resendCost
-	d.resends = append(d.resends, resend{ssrc, seq})
-}
-
-// resend answers the listener's requests, without waiting for the room's tick.
-func (c *conn) resend(now clock.Time) {
-	d, core := &c.downlink, c.core()
-	var p trunk.Packet
-	for _, r := range d.resends {
-		var again parcel
-		var ok bool
-		slot, kind, _ := rtc.SlotOf(r.ssrc)
-		if kind == rtc.Audio {
-			again.header, ok = d.sounds[slot].again(r.seq, &p)
-		} else {
-			again.header, again.padding, ok = d.pictures[slot].again(r.seq, &p)
-		}
-		if !ok {
-			d.credit += resendCost // a listener may guess at packets that were never sent
-			continue
-		}
-		again.header, again.payload = c.address(again.header, slot, &p), p.Payload
-		core.outbox.add(again)
-		core.counts[countResent]++
-	}
-	d.resends = d.resends[:0]
-	c.depart(now, nil)
 }
 
 func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -77,28 +78,35 @@ func (l *loop) post(f func(now clock.Time)) {
 }
 
 func (l *loop) run(ctx context.Context) {
-	roomClock := l.relay.node.Clock
-	last := roomClock.Now()
-	for counted := last; ctx.Err() == nil; {
-		began := roomClock.Now()
-		if began.Sub(last) > longPause {
-			l.discard()
-		}
-		last = began
-
-		for range len(l.mailbox) {
-			(<-l.mailbox)(began)
-		}
-		l.takeInbox(began)
-		l.read(began)
-		l.core.step(roomClock.Now())
-
+	now := l.relay.node.Clock.Now
+	var busy load
+	for began, counted := now(), now(); ctx.Err() == nil; {
+		l.step(began)
 		if began.Sub(counted) >= countEvery {
 			l.relay.counters.absorb(&l.core.counts)
 			counted = began
 		}
-		time.Sleep(stepEvery - roomClock.Now().Sub(began))
+		worked := now().Sub(began)
+		time.Sleep(stepEvery - worked)
+
+		elapsed := now().Sub(began)
+		if began = began.Add(elapsed); elapsed > longPause {
+			l.discard()
+		}
+		busy.observe(worked, elapsed)
+		l.core.tick = busy.tick()
 	}
+}
+
+func (l *loop) step(began clock.Time) {
+	for range len(l.mailbox) {
+		(<-l.mailbox)(began)
+	}
+	l.takeInbox(began)
+	l.read(began)
+	l.core.step(l.relay.node.Clock.Now())
+	// A loop that never sleeps must still let trunks, handshakes and beats run.
+	runtime.Gosched()
 }
 
 func (l *loop) read(began clock.Time) {

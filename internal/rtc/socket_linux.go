@@ -48,8 +48,11 @@ func (m messages) point(i int, data []byte) (*mmsghdr, *envelope) {
 }
 
 // transfer returns how many of the first n messages the kernel took or filled.
+//
+// The call never blocks, so the runtime is not told of it. It would otherwise
+// hand our processor to another thread, and keep its monitor polling every 20 µs.
 func (m messages) transfer(call uintptr, fd, n int) int {
-	done, _, errno := unix.Syscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&m.headers[0])), uintptr(n), 0, 0, 0)
+	done, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&m.headers[0])), uintptr(n), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}

@@ -1,0 +1,106 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// copies is how many times a packet is resent for one request, since to learn
+	// that a resend was lost takes another round trip. The copies make one train.
+	copies = 2
+	// sameRequest is how long after we answered a request its twin is ignored.
+	// Listeners ask twice, and jitter parts the two. On a longer link we allow half
+	// the round trip.
+	sameRequest = 30 * time.Millisecond
+
+	// A listener earns an answer for every answerCost packets, and may be maxDebt
+	// ahead. At 15% loss they need one for every six. Pictures get none of the last
+	// quarter.
+	answerCost     = 4
+	maxDebt        = 64 * answerCost
+	maxPictureDebt = maxDebt * 3 / 4
+)
+
+// resends is one listener's requests for lost packets.
+type resends struct {
+	waiting  []request // since the last step; maxDebt bounds them
+	debt     int
+	answered [16]request
+	turn     uint8
+}
+
+type request struct {
+	at   clock.Time
+	ssrc uint32
+	seq  uint16
+}
+
+func (r *resends) earn(packets int) { r.debt = max(0, r.debt-packets) }
+
+func (r *resends) answeredSince(t clock.Time, q request) bool {
+	for _, old := range &r.answered {
+		if old.seq == q.seq && old.ssrc == q.ssrc && old.at > t {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
+	d, core := &c.downlink, c.core()
+	r := &d.resends
+	d.width.asked++
+	_, kind, ok := rtc.SlotOf(ssrc)
+	// Resending pictures into a full queue would only push out something newer.
+	if !ok || r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
+		core.counts[countResendRefused]++
+		return
+	}
+	if len(r.waiting) == 0 {
+		core.asking = append(core.asking, c)
+	}
+	r.debt += answerCost
+	r.waiting = append(r.waiting, request{now, ssrc, seq})
+}
+
+// resend answers the listener's requests, without waiting for the room's tick.
+func (c *conn) resend(now clock.Time) {
+	r, core := &c.downlink.resends, c.core()
+	recently := now.Add(-max(sameRequest, c.path.least/2))
+	for _, q := range r.waiting {
+		if r.answeredSince(recently, q) || !c.resendOne(q) {
+			r.earn(answerCost)
+			continue
+		}
+		r.turn++
+		r.answered[int(r.turn)%len(r.answered)] = q
+		core.counts[countResent] += copies
+	}
+	r.waiting = r.waiting[:0]
+	c.depart(now, nil)
+}
+
+// resendOne reports whether we have the packet. A listener may guess at one that
+// was never sent.
+func (c *conn) resendOne(q request) (ok bool) {
+	var p trunk.Packet
+	var again parcel
+	slot, kind, _ := rtc.SlotOf(q.ssrc)
+	if kind == rtc.Audio {
+		again.header, ok = c.downlink.sounds[slot].again(q.seq, &p)
+	} else {
+		again.header, again.padding, ok = c.downlink.pictures[slot].again(q.seq, &p)
+	}
+	if !ok {
+		return false
+	}
+	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
+	for range copies {
+		c.core().outbox.add(again)
+	}
+	return true
+}
