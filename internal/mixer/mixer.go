@@ -29,8 +29,10 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// Config holds a mixer's own settings. It needs none.
-type Config struct{}
+// Config holds a mixer's own settings.
+type Config struct {
+	Takeover string `enum:"replay,keyframes,hot" default:"replay" hidden:"" help:"How to fill the time that a dead mixer missed."`
+}
 
 const (
 	// round is how often the mixer looks for rooms that are due.
@@ -50,6 +52,9 @@ type mixer struct {
 	relays map[string]*relay
 	posts  map[room.ID]*post
 	due    []*post
+
+	takeover string
+	shadows  map[room.ID]*post
 
 	// outcomes needs no bound of its own: a room has at most a window's worth.
 	outcomes struct {
@@ -77,11 +82,12 @@ type post struct {
 }
 
 // Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
-func Run(ctx context.Context, n *node.Node, _ Config) error {
+func Run(ctx context.Context, n *node.Node, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	m := &mixer{
 		node: n, disks: bucket.Open(n), metrics: newMetrics(n.Metrics),
+		takeover: config.Takeover, shadows: map[room.ID]*post{},
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
 		engines: map[feed.Profile]media.Engine{
 			feed.Standard: synthetic.NewEngine(feed.Standard),
@@ -111,6 +117,7 @@ func Run(ctx context.Context, n *node.Node, _ Config) error {
 			r.listen()
 		}
 		m.cutDue()
+		m.decodeShadows()
 		m.report()
 	}
 	return nil
@@ -167,6 +174,9 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		p = nil
 	}
 	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) {
+		if m.takeover == byShadow && !placement.Mixer.Vacant() {
+			m.shadow(state)
+		}
 		return
 	}
 	if p == nil {
@@ -176,7 +186,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
 }
 
-func (m *mixer) take(id room.ID, placement room.Placement) *post {
+func (m *mixer) newPost(id room.ID, placement room.Placement) *post {
 	engine := m.engines[placement.Profile]
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true}
 	p.taps = taps{room: id, deliver: func(run trunk.Run) {
@@ -184,8 +194,20 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 		defer p.mu.Unlock()
 		p.room.Receive(run)
 	}}
+	if m.takeover == byKeyframes {
+		p.taps.deliver = p.withoutReplay(p.taps.deliver)
+	}
+	return p
+}
+
+func (m *mixer) take(id room.ID, placement room.Placement) *post {
+	p := m.shadows[id]
+	if delete(m.shadows, id); p == nil {
+		p = m.newPost(id, placement)
+	}
+	p.due = 0
 	m.posts[id] = p
-	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, engine.Init())
+	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, p.room.engine.Init())
 	return p
 }
 
