@@ -12,7 +12,10 @@ import (
 // join seats a Chromium, which plays every other seat. The page's `speaker` is
 // the client, and `inbound(kind)` the figures of the slots that have had packets.
 func (c *cell) join(token string) *browser {
-	b := openBrowser(c.t, c.API[0]+"/openapi.json")
+	return c.joinWith(openBrowser(c.t, c.API[0]+"/openapi.json"), token)
+}
+
+func (c *cell) joinWith(b *browser, token string) *browser {
 	eval[any](b, `
 		const {Control, Speaker} = await import(%q);
 		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 320, height: 180, frameRate: 15}});

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/dtls/v3"
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
@@ -22,6 +23,11 @@ import (
 // pictures in a chain that can be decoded.
 func TestPionTakesASeat(t *testing.T) {
 	c := startCell(t)
+	t.Run("as it comes", func(t *testing.T) { seatPion(t, c) })
+	t.Run("with only the old SRTP", func(t *testing.T) { seatPion(t, c, dtls.SRTP_AES128_CM_HMAC_SHA1_80) })
+}
+
+func seatPion(t *testing.T, c *cell, profiles ...dtls.SRTPProtectionProfile) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -48,7 +54,7 @@ func TestPionTakesASeat(t *testing.T) {
 
 	guest, pionEar := seat(), newEar()
 	ears[guest.Speaker] = pionEar
-	peer, tracks := newPeer()
+	peer, tracks := newPeer(profiles)
 	defer peer.Close()
 	peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) { pionEar.listen(id, track) })
 	gathered := webrtc.GatheringCompletePromise(peer)
@@ -77,9 +83,10 @@ func TestPionTakesASeat(t *testing.T) {
 }
 
 // newPeer returns a PeerConnection with the sections that docs/speakers.md asks for.
-func newPeer() (*webrtc.PeerConnection, [media.Kinds]*webrtc.TrackLocalStaticRTP) {
+func newPeer(profiles []dtls.SRTPProtectionProfile) (*webrtc.PeerConnection, [media.Kinds]*webrtc.TrackLocalStaticRTP) {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true) // the cell is on loopback
+	settings.SetSRTPProtectionProfiles(profiles...)
 	peer := must(webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}))
 	tracks := [...]*webrtc.TrackLocalStaticRTP{
 		media.Audio: must(webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypePCMU}, "microphone", "pion")),

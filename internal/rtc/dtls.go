@@ -109,7 +109,7 @@ func (id *Identity) open(active bool, peer Fingerprint, p *pipe) (*dtls.Conn, er
 	}
 	shared := []dtls.Option{
 		dtls.WithCertificates(id.certificate),
-		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithInsecureSkipVerify(true), dtls.WithVerifyPeerCertificate(verify), // the fingerprint stands in for a chain
 		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}),
@@ -130,10 +130,13 @@ func agree(ctx context.Context, conn *dtls.Conn, active bool) (*Cipher, error) {
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, fmt.Errorf("DTLS handshake: %w", err)
 	}
-	if _, ok := conn.SelectedSRTPProtectionProfile(); !ok {
-		return nil, errors.New("DTLS handshake: the peer must offer SRTP_AEAD_AES_128_GCM")
-	}
 	state, _ := conn.ConnectionState()
+	switch profile, ok := conn.SelectedSRTPProtectionProfile(); {
+	case !ok:
+		return nil, errors.New("DTLS handshake: the peer must offer SRTP with AES-128")
+	case profile == dtls.SRTP_AES128_CM_HMAC_SHA1_80:
+		return newSHA1Cipher(&state, active)
+	}
 	material, err := state.ExportKeyingMaterial("EXTRACTOR-dtls_srtp", nil, len(Secret{}))
 	if err != nil {
 		return nil, fmt.Errorf("exporting SRTP keys: %w", err)

@@ -66,7 +66,8 @@ const (
 	MaxDatagram = 1500
 	// MaxPadding is the most that RTP can add to a packet.
 	MaxPadding = 255
-	// Overhead is how much longer a sealed packet is than its payload and padding.
+	// Overhead is the most that a sealed packet has beside its payload and padding.
+	// It is the same for all the packets of one Cipher.
 	Overhead = headerSize + tagSize
 
 	headerSize = 12

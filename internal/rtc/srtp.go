@@ -15,7 +15,7 @@ const (
 	rtcpClear = 8
 	// encryptedBit is set in the index that ends an SRTCP datagram.
 	encryptedBit = 1 << 31
-	// RTCPOverhead is how much longer RTCP is once sealed.
+	// RTCPOverhead is the most that sealing adds to RTCP.
 	RTCPOverhead = tagSize + 4
 
 	// maxSources bounds what a peer can make us remember. A listener has 16
@@ -29,6 +29,7 @@ const (
 // copy and no state per stream.
 type Cipher struct {
 	sealRTP, openRTP, sealRTCP, openRTCP key
+	sha1                                 *sha1Cipher // stands in for those keys if the peer has no GCM
 
 	sources   []source
 	rtcpIndex uint32
@@ -110,6 +111,9 @@ func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []by
 		clear(payload[len(payload)-padding:])
 		payload[len(payload)-1] = byte(padding)
 	}
+	if c.sha1 != nil {
+		return c.sha1.sealRTP(append(dst, payload...), start)
+	}
 	sealed := c.sealRTP.Seal(dst[len(dst):], c.nonceFor(&c.sealRTP, h.SSRC, uint64(h.Seq)), payload, dst[start:])
 	return dst[:len(dst)+len(sealed)]
 }
@@ -117,31 +121,45 @@ func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []by
 // OpenRTP authenticates a datagram, decrypts it in place and widens its sequence
 // number. It lets a replayed packet through: a Receiver drops those.
 func (c *Cipher) OpenRTP(b []byte) (Packet, bool) {
-	start, ok := headerLength(b)
-	if !ok || len(b) > MaxDatagram {
+	if len(b) < headerSize || len(b) > MaxDatagram {
 		return Packet{}, false
 	}
 	ssrc, seq := be.Uint32(b[8:]), Seq(be.Uint16(b[2:]))
 	s := c.find(ssrc)
-	if s != nil && s.newest >= 0 {
+	if s == nil && len(c.sources) == maxSources {
+		return Packet{}, false
+	} else if s != nil && s.newest >= 0 {
 		seq = s.newest.Widen(uint16(seq))
 	}
-	body, err := c.openRTP.Open(b[start:start], c.nonceFor(&c.openRTP, ssrc, uint64(seq)), b[start:], b[:start])
-	if err != nil {
+	b, ok := c.decryptRTP(b, ssrc, seq)
+	if !ok {
 		return Packet{}, false
 	}
 	if s == nil {
-		if s = c.admit(ssrc); s == nil {
-			return Packet{}, false
-		}
+		s = c.admit(ssrc)
 	}
 	s.newest = max(s.newest, seq)
-	return parse(b[:start+len(body)], seq)
+	return parse(b, seq)
+}
+
+func (c *Cipher) decryptRTP(b []byte, ssrc uint32, seq Seq) ([]byte, bool) {
+	if c.sha1 != nil {
+		return c.sha1.openRTP(b)
+	}
+	start, ok := headerLength(b)
+	if !ok {
+		return nil, false
+	}
+	body, err := c.openRTP.Open(b[start:start], c.nonceFor(&c.openRTP, ssrc, uint64(seq)), b[start:], b[:start])
+	return b[:start+len(body)], err == nil
 }
 
 // SealRTCP appends one or more RTCP messages to dst, encrypted as one datagram.
 // The messages must not lie in dst's spare capacity.
 func (c *Cipher) SealRTCP(dst, messages []byte) []byte {
+	if c.sha1 != nil {
+		return c.sha1.sealRTCP(dst, messages)
+	}
 	c.rtcpIndex = (c.rtcpIndex + 1) &^ encryptedBit
 	copy(c.associated[:], messages[:rtcpClear])
 	be.PutUint32(c.associated[rtcpClear:], c.rtcpIndex|encryptedBit)
@@ -153,26 +171,38 @@ func (c *Cipher) SealRTCP(dst, messages []byte) []byte {
 // OpenRTCP authenticates a datagram, decrypts it in place, and returns its
 // messages. It refuses a replay.
 func (c *Cipher) OpenRTCP(b []byte) ([]byte, bool) {
-	if len(b) < rtcpClear+RTCPOverhead {
+	if len(b) < rtcpClear {
 		return nil, false
 	}
+	ssrc := be.Uint32(b[4:])
+	s := c.find(ssrc)
+	if s == nil && len(c.sources) == maxSources {
+		return nil, false
+	}
+	messages, index, ok := c.decryptRTCP(b, ssrc)
+	if !ok {
+		return nil, false
+	}
+	if s == nil {
+		s = c.admit(ssrc)
+	}
+	return messages, s.firstSight(index)
+}
+
+func (c *Cipher) decryptRTCP(b []byte, ssrc uint32) (messages []byte, index uint32, ok bool) {
+	if c.sha1 != nil {
+		return c.sha1.openRTCP(b)
+	}
+	if len(b) < rtcpClear+RTCPOverhead {
+		return nil, 0, false
+	}
 	end := len(b) - 4
-	ssrc, index := be.Uint32(b[4:]), be.Uint32(b[end:])&^encryptedBit
+	index = be.Uint32(b[end:]) &^ encryptedBit
 	copy(c.associated[:], b[:rtcpClear])
 	copy(c.associated[rtcpClear:], b[end:])
 	nonce := c.nonceFor(&c.openRTCP, ssrc, uint64(index))
 	body, err := c.openRTCP.Open(b[rtcpClear:rtcpClear], nonce, b[rtcpClear:end], c.associated[:])
-	if err != nil {
-		return nil, false
-	}
-	s := c.find(ssrc)
-	if s == nil {
-		s = c.admit(ssrc)
-	}
-	if s == nil || !s.firstSight(index) {
-		return nil, false
-	}
-	return b[:rtcpClear+len(body)], true
+	return b[:rtcpClear+len(body)], index, err == nil
 }
 
 func (c *Cipher) find(ssrc uint32) *source {
@@ -184,11 +214,8 @@ func (c *Cipher) find(ssrc uint32) *source {
 	return nil
 }
 
-// admit starts to remember an SSRC, or returns nil if the peer has used too many.
+// admit starts to remember an SSRC, once a packet of it has proved authentic.
 func (c *Cipher) admit(ssrc uint32) *source {
-	if len(c.sources) == maxSources {
-		return nil
-	}
 	c.sources = append(c.sources, source{ssrc: ssrc, newest: -1})
 	return &c.sources[len(c.sources)-1]
 }

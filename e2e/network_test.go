@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/lab/link"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
+	c := startCell(t)
+	b := c.joinWith(c.behind(scenario.Link{Loss: 1}, 1, true), must(c.operator.Invite(t.Context(), c.demo)).Token)
+	b.until(`(await inbound("video")).filter((s) => s.framesDecoded > 45).length === 4`)
+	c.expectSpeakers(c.demo, 5)
+	protocol := eval[string](b, `
+		const stats = new Map((await speaker.stats()).map((s) => [s.id, s]));
+		const transport = [...stats.values()].find((s) => s.type === "transport");
+		return stats.get(stats.get(transport.selectedCandidatePairId).remoteCandidateId).protocol;`)
+	if protocol != "tcp" {
+		t.Errorf("the media went over %s", protocol)
+	}
+}
+
+// Two stock browsers talk through links that lose 5% each way, and their own
+// figures are logged. For those in journal/repair.md, set KITELINE_TALK=60s.
+func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
+	talk := must(time.ParseDuration(cmp.Or(os.Getenv("KITELINE_TALK"), "5s")))
+	settings := scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
+	c := startCell(t)
+	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: feed.Standard})).ID
+	var browsers []*browser
+	for seed := range uint64(2) {
+		browsers = append(browsers, c.joinWith(c.behind(settings, seed, false), must(c.operator.Invite(t.Context(), id)).Token))
+	}
+	const playing = `(await inbound("video")).some((s) => s.framesDecoded > %d) && (await inbound("audio")).some((s) => s.totalAudioEnergy > 0)`
+	for _, b := range browsers {
+		b.until(playing, 0)
+	}
+	time.Sleep(talk)
+	for i, b := range browsers {
+		b.until(playing, 45)
+		t.Logf("browser %d, after %v: %s", i, talk, eval[string](b, `
+			const [[audio], [video]] = [await inbound("audio"), await inbound("video")];
+			const stats = await speaker.stats();
+			const camera = stats.find((s) => s.type === "outbound-rtp" && s.kind === "video");
+			const buffered = (s) => Math.round(1000 * s.jitterBufferDelay / s.jitterBufferEmittedCount);
+			return JSON.stringify({
+				moves: speaker.moves, codec: stats.find((s) => s.id === audio.codecId).mimeType,
+				framesDecoded: video.framesDecoded, freezes: video.freezeCount, frozenSeconds: video.totalFreezesDuration,
+				videoBufferMs: buffered(video), videoNacks: video.nackCount, keyframesAsked: video.pliCount,
+				concealedPercent: +(100 * audio.concealedSamples / audio.totalSamplesReceived).toFixed(2),
+				audioBufferMs: buffered(audio), audioNacks: audio.nackCount ?? 0,
+				cameraKbps: Math.round(camera.targetBitrate / 1000), keyframesSent: camera.keyFramesEncoded,
+			});`))
+	}
+}
+
+// behind opens a Chromium whose UDP to any relay crosses an emulated link. The
+// page's answers are changed to name a detour in place of the relay's UDP port.
+func (c *cell) behind(settings scenario.Link, seed uint64, allowTCP bool) *browser {
+	n := &network{t: c.t, link: link.New(settings, seed, time.Now())}
+	detours := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		fmt.Fprint(w, n.detour(must(net.ResolveUDPAddr("udp", r.URL.RawQuery))))
+	}))
+	c.t.Cleanup(detours.Close)
+	b := openBrowser(c.t, c.API[0]+"/openapi.json")
+	eval[any](b, `
+		const set = RTCPeerConnection.prototype.setRemoteDescription;
+		RTCPeerConnection.prototype.setRemoteDescription = async function ({type, sdp}) {
+			const [candidate, host, port] = sdp.match(/(?<=udp \d+ )(\S+) (\d+)/);
+			sdp = sdp.replace(candidate, host + " " + await (await fetch(%q + "?" + host + ":" + port)).text());
+			return set.call(this, {type, sdp: %t ? sdp : sdp.replace(/a=candidate.* tcp .*\r\n/, "")});
+		};`, detours.URL, allowTCP)
+	return b
+}
+
+// A network carries one browser's datagrams over its link.
+type network struct {
+	t    *testing.T
+	mu   sync.Mutex
+	link *link.Link
+}
+
+// detour returns a port that leads to a relay's.
+func (n *network) detour(relay *net.UDPAddr) int {
+	front := must(net.ListenUDP("udp", &net.UDPAddr{IP: relay.IP}))
+	go func() {
+		<-n.t.Context().Done()
+		_ = front.Close()
+	}()
+	go func() {
+		backs := map[string]*net.UDPConn{} // one for each of the browser's own sockets
+		n.carry(front, n.link.Up, func(browser net.Addr) func([]byte) {
+			back := backs[browser.String()]
+			if back == nil {
+				back = must(net.DialUDP("udp", nil, relay))
+				backs[browser.String()] = back
+				go n.carry(back, n.link.Down, func(net.Addr) func([]byte) {
+					return func(b []byte) { _, _ = front.WriteTo(b, browser) }
+				})
+			}
+			return func(b []byte) { _, _ = back.Write(b) }
+		})
+		for _, back := range backs {
+			_ = back.Close()
+		}
+	}()
+	return front.LocalAddr().(*net.UDPAddr).Port
+}
+
+// carry passes on what a socket reads, as and when the path allows, until the socket fails.
+func (n *network) carry(socket *net.UDPConn, path *link.Path, route func(from net.Addr) func([]byte)) {
+	for buffer := make([]byte, 2048); ; {
+		size, from, err := socket.ReadFrom(buffer)
+		if err != nil {
+			return
+		}
+		n.mu.Lock()
+		delays, copies := path.Pass(time.Now(), size)
+		n.mu.Unlock()
+		datagram, send := slices.Clone(buffer[:size]), route(from)
+		for _, delay := range delays[:copies] {
+			time.AfterFunc(delay, func() { send(datagram) })
+		}
+	}
+}
