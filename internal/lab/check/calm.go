@@ -90,10 +90,11 @@ func (j *judgment) signaling() {
 			j.report.Faults[each.index].Displaced = j.displaced(each)
 			displaced += j.report.Faults[each.index].Displaced
 		}
-		requests := j.requests(f.At, record.Spans{window}.Without(j.outages...))
-		if j.report.Faults[first].Signaling, first = requests, next; displaced == 0 || j.outages.Has(f.At) {
+		j.report.Faults[first].Signaling, first = j.requests(f.At, record.Spans{window}), next
+		if displaced == 0 || j.outages.Has(f.At) {
 			continue
 		}
+		requests := j.requests(f.At, record.Spans{window}.Without(j.outages...))
 		if j.checked(calmSignaling, 1); requests > maxSignaling*displaced {
 			j.broken(calmSignaling, "", f.At, "%d requests for %d displaced speakers", requests, displaced)
 		}

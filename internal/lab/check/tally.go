@@ -44,6 +44,7 @@ type sums struct {
 	KeyframesMax                      int
 
 	FramesDue, FramesSent int
+	Shirker               string // an example of a speaker that sent too few
 	SendLag, WakeLag      record.Histogram
 }
 
@@ -133,6 +134,7 @@ func (t *Tally) add(other *sums) {
 	}
 	s.KeyframesMax = max(s.KeyframesMax, other.KeyframesMax)
 	s.FramesDue, s.FramesSent = s.FramesDue+other.FramesDue, s.FramesSent+other.FramesSent
+	s.Shirker = max(s.Shirker, other.Shirker)
 	s.SendLag.Merge(other.SendLag)
 	s.WakeLag.Merge(other.WakeLag)
 }

@@ -26,6 +26,9 @@ func (s *study) effort() {
 			due := int(float64(sending.Length()) / float64(s.frameTime()) * (1 - who.Link.ClockPPM/1e6))
 			sent, _ := pictures.within(record.Spans{sending})
 			s.FramesDue, s.FramesSent = s.FramesDue+due, s.FramesSent+min(sent, due)
+			if sent < due-1 {
+				s.Shirker = fmt.Sprintf("speaker %d in %s sent %d of %d", who.ID, s.room.Name, sent, due)
+			}
 			break
 		}
 	}
@@ -42,7 +45,7 @@ func (j *judgment) validity() {
 		sent = float64(j.FramesSent) / float64(j.FramesDue)
 	}
 	if r.LabSent = rounded(sent, 5); sent < leastSent {
-		invalid("the lab sent %.2f%% of the frames that the profile calls for", 100*sent)
+		invalid("the lab sent %.2f%% of the frames that the profile calls for; for one, %s", 100*sent, j.Shirker)
 	}
 	lag := max(j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
 	if r.LabLag = milliseconds(lag); lag > maxLag {
