@@ -130,8 +130,9 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	heard, behind := false, false
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {
-			heard = true
-			behind = behind || tp.sub.UpTo() < due
+			// A slow standby that nobody uses is worth no more waiting than a silent one.
+			idle := tp == t.standby && !tp.used.Load() && tp.scope == trunk.Local && now.Sub(due) > silence
+			heard, behind = true, behind || tp.sub.UpTo() < due && !idle
 		}
 	}
 	if heard && !behind {

@@ -38,6 +38,8 @@ func newEncoder(p feed.Profile) *encoder {
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	first := e.profile.FirstFrame(c.Part)
 	start := len(dst)
+	// The caller's buffers go round, so each is made fit for a segment's larger part.
+	dst = slices.Grow(dst, leastSize(e.profile, 0)*9/8)
 	dst = append(dst, make([]byte, media.FragmentHeaderSize(2, 2*len(c.Frames)))...)
 	full := len(dst) + leastSize(e.profile, c.Part)
 

@@ -2,35 +2,43 @@ package align
 
 import (
 	"slices"
+	"sync"
 
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-const (
-	// maxTray is what a tray takes before it is sorted, part or no part. It is two
-	// seconds of a full room.
-	maxTray = 768 << 10
-	// roomyTray is a tray worth shrinking, once a replay has passed through it.
-	roomyTray = 384 << 10
-)
+// maxSheets is what a tray takes before it is sorted, part or no part. It is
+// three seconds of a full room.
+const maxSheets = 16
+
+// A sheet holds runs of packets, end to end. All rooms share them, so a mixer that
+// takes over a hundred at once has little fresh memory to fault in.
+type sheet = *[trunk.MaxRun]byte
+
+var sheets = sync.Pool{New: func() any { return new([trunk.MaxRun]byte) }}
 
 // A tray collects a room's packets as they came, and is sorted only when a part
 // is composed. A mixer's rooms are far larger than its caches, so putting each
 // packet in its place on arrival costs several misses of them, every time.
 //
 // Packets are decoded where they lie in the tray. Nearly all are done with by the
-// part after next, so two buffers take turns, and only stragglers are copied out.
+// part after next, so two stacks of sheets take turns, and only stragglers are copied out.
 type tray struct {
 	runs         []trunk.Run // not sorted yet
-	fresh, older []byte
+	fresh, older []sheet
+	space        []byte // on the last fresh sheet
 }
 
 // put reports whether the tray is full.
 func (t *tray) put(run trunk.Run) bool {
-	t.fresh = append(t.fresh, run.Records...)
-	run.Records = t.fresh[len(t.fresh)-len(run.Records):]
+	if len(t.space) < len(run.Records) {
+		s := sheets.Get().(sheet)
+		t.fresh, t.space = append(t.fresh, s), s[:]
+	}
+	n := copy(t.space, run.Records)
+	run.Records, t.space = t.space[:n], t.space[n:]
 	t.runs = append(t.runs, run)
-	return len(t.fresh) >= maxTray
+	return len(t.fresh) > maxSheets
 }
 
 // sortTray puts each packet in its track's inbox.
@@ -45,7 +53,7 @@ func (a *Aligner) sortTray() {
 	a.tray.runs = a.tray.runs[:0]
 }
 
-// turnTray makes the older buffer of a sorted tray the next to be filled.
+// turnTray gives back the older sheets of a sorted tray.
 func (a *Aligner) turnTray() {
 	for _, speaker := range a.speakers {
 		for _, s := range speaker.streams {
@@ -54,10 +62,10 @@ func (a *Aligner) turnTray() {
 		}
 	}
 	t := &a.tray
-	if cap(t.older) > max(roomyTray, 4*len(t.older)) {
-		t.older = nil
+	for _, s := range t.older {
+		sheets.Put(s)
 	}
-	t.fresh, t.older = t.older[:0], t.fresh
+	t.fresh, t.older, t.space = t.older[:0], t.fresh, nil
 }
 
 // A home is where a waiting packet's payload lies.
