@@ -2,6 +2,7 @@
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
+OPENH264 := libopenh264-7
 HLS := web/static/vendor/hls.min.js
 
 .PHONY: help run build test lint unit e2e tools clean
@@ -10,9 +11,10 @@ help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-6s %s\n", $$1, $$2}' Makefile
 
 run: build ## Start a whole cell with a demo room, and print where to watch it
+	@scripts/need $(OPENH264) || echo "Rooms of real cameras are off without $(OPENH264). All else works."
 	@exec bin/kiteline up --demo-rooms 1
 
-build: $(HLS) ## Build bin/kiteline and bin/kitelab
+build: $(HLS) ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: lint unit e2e ## Run everything below
@@ -29,7 +31,7 @@ e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -timeout 20m ./e2e/...
 
 tools:
-	@scripts/need ffmpeg chromium
+	@scripts/need ffmpeg chromium $(OPENH264)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

@@ -34,7 +34,7 @@ func (k Kind) String() string {
 type Engine interface {
 	// Init returns the feed's fMP4 initialization section. It is the same on every mixer.
 	Init() []byte
-	// SampleRate is that of every Sound, of speakers' RTP audio clocks, and of the feed.
+	// SampleRate is that of every Sound, and of the feed.
 	SampleRate() int
 
 	NewVideoDecoder() VideoDecoder
@@ -54,8 +54,9 @@ type VideoDecoder interface {
 
 // An AudioDecoder follows one microphone.
 type AudioDecoder interface {
-	// Decode takes one RTP payload, and does not keep it. Packets may be missing.
-	Decode(payload []byte) (Sound, error)
+	// Decode takes one RTP payload, of Opus or else of G.711, and does not keep it.
+	// Packets may be missing.
+	Decode(payload []byte, opus bool) (Sound, error)
 }
 
 // An Encoder writes one feed.
@@ -92,6 +93,8 @@ type Tile struct {
 	Picture Picture
 	// Held says that the frame before showed the same picture.
 	Held bool
+	// Spotlit asks for the tile to be the large one. The synthetic engine has only a grid.
+	Spotlit bool
 }
 
 // A Span lays a stretch of one speaker's sound on a part's samples.

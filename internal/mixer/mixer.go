@@ -18,10 +18,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/media"
-	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -46,7 +44,7 @@ type mixer struct {
 	node      *node.Node
 	disks     *bucket.Disks
 	publisher *publish.Service
-	engines   map[feed.Profile]media.Engine
+	engines   engines
 	metrics   *metrics
 
 	relays map[string]*relay
@@ -76,6 +74,7 @@ type post struct {
 	due        clock.Time // 0 while the room waits for something else
 	catchingUp bool       // it has not been on time since we took it over
 	late       []room.Speaker
+	encoding   atomic.Bool // a real room's last part is still with its codec
 
 	mu   sync.Mutex // keeps the trunks' deliveries out
 	room *Room
@@ -89,12 +88,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		node: n, disks: bucket.Open(n), metrics: newMetrics(n.Metrics),
 		takeover: config.Takeover, shadows: map[room.ID]*post{},
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
-		engines: map[feed.Profile]media.Engine{
-			feed.Standard: synthetic.NewEngine(feed.Standard),
-			feed.Thin:     synthetic.NewEngine(feed.Thin),
-		},
+		engines: openEngines(n.Log),
 	}
-	m.beat.Store(&ledger.Beat{})
+	m.report()
+	n.ChildCPU = real.CPUTime
 	m.publisher = publish.NewService(n.Ledger, m.disks, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, m.tell)
 
@@ -173,7 +170,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		delete(m.posts, id)
 		p = nil
 	}
-	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) {
+	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) || m.engines.of(placement) == nil {
 		if m.takeover == byShadow && !placement.Mixer.Vacant() {
 			m.shadow(state)
 		}
@@ -187,7 +184,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 }
 
 func (m *mixer) newPost(id room.ID, placement room.Placement) *post {
-	engine := m.engines[placement.Profile]
+	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true}
 	p.taps = taps{room: id, deliver: func(run trunk.Run) {
 		p.mu.Lock()
@@ -264,7 +261,7 @@ func (m *mixer) hearOutcomes() {
 
 // report leaves our next beat where the node will find it.
 func (m *mixer) report() {
-	beat := &ledger.Beat{Unreachable: m.disks.Unreachable()}
+	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.disks.Unreachable()}
 	for name, r := range m.relays {
 		if r.silent() {
 			beat.Unreachable = append(beat.Unreachable, name)

@@ -125,11 +125,27 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	return r.start(t.next + 1).Add(Deadline), true
 }
 
-// Cut composes the next part of whatever has come, and encodes it onto buf. The
-// room must be due. The caller gives the part to the publisher.
-func (r *Room) Cut(now clock.Time, buf []byte) publish.Part {
+// A Draft is a part that is composed, and not yet encoded.
+type Draft struct {
+	publish.Part
+	encoder     media.Encoder
+	composition *media.Composition
+}
+
+// Encode returns the part, encoded onto buf. It touches nothing of the room's, which
+// may be told things meanwhile, but must not be cut again until Encode has returned.
+func (d Draft) Encode(buf []byte) publish.Part {
+	if !d.Last {
+		d.Data = d.encoder.Encode(buf, d.composition)
+	}
+	return d.Part
+}
+
+// Cut composes the next part of whatever has come. The room must be due. The caller
+// encodes the draft, and gives that to the publisher.
+func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
-	p := publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev}
+	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev}, encoder: t.encoder}
 	opens := t.next.Index() == 0
 	if r.ending && opens && t.next > 0 {
 		t.number, p.Last = 0, true
@@ -143,7 +159,7 @@ func (r *Room) Cut(now clock.Time, buf []byte) publish.Part {
 		p.Anchor = r.start(t.next)
 	}
 	r.aligner.Forget(t.committedTo)
-	p.Data = t.encoder.Encode(buf, r.aligner.Compose(t.next, r.start(t.next)))
+	p.composition = r.aligner.Compose(t.next, r.start(t.next))
 	p.Cursors = r.aligner.Cursors()
 	t.next++
 	return p

@@ -86,7 +86,7 @@ func (s *show) wait(d time.Duration) {
 
 func (s *show) cut() {
 	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
-		s.pending = append(s.pending, s.room.Cut(s.now, nil))
+		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // courtesy is how late a room that was on time may become for the sake of rooms
@@ -35,7 +36,7 @@ func (m *mixer) cutDue() {
 	now := m.node.Clock.Now()
 	m.due = m.due[:0]
 	for _, p := range m.posts {
-		if p.due == 0 || p.due > now {
+		if p.due == 0 || p.due > now || p.encoding.Load() {
 			continue
 		}
 		p.taps.reroute(now, p.room.Since(now))
@@ -67,8 +68,17 @@ func (m *mixer) cut(p *post) {
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
 	lag := now.Sub(p.due)
-	part := p.room.Cut(now, publish.Buffer())
-	m.publisher.Add(part)
+	draft := p.room.Cut(now)
+	if p.placement.Engine == room.Real {
+		// A codec takes a hundred times as long, and may hang. No other room waits for it.
+		p.encoding.Store(true)
+		go func() {
+			defer p.encoding.Store(false)
+			m.publisher.Add(draft.Encode(publish.Buffer()))
+		}()
+	} else {
+		m.publisher.Add(draft.Encode(publish.Buffer()))
+	}
 
 	p.due, _ = p.room.Due(now)
 	p.catchingUp = p.catchingUp && lag > courtesy
@@ -77,5 +87,5 @@ func (m *mixer) cut(p *post) {
 	for _, stream := range report.Stuck {
 		p.taps.requestKeyframe(stream)
 	}
-	m.metrics.count(part, lag, report)
+	m.metrics.count(draft.Part, lag, report)
 }

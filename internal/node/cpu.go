@@ -13,12 +13,12 @@ const cpuWindow = time.Second
 
 // withCPU adds to each of a role's beats how many cores the process may use, and
 // how many it has kept busy lately.
-func withCPU(report func() ledger.Beat) func() ledger.Beat {
+func (n *Node) withCPU(report func() ledger.Beat) func() ledger.Beat {
 	set := coreSet()
-	since, used, busy := time.Now(), cpuTime(), 0.0
+	since, used, busy := time.Now(), n.cpuTime(), 0.0
 	return func() ledger.Beat {
 		if elapsed := time.Since(since); elapsed >= cpuWindow {
-			now := cpuTime()
+			now := n.cpuTime()
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		beat := report()
@@ -29,8 +29,11 @@ func withCPU(report func() ledger.Beat) func() ledger.Beat {
 	}
 }
 
-func cpuTime() time.Duration {
+func (n *Node) cpuTime() (used time.Duration) {
+	if n.ChildCPU != nil {
+		used = n.ChildCPU()
+	}
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return used + time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
 }

@@ -41,6 +41,9 @@ type Node struct {
 	Mirror  *ledger.Mirror // has its first snapshot by the time the role starts
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	// ChildCPU may be set before Announce, by a role whose child processes work for
+	// it. It returns their CPU time so far.
+	ChildCPU func() time.Duration
 
 	public    *http.Server   // of a control node or an edge
 	member    *member.Member // of the ledger, if this node has one
@@ -183,7 +186,7 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 		if err == nil {
 			n.Run = registered.Run
 			n.announced.Store(true)
-			go ledger.KeepBeating(ctx, n.Ledger, registered, withCPU(report))
+			go ledger.KeepBeating(ctx, n.Ledger, registered, n.withCPU(report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
 			return nil

@@ -83,8 +83,8 @@ func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
 
 type audioDecoder struct{}
 
-func (audioDecoder) Decode(payload []byte) (media.Sound, error) {
-	if len(payload) == 0 || len(payload) > longestPacket {
+func (audioDecoder) Decode(payload []byte, opus bool) (media.Sound, error) {
+	if opus || len(payload) == 0 || len(payload) > longestPacket {
 		return media.Sound{}, fmt.Errorf("%d bytes are no G.711 packet", len(payload))
 	}
 	stamp, _ := ReadSound(payload)

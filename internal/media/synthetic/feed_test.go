@@ -61,7 +61,7 @@ func (s *studio) talk(t testing.TB, seat int, part feed.Part) (spans []media.Spa
 	first, size := int(firstSample(s.profile, s.profile.FirstFrame(part))), PacketSamples(s.profile)
 	for at, end := first, first+samplesIn(s.profile, part); at < end; at += spans[len(spans)-1].Len {
 		payload := NewMicrophone(s.profile, uint32(seat+1)).Capture(nil, uint32(at/size), int64(at/size))
-		sound, err := s.engine.NewAudioDecoder().Decode(payload)
+		sound, err := s.engine.NewAudioDecoder().Decode(payload, false)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -224,7 +224,7 @@ func FuzzDecoders(f *testing.F) {
 		if p, err := engine.NewVideoDecoder().Decode([][]byte{payload}); err == nil {
 			c.Frames[0] = []media.Tile{{Picture: p}}
 		}
-		if s, err := engine.NewAudioDecoder().Decode(payload); err == nil {
+		if s, err := engine.NewAudioDecoder().Decode(payload, false); err == nil {
 			c.Spans = []media.Span{{Sound: s, Len: len(s.PCM)}}
 		}
 		engine.NewEncoder().Encode(nil, &c)

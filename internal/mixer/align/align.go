@@ -37,9 +37,10 @@ type Aligner struct {
 	profile feed.Profile
 	engine  media.Engine
 
-	speakers []*speaker
-	spells   [room.MaxSeats]spell
-	cursors  [room.MaxSeats]cursor
+	spotlight room.Speaker
+	speakers  []*speaker
+	spells    [room.MaxSeats]spell
+	cursors   [room.MaxSeats]cursor
 
 	composition media.Composition
 	report      Report
@@ -71,6 +72,7 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 // Seat takes the room's seats, which were learned just now. Whoever is off air
 // is in no part composed from here on, whatever time that part covers.
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
+	a.spotlight = seats.Spotlight
 	for i, seat := range seats.Seat {
 		if !seat.Live() {
 			a.spells[i] = spell{}
@@ -126,7 +128,7 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		}
 		s := a.speaker(spell.speaker)
 		s.decode(g, &a.report)
-		s.show(c, seat, cur, g)
+		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight}, cur, g)
 		s.play(c, seat, cur, g)
 	}
 	return c

@@ -69,7 +69,7 @@ func (c *codec) Decode(payloads [][]byte) (media.Picture, error) {
 
 type ear struct{}
 
-func (ear) Decode(payload []byte) (media.Sound, error) {
+func (ear) Decode(payload []byte, _ bool) (media.Sound, error) {
 	if len(payload) < 16 {
 		return media.Sound{}, errors.New("not a packet")
 	}

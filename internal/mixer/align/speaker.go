@@ -108,7 +108,7 @@ func (s *speaker) decode(g *grid, report *Report) {
 // show gives each frame the earliest picture within its window that the feed has
 // not had. The windows overlap, so a picture that just misses one frame takes the
 // next, and those behind it queue up after it rather than push it out.
-func (s *speaker) show(c *media.Composition, seat int, cur *cursor, g *grid) {
+func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *grid) {
 	var image media.Picture
 	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture) }); cur.showing && i >= 0 {
 		image, s.pictures[i].shown = s.pictures[i].image, true
@@ -123,7 +123,8 @@ func (s *speaker) show(c *media.Composition, seat int, cur *cursor, g *grid) {
 			}
 		}
 		if image != nil {
-			c.Frames[i] = append(c.Frames[i], media.Tile{Seat: seat, Picture: image, Held: held})
+			tile.Picture, tile.Held = image, held
+			c.Frames[i] = append(c.Frames[i], tile)
 		}
 	}
 	cur.showing = image != nil

@@ -106,7 +106,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 		if len(p.Payload) == 0 || p.Capture < g.at.Add(-stale) {
 			continue
 		}
-		if decoded, err := s.ear.Decode(p.Payload); err != nil {
+		if decoded, err := s.ear.Decode(p.Payload, p.Opus); err != nil {
 			report.Undecodable++
 		} else {
 			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})

@@ -1,0 +1,124 @@
+package real
+
+import (
+	"bytes"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/real/job"
+)
+
+const (
+	// tries is how many codecs a part may wear out before it is shown as a slate.
+	tries = 2
+	// A camera that brings a codec down is shut out for firstBan, and twice as long
+	// each time after, so that a hostile one costs its room less and less.
+	firstBan = 4 * feed.PartsPerSegment
+)
+
+// An encoder writes one feed. It starts a codec when it has none.
+type encoder struct {
+	*engine
+	codec *codec
+	// decoded is the last picture that the codec has of each camera on stage.
+	decoded map[*camera]*picture
+	sound   soundTrack
+}
+
+func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
+	first := e.profile.FirstFrame(c.Part)
+	audio := media.Run{Track: media.AudioTrack, Start: media.FirstSample(e.profile, sampleRate, first)}
+	samples := media.FirstSample(e.profile, sampleRate, uint64(len(c.Frames)))
+	body, blocks := e.sound.encode(mix(c.Spans, int(samples)))
+	audio.Samples = blocks
+
+	ticks := uint32(videoClockRate / e.profile.FrameRate())
+	video := media.Run{Track: media.VideoTrack, Start: first * uint64(ticks)}
+	for i, frame := range e.film(c) {
+		data, ok := sized(frame.Data)
+		if !ok {
+			frame = e.slates[(first+uint64(i))%2]
+			data, _ = sized(frame.Data)
+		}
+		body = append(body, data...)
+		video.Samples = append(video.Samples, media.Sample{Ticks: ticks, Size: uint32(len(data)), Key: frame.Key})
+	}
+	return append(media.AppendFragmentHeader(dst, uint32(c.Part)+1, audio, video), body...)
+}
+
+// sized turns a frame from Annex B into the form that MP4 has.
+func sized(frame []byte) ([]byte, bool) {
+	var units h264.AnnexB
+	if units.Unmarshal(bytes.Clone(frame)) != nil {
+		return nil, false
+	}
+	data, err := h264.AVCC(units).Marshal()
+	return data, err == nil
+}
+
+// film returns the part's frames, which are empty if no codec would make them.
+func (e *encoder) film(c *media.Composition) []job.Frame {
+	for range tries {
+		frames, err := e.try(c)
+		if err == nil {
+			return frames
+		}
+		slog.Warn("a room's codec failed", "part", c.Part, "err", err)
+		e.codec = nil
+	}
+	return make([]job.Frame, len(c.Frames))
+}
+
+func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
+	if e.codec == nil {
+		if e.codec, err = startCodec(e.program); err != nil {
+			return nil, err
+		}
+		e.decoded = nil // and a codec opens with a keyframe
+	}
+	j := job.Job{Format: formatOf(e.profile)}
+	cast := map[uint64]*camera{}
+	for i, tiles := range c.Frames {
+		scene := e.stage(c, tiles)
+		scene.Key = scene.Key || i == 0 && c.Part.Index() == 0
+		j.Scenes = append(j.Scenes, scene)
+		for cam := range maps.Keys(e.decoded) {
+			cast[cam.id] = cam
+		}
+	}
+	frames, outcome, err := e.codec.run(j)
+	for _, id := range outcome.refused {
+		if cam := cast[id]; cam != nil {
+			cam.broken.Store(true)
+		}
+	}
+	if cam := cast[outcome.culprit]; err != nil && cam != nil {
+		cam.backAt.Store(uint64(c.Part) + firstBan<<min(cam.crashes.Add(1)-1, 16))
+	}
+	return frames, err
+}
+
+// stage lays out one frame, and notes what the codec will have decoded after it.
+func (e *encoder) stage(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
+	spotlight := slices.IndexFunc(tiles, func(t media.Tile) bool { return t.Spotlit })
+	places := layout(formatOf(e.profile), len(tiles), spotlight)
+	decoded := map[*camera]*picture{}
+	for i, tile := range tiles {
+		p := tile.Picture.(*picture)
+		if uint64(c.Part) >= p.camera.backAt.Load() {
+			scene.Tiles = append(scene.Tiles, job.Tile{Camera: p.camera.id, Frames: p.since(e.decoded[p.camera]), Place: places[i]})
+			decoded[p.camera] = p
+		}
+	}
+	// A delta frame would leave a ghost of whoever has gone.
+	for cam := range e.decoded {
+		scene.Key = scene.Key || decoded[cam] == nil
+	}
+	e.decoded = decoded
+	return scene
+}

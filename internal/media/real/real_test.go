@@ -1,0 +1,287 @@
+package real
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"fmt"
+	"image"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/pion/opus"
+	"github.com/pion/rtp/codecs"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const profile = feed.Standard
+
+var buildCodec func() (string, error)
+
+func TestMain(m *testing.M) {
+	dir, _ := os.MkdirTemp("", "kitecodec")
+	defer os.RemoveAll(dir)
+	buildCodec = sync.OnceValues(func() (string, error) {
+		return filepath.Join(dir, "kitecodec"), exec.Command("go", "build", "-o", dir, "../../../cmd/kitecodec").Run()
+	})
+	m.Run()
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func ffmpeg(t testing.TB, stdin []byte, args ...string) []byte {
+	t.Helper()
+	var complaints bytes.Buffer
+	cmd := exec.Command("ffmpeg", slices.Concat([]string{"-v", "error", "-xerror"}, args, []string{"-"})...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(stdin), &complaints
+	out, err := cmd.Output()
+	if err != nil || complaints.Len() > 0 {
+		t.Fatalf("ffmpeg %q: %v\n%s", args, err, &complaints)
+	}
+	return out
+}
+
+// film has x264 encode one of ffmpeg's sources, and returns each frame's RTP payloads.
+func film(t testing.TB, source string, frames int) (film [][][]byte) {
+	stream := ffmpeg(t, nil, "-f", "lavfi", "-i", source, "-r", "15", "-frames", fmt.Sprint(frames), "-pix_fmt", "yuv420p",
+		"-c:v", "libx264", "-profile:v", "baseline", "-b:v", "600k", "-x264-params", "aud=1:keyint=30:scenecut=0", "-f", "h264")
+	for _, frame := range bytes.Split(stream, []byte{0, 0, 0, 1, byte(h264.NALUTypeAccessUnitDelimiter)})[1:] {
+		film = append(film, new(codecs.H264Payloader).Payload(1200, frame[1:]))
+	}
+	return film
+}
+
+// A show runs some cameras through an engine, a part at a time.
+type show struct {
+	media.Engine
+	encoder   *encoder
+	films     [][][][]byte
+	decoders  []media.VideoDecoder
+	pictures  []media.Picture
+	spotlight int
+	next      feed.Part
+	feed      []byte
+}
+
+func newShow(t testing.TB, films ...[][][]byte) *show {
+	s := &show{Engine: must(NewEngine(profile, must(buildCodec()))), films: films, spotlight: -1}
+	s.encoder, s.feed, s.pictures = s.NewEncoder().(*encoder), slices.Clone(s.Init()), make([]media.Picture, len(films))
+	for range films {
+		s.decoders = append(s.decoders, s.NewVideoDecoder())
+	}
+	return s
+}
+
+func (s *show) run(parts int, spans ...media.Span) {
+	for ; parts > 0; parts, s.next = parts-1, s.next+1 {
+		c := media.Composition{Part: s.next, Spans: spans}
+		for n := profile.FirstFrame(s.next); n < profile.FirstFrame(s.next+1); n++ {
+			var tiles []media.Tile
+			for seat, film := range s.films {
+				if p, err := s.decoders[seat].Decode(film[int(n)%len(film)]); err == nil {
+					s.pictures[seat] = p
+				}
+				if s.pictures[seat] != nil {
+					tiles = append(tiles, media.Tile{Seat: seat, Picture: s.pictures[seat], Spotlit: seat == s.spotlight})
+				}
+			}
+			c.Frames = append(c.Frames, tiles)
+		}
+		s.feed = s.encoder.Encode(s.feed, &c)
+	}
+}
+
+// colours has ffmpeg decode the feed, and names the colours in the middle row of
+// each frame, at a quarter and at three quarters of its width.
+func (s *show) colours(t *testing.T) (frames []string) {
+	pixels := ffmpeg(t, s.feed, "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
+	for frame := range slices.Chunk(pixels, 16*2*3) {
+		name := func(x int) string {
+			rgb := frame[3*x:][:3]
+			if slices.Max(rgb) < 100 {
+				return "-"
+			}
+			return string("RGB"[slices.Index(rgb, slices.Max(rgb))])
+		}
+		frames = append(frames, name(4)+name(12))
+	}
+	if want := int(profile.FirstFrame(s.next)); len(frames) != want {
+		t.Fatalf("the feed has %d frames, not %d", len(frames), want)
+	}
+	return frames
+}
+
+func expectRuns(t *testing.T, frames []string, want ...string) {
+	t.Helper()
+	if got := slices.Compact(slices.Clone(frames)); !slices.Equal(got, want) {
+		t.Errorf("the feed shows %q, not %q", got, want)
+	}
+}
+
+func redAndBlue(t *testing.T) *show {
+	return newShow(t, film(t, "color=red:640x360", 30), film(t, "color=blue:360x640", 30))
+}
+
+func TestCamerasAreComposedAsAskedAndTheSoundIsExact(t *testing.T) {
+	s := redAndBlue(t)
+	sound := media.Sound{PCM: []int16{1, -2, 30000}}
+	s.run(1, media.Span{Sound: sound, Len: 3}, media.Span{Sound: sound, From: 2, Len: 1, Offset: 2})
+	s.spotlight = 0
+	s.run(2)
+	s.encoder = s.NewEncoder().(*encoder) // another mixer, in mid-segment
+	s.films = s.films[:1]
+	s.run(1)
+	s.films = nil
+	s.run(2)
+	expectRuns(t, s.colours(t), "RB", "RR", "--")
+
+	want := make([]int16, 3*sampleRate)
+	copy(want, []int16{1, -2, math.MaxInt16})
+	if got := ffmpeg(t, s.feed, "-i", "-", "-f", "s16le"); !bytes.Equal(got, must(binary.Append(nil, binary.LittleEndian, want))) {
+		t.Errorf("the feed has %d samples, and opens with %x", len(got)/2, got[:8])
+	}
+}
+
+func TestACodecThatDiesOrHangsCostsNoFrame(t *testing.T) {
+	s := redAndBlue(t)
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP, syscall.SIGSEGV} {
+		s.run(1)
+		_ = s.encoder.codec.cmd.Process.Signal(signal)
+	}
+	s.run(1)
+	expectRuns(t, s.colours(t), "RB")
+}
+
+// crashAt passes a codec's replies on until it names a camera, which is what a
+// crash in that camera's frame looks like.
+func crashAt(replies *gob.Decoder, camera uint64) *gob.Decoder {
+	r, w := io.Pipe()
+	go func() {
+		defer w.Close()
+		for out, reply := gob.NewEncoder(w), (job.Reply{}); reply.Decoding != camera; _ = out.Encode(reply) {
+			reply = job.Reply{}
+			_ = replies.Decode(&reply)
+		}
+	}()
+	return gob.NewDecoder(r)
+}
+
+func TestACameraThatBringsTheCodecDownIsShutOutForAWhile(t *testing.T) {
+	s := redAndBlue(t)
+	s.run(2)
+	blue := s.pictures[1].(*picture).camera
+	s.encoder.codec.replies = crashAt(s.encoder.codec.replies, blue.id)
+	s.run(firstBan + 2)
+	expectRuns(t, s.colours(t), "RB", "R-", "RB")
+}
+
+func TestWithNoCodecAtAllTheFeedGoesOn(t *testing.T) {
+	s := redAndBlue(t)
+	s.run(1)
+	program := s.encoder.program
+	s.encoder.codec.stop()
+	s.encoder.program = "false"
+	s.run(2)
+	s.encoder.program = program
+	s.run(1)
+	expectRuns(t, s.colours(t), "RB", "--", "RB")
+}
+
+func TestHostileFramesSpoilOnlyTheirOwnTile(t *testing.T) {
+	hostile, random := film(t, "testsrc2=640x360", 90), rand.New(rand.NewPCG(1, 2))
+	for _, payloads := range hostile[1:] {
+		p := payloads[random.IntN(len(payloads))]
+		p[random.IntN(len(p))] ^= byte(random.Uint32())
+	}
+	s := newShow(t, film(t, "color=red:640x360", 30), hostile, film(t, "color=blue:4096x2304", 1))
+	s.run(12)
+	if frames := s.colours(t); s.pictures[2] != nil || slices.ContainsFunc(frames, func(f string) bool { return f[0] != 'R' }) {
+		t.Errorf("the feed shows %q", frames)
+	}
+}
+
+func TestBothSoundCodecsComeOutAtTheFeedsRate(t *testing.T) {
+	tone := func(rate, n int) (pcm []byte) {
+		return ffmpeg(t, nil, "-f", "lavfi", "-i", fmt.Sprintf("sine=440:r=%d", rate), "-t", "1", "-f", [...]string{"mulaw", "s16le"}[n])
+	}
+	packets, encoder := map[bool][][]byte{false: slices.Collect(slices.Chunk(tone(8000, 0), 160))}, must(opus.NewEncoder())
+	for pcm := range slices.Chunk(tone(48000, 1), 2*960) {
+		packet := make([]byte, 1200)
+		packets[true] = append(packets[true], packet[:must(encoder.Encode(pcm, packet))])
+	}
+	for isOpus, packets := range packets {
+		var m microphone
+		var pcm []int16
+		for _, packet := range packets {
+			pcm = append(pcm, must(m.Decode(packet, isOpus)).PCM...)
+		}
+		cycles := 0
+		for i := sampleRate / 2; i < len(pcm); i++ {
+			if pcm[i-1] < 0 && pcm[i] >= 0 {
+				cycles++
+			}
+		}
+		if len(pcm) != sampleRate || cycles < 219 || cycles > 221 {
+			t.Errorf("opus %v: %d samples, the second half with %d cycles", isOpus, len(pcm), cycles)
+		}
+	}
+}
+
+func TestTilesNeverOverlap(t *testing.T) {
+	f := formatOf(feed.Thin)
+	for n := range room.MaxSeats + 1 {
+		for spotlight := -1; spotlight < n; spotlight++ {
+			places := layout(f, n, spotlight)
+			for i, r := range places {
+				odd := (r.Min.X|r.Min.Y|r.Max.X|r.Max.Y)&1 != 0
+				if len(places) != n || odd || r.Empty() || !r.In(image.Rect(0, 0, f.Width, f.Height)) || slices.ContainsFunc(places[:i], r.Overlaps) {
+					t.Fatalf("%d tiles with spotlight %d: %v", n, spotlight, places)
+				}
+			}
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add([]byte{0x67, 0x42, 0xC0, 0x1F, 0xDA, 0x02, 0x80, 0xF6, 0x80}, []byte{0x65, 0x88})
+	f.Add([]byte{0xFC, 0xFF, 0xFE}, []byte{0x7C, 0x85, 0x01})
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		_, _ = newCamera().Decode([][]byte{first, second})
+		var m microphone
+		for _, packet := range [][]byte{first, second} {
+			if sound, _ := m.Decode(packet, len(first)%2 == 1); len(sound.PCM) > longestPacket {
+				t.Errorf("a packet gave %d samples", len(sound.PCM))
+			}
+		}
+	})
+}
+
+// BenchmarkSixCameras reports the cores that the video of one room takes.
+func BenchmarkSixCameras(b *testing.B) {
+	s := newShow(b, slices.Repeat([][][][]byte{film(b, "testsrc2=640x360", 150)}, 6)...)
+	before := CPUTime()
+	for b.Loop() {
+		s.feed = s.feed[:0]
+		s.run(feed.PartsPerSegment)
+	}
+	b.ReportMetric((CPUTime()-before).Seconds()/float64(b.N), "cores/room")
+	b.ReportMetric(float64(len(s.feed))*8/1000, "kbit/s")
+}
