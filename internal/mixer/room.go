@@ -175,7 +175,7 @@ func (r *Room) jump(now clock.Time) {
 		skip -= feed.SegmentDuration
 	}
 	t.origin = t.origin.Add(skip)
-	r.aligner.Jump(r.start(t.next))
+	r.aligner.Jump()
 }
 
 // Report returns what the room has had to say since it was last asked.

@@ -70,7 +70,7 @@ func (s *show) wait(d time.Duration) {
 		for i, camera := range s.cameras {
 			shot, payloads := camera.Capture(int64(s.filmedTo))
 			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
-			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.Stream(i + 1)}
+			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.NewStream(s.seats.Seat[i].Since, 1)}
 			for j := range 4 {
 				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Capture: s.filmedTo}
 				if j < len(payloads) {

@@ -77,7 +77,7 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 	}
 	c.seats = seats
 	for i, r := range c.relays {
-		r.core.carry(charge{room: testRoom, seats: seats.Seat, primary: i == primary, peer: relayNames[1-i]})
+		r.core.carry(c.now, charge{room: testRoom, seats: seats.Seat, primary: i == primary, peer: relayNames[1-i]})
 	}
 	return event
 }

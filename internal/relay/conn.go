@@ -161,12 +161,12 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
 
 	seat := &c.stage.seats[c.seat]
-	if !seat.Live() {
+	if !seat.onAir(now, packet.Capture) {
 		c.core().counts[countMuted]++
 		return
 	}
 	if c.stream == nil || c.stream.ended {
-		c.stream, c.opened = c.stage.open(seat, c.core().nextStream(), true), now
+		c.stream, c.opened = c.stage.open(seat, c.core().nextStream(seat.Since), true), now
 		c.stream.untimed = !c.timed
 	}
 	if seat.accept(now, c.stream, &packet, false) {

@@ -66,25 +66,25 @@ func newCore(d driver, lane uint8, seed trunk.Stream) *core {
 	}
 }
 
-func (c *core) nextStream() trunk.Stream {
+func (c *core) nextStream(since uint64) trunk.Stream {
 	c.lastStream++
-	return c.lastStream
+	return trunk.NewStream(since, uint64(c.lastStream))
 }
 
 // carry starts a room, or brings it up to date.
-func (c *core) carry(ch charge) {
+func (c *core) carry(now clock.Time, ch charge) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
 		s = &stage{core: c}
 		c.stages, c.stagesByRoom[ch.room] = append(c.stages, s), s
 	}
-	s.update(ch)
+	s.update(now, ch)
 }
 
 // drop lets a room go.
 func (c *core) drop(id room.ID) {
 	if s := c.stagesByRoom[id]; s != nil {
-		s.update(charge{room: id})
+		s.update(s.ticked, charge{room: id})
 		s.gone = true
 		delete(c.stagesByRoom, id)
 		c.stages = slices.DeleteFunc(c.stages, func(other *stage) bool { return other == s })

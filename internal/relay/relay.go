@@ -190,7 +190,7 @@ func (r *relay) update(id room.ID) *loop {
 		p.loop.rooms++
 		r.rooms[id] = p
 	}
-	p.loop.post(func(clock.Time) { p.loop.core.carry(ch) })
+	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		p.expires = min(p.expires, r.node.Clock.Now().Add(roomLinger))
 		return nil

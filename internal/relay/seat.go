@@ -13,6 +13,8 @@ const (
 	// maxStreams allows a seat one stream from each relay, and the remains of those
 	// they replaced. Past it the oldest ends.
 	maxStreams = 4
+	// captureError is how far a capture time may be off, on a good link.
+	captureError = 20 * time.Millisecond
 	// replayedSound is the age up to which replayed sound is still worth hearing.
 	replayedSound = 200 * time.Millisecond
 )
@@ -25,6 +27,7 @@ type seat struct {
 	conn    *conn // the one that has keys
 	pending *conn // the one that is being set up, and will replace it
 	streams []*stream
+	spellAt clock.Time // when we learned of the spell
 
 	picture *stream    // the one with the latest whole keyframe
 	sound   *stream    // the one with the latest sound
@@ -35,6 +38,13 @@ type seat struct {
 type sound struct {
 	from *stream
 	seq  int64
+}
+
+// onAir reports whether something was captured within the seat's spell. What was
+// said while muted may still be on its way at an unmute.
+func (s *seat) onAir(now, capture clock.Time) bool {
+	s.spellAt = min(s.spellAt, now) // in case the clock has stepped back
+	return s.Live() && capture >= s.spellAt.Add(captureError)
 }
 
 // accept takes a packet of one of the seat's streams, and reports whether

@@ -53,7 +53,7 @@ type stage struct {
 
 // update applies the ledger's word. All that is held of a speaker ends with
 // their spell on air, whatever they go on sending.
-func (s *stage) update(to charge) {
+func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
 		s.unlink()
 	}
@@ -66,6 +66,7 @@ func (s *stage) update(to charge) {
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
+			seat.spellAt = now
 		}
 		if !next.Live() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send

@@ -18,9 +18,24 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A Stream names what a speaker sends over one connection. Its sound and its
-// picture each have their own numbering, which means nothing in another stream.
+// A Stream names what a speaker sends over one connection, during one spell on
+// air. Its sound and its picture each have their own numbering, which means
+// nothing in another stream.
 type Stream uint64
+
+// serialBits leaves a Stream enough of its spell to tell it from any recent one.
+const serialBits = 44
+
+// NewStream names a stream of the spell that began at a version of the seats.
+// The serial tells it from the spell's other streams.
+func NewStream(since, serial uint64) Stream {
+	return Stream(since<<serialBits | serial%(1<<serialBits))
+}
+
+// Within reports whether the stream belongs to the spell that began at since. A
+// relay that has missed a mute goes on with the old spell's stream, and this
+// keeps that out of the next spell, whatever any clock says.
+func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(s)) }
 
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {

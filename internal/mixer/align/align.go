@@ -26,6 +26,9 @@ const (
 	// goes on air. What was captured while muted must stay out, even if its capture
 	// time is a little off.
 	entryMargin = 100 * time.Millisecond
+	// longestEntry is more than a feed is ever behind. A spell that seems to begin
+	// further ahead of it was timed by a clock that was wrong.
+	longestEntry = 5 * time.Second
 	// memory is how long a stream is kept after its last packet. A relay's replay
 	// reaches back less far, so it cannot bring a forgotten one back.
 	memory = 15 * time.Second
@@ -126,6 +129,7 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		if spell.since == 0 {
 			continue
 		}
+		cur.from = min(cur.from, at.Add(longestEntry))
 		s := a.speaker(spell.speaker)
 		s.decode(g, &a.report)
 		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight}, cur, g)

@@ -43,11 +43,17 @@ func (c *cursor) admits(last, p place) bool {
 	if p.stream == last.stream && last.capture != 0 {
 		return p.seq > last.seq
 	}
-	return p.capture >= max(c.from, last.capture.Add(streamGuard))
+	return p.stream.Within(c.since) && p.capture >= c.from && (p.capture >= last.capture.Add(streamGuard) || p.outOfAge(last))
 }
 
+// outOfAge reports whether p seems older than last by more than any replay can
+// be. Then the room clock has gone back, and p is really the later.
+func (p place) outOfAge(last place) bool { return last.capture.Sub(p.capture) > memory }
+
 func (p *place) advance(to place) {
-	to.capture = max(to.capture, p.capture)
+	if !to.outOfAge(*p) {
+		to.capture = max(to.capture, p.capture)
+	}
 	*p = to
 }
 
@@ -110,14 +116,10 @@ func (a *Aligner) Rewind(cursors []byte) {
 	}
 }
 
-// Jump says that the next part does not start where the last one ended. If the
-// room clock has gone back, what we know of times means nothing any more.
-func (a *Aligner) Jump(to clock.Time) {
+// Jump says that the next part does not start where the last one ended. The
+// cursors keep their places: it may be only our own clock that was wrong.
+func (a *Aligner) Jump() {
 	for i := range a.cursors {
-		c := &a.cursors[i]
-		c.soundEnd = 0
-		if max(c.from, c.picture.capture, c.sound.capture) > to.Add(memory) {
-			*c = cursor{}
-		}
+		a.cursors[i].soundEnd = 0
 	}
 }

@@ -150,7 +150,7 @@ func (r *rig) runTo(end time.Duration) {
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
 		for _, stream := range report.Stuck {
-			r.guests[stream%room.MaxSeats].wantsKey = true
+			r.guests[uint32(stream)%room.MaxSeats].wantsKey = true
 			r.keyframes++
 		}
 	}
@@ -201,7 +201,7 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 		t.Key, g.wantsKey = g.wantsKey || g.sent[kind]%int64(2*r.profile.FrameRate()) == 0, false
 	}
 	for i := range int(kind) + 1 {
-		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.Stream(seat), arrives: at + 40*ms, copies: 1}
+		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
 		s.Packet = trunk.Packet{
 			Video: video, Key: t.Key && i == 0, Marker: i == 1, Capture: origin.Add(at), Payload: t.encode(),
 			Seq: 1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*packetSamples,

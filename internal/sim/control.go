@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// planInterval is longer than the real one, which only makes takeovers a little later.
+const planInterval = 50 * time.Millisecond
+
+// A controlNode drives the real desk and the real planner.
+type controlNode struct {
+	waiting []ticket
+	serving bool
+	desk    *control.Desk
+}
+
+type ticket struct {
+	request *control.Request
+	reply   func()
+}
+
+func (c *cell) bootControl(p *process) {
+	delete(c.desks, p.host)
+	account := control.NewCell(c.mirror(p), control.Config{NodeRooms: c.nodeRooms})
+	c.announce(p, func() ledger.Beat { return ledger.Beat{} }, func(self ledger.Node) {
+		c.desks[p.host] = &controlNode{desk: control.NewDesk(account)}
+		c.etcd.watch(p, ledger.BeatsPrefix, func(u ledger.Update) {
+			for _, e := range u.Events {
+				account.Hear(p.clock(), strings.TrimPrefix(e.Key, ledger.BeatsPrefix), c.beats.decode(e.Entry), e.Rev)
+			}
+		})
+		p.spawn(func(t *task) {
+			for planner := control.NewPlanner(account, self.Name); ; t.sleep(planInterval) {
+				deeds, _ := planner.Step(ctx, c.kv(t), p.clock())
+				for _, d := range deeds {
+					c.note("%s: %s is %s", self.Name, d.Subject, d.Kind)
+				}
+			}
+		})
+	})
+}
+
+// submit hands a request to a control node's desk, which calls reply once it is answered.
+func (c *cell) submit(h *host, r *control.Request, reply func()) {
+	n := c.desks[h]
+	if n == nil {
+		return
+	}
+	if n.waiting = append(n.waiting, ticket{r, reply}); !n.serving {
+		n.serving = true
+		h.process.spawn(func(t *task) { n.serve(t, c.kv(t)) })
+	}
+}
+
+func (n *controlNode) serve(t *task, kv ledger.KV) {
+	for len(n.waiting) > 0 {
+		var batch []*control.Request
+		for _, w := range n.waiting[:min(len(n.waiting), ledger.RoomsPerTxn)] {
+			batch = append(batch, w.request)
+		}
+		_ = n.desk.Round(ctx, kv, t.clock(), batch) // What is not answered goes into the next round.
+		n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool {
+			if w.request.Answered {
+				w.reply()
+			}
+			return w.request.Answered
+		})
+	}
+	n.serving = false
+}
+
+// beatCache decodes each value of a beat once. Beats are most of a run's
+// traffic, and nearly all of them repeat the last.
+type beatCache map[string]ledger.Beat
+
+func (b beatCache) decode(e ledger.Entry) ledger.Beat {
+	beat, ok := b[string(e.Value)]
+	if !ok {
+		beat = must(ledger.Decode[ledger.Beat](e))
+		b[string(e.Value)] = beat
+	}
+	return beat
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
+)
+
+const (
+	sampleRate   = 8000
+	soundLength  = 60 * time.Millisecond
+	soundSamples = 480
+	indexSize    = 4
+)
+
+// A frame is one picture or one packet of sound, and the truth about it.
+type frame struct {
+	speaker  *speaker
+	kind     media.Kind
+	number   int
+	captured clock.Time
+	key      bool
+	mixed    bool // It is in a part that was committed.
+}
+
+// A cut is what a mixer put in one part, and the truth about that.
+type cut struct {
+	media.Composition
+	encoder *encoder
+	// follows is the part that its first frame depends on, or nil for a keyframe.
+	follows *cut
+}
+
+func index(i int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(i)) }
+
+func lookUp[T any](table []T, index []byte) T { return table[binary.LittleEndian.Uint32(index)] }
+
+// engine is a codec that costs nothing: a payload names a frame, and a part names
+// a cut. One serves one mixer's hold on one room.
+type engine struct {
+	show  *show
+	epoch uint64
+}
+
+func (engine) Init() []byte                          { return []byte("init") }
+func (engine) SampleRate() int                       { return sampleRate }
+func (e engine) NewAudioDecoder() media.AudioDecoder { return audioDecoder(e) }
+func (e engine) NewVideoDecoder() media.VideoDecoder { return &videoDecoder{engine: e} }
+func (e engine) NewEncoder() media.Encoder           { return &encoder{engine: e} }
+
+type audioDecoder engine
+
+var silence [soundSamples]int16
+
+func (d audioDecoder) Decode(payload []byte, _ bool) (media.Sound, error) {
+	return media.Sound{PCM: silence[:], Origin: lookUp(d.show.cell.frames, payload)}, nil
+}
+
+type videoDecoder struct {
+	engine
+	last *frame
+}
+
+func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
+	c := d.show.cell
+	f := lookUp(c.frames, payloads[0])
+	if len(payloads) != 2 || !f.key && (d.last == nil || d.last.number != f.number-1) {
+		c.breach(Content, "room %s: speaker %d's picture %d was decoded without all that it needs", d.show.id, f.speaker.id, f.number)
+		return nil, errors.New("the chain is broken")
+	}
+	d.last = f
+	return f, nil
+}
+
+type encoder struct {
+	engine
+	last *cut
+}
+
+func (e *encoder) Encode(dst []byte, composition *media.Composition) []byte {
+	k := &cut{Composition: media.Composition{Part: composition.Part, At: composition.At, Spans: slices.Clone(composition.Spans)}, encoder: e}
+	for _, tiles := range composition.Frames {
+		k.Frames = append(k.Frames, slices.Clone(tiles))
+	}
+	if k.Part.Index() > 0 {
+		k.follows = e.last
+	}
+	c := e.show.cell
+	e.last, c.cuts = k, append(c.cuts, k)
+	return append(dst, index(len(c.cuts)-1)...)
+}

@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// furthestMix is how far from its capture time a frame may be mixed.
+	furthestMix = 300 * time.Millisecond
+	// At the end, each feed must have reached mostBehind of the present, and hold
+	// every frame of the wholeFor before that.
+	mostBehind = 1500 * time.Millisecond
+	wholeFor   = time.Second
+	// moveCosts is what a speaker may lose by moving to another relay.
+	moveCosts = 400 * time.Millisecond
+)
+
+// A savedPart is a part that was announced.
+type savedPart struct {
+	ref feed.Ref
+	*cut
+}
+
+// A track is the last that a feed has had of one speaker.
+type track [media.Kinds]*frame
+
+// witnessHead checks a commit or a claim.
+func (s *show) witnessHead(h feed.Head) {
+	c, old := s.cell, s.head
+	s.head = h
+	switch {
+	case h.Epoch < old.Epoch:
+		c.breach(Ownership, "room %s: epoch %d has written after epoch %d", s.id, h.Epoch, old.Epoch)
+	case h.Epoch > old.Epoch && old.Epoch > 0:
+		c.result.Takeovers++
+	}
+	if h.Next < old.Next || old.Ended && (!h.Ended || h.Next > old.Next) || h.Ended && h.Next.Index() != 0 {
+		c.breach(Numbers, "room %s: its head went from part %d (ended: %v) to %d (%v)", s.id, old.Next, old.Ended, h.Next, h.Ended)
+	}
+	for _, ref := range append([]feed.Ref{h.Init}, h.Index...) {
+		if _, err := c.read(ref); h.Next > 0 && err != nil {
+			c.breach(Saved, "room %s: its head points at what is not durable: %v", s.id, err)
+		}
+	}
+	first := h.Next - feed.Part(len(h.Recent))
+	for i, ref := range h.Recent {
+		if n := int(first) + i; n == len(s.parts) {
+			s.announce(ref)
+		} else if n > len(s.parts) || ref != s.parts[n].ref {
+			c.breach(Saved, "room %s: part %d has changed, or follows a gap", s.id, n)
+		}
+	}
+}
+
+// announce checks the feed's next part.
+func (s *show) announce(ref feed.Ref) {
+	c, n := s.cell, feed.Part(len(s.parts))
+	data, err := c.read(ref)
+	if err != nil {
+		c.breach(Saved, "room %s: part %d is announced, but %v", s.id, n, err)
+		return
+	}
+	k := lookUp(c.cuts, data)
+	c.note("%s: part %d is announced by epoch %d, from pack %s, for %.3f", s.id, n, k.encoder.epoch, ref.Pack, k.At.Sub(dawn).Seconds())
+	c.result.Parts++
+	if k.encoder.show != s || k.Part != n || k.At != s.head.CapturedAt(n) {
+		c.breach(Numbers, "room %s: part %d was cut as part %d of %s, for %v", s.id, n, k.Part, k.encoder.show.id, k.At.Sub(dawn))
+	}
+	if k.encoder.epoch != s.head.Epoch {
+		c.breach(Ownership, "room %s: epoch %d's part %d is in the head of epoch %d", s.id, k.encoder.epoch, n, s.head.Epoch)
+	}
+	if k.follows != nil && k.follows != s.parts[n-1].cut {
+		c.breach(Content, "room %s: part %d cannot be decoded after the part before it", s.id, n)
+	}
+	if n > 0 && (k.At.Sub(s.parts[n-1].At)-c.profile.Duration(n-1)).Abs() > time.Millisecond {
+		c.result.Jumps++
+	}
+	s.parts = append(s.parts, savedPart{ref, k})
+
+	for i, tiles := range k.Frames {
+		for _, t := range tiles {
+			s.mix(t.Picture.(*frame), t.Seat, k.At.Add(c.profile.FrameTime(uint64(i))), t.Held)
+		}
+	}
+	for _, span := range k.Spans {
+		f := span.Sound.Origin.(*frame)
+		at := k.At.Add(time.Duration(span.Offset-span.From) * time.Second / sampleRate)
+		s.mix(f, span.Seat, at, f.mixed && span.From > 0)
+	}
+}
+
+// mix checks one frame's place in the feed. A picture that is held, or the rest
+// of a sound, goes on from the frame or the part before.
+func (s *show) mix(f *frame, seat int, at clock.Time, goesOn bool) {
+	c, who := s.cell, f.speaker.id
+	if s.tracks[f.speaker] == nil {
+		s.tracks[f.speaker] = new(track)
+	}
+	last := &s.tracks[f.speaker][f.kind]
+	switch {
+	case goesOn && f != *last:
+		c.breach(Content, "room %s: speaker %d's %s %d goes on, but was not the last", s.id, who, f.kind, f.number)
+	case !goesOn && *last != nil && f.number <= (*last).number:
+		c.breach(Content, "room %s: speaker %d's %s %d follows %d", s.id, who, f.kind, f.number, (*last).number)
+	case !goesOn && at.Sub(f.captured).Abs() > furthestMix:
+		c.breach(Content, "room %s: speaker %d's %s %d is mixed %v from its capture", s.id, who, f.kind, f.number, at.Sub(f.captured))
+	}
+	*last, f.mixed = f, true
+
+	// This is stricter than the promise, which counts from the acknowledgement.
+	if now := s.seats().Seat[seat]; now.Speaker != who || !now.Live() {
+		c.breach(Absent, "room %s: speaker %d is off air at version %d, and in part %d", s.id, who, s.seats().Version, len(s.parts)-1)
+	} else if onAir := s.versions[now.Since].at; f.captured < onAir {
+		c.breach(Absent, "room %s: speaker %d's %s %d was captured %v before they went on air", s.id, who, f.kind, f.number, onAir.Sub(f.captured))
+	}
+}
+
+// checkSaved reads the whole feed back through its index.
+func (s *show) checkSaved() {
+	c := s.cell
+	for n, part := range s.parts {
+		ref, err := feed.Locate(&s.head, feed.Part(n), c.read)
+		if err == nil {
+			_, err = c.read(ref)
+		}
+		if err != nil || ref != part.ref {
+			c.breach(Saved, "room %s: part %d is lost or changed: %v", s.id, n, err)
+		}
+	}
+}
+
+// checkProgress checks that the feed has ended with its room, or is live and whole.
+func (s *show) checkProgress() {
+	c, seats := s.cell, s.seats()
+	if seats.Ended {
+		if !s.head.Ended {
+			c.breach(Progress, "room %s has ended, and its feed has not", s.id)
+		}
+		return
+	}
+	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > mostBehind {
+		c.breach(Progress, "room %s: its feed is not live", s.id)
+		return
+	}
+	if s.placement.Standby.Vacant() {
+		c.breach(Progress, "room %s has no standby", s.id)
+	}
+	until := c.now.Add(-mostBehind - furthestMix)
+	for _, sp := range s.speakers {
+		if !slices.ContainsFunc(seats.Seat[:], func(seat room.Seat) bool { return seat.Live() && seat.Speaker == sp.id }) {
+			continue
+		}
+		for _, f := range slices.Concat(sp.sent[:]...) {
+			if !f.mixed && f.captured < until && until.Sub(f.captured) < wholeFor && f.captured.Sub(sp.moved) > moveCosts {
+				c.breach(Progress, "room %s: speaker %d's %s %d, of %v, is not in the feed", s.id, sp.id, f.kind, f.number, f.captured.Sub(dawn))
+			}
+		}
+	}
+}

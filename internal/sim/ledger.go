@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+)
+
+// etcd is the ledger as one more host. Pausing it is an election: what was sent
+// meanwhile is applied afterwards, when its sender may have given up.
+type etcd struct {
+	*host
+	*memory.Ledger
+	rev     int64
+	watches []*watch
+	// witness sees each write at the instant that it takes effect.
+	witness func(ledger.Update)
+}
+
+// ledgerTimeout is about when the real client turns from a silent member.
+const ledgerTimeout = 300 * time.Millisecond
+
+var errNoAnswer = errors.New("no answer came")
+
+// remote is the ledger as one task reaches it.
+type remote struct {
+	task *task
+	cell *cell
+}
+
+func (r remote) Do(_ context.Context, txn ledger.Txn) (ledger.Result, error) {
+	var res ledger.Result
+	if !r.task.call(r.cell.etcd.host, ledgerTimeout, func(reply func()) {
+		res = r.cell.etcd.apply(txn)
+		reply()
+	}) {
+		r.cell.result.Unanswered++
+		return ledger.Result{}, errNoAnswer
+	}
+	return res, nil
+}
+
+func (e *etcd) apply(txn ledger.Txn) ledger.Result {
+	res := must(e.Do(ctx, txn)) // Real etcd would reject the same transactions.
+	if res.Rev > e.rev {
+		e.witness(e.Since("", e.rev))
+		e.rev = res.Rev
+		for _, w := range e.watches {
+			w.push(e)
+		}
+	}
+	return res
+}
+
+// A watch brings one process the changes under a prefix.
+type watch struct {
+	stream
+	prefix string
+	apply  func(ledger.Update)
+	rev    int64
+}
+
+func (e *etcd) watch(p *process, prefix string, apply func(ledger.Update)) {
+	w := &watch{stream: stream{from: e.process, to: p}, prefix: prefix, apply: apply}
+	e.watches = append(e.watches, w)
+	w.push(e)
+}
+
+func (w *watch) push(e *etcd) {
+	if w.to.dead {
+		return
+	}
+	u := e.Since(w.prefix, w.rev)
+	w.rev = u.Rev
+	if len(u.Events) == 0 && !u.Snapshot {
+		return
+	}
+	if w.to.world.chance(0.01) {
+		u = e.Since(w.prefix, 0) // As when the history has been compacted.
+	}
+	w.send(func() { w.apply(u) })
+}
+
+// announce registers a node and keeps it beating. It calls started with the
+// node's record, from a task of its own.
+func (c *cell) announce(p *process, report func() ledger.Beat, started func(ledger.Node)) {
+	p.spawn(func(t *task) {
+		self, err := ledger.Node{}, errNoAnswer
+		for err != nil {
+			self, err = ledger.Register(ctx, c.kv(t), ledger.Node{Name: p.host.name, Role: p.host.role, Zone: p.host.name})
+		}
+		started(self)
+		for {
+			beat := report()
+			beat.Run = self.Run
+			if _, err := c.kv(t).Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(self.Name), beat)}}); err == nil {
+				t.sleep(self.Role.BeatInterval())
+			}
+		}
+	})
+}
+
+// mirror returns a mirror that p keeps.
+func (c *cell) mirror(p *process) *ledger.Mirror {
+	m := ledger.NewMirror()
+	c.etcd.watch(p, ledger.StatePrefix, m.Apply)
+	return m
+}

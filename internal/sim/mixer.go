@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mixer"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	mixerRound = 40 * time.Millisecond
+	// relayPatience is how long a part that is due waits for a relay's ticks.
+	relayPatience = 300 * time.Millisecond
+)
+
+// A mixerNode drives the real rooms and the real publisher.
+type mixerNode struct {
+	*process
+	cell      *cell
+	self      ledger.Node
+	mirror    *ledger.Mirror
+	changes   *ledger.Subscription
+	publisher *publish.Publisher
+	posts     []*post
+}
+
+type post struct {
+	*mixer.Room
+	id        room.ID
+	placement room.Placement
+	claimed   bool
+	over      bool
+	taps      []*tap
+}
+
+func (c *cell) bootMixer(p *process) {
+	m := &mixerNode{process: p, cell: c, mirror: c.mirror(p), publisher: publish.New(c.Uint64())}
+	m.changes = m.mirror.Subscribe()
+	c.announce(p, m.report, func(self ledger.Node) {
+		m.self = self
+		p.every(mixerRound, m.round)
+	})
+}
+
+func (m *mixerNode) report() (beat ledger.Beat) {
+	for _, h := range m.cell.hosts {
+		if (h.role == ledger.Relay || h.role == ledger.Store) && (h.process.dead || !h.reaches(m.host) || !m.host.reaches(h)) {
+			beat.Unreachable = append(beat.Unreachable, h.name)
+		}
+	}
+	return beat
+}
+
+func (m *mixerNode) round() {
+	now := m.clock()
+	for _, id := range m.changes.Take().Rooms {
+		state, _ := m.mirror.Room(id)
+		m.follow(id, state)
+	}
+	for _, o := range m.publisher.Outcomes() {
+		m.hear(o)
+	}
+	for _, p := range m.posts {
+		if !p.claimed || p.over {
+			continue
+		}
+		m.retap(p)
+		for p.ripe(now) {
+			m.publisher.Add(p.Cut(now).Encode(nil))
+		}
+		for _, stream := range p.Report().Stuck {
+			for _, t := range p.taps {
+				t.requestKeyframe(stream)
+			}
+		}
+	}
+	m.publish()
+}
+
+func (p *post) ripe(now clock.Time) bool {
+	due, ok := p.Due(now)
+	behind := len(p.taps) == 0 || slices.ContainsFunc(p.taps, func(t *tap) bool { return t.upTo < due })
+	return ok && due <= now && (!behind || now.Sub(due) > relayPatience)
+}
+
+func (m *mixerNode) post(id room.ID) *post {
+	if i := slices.IndexFunc(m.posts, func(p *post) bool { return p.id == id }); i >= 0 {
+		return m.posts[i]
+	}
+	return nil
+}
+
+func (m *mixerNode) follow(id room.ID, state ledger.Room) {
+	p, appointed := m.post(id), state.Placement.Mixer
+	if p != nil && p.placement.Mixer != appointed {
+		m.retire(p)
+		m.posts, p = slices.DeleteFunc(m.posts, func(other *post) bool { return other == p }), nil
+	}
+	if !appointed.HeldBy(m.self.Name, m.self.Run) {
+		return
+	}
+	if p == nil {
+		e := engine{m.cell.shows[id], appointed.Epoch}
+		p = &post{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id}
+		m.posts = append(m.posts, p)
+		m.publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch, Profile: state.Placement.Profile}, e.Init())
+	}
+	p.placement = state.Placement
+	p.Seat(m.clock(), state.Seats, state.SeatsRev)
+}
+
+func (m *mixerNode) hear(o publish.Outcome) {
+	p := m.post(o.Room)
+	if p == nil || p.placement.Mixer.Epoch != o.Epoch {
+		return
+	}
+	if o.Kind == publish.Resume {
+		m.cell.note("%s resumes %s from part %d", m.self.Name, p.id, o.Head.Next)
+		if p.claimed {
+			m.cell.result.Refused++
+		}
+	}
+	p.claimed = true
+	p.Hear(m.clock(), o)
+	if o.Kind == publish.Deposed || o.Head.Ended {
+		m.retire(p)
+	}
+}
+
+func (m *mixerNode) retire(p *post) {
+	p.over = true
+	for _, t := range p.taps {
+		t.closed = true
+	}
+	m.publisher.Release(p.id)
+}
+
+// retap subscribes at the room's relays, and nowhere else.
+func (m *mixerNode) retap(p *post) {
+	relays := []*relay{m.cell.relays[p.placement.Relay.Run], m.cell.relays[p.placement.Standby.Run]}
+	p.taps = slices.DeleteFunc(p.taps, func(t *tap) bool {
+		t.closed = !slices.Contains(relays, t.relay)
+		return t.closed
+	})
+	for _, r := range relays {
+		if r != nil && !slices.ContainsFunc(p.taps, func(t *tap) bool { return t.relay == r }) {
+			p.taps = append(p.taps, r.subscribe(m.process, p.id, p.Since(m.clock()), p.Receive))
+		}
+	}
+}
+
+// publish starts the jobs that are due. The next round is soon enough for the rest.
+func (m *mixerNode) publish() {
+	jobs, _ := m.publisher.Poll(m.clock())
+	for _, job := range jobs {
+		m.spawn(func(t *task) {
+			if err := job.Run(ctx, m.cell.kv(t), m.cell.bucket(t)); err != nil {
+				m.cell.note("%s: %v", m.self.Name, err)
+			}
+			m.publisher.Finish(m.clock(), job)
+			m.publish()
+		})
+	}
+}

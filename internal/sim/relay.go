@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	relayTick = 50 * time.Millisecond
+	// replayReach is how much of a stream a relay holds.
+	replayReach = 6 * time.Second
+)
+
+// A relay models the trunk's contract. It goes by its own mirror, so one that is
+// cut off from the ledger forwards speakers who were kicked long ago.
+type relay struct {
+	*process
+	mirror *ledger.Mirror
+	feeds  []*relayedStream
+	taps   []*tap
+}
+
+// A relayedStream is one speaker's connection.
+type relayedStream struct {
+	room    room.ID
+	speaker room.Speaker
+	id      trunk.Stream
+	since   uint64     // The speaker's spell, or 0 if they are off air.
+	from    clock.Time // Nothing captured earlier belongs to it.
+	coming  []arrival
+	held    []trunk.Packet // In order of arrival.
+	// keyframe is set when a mixer asks for one.
+	keyframe bool
+}
+
+type arrival struct {
+	at clock.Time
+	trunk.Packet
+}
+
+// A tap is a mixer's subscription to one room.
+type tap struct {
+	stream
+	relay   *relay
+	room    room.ID
+	receive func(trunk.Run)
+	upTo    clock.Time // As far as the mixer has heard.
+	closed  bool
+}
+
+func (c *cell) bootRelay(p *process) {
+	r := &relay{process: p, mirror: c.mirror(p)}
+	c.announce(p, func() ledger.Beat { return ledger.Beat{} }, func(self ledger.Node) {
+		c.relays[self.Run] = r
+		p.every(relayTick, r.tick)
+	})
+}
+
+func (r *relay) tick() {
+	now := r.world.now
+	r.taps = slices.DeleteFunc(r.taps, func(t *tap) bool { return t.closed || t.to.dead })
+	for _, s := range r.feeds {
+		slices.SortStableFunc(s.coming, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+		r.followSeat(s)
+		known := len(s.held)
+		for ; len(s.coming) > 0 && s.coming[0].at <= now; s.coming = s.coming[1:] {
+			if p := s.coming[0].Packet; s.since != 0 && p.Capture >= s.from {
+				s.held = append(s.held, p)
+			}
+		}
+		for _, t := range r.taps {
+			t.forward(s, s.held[known:], false)
+		}
+		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayReach {
+			s.held = s.held[1:]
+		}
+	}
+	for _, t := range r.taps {
+		t.send(func() { t.upTo = now })
+	}
+}
+
+// followSeat starts a new stream with each spell.
+func (r *relay) followSeat(s *relayedStream) {
+	state, _ := r.mirror.Room(s.room)
+	var since uint64
+	if i := state.Seats.Find(s.speaker); i >= 0 && state.Seats.Seat[i].Live() {
+		since = state.Seats.Seat[i].Since
+	}
+	if since != s.since {
+		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now.Add(mappingError)
+		s.held = nil
+		r.after(100*time.Millisecond, func() { s.keyframe = true })
+	}
+}
+
+func (t *tap) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
+	if s.room != t.room || len(packets) == 0 {
+		return
+	}
+	run := trunk.Run{Speaker: s.speaker, Stream: s.id, Replay: replay, Records: make([]byte, 0, len(packets)*(trunk.RecordHeader+indexSize))}
+	for _, p := range packets {
+		run.Records = p.Append(run.Records)
+	}
+	t.send(func() {
+		if !t.closed {
+			t.receive(run)
+		}
+	})
+}
+
+// subscribe replays a room's streams, each from its last keyframe before since,
+// and then follows them.
+func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive func(trunk.Run)) *tap {
+	t := &tap{stream: stream{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
+	request := stream{from: mixer, to: r.process}
+	request.send(func() {
+		r.taps = append(r.taps, t)
+		for _, s := range r.feeds {
+			var from clock.Time
+			for _, p := range s.held {
+				if p.Key && p.Capture <= since {
+					from = max(from, p.Capture)
+				}
+			}
+			t.forward(s, slices.DeleteFunc(slices.Clone(s.held), func(p trunk.Packet) bool { return p.Capture < from }), true)
+		}
+	})
+	return t
+}
+
+func (t *tap) requestKeyframe(id trunk.Stream) {
+	t.to.world.send(t.to.host, t.relay.process, func() {
+		for _, s := range t.relay.feeds {
+			s.keyframe = s.keyframe || s.id == id
+		}
+	})
+}

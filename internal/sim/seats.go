@@ -1,0 +1,139 @@
+package sim
+
+import (
+	"encoding/binary"
+	"reflect"
+	"slices"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A version is one state of a room's seats, as the ledger came to hold it.
+type version struct {
+	room.Seats
+	event room.Event
+	at    clock.Time
+}
+
+// witness shows each write to the checkers, at the instant that it takes effect.
+func (c *cell) witness(u ledger.Update) {
+	_, _ = c.digest.Write(binary.AppendVarint(nil, int64(c.now))) // A digest never fails.
+	for _, e := range u.Events {
+		_, _ = c.digest.Write(e.Value)
+		if e.Deleted {
+			continue
+		}
+		if id, ok := strings.CutPrefix(e.Key, ledger.SeatsPrefix); ok {
+			c.shows[room.ID(id)].witnessSeats(must(ledger.Decode[room.Seats](e.Entry)))
+		} else if id, ok := strings.CutPrefix(e.Key, ledger.PlacePrefix); ok {
+			s := c.shows[room.ID(id)]
+			s.placement = must(ledger.Decode[room.Placement](e.Entry))
+			c.note("%s is placed: %v, %v, %v", id, s.placement.Relay, s.placement.Standby, s.placement.Mixer)
+		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok {
+			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
+		}
+	}
+}
+
+func (s *show) seats() *version { return &s.versions[len(s.versions)-1] }
+
+// witnessSeats checks that the events that speakers will be told lead, one by
+// one, from the last seats to these.
+func (s *show) witnessSeats(seats room.Seats) {
+	c := s.cell
+	if s.versions == nil {
+		s.versions = []version{{at: c.now}}
+		s.begin()
+		c.checkCapacity()
+	}
+	events, _ := seats.EventsAfter(s.seats().Version)
+	for _, told := range events {
+		next, event, err := s.seats().Apply(told.Change())
+		if err != nil || event != told {
+			c.breach(SeatOrder, "room %s: %+v cannot follow version %d: %v", s.id, told, s.seats().Version, err)
+			return
+		}
+		c.note("%s: %+v", s.id, event)
+		c.result.SeatChanges++
+		s.versions = append(s.versions, version{next, event, c.now})
+		if event.Op == room.Join {
+			s.seat(event.Speaker)
+		}
+	}
+	if !reflect.DeepEqual(s.seats().Seats, seats) {
+		c.breach(SeatOrder, "room %s: its events lead to %+v, and not to %+v", s.id, s.seats().Seats, seats)
+	}
+}
+
+// checkCapacity checks that the rooms would still fit if any one node died.
+func (c *cell) checkCapacity() {
+	live := 0
+	for _, s := range c.opened {
+		if !s.seats().Ended {
+			live++
+		}
+	}
+	if most := (nodesPerRole - 1) * c.nodeRooms; live > most {
+		c.breach(Capacity, "%d rooms were admitted where %d fit", live, most)
+	}
+}
+
+// checkAnswers checks that the answers are linearizable in the ledger's order:
+// each change that was asked for happened at most once, between its asking and
+// its answer; nothing else happened; and each refusal was right at some moment
+// in between.
+func (s *show) checkAnswers() {
+	c := s.cell
+	claimed := map[uint64]bool{}
+	for _, a := range s.asks {
+		change := a.request.Change
+		if a.answered == 0 {
+			c.breach(Progress, "room %s: %+v is still not answered", s.id, change)
+			return
+		}
+		if a.request.Open != nil {
+			continue
+		}
+		first := a.answers[0]
+		for _, r := range a.answers {
+			if r.Event != first.Event || (r.Refusal == nil) != (first.Refusal == nil) {
+				c.breach(SeatOrder, "room %s: %+v was answered with %+v (%v), and with %+v (%v)", s.id, change, first.Event, first.Refusal, r.Event, r.Refusal)
+			}
+		}
+		during := s.during(a)
+		if first.Refusal != nil {
+			if !slices.ContainsFunc(during, func(v version) bool { _, _, err := v.Apply(change); return err != nil }) {
+				c.breach(SeatOrder, "room %s: %+v was valid throughout, and refused: %v", s.id, change, first.Refusal)
+			}
+			continue
+		}
+		i := slices.IndexFunc(during[1:], func(v version) bool { return v.event == first.Event })
+		if i < 0 || claimed[first.Event.Version] {
+			c.breach(SeatOrder, "room %s: %+v was answered with %+v, which is not its own", s.id, change, first.Event)
+		} else if _, event, _ := during[i].Apply(change); event != first.Event {
+			c.breach(SeatOrder, "room %s: %+v was answered with another change, %+v", s.id, change, first.Event)
+		}
+		claimed[first.Event.Version] = true
+	}
+	if uint64(len(claimed)) != s.seats().Version {
+		c.breach(SeatOrder, "room %s has had %d changes, of which %d were asked for", s.id, s.seats().Version, len(claimed))
+	}
+}
+
+// during returns the versions that stood at some time between a's asking and its answer.
+func (s *show) during(a *ask) []version {
+	from, to := 0, 0
+	for i, v := range s.versions {
+		if v.at <= a.asked {
+			from = i
+		}
+		if v.at <= a.answered {
+			to = i
+		}
+	}
+	return s.versions[from : to+1]
+}

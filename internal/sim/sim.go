@@ -1,0 +1,197 @@
+// Package sim runs a whole cell in virtual time, from one seed, and checks the
+// promises while its nodes crash, pause, are cut off, lose messages and misread
+// the clock. Then it heals everything and demands progress.
+//
+// The code that decides is the real code: the seats, control's desk, admission
+// and planner, the mirror, the mixer's rooms and their alignment, the publisher,
+// the index, and every transaction of the ledger. The drivers around them, etcd,
+// the disks, the relays and the codecs are models. Each model is as unhelpful as
+// its contract allows: speakers ignore kicks and mutes, and the stores give a
+// pack no time to be committed.
+//
+// A seed replays exactly, so a failure is a command to run:
+//
+//	go test ./internal/sim -run Seeds -first 4711 -seeds 1 -v
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+const (
+	// Each role has three nodes, so that two can fail together.
+	nodesPerRole = 3
+	// trouble is long enough for a feed to fold its index, and for outages that
+	// are too long to fill.
+	trouble = 14 * time.Second
+	// recovery covers a restart, late messages, a verdict and a keyframe, and is
+	// what the scenarios allow after the loss of a whole role.
+	recovery = 10 * time.Second
+)
+
+// ctx is handed to the real code. Tasks end by their process's death instead.
+var ctx = context.Background()
+
+// A Promise names what a checker checks. All but the last two are keys of a
+// scenario's report.
+type Promise string
+
+// The promises that a run is judged by.
+const (
+	Saved     Promise = "saved"
+	Numbers   Promise = "numbers"
+	Content   Promise = "content"
+	SeatOrder Promise = "seat_order"
+	Absent    Promise = "absent"
+	Capacity  Promise = "capacity"
+	Ownership Promise = "ownership" // A mixer commits nothing once a later epoch has claimed its room.
+	Progress  Promise = "progress"  // Once all is healed, all is answered and every feed is live and whole.
+)
+
+// A Breach is a broken promise.
+type Breach struct {
+	Promise Promise
+	At      time.Duration
+	What    string
+}
+
+func (b Breach) String() string { return fmt.Sprintf("%s, at %v: %s", b.Promise, b.At, b.What) }
+
+// A Result is the outcome of one run.
+type Result struct {
+	// Breach is the first that was found, or nil.
+	Breach *Breach
+	// Digest sums up every write to the ledger, and its time.
+	Digest uint64
+	Tally
+}
+
+// A Tally counts what runs have put to the test.
+type Tally struct {
+	Faults, Parts, SeatChanges, Takeovers, Refused, Unanswered, Jumps, Collected int
+}
+
+// Add adds u to t.
+func (t *Tally) Add(u Tally) {
+	*t = Tally{
+		t.Faults + u.Faults, t.Parts + u.Parts, t.SeatChanges + u.SeatChanges, t.Takeovers + u.Takeovers,
+		t.Refused + u.Refused, t.Unanswered + u.Unanswered, t.Jumps + u.Jumps, t.Collected + u.Collected,
+	}
+}
+
+// Run runs one seed, and tells its story to transcript unless that is nil.
+func Run(seed uint64, transcript io.Writer) Result { return newCell(seed, transcript).run() }
+
+// A cell is one run.
+type cell struct {
+	*world
+	nodeRooms int
+	profile   feed.Profile
+	healed    bool
+
+	hosts    []*host // The nodes.
+	etcd     *etcd
+	outside  *process // The clients.
+	controls []*host
+	desks    map[*host]*controlNode
+	relays   map[uint64]*relay // By run.
+	disks    []*disk
+	beats    beatCache
+	shows    map[room.ID]*show
+	opened   []*show
+	frames   []*frame // Payloads and parts are only indexes into these.
+	cuts     []*cut
+
+	// kv and bucket are how a task reaches the ledger and the stores. Tests plant
+	// bugs here.
+	kv     func(*task) ledger.KV
+	bucket func(*task) bucket.Bucket
+
+	transcript io.Writer
+	digest     *xxhash.Digest
+	result     Result
+}
+
+func newCell(seed uint64, transcript io.Writer) *cell {
+	c := &cell{
+		world: newWorld(seed), transcript: transcript, digest: xxhash.New(),
+		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, beats: beatCache{}, shows: map[room.ID]*show{},
+	}
+	c.nodeRooms = 1 + c.IntN(2)
+	c.profile = pick(c.world, []feed.Profile{feed.Thin, feed.Thin, feed.Standard})
+	c.etcd = &etcd{host: newHost("etcd", ""), Ledger: memory.New(), rev: 1, witness: c.witness}
+	c.newProcess(c.etcd.host)
+	c.outside = c.newProcess(newHost("outside", ""))
+	c.kv = func(t *task) ledger.KV { return remote{t, c} }
+	c.bucket = func(t *task) bucket.Bucket { return disks{t, c} }
+
+	for i := range nodesPerRole {
+		c.controls = append(c.controls, c.addHost(ledger.Control, i, c.bootControl))
+		c.addHost(ledger.Relay, i, c.bootRelay)
+		c.addHost(ledger.Mixer, i, c.bootMixer)
+		d := &disk{packs: map[feed.PackID][]byte{}, reach: map[uint64]uint64{}}
+		d.host = c.addHost(ledger.Store, i, func(p *process) { c.bootStore(d, p) })
+		c.disks = append(c.disks, d)
+	}
+	return c
+}
+
+func (c *cell) addHost(role ledger.Role, i int, boot func(*process)) *host {
+	h := newHost(fmt.Sprintf("%s-%d", role, i), role)
+	h.boot = boot
+	c.hosts = append(c.hosts, h)
+	return h
+}
+
+func (c *cell) run() Result {
+	defer c.end()
+	for _, h := range c.hosts {
+		h.boot(c.newProcess(h))
+	}
+	c.runFor(time.Second)
+	c.openRooms()
+	c.planFaults()
+	c.runFor(trouble)
+	c.healed = true
+	c.note("all is healed")
+	c.runFor(recovery)
+	for _, s := range c.opened {
+		s.checkAnswers()
+		s.checkSaved()
+		s.checkProgress()
+	}
+	c.result.Digest = c.digest.Sum64()
+	return c.result
+}
+
+func (c *cell) note(format string, args ...any) {
+	if c.transcript != nil {
+		_, _ = fmt.Fprintf(c.transcript, "%7.3f  %s\n", c.now.Sub(dawn).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (c *cell) breach(p Promise, format string, args ...any) {
+	if c.result.Breach == nil {
+		c.result.Breach = &Breach{p, c.now.Sub(dawn), fmt.Sprintf(format, args...)}
+		c.note("BROKEN: %v", c.result.Breach)
+	}
+}
+
+// must is for what can fail only if the simulation itself is wrong.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	first  = flag.Uint64("first", 0, "the first seed to run")
+	seeds  = flag.Uint64("seeds", 200, "how many seeds to run; with 1, its story is told")
+	census = flag.Bool("census", false, "count the seeds that find each planted bug, instead of stopping at the first")
+)
+
+// each calls do for n seeds, on every core, until it returns false.
+func each(n uint64, do func(seed uint64) bool) {
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < n; i = taken.Add(1) - 1 {
+				if !do(*first + i) {
+					taken.Store(n)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSeeds(t *testing.T) {
+	var transcript io.Writer
+	if *seeds == 1 {
+		transcript = t.Output()
+	}
+	var mu sync.Mutex
+	var total Tally
+	each(*seeds, func(seed uint64) bool {
+		result := Run(seed, transcript)
+		if result.Breach != nil {
+			t.Errorf("seed %d breaks %v", seed, result.Breach)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(result.Tally)
+		return true
+	})
+	t.Logf("%d seeds: %+v", *seeds, total)
+	if least := min(total.Takeovers, total.Refused, total.Unanswered, total.Jumps, total.Collected); *seeds >= 100 && least == 0 {
+		t.Error("some kind of trouble never came about")
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	each(10, func(seed uint64) bool {
+		if a, b := Run(seed, nil), Run(seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
+			t.Errorf("seed %d gave %+v, and then %+v", seed, a, b)
+		}
+		return true
+	})
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// A pack is durable on this many of the three stores.
+	durableCopies = 2
+	writeTimeout  = time.Second
+	// collectInterval is far shorter than the real one, and gives a pack no grace.
+	// That must cost nothing but work.
+	collectInterval = time.Second
+)
+
+// A disk holds the packs that a store has synced.
+type disk struct {
+	*host
+	packs map[feed.PackID][]byte
+	reach map[uint64]uint64 // For each writer, the pack after the last that came.
+}
+
+// bootStore starts the collector, which is the ledger's real code under the
+// rashest timing that it allows.
+func (c *cell) bootStore(d *disk, p *process) {
+	c.announce(p, func() ledger.Beat { return ledger.Beat{DiskFree: 1 << 40, DiskSize: 1 << 40} }, func(ledger.Node) {
+		p.spawn(func(t *task) {
+			for {
+				t.sleep(c.between(0, 2*collectInterval))
+				c.collect(d, c.kv(t))
+			}
+		})
+	})
+}
+
+func (c *cell) collect(d *disk, kv ledger.KV) {
+	writers, _ := ledger.Writers(ctx, kv)
+	for _, w := range writers {
+		reach, voidBefore := d.reach[w.ID], uint64(0)
+		if !c.healed {
+			voidBefore = reach
+		}
+		if ledger.Settle(ctx, kv, w, reach, voidBefore) != nil {
+			return
+		}
+		voids, _ := ledger.Voids(ctx, kv, w.ID, 0, reach)
+		for _, seq := range voids {
+			id := feed.PackID{Writer: w.ID, Seq: seq}
+			if d.packs[id] != nil {
+				c.note("%s: collects pack %s", d.name, id)
+				c.result.Collected++
+				delete(d.packs, id)
+			}
+		}
+	}
+}
+
+// disks is the stores as one task reaches them.
+type disks struct {
+	task *task
+	cell *cell
+}
+
+// Write sends a pack to every store, and goes on when two have synced it.
+func (b disks) Write(_ context.Context, p pack.Pack) error {
+	w, data, synced := b.cell.world, bytes.Join(p.Chunks, nil), 0
+	if !b.task.await(writeTimeout, func(done func()) {
+		for _, d := range b.cell.disks {
+			store := d.process
+			w.send(b.task.host, store, func() {
+				store.after(w.between(time.Millisecond, 30*time.Millisecond), func() {
+					d.packs[p.ID], d.reach[p.ID.Writer] = data, max(d.reach[p.ID.Writer], p.ID.Seq+1)
+					w.send(d.host, b.task.process, func() {
+						if synced++; synced == durableCopies {
+							done()
+						}
+					})
+				})
+			})
+		}
+	}) {
+		return fmt.Errorf("write pack %s: %w", p.ID, errNoAnswer)
+	}
+	return nil
+}
+
+func (b disks) Read(_ context.Context, ref feed.Ref) ([]byte, error) { return b.cell.read(ref) }
+
+// read returns what ref points at, if it is durable.
+func (c *cell) read(ref feed.Ref) ([]byte, error) {
+	var found [][]byte
+	for _, d := range c.disks {
+		if data := pack.Slice(d.packs[ref.Pack], ref); ref.Proves(data) {
+			found = append(found, data)
+		}
+	}
+	if len(found) < durableCopies {
+		return nil, fmt.Errorf("only %d disks hold what it needs of pack %s", len(found), ref.Pack)
+	}
+	return found[0], nil
+}
