@@ -36,6 +36,7 @@ type Formats struct {
 	// These are for the uplink only.
 	Redundant   uint8 // the payload type of redundant audio
 	Parity      uint8 // the payload type of FlexFEC for video
+	Resend      uint8 // the payload type of RTX for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8
@@ -54,7 +55,7 @@ func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
 	switch agreed := payloadType != pcmuType; {
 	case payloadType == f.Media[Audio], agreed && payloadType == f.Redundant:
 		return Audio, true
-	case agreed && (payloadType == f.Media[Video] || payloadType == f.Parity):
+	case agreed && (payloadType == f.Media[Video] || payloadType == f.Parity || payloadType == f.Resend):
 		return Video, true
 	}
 	return 0, false

@@ -41,6 +41,10 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		r.rebuild(now, deliver)
 		return true
 	}
+	if r.formats.Resend != 0 && p.Type == r.formats.Resend {
+		r.receiveResend(now, p, deliver)
+		return true
+	}
 	if !r.losses.started {
 		r.ssrc = p.SSRC
 	}
@@ -63,6 +67,19 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		r.rebuild(now, deliver)
 	}
 	return repair
+}
+
+// receiveResend unwraps RTX (RFC 4588). We take it for the sake of a browser's
+// padding, which otherwise goes among its video, and when lost is a hole that
+// nothing can fill.
+func (r *Receiver) receiveResend(now clock.Time, p Packet, deliver func(Packet)) {
+	if len(p.Payload) < 2 || !r.losses.started {
+		return
+	}
+	h := Header{Seq: r.losses.newest.Widen(be.Uint16(p.Payload)), Time: p.Time, SSRC: r.ssrc, Type: r.formats.Media[Video], Marker: p.Marker}
+	if fresh, _ := r.losses.arrived(now, h); fresh {
+		deliver(Packet{Header: h, Payload: p.Payload[2:]})
+	}
 }
 
 func (r *Receiver) rebuild(now clock.Time, deliver func(Packet)) {

@@ -112,6 +112,23 @@ func TestParityRebuildsASingleLoss(t *testing.T) {
 	})
 }
 
+func TestRTXFillsAHoleAndItsPaddingIsIgnored(t *testing.T) {
+	r := NewReceiver(Video, Formats{Media: [Kinds]uint8{Video: 96}, Resend: 99})
+	var got []string
+	for _, p := range []Packet{
+		clearPacket(Header{Seq: 700, SSRC: 2, Type: 99}, nil),
+		clearPacket(Header{Seq: 65535, SSRC: 1, Type: 96}, []byte("a")),
+		clearPacket(Header{Seq: 65537, SSRC: 1, Type: 96}, []byte("c")),
+		clearPacket(Header{Seq: 701, SSRC: 2, Type: 99}, []byte("\x00\x00b")),
+		clearPacket(Header{Seq: 702, SSRC: 2, Type: 99}, []byte("\xff\xffa")),
+	} {
+		r.Receive(epoch, p, func(p Packet) { got = append(got, fmt.Sprint(p.SSRC, p.Type, p.Seq, " ", string(p.Payload))) })
+	}
+	if diff := cmp.Diff([]string{"1 96 65535 a", "1 96 65537 c", "1 96 65536 b"}, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestRedundancyFillsAHoleAndStillCountsAsLoss(t *testing.T) {
 	r := NewReceiver(Audio, SpeakerFormats)
 	sound := func(seq Seq) []byte { return bytes.Repeat([]byte{byte(seq)}, 160) }

@@ -148,6 +148,7 @@ func (o *Offer) choosePicture(s section) error {
 	}
 	if s.role == uplink {
 		f.Parity, _ = findFormat(s.MediaDescription, "flexfec/90000")
+		f.Resend, _ = findFormat(s.MediaDescription, "rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
 	}
 	return nil
 }
@@ -176,7 +177,7 @@ func findFormat(m *sdp.MediaDescription, codec string, wanted ...string) (uint8,
 				parameters = rest
 			}
 		}
-		if !slices.ContainsFunc(wanted, func(w string) bool { return !strings.Contains(strings.ToLower(parameters), w) }) {
+		if !slices.ContainsFunc(wanted, func(w string) bool { return !strings.Contains(strings.ToLower(parameters)+";", w) }) {
 			return uint8(payloadType), parameters
 		}
 	}
@@ -227,6 +228,11 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	echo("rtcp-rsize", "")
 	for _, f := range formats {
+		if s.kind == Audio {
+			// Chromium resends sound, and asks for it, if an answer says so, but never offers to.
+			w.line("a=rtcp-fb:%d nack", f.payloadType)
+			continue
+		}
 		for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
 			echo("rtcp-fb", fmt.Sprint(f.payloadType, " ", feedback))
 		}
@@ -303,23 +309,21 @@ type format struct {
 func (f Formats) list(kind Kind, r role, h264 string) []format {
 	const opus, opusParameters = "opus/48000/2", "minptime=10;useinbandfec=1"
 	pcmu, picture := format{pcmuType, "PCMU/8000", ""}, format{f.Media[Video], "H264/90000", h264}
-	var first, second format
+	offered := func(first format, others ...format) []format {
+		return append([]format{first}, slices.DeleteFunc(others, func(f format) bool { return f.payloadType == 0 })...)
+	}
 	switch {
 	case kind == Video && r == uplink:
-		first, second = picture, format{f.Parity, "flexfec/90000", "repair-window=200000"}
+		return offered(picture,
+			format{f.Parity, "flexfec/90000", "repair-window=200000"}, format{f.Resend, "rtx/90000", fmt.Sprint("apt=", picture.payloadType)})
 	case kind == Video:
-		first = picture
+		return offered(picture)
 	case r == downlink:
-		first, second = pcmu, format{f.SlotOpus, opus, opusParameters}
+		return offered(pcmu, format{f.SlotOpus, opus, opusParameters})
 	case f.Sound == Opus:
-		first = format{f.Media[Audio], opus, opusParameters}
-	default:
-		first, second = pcmu, format{f.Redundant, "red/8000", "0/0"}
+		return offered(format{f.Media[Audio], opus, opusParameters})
 	}
-	if second.payloadType == 0 {
-		return []format{first}
-	}
-	return []format{first, second}
+	return offered(pcmu, format{f.Redundant, "red/8000", "0/0"})
 }
 
 func (w *writer) section(mid string, kind Kind, formats []format) {
