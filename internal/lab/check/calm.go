@@ -29,17 +29,18 @@ type burst struct {
 }
 
 // traffic adds up what speakers sent and got.
-type traffic struct{ Received, Media, Repair int64 }
+type traffic struct{ Received, Media, Repair, UplinkMedia, UplinkRepair int64 }
 
 func (t *traffic) add(other traffic) {
 	t.Received, t.Media, t.Repair = t.Received+other.Received, t.Media+other.Media, t.Repair+other.Repair
+	t.UplinkMedia, t.UplinkRepair = t.UplinkMedia+other.UplinkMedia, t.UplinkRepair+other.UplinkRepair
 }
 
 func (t traffic) overhead() float64 { return float64(t.Repair) / float64(max(1, t.Media)) }
 
 func (s *study) calm() {
 	for i, who := range s.record.Speakers {
-		s.Traffic[who.Link.Class()].add(traffic{who.Received, who.Media, who.Repair})
+		s.Traffic[who.Link.Class()].add(traffic{who.Received, who.Media, who.Repair, who.UplinkMedia, who.UplinkRepair})
 		s.checked(calmKeyframes, 1)
 		asked := slices.DeleteFunc(slices.Clone(who.Keyframes), func(at record.Time) bool { return !s.judged.Has(at) })
 		for first, at := range asked {
@@ -136,6 +137,9 @@ func (j *judgment) repair() {
 	}
 	good := j.Traffic[scenario.Good]
 	j.report.RepairOverhead, j.report.RepairOverheadGood = rounded(all.overhead(), 4), rounded(good.overhead(), 4)
+	up := traffic{Media: all.UplinkMedia, Repair: all.UplinkRepair}
+	down := traffic{Media: all.Media - up.Media, Repair: all.Repair - up.Repair}
+	j.report.RepairOverheadUp, j.report.RepairOverheadDown = rounded(up.overhead(), 4), rounded(down.overhead(), 4)
 	j.report.ForwardedPackets = rounded(float64(all.Received)/j.judged.Length().Seconds(), 0)
 	if feed.Profile(j.run.Scenario.Profile) != feed.Standard {
 		return

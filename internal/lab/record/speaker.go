@@ -33,6 +33,8 @@ type Speaker struct {
 	// These cover only the judged time.
 	Lag                     Histogram // from each frame's capture until it was sent
 	Received, Media, Repair int64     // packets of media, and bytes both ways; padding counts as repair
+	// UplinkMedia and UplinkRepair are the parts of those that the speaker sent.
+	UplinkMedia, UplinkRepair int64
 
 	room  *Room
 	clock Clock
@@ -136,5 +138,7 @@ func (s *Speaker) Counted(up, down speaker.Traffic, at time.Time) {
 		s.Received += int64(down.Packets)
 		s.Media += int64(up.Media + down.Media)
 		s.Repair += int64(up.Repair + up.Padding + down.Repair + down.Padding)
+		s.UplinkMedia += int64(up.Media)
+		s.UplinkRepair += int64(up.Repair + up.Padding)
 	}
 }

@@ -45,6 +45,8 @@ type Report struct {
 
 	RepairOverhead       float64 `json:"repair_overhead"`
 	RepairOverheadGood   float64 `json:"repair_overhead_good_links"`
+	RepairOverheadUp     float64 `json:"repair_overhead_uplinks"`
+	RepairOverheadDown   float64 `json:"repair_overhead_downlinks"`
 	KeyframeRequestsMax  int     `json:"keyframe_requests_per_speaker_max"`
 	SignalingRequestsMax int     `json:"signaling_requests_per_s_max"`
 	ForwardedPackets     float64 `json:"forwarded_packets_per_s"`
