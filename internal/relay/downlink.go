@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trial"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -21,6 +22,7 @@ type downlink struct {
 	slots    [rtc.Kinds]int // how many the listener offered
 	sounds   [room.Slots]soundSlot
 	pictures [room.Slots]pictureSlot
+	trials   trials
 	ticked   clock.Time
 
 	resends resends
@@ -60,7 +62,13 @@ func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
 			continue
 		}
 		if h, ok := c.downlink.sounds[slot].forward(sound.from, &p); ok {
-			out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload})
+			h, payload := c.address(h, slot, &p), p.Payload
+			var last trunk.Packet
+			if trial.DownParity && sound.from.get(rtc.Audio, sound.seq-1, &last) {
+				// A resend goes without the redundancy, under the same nonce: good only for a trial.
+				h.Type, payload = c.formats.Redundant, rtc.AppendRedundant(nil, h.Type, p.Payload, last.Payload, uint32(p.Time-last.Time))
+			}
+			out.add(parcel{header: h, payload: payload})
 			sent++
 		}
 	}
@@ -69,12 +77,17 @@ func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
 
 func (c *conn) deliverPicture(out *outbox, slot, quota int) (sent int) {
 	var p trunk.Packet
-	for ; sent < quota; sent++ {
+	for ; sent < quota || c.downlink.trials.covered > 0; sent++ {
 		h, record := c.downlink.pictures[slot].take(&p)
 		if record == nil {
 			return sent
 		}
-		out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload, record: record})
+		if trial.DownParity {
+			record = nil // parity covers padding, which is chosen too late
+		}
+		h = c.address(h, slot, &p)
+		out.add(parcel{header: h, payload: p.Payload, record: record})
+		c.protect(out, slot, h, p.Payload)
 	}
 	c.stage.hurry()
 	return sent

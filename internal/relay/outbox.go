@@ -29,6 +29,9 @@ func (p *parcel) size() int {
 	if p.feedback {
 		return len(p.payload) + rtc.RTCPOverhead
 	}
+	if p.header.CSRC != 0 {
+		return 4 + len(p.payload) + rtc.Overhead
+	}
 	return len(p.payload) + int(p.padding) + rtc.Overhead
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trial"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -100,7 +101,9 @@ func (c *conn) resendOne(q request) (ok bool) {
 	}
 	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
 	for range copies {
-		c.core().outbox.add(again)
+		if c.core().outbox.add(again); trial.Once {
+			break
+		}
 	}
 	return true
 }

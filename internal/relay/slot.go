@@ -100,6 +100,7 @@ type sentPacket struct {
 	seq     uint32 // the low bits of its number in the source
 	time    uint32
 	padding uint8
+	probe   bool
 }
 
 // follow points the slot at a source, and reports whether there is anything to send.
@@ -169,6 +170,10 @@ func (s *pictureSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding
 		return h, 0, false
 	}
 	sent, newest := s.sent[seq%sentSize], from.tracks[rtc.Video].newest
+	if sent.probe {
+		*p = trunk.Packet{Video: true}
+		return rtc.Header{Seq: seq, Time: sent.time, Marker: true}, 1, true
+	}
 	ok = from.get(rtc.Video, newest-int64(uint32(newest)-sent.seq), p)
 	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent.padding, ok
 }

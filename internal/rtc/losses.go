@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trial"
 )
 
 const (
@@ -48,13 +49,13 @@ const (
 // newest did not end its frame, or else when the next frame is overdue. A wrong
 // guess costs one request, which the sender ignores.
 type losses struct {
-	codec   Codec
-	started bool
-	first   Seq
-	newest  Seq
-	next    clock.Time // no request is due before this
-	tail    hole       // the suspicion about newest+1
-	holes   []hole     // in rising order
+	codec             Codec
+	started, downlink bool
+	first             Seq
+	newest            Seq
+	next              clock.Time // no request is due before this
+	tail              hole       // the suspicion about newest+1
+	holes             []hole     // in rising order
 
 	cadence     cadence
 	reorderWait time.Duration
@@ -158,6 +159,9 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
 		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
 	}
+	if trial.NoGuess || trial.Probe && l.codec == H264 && l.downlink {
+		l.tail.due = never
+	}
 	l.next = min(l.next, l.tail.due)
 	return was
 }
@@ -209,7 +213,7 @@ func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
 			h.asked = now
 		}
 		switch {
-		case h.asks%2 == 1:
+		case h.asks%2 == 1 && !trial.Once:
 			h.due = now.Add(repeatAfter)
 		case h.guess || now.Sub(h.noticed) > Patience:
 			h.due = never

@@ -47,6 +47,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	}
 	if !r.losses.started {
 		r.ssrc = p.SSRC
+		_, _, r.losses.downlink = SlotOf(p.SSRC)
 	}
 	if p.SSRC != r.ssrc {
 		return true

@@ -29,9 +29,12 @@ const (
 // SlotSSRC returns the SSRC on which the relay sends a slot's audio or video.
 func SlotSSRC(slot int, kind Kind) uint32 { return firstSlotSSRC + uint32(slot)*Kinds + uint32(kind) }
 
+// ParityOffset leads from a slot's SSRC to that of its parity.
+const ParityOffset = 0x1000
+
 // SlotOf is the inverse of SlotSSRC.
 func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
-	n := ssrc - firstSlotSSRC
+	n := ssrc&^ParityOffset - firstSlotSSRC
 	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
 }
 

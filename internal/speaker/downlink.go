@@ -44,9 +44,13 @@ func (c *connection) receiveMedia(now clock.Time, p rtc.Packet) {
 	s, t := c.speaker, c.track(slot, kind)
 	if t.receiver.Receive(now, p, func(p rtc.Packet) { c.decode(now, t, p) }) {
 		s.down.Repair += len(p.Payload)
-	} else {
+	} else if size := len(p.Payload); size > 0 {
+		if p.Type == rtc.SpeakerFormats.Redundant {
+			size = min(size, synthetic.PacketSamples(s.Profile))
+		}
 		s.down.Packets++
-		s.down.Media += len(p.Payload)
+		s.down.Media += size
+		s.down.Repair += len(p.Payload) - size
 	}
 	s.down.Padding += p.Padding
 	c.downlink.due = min(c.downlink.due, t.receiver.Due())

@@ -7,6 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trial"
 )
 
 const (
@@ -31,7 +32,7 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 	}
 	s.relays = relays
 	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
-		if post.Vacant() || s.connection(post) != nil {
+		if post.Vacant() || trial.Reconnect && post != relays.Primary || s.connection(post) != nil {
 			continue
 		}
 		wait := s.within(offerSpread)

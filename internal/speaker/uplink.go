@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trial"
 )
 
 const (
@@ -62,7 +63,7 @@ func newUplink(random *rand.Rand) uplink {
 
 func (u *uplink) resume(now clock.Time) { u.reportAt, u.reportGap = now, firstReports }
 
-func (u *uplink) protected() bool { return u.loss > protectAbove }
+func (u *uplink) protected() bool { return u.loss > protectAbove && !trial.NoUplink }
 
 // learn takes the relay's report on one of our streams.
 func (u *uplink) learn(r rtc.Reception) {

@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/trial"
+)
 
 // A Link says what a network does to packets, in each direction on its own, and how wrong the clock behind it is.
 // The zero Link is perfect.
@@ -40,7 +44,7 @@ func (l Link) Class() Class {
 	switch {
 	case l.Outage != Outage{} || l.Kbps > 0:
 		return Worse
-	case l.Loss <= 0.05 && l.Burst == 0 && l.Delay <= 40*time.Millisecond && l.Jitter <= 20*time.Millisecond:
+	case l.Loss <= 0.05 && (l.Burst == 0 || trial.Bursty) && l.Delay <= 40*time.Millisecond && l.Jitter <= 20*time.Millisecond:
 		return Good
 	case l.Loss <= 0.15 && l.Burst <= 5 && l.Delay <= 90*time.Millisecond && l.Jitter <= 80*time.Millisecond:
 		return Poor
