@@ -17,7 +17,7 @@ const (
 	maxGap = 250 * time.Millisecond
 	// driftDivisor allows a sender's clock 500 ppm while it is silent.
 	driftDivisor = 2000
-	// slewTime is the time constant with which a small error is taken up, and
+	// slewTime is the time constant with which a small lateness is taken up, and
 	// stepAbove the error that is too large to be jitter or drift.
 	slewTime  = time.Second
 	stepAbove = 200 * time.Millisecond
@@ -115,7 +115,8 @@ func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration)
 		// Packets that are late because of a queue were not captured later.
 		miss = max(0, miss-l.queue)
 	}
-	if miss.Abs() <= stepAbove {
+	// A packet that came sooner than we thought possible proves us wrong, at once.
+	if miss > 0 && miss <= stepAbove {
 		miss = miss * min(waited, slewTime) / slewTime
 	}
 	t.offset = t.offset.Add(miss)

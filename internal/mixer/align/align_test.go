@@ -48,6 +48,12 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 		{name: "a camera at the edge of the window", guest: guest{phase: 48333 * time.Microsecond, link: shaky}, worst: inStep + 4*ms},
 		{name: "a track that starts late", guest: guest{phase: 12345 * ms}, worst: inStep},
 		{
+			name: "a track whose first packets were held up, and so stamped late", worst: inStep,
+			guest: guest{phase: 5310 * ms, link: func(s *sending, _ *rand.Rand) {
+				s.Capture = max(s.Capture, origin.Add(5500*ms))
+			}},
+		},
+		{
 			name:  "a capture stall with continuous timestamps (bigbluebutton#25259)",
 			guest: guest{stalls: during}, video: toKeyframe, worst: inStep,
 		},

@@ -196,15 +196,16 @@ func (r *rig) advance(to time.Duration) {
 // short of where RTP's numbers wrap.
 func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 	g, video := r.guests[seat], kind == media.Video
-	t := truth{Index: g.sent[kind] + 1, At: at}
+	t, ticks := truth{Index: g.sent[kind] + 1, At: at}, int64(packetSamples)
 	if video {
+		ticks = int64(videoClockRate / r.profile.FrameRate())
 		t.Key, g.wantsKey = g.wantsKey || g.sent[kind]%int64(2*r.profile.FrameRate()) == 0, false
 	}
 	for i := range int(kind) + 1 {
 		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
 		s.Packet = trunk.Packet{
 			Video: video, Key: t.Key && i == 0, Marker: i == 1, Capture: origin.Add(at), Payload: t.encode(),
-			Seq: 1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*packetSamples,
+			Seq: 1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
 		}
 		if g.link != nil {
 			g.link(&s, r.random)

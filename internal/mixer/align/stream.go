@@ -17,6 +17,11 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
+	// hindsight is the most that a capture time is corrected by a later one. A larger
+	// difference is more likely a step in the sender's timestamps.
+	hindsight = 400 * time.Millisecond
+	// videoClockRate is RTP's for every video codec.
+	videoClockRate = 90000
 	// keyframeSpacing is the least time between two requests for one stream. The
 	// relay paces them too, and a keyframe takes a round trip to come.
 	keyframeSpacing = 1500 * time.Millisecond
@@ -50,6 +55,27 @@ func (in *inbox) drop(n int) {
 	if n > 0 {
 		in.next = in.packets[n-1].Seq + 1
 		in.packets = slices.Delete(in.packets, 0, n)
+	}
+}
+
+// retime corrects the waiting packets' capture times by the newest one's. A relay
+// must stamp a track's first packets before it knows how quickly they can come, and
+// if they were held up it stamps them late. By our deadline it has seen twenty more.
+func (in *inbox) retime() {
+	if len(in.packets) == 0 {
+		return
+	}
+	newest := &in.packets[len(in.packets)-1]
+	tick := float64(time.Second) / float64(newest.SoundRate())
+	if newest.Video {
+		tick = float64(time.Second) / videoClockRate
+	}
+	for i := range in.packets {
+		p := &in.packets[i]
+		better := newest.Capture.Add(-time.Duration(float64(newest.Time-p.Time) * tick))
+		if better < p.Capture && p.Capture.Sub(better) <= hindsight && len(newest.Payload) > 0 {
+			p.Capture = better
+		}
 	}
 }
 
@@ -101,6 +127,7 @@ func (s *stream) receive(p *trunk.Packet) (dropped int) {
 
 // decodeSound decodes the packets that begin within the part, or before it.
 func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
+	s.audio.retime()
 	due := s.audio.due(g.at.Add(g.length() + soundSlack))
 	for _, p := range s.audio.packets[:due] {
 		if len(p.Payload) == 0 || p.Capture < g.at.Add(-stale) {
@@ -119,6 +146,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 // them: one that is too late to be shown is still needed by the next. Frames
 // behind a hole stay, until it is filled or a keyframe passes them.
 func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
+	s.video.retime()
 	s.skipStale(g.at.Add(-stale))
 	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
