@@ -209,6 +209,11 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 			c.timeline.tracks[kind].report = m.Reading
 		}
 	}
+	if m.SSRC != c.receivers[rtc.Video].SSRC() && c.receivers[rtc.Audio].SSRC() == 0 {
+		// The speaker has not talked yet. Without this report, a first packet that
+		// came late would misplace the whole first second of their sound.
+		c.timeline.tracks[rtc.Audio].report = m.Reading
+	}
 	if !c.stage.seats[c.seat].Live() {
 		c.mediaAt = now // a muted speaker has no other way to show where they listen
 	}
