@@ -107,8 +107,8 @@ func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 	return spans
 }
 
-// inFeed returns the capture times that mix_complete does not judge in the room. An outage reaches back as far as
-// the fault that begins it would.
+// inFeed returns the capture times that mix_complete does not judge in the room. The frames that were on their way
+// when an outage began were due in it, so it reaches back as far as the end of a room does.
 func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
 		if f.on(r.Relays) || f.on(r.Mixers) {
@@ -116,7 +116,7 @@ func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 		}
 	}
 	for _, outage := range e.outages {
-		spans = append(spans, record.Span{From: outage.From - framesBefore, To: outage.To})
+		spans = append(spans, record.Span{From: outage.From - beforeLeaving, To: outage.To})
 	}
 	return spans
 }

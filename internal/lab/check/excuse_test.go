@@ -43,7 +43,8 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 			with(unmixed(10, 11), scenario.Kill, "mixer")(s)
 			s.quiet.Mixers = append(s.quiet.Mixers, record.Visit{At: sec(9.9), Node: "mixer-9"})
 		}, mixGroup},
-		{"an outage, and 10 s after, in the feed", with(unmixed(10, 24), scenario.Kill, "store-0", "store-1"), nothing},
+		{"an outage, and 10 s after, in the feed", with(unmixed(8.5, 24), scenario.Kill, "store-0", "store-1"), nothing},
+		{"an outage, not earlier", with(unmixed(8.1, 24), scenario.Kill, "store-0", "store-1"), mixGroup},
 		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "store-0", "store-1"), mixGroup},
 		{"an outage, not where the relay lives", with(unheard(15, 16), scenario.Kill, "control-0", "control-1"), delayGroup},
 		{"an outage, where it does not", with(unheard(10, 24), scenario.Kill, "relay-0", "relay-1", "relay-2"), nothing},

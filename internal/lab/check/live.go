@@ -34,7 +34,7 @@ func lastFailure(failure string) string {
 	if failure == "" {
 		return ""
 	}
-	return "; its last error was " + failure
+	return "; its last error: " + failure
 }
 
 func (j *judgment) live() {

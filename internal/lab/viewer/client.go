@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -28,6 +29,7 @@ type client struct {
 	conn     *connection
 	asked    record.Time // when the last request began
 	failures int         // in a row
+	untried  []int
 	visits   []record.Visit
 	failure  string
 }
@@ -73,11 +75,23 @@ func (c *client) get(ctx context.Context, path string, wait time.Duration, use f
 		return ctx.Err()
 	}
 	err = fmt.Errorf("%s at %s: %w", path, c.edgeName(), err)
-	c.failures++
-	c.failure = err.Error()
-	others := len(c.audience.Edges) - 1
-	c.visit((c.edge + 1 + c.rand.IntN(max(1, others))) % (others + 1))
+	c.failure = fmt.Sprintf("at %.1fs, %v", c.audience.Clock.Now().Seconds(), err)
+	c.turn()
 	return err
+}
+
+// turn draws another edge. In a run of failures it draws each edge once before any comes up again, or else it could
+// go back and forth between two dead ones for any length of time.
+func (c *client) turn() {
+	if c.failures++; c.failures == 1 || len(c.untried) == 0 {
+		c.untried = slices.DeleteFunc(c.rand.Perm(len(c.audience.Edges)), func(edge int) bool { return edge == c.edge })
+	}
+	if len(c.untried) == 0 {
+		c.hangUp()
+		return
+	}
+	c.visit(c.untried[0])
+	c.untried = c.untried[1:]
 }
 
 func (c *client) exchange(ctx context.Context, path string, deadline time.Time) (body *bytes.Buffer, err error) {

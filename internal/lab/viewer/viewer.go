@@ -81,6 +81,12 @@ func (v *viewer) join() {
 	}
 	if v.probe == nil {
 		v.want, v.gotSize = want, 0
+		return
+	}
+	for _, p := range v.list.from(want) {
+		if before(p.file, v.want) {
+			v.player.add(p.captured)
+		}
 	}
 }
 
