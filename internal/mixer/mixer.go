@@ -27,10 +27,8 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// Config holds a mixer's own settings.
-type Config struct {
-	Takeover string `enum:"replay,keyframes,hot" default:"replay" hidden:"" help:"How to fill the time that a dead mixer missed."`
-}
+// Config holds a mixer's own settings. It needs none.
+type Config struct{}
 
 const (
 	// round is how often the mixer looks for rooms that are due.
@@ -50,9 +48,6 @@ type mixer struct {
 	relays map[string]*relay
 	posts  map[room.ID]*post
 	due    []*post
-
-	takeover string
-	shadows  map[room.ID]*post
 
 	// outcomes needs no bound of its own: a room has at most a window's worth.
 	outcomes struct {
@@ -81,12 +76,11 @@ type post struct {
 }
 
 // Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
-func Run(ctx context.Context, n *node.Node, config Config) error {
+func Run(ctx context.Context, n *node.Node, _ Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	m := &mixer{
 		node: n, disks: bucket.Open(n), metrics: newMetrics(n.Metrics),
-		takeover: config.Takeover, shadows: map[room.ID]*post{},
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
 		engines: openEngines(n.Log),
 	}
@@ -114,7 +108,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 			r.listen()
 		}
 		m.cutDue()
-		m.decodeShadows()
 		m.report()
 	}
 	return nil
@@ -171,9 +164,6 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		p = nil
 	}
 	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) || m.engines.of(placement) == nil {
-		if m.takeover == byShadow && !placement.Mixer.Vacant() {
-			m.shadow(state)
-		}
 		return
 	}
 	if p == nil {
@@ -183,7 +173,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
 }
 
-func (m *mixer) newPost(id room.ID, placement room.Placement) *post {
+func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true}
 	p.taps = taps{room: id, deliver: func(run trunk.Run) {
@@ -191,20 +181,8 @@ func (m *mixer) newPost(id room.ID, placement room.Placement) *post {
 		defer p.mu.Unlock()
 		p.room.Receive(run)
 	}}
-	if m.takeover == byKeyframes {
-		p.taps.deliver = p.withoutReplay(p.taps.deliver)
-	}
-	return p
-}
-
-func (m *mixer) take(id room.ID, placement room.Placement) *post {
-	p := m.shadows[id]
-	if delete(m.shadows, id); p == nil {
-		p = m.newPost(id, placement)
-	}
-	p.due = 0
 	m.posts[id] = p
-	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, p.room.engine.Init())
+	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, engine.Init())
 	return p
 }
 
