@@ -77,6 +77,7 @@ func (v *viewer) join() {
 		if at, from := v.list.start(); v.player.now-at <= stale {
 			v.player.place(at)
 			want = from
+			v.replay(from)
 		}
 	}
 	if v.probe == nil {
@@ -85,6 +86,15 @@ func (v *viewer) join() {
 	}
 	for _, p := range v.list.from(want) {
 		if before(p.file, v.want) {
+			v.player.add(p.captured)
+		}
+	}
+}
+
+// replay gives the player what a probe has downloaded already, from a part on. Any other viewer downloads it anew.
+func (v *viewer) replay(from record.File) {
+	for _, p := range v.list.from(from) {
+		if v.probe != nil && !before(v.want, p.after) {
 			v.player.add(p.captured)
 		}
 	}
