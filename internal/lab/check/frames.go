@@ -88,7 +88,7 @@ func (f frames) within(spans record.Spans) (count int, longest record.Span) {
 	most := 0
 	for run := range f.runs() {
 		for _, s := range spans {
-			n := run.before(s.To) - run.before(s.From)
+			n := max(0, run.before(s.To)-run.before(s.From))
 			if count += n; n > most {
 				most, longest = n, s.Within(record.Span{From: run.first, To: run.last})
 			}
