@@ -128,7 +128,13 @@ func (c *Cell) Capacity() api.Capacity {
 	left := math.Inf(1)
 	var resources []api.Resource
 	for _, g := range c.gauges {
-		resources = append(resources, api.Resource{Name: g.name, Fill: g.fill(c.booked), Reserve: g.reserve})
+		// Of the sets of cores, which come last, only the fullest is shown.
+		r := api.Resource{Name: g.name, Fill: g.fill(c.booked), Reserve: g.reserve}
+		if last := len(resources) - 1; last < 0 || resources[last].Name != r.Name {
+			resources = append(resources, r)
+		} else if r.Fill > resources[last].Fill {
+			resources[last] = r
+		}
 		if spare := g.limit - g.use(c.booked); spare <= 0 {
 			left = 0
 		} else {

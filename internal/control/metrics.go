@@ -16,10 +16,7 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "rooms", Help: "The cell's live rooms."},
-		func() float64 { return float64(cell.Capacity().Rooms) })
-	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "rooms_left", Help: "How many more rooms would be admitted, or -1 if nothing limits that."},
-		func() float64 { return float64(cell.Capacity().RoomsLeft) })
+	registry.MustRegister(roomLeft{cell})
 	return &metrics{
 		answers:   with.NewCounterVec(counter("answers_total", "Requests that the desk answered or a guard turned away, by their outcome."), []string{"code"}),
 		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
@@ -37,4 +34,28 @@ func (m *metrics) answered(refusal *api.Error) {
 		code = string(refusal.Code)
 	}
 	m.answers.WithLabelValues(code).Inc()
+}
+
+// roomLeft reads the cell's capacity when it is scraped.
+type roomLeft struct{ cell *Cell }
+
+var (
+	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
+	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more rooms would be admitted, or -1 if nothing limits that.", nil, nil)
+	fillDesc  = prometheus.NewDesc("kiteline_control_fill", "The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
+)
+
+func (roomLeft) Describe(descs chan<- *prometheus.Desc) {
+	descs <- roomsDesc
+	descs <- leftDesc
+	descs <- fillDesc
+}
+
+func (r roomLeft) Collect(out chan<- prometheus.Metric) {
+	capacity := r.cell.Capacity()
+	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
+	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
+	for _, resource := range capacity.Resources {
+		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, resource.Fill, resource.Name)
+	}
 }

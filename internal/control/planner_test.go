@@ -193,3 +193,41 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 		t.Errorf("a retired room answers a change with %q and its own opening with %q", codeOf(change), codeOf(reopen))
 	}
 }
+
+// BenchmarkTheTarget times what holds the cell's lock, with the nodes and rooms of peak.yaml.
+func BenchmarkTheTarget(b *testing.B) {
+	w := newWorld(b, Config{Admission: "off"}, 30, 10)
+	var requests []*Request
+	for range 20_000 {
+		requests = append(requests, w.opening(sixes))
+	}
+	w.ask(requests...)
+	w.pass(settling)
+	b.Run("a beat", func(b *testing.B) {
+		for rev := w.mirror.Rev() + 1e9; b.Loop(); rev++ {
+			w.cell.Hear(w.now, "mixer-0", w.node("mixer-0").beat, rev)
+		}
+	})
+	b.Run("an admission", func(b *testing.B) {
+		for b.Loop() {
+			w.cell.open()
+			_, _ = w.cell.admitRoom(w.now, "new", sixes)
+			w.cell.close()
+		}
+	})
+	b.Run("a sweep", func(b *testing.B) {
+		for b.Loop() {
+			w.now = w.now.Add(sweepInterval)
+			w.planner.plan(w.now)
+		}
+	})
+	b.Run("a mixer's death", func(b *testing.B) {
+		n, _ := w.mirror.Node("mixer-1")
+		w.do(ledger.SetState(n, ledger.Down))
+		for w.catchUp(); b.Loop(); w.planner.upsets = 0 {
+			if plan, _ := w.planner.plan(w.now); len(plan) != 2000 {
+				b.Fatalf("%d rooms move", len(plan))
+			}
+		}
+	})
+}

@@ -16,7 +16,7 @@ import (
 // A world is one control node's cores and a ledger in memory, in virtual time.
 // Its nodes exist only as beats.
 type world struct {
-	*testing.T
+	testing.TB
 	now     clock.Time
 	kv      *memory.Ledger
 	mirror  *ledger.Mirror
@@ -36,8 +36,8 @@ type fake struct {
 }
 
 // newWorld starts a control node, three stores, and relays and mixers of one core.
-func newWorld(t *testing.T, config Config, relays, mixers int) *world {
-	w := &world{T: t, now: clock.Time(time.Hour), kv: memory.New(), mirror: ledger.NewMirror(), markup: 1, deeds: map[DeedKind]int{}}
+func newWorld(t testing.TB, config Config, relays, mixers int) *world {
+	w := &world{TB: t, now: clock.Time(time.Hour), kv: memory.New(), mirror: ledger.NewMirror(), markup: 1, deeds: map[DeedKind]int{}}
 	w.cell = NewCell(w.mirror, config)
 	w.desk, w.planner = NewDesk(w.cell), NewPlanner(w.cell, "control-0")
 	for i, count := range []int{1, relays, mixers, 3} {
