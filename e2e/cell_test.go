@@ -35,15 +35,17 @@ type cell struct {
 	t        *testing.T
 	dir      string
 	port     int
+	flags    []string
 	cmd      *exec.Cmd
 	operator *api.Client
 	demo     room.ID
 }
 
-// startCell starts a cell that lives as long as the test.
-func startCell(t *testing.T) *cell {
+// startCell starts a cell that lives as long as the test. Each flag is one for
+// its nodes, as `kiteline up --flag` takes it.
+func startCell(t *testing.T, flags ...string) *cell {
 	t.Helper()
-	c := &cell{t: t, dir: t.TempDir(), port: freePorts()}
+	c := &cell{t: t, dir: t.TempDir(), port: freePorts(), flags: flags}
 	t.Cleanup(func() {
 		c.stop()
 		if t.Failed() {
@@ -68,6 +70,9 @@ func freePorts() int {
 func (c *cell) start() {
 	c.t.Helper()
 	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port), "--demo-rooms", "1")
+	for _, flag := range c.flags {
+		c.cmd.Args = append(c.cmd.Args, "--flag="+flag)
+	}
 	c.cmd.Stdout, c.cmd.Stderr = c.t.Output(), c.t.Output()
 	if err := c.cmd.Start(); err != nil {
 		c.t.Fatalf("run `make build` first: %v", err)

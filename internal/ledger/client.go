@@ -30,21 +30,31 @@ const (
 // given up when there is evidence of a better member, and a call made during an
 // election waits, and goes out the moment that there is a leader.
 type Client struct {
+	keys   keyspace
 	router *router
 	stop   context.CancelFunc
 	probes sync.WaitGroup
 }
 
-// Dial returns a client of the etcd members at endpoints, each a host and port,
-// without waiting for any of them. With a nil config it speaks in the clear.
-func Dial(endpoints []string, config *tls.Config) (*Client, error) {
-	if len(endpoints) == 0 {
+// Config says where a ledger is.
+type Config struct {
+	// Endpoints holds the host and port of each of etcd's members.
+	Endpoints []string
+	// TLS is nil for an etcd that speaks in the clear.
+	TLS *tls.Config
+	// Prefix goes before every key, in an etcd that holds other things too.
+	Prefix string
+}
+
+// Dial returns a client, without waiting for any member.
+func Dial(cfg Config) (*Client, error) {
+	if len(cfg.Endpoints) == 0 {
 		return nil, errors.New("dial the ledger: no member was named")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{router: newRouter(ctx), stop: stop}
-	for _, addr := range endpoints {
-		e, err := dialEndpoint(addr, config)
+	c := &Client{keys: keyspace(cfg.Prefix), router: newRouter(ctx), stop: stop}
+	for _, addr := range cfg.Endpoints {
+		e, err := dialEndpoint(addr, cfg.TLS)
 		if err != nil {
 			c.Close()
 			return nil, err
@@ -62,7 +72,7 @@ func Dial(endpoints []string, config *tls.Config) (*Client, error) {
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	req := encodeTxn(t)
+	req := c.keys.encodeTxn(t)
 	for {
 		via, err := c.router.await(ctx)
 		if err != nil {
@@ -70,7 +80,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 		}
 		resp, err := c.attempt(ctx, via, req)
 		if err == nil {
-			return decodeTxn(resp, resp.GetHeader().GetRevision()), nil
+			return c.keys.decodeTxn(resp, resp.GetHeader().GetRevision()), nil
 		}
 		c.router.probeAll()
 		sleep(ctx, breather)
@@ -89,6 +99,15 @@ func (c *Client) attempt(ctx context.Context, via *route, req *pb.TxnRequest) (*
 
 // Leader returns the endpoint of the member that leads, or "" if none is known to.
 func (c *Client) Leader() string { return c.router.leader() }
+
+// Trouble returns the last reason for which a member was out of reach for a
+// while, such as a certificate that was refused, or nil.
+func (c *Client) Trouble() error {
+	if err := c.router.trouble.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
 
 // Close ends the client's calls, watches and connections.
 func (c *Client) Close() {

@@ -41,7 +41,7 @@ func startEtcd(t *testing.T) *ledger.Client {
 	t.Cleanup(m.Close)
 	endpoints, err := member.Endpoints(cfg.Members)
 	must(t, err)
-	c, err := ledger.Dial(endpoints, identity.TLS())
+	c, err := ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Prefix: "/a cell/"})
 	must(t, err)
 	t.Cleanup(c.Close)
 	eventually(t, "etcd leads", func() bool { return c.Leader() != "" })
@@ -213,7 +213,8 @@ func TestWatchGivesASnapshotThenWholeTransactions(t *testing.T) {
 		}
 		expect(rev, true, map[string]int64{"w/a": rev, "w/b": rev})
 		expect(write(t, l, ledger.Delete("w/a"), ledger.Put("w/c", nil)), false, map[string]int64{"w/b": rev, "w/c": rev + 1})
-		expect(write(t, l, ledger.Put("x", nil)), false, map[string]int64{"w/b": rev, "w/c": rev + 1})
+		write(t, l, ledger.Put("x", nil))
+		expect(write(t, l, ledger.Delete("w/b")), false, map[string]int64{"w/c": rev + 1})
 	})
 }
 

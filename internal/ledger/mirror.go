@@ -61,9 +61,8 @@ func (m *Mirror) Rev() int64 {
 	return m.rev
 }
 
-// WaitFor waits until the mirror has reached rev. That is prompt if rev changed
-// the state, and otherwise takes up to a tenth of a second. Waiting for revision
-// 1 is waiting for the first snapshot.
+// WaitFor waits until the mirror has reached rev, which must be the revision of a
+// write to what it follows. Waiting for revision 1 is waiting for the first snapshot.
 func (m *Mirror) WaitFor(ctx context.Context, rev int64) error {
 	for {
 		m.mu.RLock()

@@ -44,22 +44,22 @@ func TestMirrorTellsWhatChanged(t *testing.T) {
 	expect("a snapshot tells of what it lacks", ledger.Changes{Rooms: []room.ID{"a", "b"}, Nodes: true}, b)
 }
 
-func TestMirrorWaitsForAnyRevision(t *testing.T) {
+func TestMirrorOfTheNodesAlone(t *testing.T) {
 	onBoth(t, func(t *testing.T, l ledger.Ledger) {
 		m := ledger.NewMirror()
 		go m.FollowNodes(t.Context(), l)
 		must(t, m.WaitFor(t.Context(), 1))
+		write(t, l, ledger.PutJSON(ledger.SeatsKey("a"), room.Seats{}))
 		want, err := ledger.Register(t.Context(), l, ledger.Node{Name: "store-0", Role: ledger.Store, Zone: "z0"})
 		must(t, err)
-		rev := write(t, l, ledger.PutJSON(ledger.SeatsKey("a"), room.Seats{}))
-		must(t, m.WaitFor(t.Context(), rev))
+		must(t, m.WaitFor(t.Context(), want.Rev))
 		if diff := cmp.Diff([]ledger.Node{want}, m.Nodes(ledger.Store)); diff != "" || len(m.Nodes(ledger.Relay))+len(m.Rooms()) > 0 {
 			t.Errorf("the mirror holds %v and %v:\n%s", m.Nodes(), m.Rooms(), diff)
 		}
 
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		if m.WaitFor(ctx, rev+1) == nil {
+		if m.WaitFor(ctx, want.Rev+1) == nil {
 			t.Error("the mirror has reached a revision that the ledger has not")
 		}
 	})

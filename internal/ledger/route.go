@@ -119,7 +119,8 @@ func (r *route) bind(ctx context.Context) (context.Context, context.CancelFunc) 
 type router struct {
 	ctx       context.Context // Ends when the client is closed.
 	endpoints []*endpoint
-	late      atomic.Int32 // How many answers are overdue.
+	late      atomic.Int32          // How many answers are overdue.
+	trouble   atomic.Pointer[error] // Why a member was last given up on.
 
 	mu    sync.Mutex
 	route *route
@@ -192,6 +193,7 @@ func (r *router) keepProbing(e *endpoint) {
 		if err == nil {
 			heard = time.Now()
 		} else if time.Since(heard) > redialAfter {
+			r.trouble.Store(&err)
 			heard = time.Now()
 			_ = e.redial() // The same address was dialled before.
 		}

@@ -172,7 +172,7 @@ type Watcher interface {
 }
 
 // Update brings a watcher's view up to revision Rev. It never splits a
-// transaction. An update without events only says that Rev has been reached.
+// transaction.
 type Update struct {
 	Rev int64
 	// Snapshot says that Events lists every key, and that all others are gone.

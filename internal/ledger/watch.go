@@ -3,23 +3,16 @@ package ledger
 import (
 	"context"
 	"errors"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
-
-// progressInterval is how often a watch asks which revision it has reached.
-// That lets a reader wait for any revision, and lets a quiet watch resume at
-// another member from a point that has not been compacted away.
-const progressInterval = 100 * time.Millisecond
 
 // errHistoryLost says that a member can no longer tell what a watch has missed.
 var errHistoryLost = errors.New("the ledger's history has been compacted")
 
 // Watch implements [Watcher]. It also returns when the client is closed.
 func (c *Client) Watch(ctx context.Context, prefix string, apply func(Update)) {
-	w := watch{prefix: prefix, apply: apply}
+	w := watch{keys: c.keys, prefix: prefix, apply: apply}
 	for ctx.Err() == nil && c.router.ctx.Err() == nil {
 		if w.rev == 0 {
 			w.snapshot(ctx, c)
@@ -34,6 +27,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, apply func(Update)) {
 
 // watch is the place that one call of Watch has reached.
 type watch struct {
+	keys   keyspace
 	prefix string
 	apply  func(Update)
 	rev    int64 // It is 0 while a snapshot is needed.
@@ -44,21 +38,13 @@ func (w *watch) snapshot(ctx context.Context, kv KV) {
 	if err != nil {
 		return
 	}
-	u := Update{Rev: res.Rev, Snapshot: true}
-	for _, e := range res.Ops[0].Entries {
-		u.Events = append(u.Events, Event{Entry: e})
-	}
-	w.advance(u)
+	w.rev = res.Rev
+	w.apply(Update{Rev: w.rev, Snapshot: true, Events: each(res.Ops[0].Entries, func(e Entry) Event { return Event{Entry: e} })})
 }
 
-func (w *watch) advance(u Update) {
-	if u.Rev > w.rev {
-		w.rev = u.Rev
-		w.apply(u)
-	}
-}
-
-// follow applies changes for as long as the route and its stream last.
+// follow applies changes for as long as the route and its stream last. It goes by
+// the events alone: a response's header, and in older versions of etcd its notice
+// of progress, may be ahead of events that are still to come.
 func (w *watch) follow(ctx context.Context, via *route) error {
 	ctx, release := via.bind(ctx)
 	defer release()
@@ -66,37 +52,21 @@ func (w *watch) follow(ctx context.Context, via *route) error {
 	if err != nil {
 		return err
 	}
-	create := &pb.WatchCreateRequest{Key: []byte(w.prefix), RangeEnd: []byte(PrefixEnd(w.prefix)), StartRevision: w.rev + 1}
+	create := &pb.WatchCreateRequest{Key: w.keys.key(w.prefix), RangeEnd: w.keys.key(PrefixEnd(w.prefix)), StartRevision: w.rev + 1}
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
 		return err
 	}
-	go askProgress(ctx, stream)
 	for {
 		resp, err := stream.Recv()
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case resp.Canceled:
+		}
+		if resp.Canceled {
 			return errHistoryLost
-		case !resp.Created:
-			w.advance(decodeUpdate(resp))
+		}
+		if events := each(resp.Events, w.keys.decodeEvent); events != nil {
+			w.rev = events[len(events)-1].Rev
+			w.apply(Update{Rev: w.rev, Events: events})
 		}
 	}
-}
-
-func askProgress(ctx context.Context, stream pb.Watch_WatchClient) {
-	ask := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
-	for ctx.Err() == nil && stream.Send(ask) == nil {
-		sleep(ctx, progressInterval)
-	}
-}
-
-func decodeUpdate(resp *pb.WatchResponse) Update {
-	u := Update{Rev: resp.GetHeader().GetRevision()}
-	for _, e := range resp.Events {
-		u.Events = append(u.Events, Event{Entry: decodeEntry(e.Kv), Deleted: e.Type == mvccpb.Event_DELETE})
-		// The header may be ahead of the events, when more are still to come.
-		u.Rev = e.Kv.ModRevision
-	}
-	return u
 }

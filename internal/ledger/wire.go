@@ -5,14 +5,25 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-var relations = [...]pb.Compare_CompareResult{Equal: pb.Compare_EQUAL, Less: pb.Compare_LESS, Greater: pb.Compare_GREATER}
+// A keyspace is the prefix under which a cell's keys are in etcd. Its methods
+// translate between the ledger's terms and etcd's.
+type keyspace string
 
-func encodeTxn(t Txn) *pb.TxnRequest {
-	return &pb.TxnRequest{Compare: each(t.If, encodeCompare), Success: each(t.Then, encodeOp), Failure: each(t.Else, encodeOp)}
+func (k keyspace) key(key string) []byte {
+	if key == "" {
+		return nil // etcd tells a range from one key by nil, not by length.
+	}
+	return []byte(string(k) + key)
 }
 
-func encodeCompare(c Compare) *pb.Compare {
-	out := &pb.Compare{Key: []byte(c.Key), Result: relations[c.Is]}
+var relations = [...]pb.Compare_CompareResult{Equal: pb.Compare_EQUAL, Less: pb.Compare_LESS, Greater: pb.Compare_GREATER}
+
+func (k keyspace) encodeTxn(t Txn) *pb.TxnRequest {
+	return &pb.TxnRequest{Compare: each(t.If, k.encodeCompare), Success: each(t.Then, k.encodeOp), Failure: each(t.Else, k.encodeOp)}
+}
+
+func (k keyspace) encodeCompare(c Compare) *pb.Compare {
+	out := &pb.Compare{Key: k.key(c.Key), Result: relations[c.Is]}
 	if c.Value != nil {
 		out.Target, out.TargetUnion = pb.Compare_VALUE, &pb.Compare_Value{Value: c.Value}
 	} else {
@@ -21,12 +32,9 @@ func encodeCompare(c Compare) *pb.Compare {
 	return out
 }
 
-func encodeOp(op Op) *pb.RequestOp {
+func (k keyspace) encodeOp(op Op) *pb.RequestOp {
 	var out pb.RequestOp
-	key, end := []byte(op.Key), []byte(nil)
-	if op.End != "" {
-		end = []byte(op.End) // etcd tells a range from one key by nil, not by length.
-	}
+	key, end := k.key(op.Key), k.key(op.End)
 	switch op.Kind {
 	case OpGet:
 		out.Request = &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end, Limit: int64(op.Limit)}}
@@ -35,22 +43,26 @@ func encodeOp(op Op) *pb.RequestOp {
 	case OpDelete:
 		out.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: end}}
 	case OpTxn:
-		out.Request = &pb.RequestOp_RequestTxn{RequestTxn: encodeTxn(*op.Txn)}
+		out.Request = &pb.RequestOp_RequestTxn{RequestTxn: k.encodeTxn(*op.Txn)}
 	}
 	return &out
 }
 
-func decodeTxn(resp *pb.TxnResponse, rev int64) Result {
+func (k keyspace) decodeTxn(resp *pb.TxnResponse, rev int64) Result {
 	return Result{Rev: rev, OK: resp.Succeeded, Ops: each(resp.Responses, func(op *pb.ResponseOp) Result {
 		if nested := op.GetResponseTxn(); nested != nil {
-			return decodeTxn(nested, rev)
+			return k.decodeTxn(nested, rev)
 		}
-		return Result{Rev: rev, Entries: each(op.GetResponseRange().GetKvs(), decodeEntry)}
+		return Result{Rev: rev, Entries: each(op.GetResponseRange().GetKvs(), k.decodeEntry)}
 	})}
 }
 
-func decodeEntry(kv *mvccpb.KeyValue) Entry {
-	return Entry{Key: string(kv.Key), Value: kv.Value, Rev: kv.ModRevision}
+func (k keyspace) decodeEntry(kv *mvccpb.KeyValue) Entry {
+	return Entry{Key: string(kv.Key[len(k):]), Value: kv.Value, Rev: kv.ModRevision}
+}
+
+func (k keyspace) decodeEvent(e *mvccpb.Event) Event {
+	return Event{Entry: k.decodeEntry(e.Kv), Deleted: e.Type == mvccpb.Event_DELETE}
 }
 
 // each returns what f makes of each item, or nil if there are none.

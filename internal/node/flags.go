@@ -26,6 +26,8 @@ type Flags struct {
 	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz, /metrics and /debug/pprof here, in the clear. Keep it private."`
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
+
+	EtcdFlags `group:"An etcd of your own"`
 }
 
 // Offsets from Flags.Port. The ledger's member takes the two that follow.
@@ -50,7 +52,7 @@ func (f *Flags) Validate() error {
 			return fmt.Errorf("--join takes HOST:PORT: %w", err)
 		}
 	}
-	return nil
+	return f.validate()
 }
 
 // Addr returns the address at which other nodes reach this one.

@@ -66,17 +66,13 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.C
 	if err := n.listen(runtime); err != nil {
 		return err
 	}
-	if self := n.memberIndex(); self >= 0 {
+	if self := n.memberIndex(); self >= 0 && n.embedded() {
 		if n.member, err = n.startMember(identity, self); err != nil {
 			return err
 		}
 		defer n.member.Close()
 	}
-	endpoints, err := member.Endpoints(n.Join)
-	if err != nil {
-		return err
-	}
-	if n.Ledger, err = ledger.Dial(endpoints, identity.TLS()); err != nil {
+	if n.Ledger, err = n.dialLedger(identity); err != nil {
 		return err
 	}
 	defer n.Ledger.Close()
@@ -152,7 +148,8 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.Join, Source: n.memberIndex() >= 0}
 	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
 	defer time.AfterFunc(5*time.Second, func() {
-		n.Log.Warn("still waiting for a majority of the control nodes; check --join, and that all share one secret", "join", n.Join)
+		n.Log.Warn("still waiting for the ledger and the control nodes; check --join or --etcd, and that all share one secret",
+			"join", n.Join, "etcd", n.Etcd, "err", n.Ledger.Trouble())
 	}).Stop()
 
 	if n.Role == ledger.Store || n.Role == ledger.Edge {

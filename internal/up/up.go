@@ -24,16 +24,19 @@ import (
 
 // Command is `kiteline up`.
 type Command struct {
-	Dir       string `default:"data" type:"path" help:"Where the cell keeps its disks, logs and cluster.json (${default})."`
-	DemoRooms int    `help:"Open this many rooms of synthetic speakers."`
-	Port      int    `default:"7000" help:"The first port (${default}). Each node takes the next hundred."`
+	Dir       string   `default:"data" type:"path" help:"Where the cell keeps its disks, logs and cluster.json (${default})."`
+	DemoRooms int      `help:"Open this many rooms of synthetic speakers."`
+	Port      int      `default:"7000" help:"The first port (${default}). Each node takes the next hundred."`
+	Flag      []string `sep:"none" placeholder:"[ROLE=]--NAME=VALUE" help:"Pass a flag to every node, or to those of one role. May be repeated."`
 }
 
 // shape is the least that survives the death of any one node.
-var shape = []struct {
+var shape = []group{{ledger.Control, 3}, {ledger.Relay, 2}, {ledger.Mixer, 2}, {ledger.Store, 3}, {ledger.Edge, 2}}
+
+type group struct {
 	role  ledger.Role
 	count int
-}{{ledger.Control, 3}, {ledger.Relay, 2}, {ledger.Mixer, 2}, {ledger.Store, 3}, {ledger.Edge, 2}}
+}
 
 const (
 	host         = "127.0.0.1"
@@ -66,6 +69,11 @@ type Node struct {
 func (c *Command) Validate() error {
 	if c.DemoRooms < 0 {
 		return errors.New("--demo-rooms cannot be negative")
+	}
+	for _, flag := range c.Flag {
+		if !slices.ContainsFunc(shape, func(g group) bool { return flagsFor(g.role, flag) != nil }) {
+			return fmt.Errorf("--flag takes --NAME=VALUE, or the same after a role and '=', not %q", flag)
+		}
 	}
 	return nil
 }
@@ -167,16 +175,26 @@ func (c *Command) plan(adminToken string) *cell {
 			}
 			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role})
 			debug := fmt.Sprintf("%s:%d", host, port+portsPerNode-1)
-			cl.processes = append(cl.processes, &process{name: name, debug: debug, log: filepath.Join(c.Dir, name+".log"), args: []string{
+			cl.processes = append(cl.processes, &process{name: name, debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
 				string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
 				"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
-			}})
+			}, flagsFor(s.role, c.Flag...)...)})
 		}
 	}
 	for _, p := range cl.processes {
 		p.args = append(p.args, "--join", strings.Join(join, ","))
 	}
 	return cl
+}
+
+// flagsFor returns those of the given flags that go to a role.
+func flagsFor(role ledger.Role, given ...string) (flags []string) {
+	for _, flag := range given {
+		if flag = strings.TrimPrefix(flag, string(role)+"="); strings.HasPrefix(flag, "-") {
+			flags = append(flags, flag)
+		}
+	}
+	return flags
 }
 
 // start runs every process until the returned function is called. exited hears

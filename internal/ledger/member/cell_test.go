@@ -134,7 +134,7 @@ func (c *cell) note(format string, args ...any) {
 }
 
 func (c *cell) dial(endpoints ...string) *ledger.Client {
-	client, err := ledger.Dial(endpoints, c.identity.TLS())
+	client, err := ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: c.identity.TLS()})
 	c.must(err)
 	c.Cleanup(client.Close)
 	return client

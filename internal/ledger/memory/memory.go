@@ -163,7 +163,7 @@ func (l *Ledger) Watch(ctx context.Context, prefix string, apply func(ledger.Upd
 		l.mu.Lock()
 		advanced := l.advanced
 		l.mu.Unlock()
-		if u := l.Since(prefix, rev); u.Rev > rev {
+		if u := l.Since(prefix, rev); u.Snapshot || len(u.Events) > 0 {
 			apply(u)
 			rev = u.Rev
 		}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/mesh"
+)
+
+// EtcdFlags name an etcd that the operator runs, in place of the embedded one.
+type EtcdFlags struct {
+	Etcd       []string `placeholder:"HOST:PORT" help:"Keep the ledger in this etcd, and embed none. List every member. The control nodes of --join still keep the time."`
+	EtcdPrefix string   `default:"/kiteline/" help:"What all of the cell's keys start with in that etcd (${default}). Each cell needs its own."`
+	EtcdCA     string   `name:"etcd-ca" type:"path" placeholder:"FILE" help:"The PEM authority of that etcd's certificates. Without it, nodes speak to etcd in the clear."`
+	EtcdCert   string   `type:"path" and:"etcd-cert" placeholder:"FILE" help:"The PEM certificate with which this node proves itself to that etcd."`
+	EtcdKey    string   `type:"path" and:"etcd-cert" placeholder:"FILE" help:"The certificate's private key."`
+}
+
+func (f *EtcdFlags) embedded() bool { return len(f.Etcd) == 0 }
+
+func (f *EtcdFlags) validate() error {
+	for _, addr := range f.Etcd {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--etcd takes HOST:PORT, with no scheme: %w", err)
+		}
+	}
+	switch {
+	case f.embedded() && f.EtcdCA != "":
+		return errors.New("--etcd-ca is for an etcd that --etcd names")
+	case f.EtcdCA == "" && f.EtcdCert != "":
+		return errors.New("--etcd-cert needs --etcd-ca")
+	}
+	return nil
+}
+
+func (f *EtcdFlags) tls() (*tls.Config, error) {
+	if f.EtcdCA == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(f.EtcdCA)
+	if err != nil {
+		return nil, fmt.Errorf("read --etcd-ca: %w", err)
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	if !config.RootCAs.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("--etcd-ca: there is no PEM certificate in %s", f.EtcdCA)
+	}
+	if f.EtcdCert != "" {
+		cert, err := tls.LoadX509KeyPair(f.EtcdCert, f.EtcdKey)
+		if err != nil {
+			return nil, fmt.Errorf("read --etcd-cert and --etcd-key: %w", err)
+		}
+		config.Certificates = []tls.Certificate{cert}
+	}
+	return config, nil
+}
+
+func (f *Flags) dialLedger(identity *mesh.Identity) (*ledger.Client, error) {
+	if f.embedded() {
+		endpoints, err := member.Endpoints(f.Join)
+		if err != nil {
+			return nil, err
+		}
+		return ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS()})
+	}
+	config, err := f.tls()
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Dial(ledger.Config{Endpoints: f.Etcd, TLS: config, Prefix: f.EtcdPrefix})
+}
