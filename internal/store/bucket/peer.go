@@ -21,6 +21,10 @@ const (
 	// maxCalls bounds the streams to one store. Further calls wait for a place,
 	// within their timeout.
 	maxCalls = 128
+	// Streams are opened one at a time, and meanwhile calls take turns on those that
+	// exist. Otherwise the burst that greets a restarted store is spent on
+	// handshakes. dialTimeout keeps a lost packet from holding up that line.
+	dialTimeout = time.Second
 	// A store that was late is passed over for doubtFor at least, and pinged meanwhile.
 	doubtFor     = time.Second
 	pingInterval = 250 * time.Millisecond
@@ -35,19 +39,23 @@ type peer struct {
 	run        uint64
 	mesh       *mesh.Mesh
 	places     chan struct{}
+	dialing    chan struct{}
+	idle       chan net.Conn
 	// retired ends with the store's run, and every call with it.
 	retired context.Context
 	retire  context.CancelFunc
 
 	mu      sync.Mutex
-	idle    []net.Conn
 	doubted time.Time // when it was last late; zero if it is trusted
 	asked   time.Time // when the oldest unanswered ping was sent, or zero
 	pinging bool
 }
 
 func newPeer(m *mesh.Mesh, store ledger.Node) *peer {
-	p := &peer{name: store.Name, addr: store.Addr, run: store.Run, mesh: m, places: make(chan struct{}, maxCalls)}
+	p := &peer{
+		name: store.Name, addr: store.Addr, run: store.Run, mesh: m,
+		places: make(chan struct{}, maxCalls), dialing: make(chan struct{}, 1), idle: make(chan net.Conn, maxCalls),
+	}
 	p.retired, p.retire = context.WithCancel(context.Background())
 	context.AfterFunc(p.retired, p.hangUp)
 	return p
@@ -88,31 +96,39 @@ func (p *peer) exchange(ctx context.Context, exchange func(net.Conn) error) erro
 		go conn.Close() // TLS says goodbye, which a silent peer can hold up
 		return err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idle = append(p.idle, conn)
+	p.idle <- conn // there is room for every stream
 	return err
 }
 
+// stream returns a stream that is free, or else a new one.
 func (p *peer) stream(ctx context.Context) (net.Conn, error) {
-	p.mu.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		defer p.mu.Unlock()
-		conn := p.idle[last]
-		p.idle = p.idle[:last]
+	select {
+	case conn := <-p.idle:
 		return conn, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case p.dialing <- struct{}{}:
+		defer func() { <-p.dialing }()
 	}
-	p.mu.Unlock()
-	return p.mesh.Dial(ctx, p.addr, Protocol)
+	select {
+	case conn := <-p.idle:
+		return conn, nil
+	default:
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return p.mesh.Dial(ctx, p.addr, Protocol)
+	}
 }
 
 func (p *peer) hangUp() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, conn := range p.idle {
-		go conn.Close()
+	for {
+		select {
+		case conn := <-p.idle:
+			go conn.Close()
+		default:
+			return
+		}
 	}
-	p.idle = nil
 }
 
 // doubt puts the store last in line for a while, and until it answers a ping.
