@@ -31,6 +31,8 @@ type Cell struct {
 	supposed []room.ID
 	// upsets counts the events after which some room may have to move at once.
 	upsets uint64
+	// complained is the pulse at which any node last named a peer as unreachable.
+	complained time.Duration
 
 	booked  price      // What the rooms may use, with the speakers still expected.
 	seated  price      // What they should be using now.

@@ -62,7 +62,9 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 	}
 	resized := beat.Cores != m.beat.Cores || beat.Real != m.beat.Real
 	if slices.ContainsFunc(beat.Unreachable, func(peer string) bool { return !slices.Contains(m.beat.Unreachable, peer) }) {
-		m.complained = c.pulse.elapsed
+		m.complained, c.complained = c.pulse.elapsed, c.pulse.elapsed
+	} else if m.heard <= c.complained {
+		c.upsets++ // This may be the sign of life that bears a complaint out.
 	}
 	m.beat, m.beatRev, m.heard = beat, rev, c.pulse.elapsed
 	if resized {

@@ -121,7 +121,7 @@ func TestAMixerThatIsCutOff(t *testing.T) {
 				w.node(peer).dead = c.dead
 			}
 			w.node("mixer-0").beat.Unreachable = c.unreachable
-			for _, wait := range []time.Duration{900 * time.Millisecond, 10 * time.Second} {
+			for _, wait := range []time.Duration{700 * time.Millisecond, 10 * time.Second} {
 				w.pass(wait)
 				if got := w.tally(byMixer)["mixer-0"]; got != c.keeps {
 					t.Fatalf("it has %d rooms after %v, want %d", got, wait, c.keeps)
