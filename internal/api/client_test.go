@@ -107,10 +107,25 @@ func TestASilentStreamIsResumedElsewhere(t *testing.T) {
 	})
 }
 
+func TestADeadNodeDoesNotHoldUpTheFirstStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, client := play(func(r *http.Request) (int, io.Reader) {
+			if r.Host == "a" {
+				return 0, nil
+			}
+			return 200, strings.NewReader(Farewell + "\n")
+		})
+		err := client.Follow(t.Context(), "r", func(Signal) {})
+		if diff := cmp.Diff([]string{"0s a", "400ms b"}, n.log); diff != "" || err != nil || client.node.Load() != 1 {
+			t.Errorf("got %v, and offers would go to node %d; requests (-want +got):\n%s", err, client.node.Load(), diff)
+		}
+	})
+}
+
 func FuzzSignals(f *testing.F) {
 	f.Add(string(AppendSignal(nil, Signal{Notice: &Notice{Speaker: 2, Late: true}})))
 	f.Fuzz(func(t *testing.T, stream string) {
 		_, client := play(func(*http.Request) (int, io.Reader) { return 200, strings.NewReader(stream) })
-		_, _ = (&follower{client: client, hear: func(Signal) {}}).listen(t.Context(), 0)
+		_, _, _ = (&follower{client: client, hear: func(Signal) {}}).listen(t.Context())
 	})
 }

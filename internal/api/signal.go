@@ -73,8 +73,7 @@ func AppendSignal(b []byte, s Signal) []byte {
 func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) error {
 	f := follower{client: c, room: id, hear: hear}
 	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		node := c.node.Load()
-		heard, err := f.listen(ctx, node)
+		node, heard, err := f.listen(ctx)
 		if !passing(err) {
 			return err
 		}
@@ -100,37 +99,80 @@ type follower struct {
 	late   []room.Speaker
 }
 
-// listen follows one stream to its end, and reports whether it ever spoke.
-func (f *follower) listen(ctx context.Context, node int32) (heard bool, err error) {
+// An opening is one node's answer to the request for a stream.
+type opening struct {
+	node int32
+	body io.ReadCloser
+	err  error
+}
+
+// open asks for the stream, and asks the next node too whenever patience runs
+// out, so that a dead node does not hold up a join. The first stream wins, and
+// lasts until ctx ends.
+func (f *follower) open(ctx context.Context) opening {
+	c, req := f.client, request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
+	openings := make(chan opening, len(c.urls))
+	abandon := map[int32]context.CancelFunc{}
+	defer func() {
+		for _, cancel := range abandon {
+			cancel()
+		}
+	}()
+	next := time.NewTimer(0)
+	defer next.Stop()
+	for node, asked, failed := c.node.Load(), 0, 0; ; {
+		select {
+		case <-next.C:
+			attempt, cancel := context.WithCancel(ctx)
+			abandon[node] = cancel
+			go func(node int32) {
+				body, err := c.open(attempt, node, req)
+				openings <- opening{node, body, err}
+			}(node)
+			if node, asked = c.after(node), asked+1; asked < len(c.urls) {
+				next.Reset(patience)
+			}
+		case o := <-openings:
+			if failed++; o.err == nil || !passing(o.err) || failed == asked {
+				delete(abandon, o.node)
+				c.node.Store(o.node)
+				return o
+			}
+		}
+	}
+}
+
+// listen follows one stream to its end, and reports whose it was and whether it ever spoke.
+func (f *follower) listen(ctx context.Context) (node int32, heard bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The first wait includes the handshakes, which a bad link makes long.
 	watchdog := time.AfterFunc(2*silence, cancel)
 	defer watchdog.Stop()
-	body, err := f.client.open(ctx, node, request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume})
-	if err != nil {
-		return false, err
+	stream := f.open(ctx)
+	if stream.err != nil {
+		return stream.node, false, stream.err
 	}
-	defer body.Close()
+	defer stream.body.Close()
 	for _, who := range f.late {
 		f.hear(Signal{Notice: &Notice{Speaker: who}})
 	}
 	f.late = nil
 
-	for lines := bufio.NewScanner(body); lines.Scan(); {
+	for lines := bufio.NewScanner(stream.body); lines.Scan(); {
 		heard = true
 		watchdog.Stop()
 		if string(lines.Bytes()) == Farewell {
-			return true, nil
+			return stream.node, true, nil
 		}
 		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
 			if err := f.receive(data); err != nil {
-				return true, err
+				return stream.node, true, err
 			}
 		}
 		watchdog.Reset(silence)
 	}
-	return heard, io.ErrUnexpectedEOF
+	return stream.node, heard, io.ErrUnexpectedEOF
 }
 
 // Farewell is the line with which a node closes a stream that has nothing more
