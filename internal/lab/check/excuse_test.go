@@ -107,6 +107,14 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 			s.fault(c.Answered.Seconds()-1, scenario.Kill, node)
 		}
 	}
+	joining := func(took float64) func(*sample) {
+		return func(s *sample) {
+			slowReach(took)(s)
+			join := s.change(room.Join)
+			speakerOf(s.busy, join.Speaker).Controls[0].Node = "control-9"
+			s.fault(join.Asked.Seconds(), scenario.Degrade, "control-9")
+		}
+	}
 	// lingering plants a fault on one of the host's nodes as the busy room's last kick is acknowledged.
 	lingering := func(after float64, played bool, control, relay bool) func(*sample) {
 		return func(s *sample) {
@@ -133,6 +141,9 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 			slowReach(5)(s)
 			s.fault(s.change(room.Join).Asked.Seconds(), scenario.Kill, "control-0")
 		}, nothing},
+
+		{"a join whose signaling goes through a follower", joining(4.8), nothing},
+		{"not for over 5 s", joining(5), orderReaches},
 
 		{"playing for 5 s without a control node", lingering(4.9, true, true, true), nothing},
 		{"no longer", lingering(5.1, true, true, true), absentPlayed},

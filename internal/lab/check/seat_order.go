@@ -234,7 +234,7 @@ func (j *judgment) reachTimes() {
 		troubles := j.troubles(r)
 		for _, one := range r.Reaches {
 			waited := record.Span{From: one.Asked, To: one.Asked + min(one.Took, longestJoin)}
-			if troubles.Touches(waited) || one.Took > reachWithin && j.askedThroughFailed(r, one) {
+			if troubles.Touches(waited) || one.Took > reachWithin && one.Took <= longestJoin && j.inFlightThroughFailed(r, one) {
 				if one.Took > reachWithin {
 					j.excused(orderReach, 1)
 				}
@@ -254,9 +254,11 @@ func (j *judgment) reachTimes() {
 	j.report.JoinReach = spread(times)
 }
 
-// askedThroughFailed reports whether the change behind a reach was in flight through a control node that failed.
-func (j *judgment) askedThroughFailed(r *roomTally, one reach) bool {
-	return slices.ContainsFunc(r.Changes, func(c record.Change) bool {
+// inFlightThroughFailed reports whether the change behind a reach went through a control node that had failed, or
+// else the speaker's signaling did, which a join is not complete without.
+func (j *judgment) inFlightThroughFailed(r *roomTally, one reach) bool {
+	flight := record.Span{From: one.Asked, To: one.Asked + one.Took}
+	return j.failed(r.Speakers[one.Speaker].Controls, flight) || slices.ContainsFunc(r.Changes, func(c record.Change) bool {
 		return c.Asked == one.Asked && c.Speaker == r.Speakers[one.Speaker].ID && j.slowChange(r, c.Request)
 	})
 }
