@@ -29,7 +29,7 @@ type downlink struct {
 
 // deliver puts in the outbox what the other seats have for this listener.
 func (c *conn) deliver(now clock.Time) {
-	d, out := &c.downlink, &c.core().outbox
+	d := &c.downlink
 	quota := max(minQuota, int(min(now.Sub(d.ticked), idleTick)/catchUpPace))
 	d.ticked = now
 
@@ -37,12 +37,12 @@ func (c *conn) deliver(now clock.Time) {
 	for slot := range room.Slots {
 		source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]
 		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
-			sent += c.deliverSound(out, slot, source)
+			sent += c.deliverSound(now, slot, source)
 		}
 		if picture := &d.pictures[slot]; d.width.hides(slot) {
 			picture.from, picture.notBefore = nil, now
 		} else if slot < d.slots[rtc.Video] && picture.follow(source.picture) {
-			sent += c.deliverPicture(out, slot, quota)
+			sent += c.deliverPicture(now, slot, quota)
 		}
 	}
 	d.resends.earn(sent)
@@ -50,7 +50,7 @@ func (c *conn) deliver(now clock.Time) {
 	c.core().counts[countForwarded] += uint64(sent)
 }
 
-func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
+func (c *conn) deliverSound(now clock.Time, slot int, source *seat) (sent int) {
 	var p trunk.Packet
 	for _, sound := range source.sounds {
 		if !sound.from.get(rtc.Audio, sound.seq, &p) {
@@ -59,22 +59,22 @@ func (c *conn) deliverSound(out *outbox, slot int, source *seat) (sent int) {
 		if _, ok := c.formats.SlotType(codecOf(&p)); !ok {
 			continue
 		}
-		if h, ok := c.downlink.sounds[slot].forward(sound.from, &p); ok {
-			out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload})
+		if h, ok := c.downlink.sounds[slot].forward(now, sound.from, &p); ok {
+			c.core().outbox.add(parcel{header: c.address(h, slot, &p), payload: p.Payload})
 			sent++
 		}
 	}
 	return sent
 }
 
-func (c *conn) deliverPicture(out *outbox, slot, quota int) (sent int) {
+func (c *conn) deliverPicture(now clock.Time, slot, quota int) (sent int) {
 	var p trunk.Packet
 	for ; sent < quota; sent++ {
-		h, record := c.downlink.pictures[slot].take(&p)
+		h, record := c.downlink.pictures[slot].take(now, &p)
 		if record == nil {
 			return sent
 		}
-		out.add(parcel{header: c.address(h, slot, &p), payload: p.Payload, record: record})
+		c.core().outbox.add(parcel{header: c.address(h, slot, &p), payload: p.Payload, record: record})
 	}
 	c.stage.hurry()
 	return sent

@@ -84,16 +84,21 @@ func (c *conn) resend(now clock.Time) {
 	c.depart(now, nil)
 }
 
-// resendOne reports whether we have the packet. A listener may guess at one that
-// was never sent.
+// resendOne reports whether the request is worth answering.
+//
+// A listener guesses at a packet that is overdue, which may be one that we have not
+// sent, or sent late. A request that comes within a round trip of the packet was
+// made before that could arrive. To answer those would make a late loop later.
 func (c *conn) resendOne(q request) (ok bool) {
 	var p trunk.Packet
 	var again parcel
 	slot, kind, _ := rtc.SlotOf(q.ssrc)
-	if kind == rtc.Audio {
-		again.header, ok = c.downlink.sounds[slot].again(q.seq, &p)
-	} else {
-		again.header, again.padding, ok = c.downlink.pictures[slot].again(q.seq, &p)
+	tooSoon := c.path.least * 3 / 4
+	if s := &c.downlink.sounds[slot]; kind == rtc.Audio && !s.sentWithin(q.at, tooSoon, q.seq) {
+		again.header, ok = s.again(q.seq, &p)
+	}
+	if s := &c.downlink.pictures[slot]; kind == rtc.Video && !s.sentWithin(q.at, tooSoon, q.seq) {
+		again.header, again.padding, ok = s.again(q.seq, &p)
 	}
 	if !ok {
 		return false

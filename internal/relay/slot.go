@@ -31,6 +31,21 @@ type numbering struct {
 	newest rtc.Seq
 	bytes  uint32
 	skew   uint32 // of the timestamps from the room clock
+	// When the last few packets were first sent, in milliseconds that wrap.
+	sentAt [16]uint16
+}
+
+func millis(t clock.Time) uint16 { return uint16(t / clock.Time(time.Millisecond)) }
+
+func (n *numbering) note(now clock.Time, seq rtc.Seq, p *trunk.Packet) {
+	n.sentAt[uint(seq)%uint(len(n.sentAt))] = millis(now)
+	n.bytes += uint32(len(p.Payload))
+}
+
+// sentWithin reports whether a packet is known to have been first sent in the last d.
+func (n *numbering) sentWithin(now clock.Time, d time.Duration, wire uint16) bool {
+	recent := uint16(n.newest)-wire < uint16(len(n.sentAt))
+	return recent && time.Duration(millis(now)-n.sentAt[int(wire)%len(n.sentAt)])*time.Millisecond < d
 }
 
 func (n *numbering) reading(now clock.Time, codec rtc.Codec) rtc.Reading {
@@ -50,7 +65,7 @@ type soundSlot struct {
 
 // forward returns the header with which to pass p on, unless p is from before the
 // slot took up its stream.
-func (s *soundSlot) forward(from *stream, p *trunk.Packet) (rtc.Header, bool) {
+func (s *soundSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
 	onRoomClock := uint32(codecOf(p).Ticks(p.Capture))
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxSoundGap {
 		s.from, s.codec, s.first = from, codecOf(p), s.newest+1
@@ -60,7 +75,7 @@ func (s *soundSlot) forward(from *stream, p *trunk.Packet) (rtc.Header, bool) {
 	if h.Seq > s.newest {
 		s.newest, s.skew = h.Seq, h.Time-onRoomClock
 	}
-	s.bytes += uint32(len(p.Payload))
+	s.note(now, h.Seq, p)
 	return h, h.Seq >= s.first
 }
 
@@ -137,7 +152,7 @@ func (s *pictureSlot) start(source *stream) bool {
 }
 
 // take sets p to the next packet to send, and returns its header and its record.
-func (s *pictureSlot) take(p *trunk.Packet) (rtc.Header, *sentPacket) {
+func (s *pictureSlot) take(now clock.Time, p *trunk.Packet) (rtc.Header, *sentPacket) {
 	for s.next < s.from.chain.end {
 		if !s.from.get(rtc.Video, s.next, p) {
 			s.from = nil
@@ -151,7 +166,7 @@ func (s *pictureSlot) take(p *trunk.Packet) (rtc.Header, *sentPacket) {
 		}
 		s.midFrame = !p.Marker
 		s.newest++
-		s.bytes += uint32(len(p.Payload))
+		s.note(now, s.newest, p)
 		sent := &s.sent[s.newest%sentSize]
 		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time)}
 		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker}, sent

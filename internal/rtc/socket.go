@@ -62,7 +62,7 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	// Smaller buffers, or no offload, cost only speed.
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer)
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
-	s.enableOffload()
+	s.tune()
 	return s, nil
 }
 

@@ -64,7 +64,11 @@ type offload struct {
 	out messages
 }
 
-func (s *Socket) enableOffload() { _ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1) }
+func (s *Socket) tune() {
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	// With CAP_NET_ADMIN we get the whole buffer, whatever net.core.rmem_max says.
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
+}
 
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {

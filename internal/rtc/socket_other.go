@@ -13,7 +13,7 @@ import (
 
 type offload struct{}
 
-func (offload) enableOffload() {}
+func (offload) tune() {}
 
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
