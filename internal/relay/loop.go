@@ -43,6 +43,7 @@ type loop struct {
 	core    *core
 	socket  *rtc.Socket
 	batch   *rtc.Batch
+	emptied clock.Time // when the socket last was
 	public  netip.AddrPort
 	mailbox chan func(now clock.Time)
 	rooms   int // how many it has been given; guarded by relay.mu
@@ -64,6 +65,7 @@ type roomRun struct {
 
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public}
+	socket.TimeArrivals()
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
 	return l
@@ -116,9 +118,12 @@ func (l *loop) read(began clock.Time) {
 			return
 		}
 		for _, d := range datagrams {
-			l.core.receive(now, d)
+			// Capture times and round trips must not depend on how busy we are. The
+			// bound is for a wall clock that steps.
+			l.core.receive(max(now.Add(-d.Waited), l.emptied), d)
 		}
 		if len(datagrams) < readBatch {
+			l.emptied = now
 			return
 		}
 	}

@@ -51,12 +51,17 @@ func (r *resends) answeredSince(t clock.Time, q request) bool {
 }
 
 func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
-	d, core := &c.downlink, c.core()
+	d, core, q := &c.downlink, c.core(), request{now, ssrc, seq}
 	r := &d.resends
-	d.width.asked++
-	_, kind, ok := rtc.SlotOf(ssrc)
+	slot, kind, ok := rtc.SlotOf(ssrc)
+	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-max(sameRequest, c.path.least/2)), q) {
+		return
+	}
+	r.turn++
+	r.answered[int(r.turn)%len(r.answered)] = q
+	d.width.lost++
 	// Resending pictures into a full queue would only push out something newer.
-	if !ok || r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
+	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
 		core.counts[countResendRefused]++
 		return
 	}
@@ -64,48 +69,46 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 		core.asking = append(core.asking, c)
 	}
 	r.debt += answerCost
-	r.waiting = append(r.waiting, request{now, ssrc, seq})
+	r.waiting = append(r.waiting, q)
+}
+
+// crossed reports whether a request was made before its packet could have arrived.
+// A listener guesses at a packet that is overdue, which may be one that we sent
+// late or not at all. To answer those would make a late loop later.
+func (c *conn) crossed(q request, slot int, kind rtc.Kind) bool {
+	n := &c.downlink.sounds[slot].numbering
+	if kind == rtc.Video {
+		n = &c.downlink.pictures[slot].numbering
+	}
+	return !n.sentBy(q.at.Add(-c.path.least*3/4), q.seq)
 }
 
 // resend answers the listener's requests, without waiting for the room's tick.
 func (c *conn) resend(now clock.Time) {
-	r, core := &c.downlink.resends, c.core()
-	recently := now.Add(-max(sameRequest, c.path.least/2))
+	r := &c.downlink.resends
 	for _, q := range r.waiting {
-		if r.answeredSince(recently, q) || !c.resendOne(q) {
-			r.earn(answerCost)
-			continue
-		}
-		r.turn++
-		r.answered[int(r.turn)%len(r.answered)] = q
-		core.counts[countResent] += copies
+		c.resendOne(q)
 	}
 	r.waiting = r.waiting[:0]
 	c.depart(now, nil)
 }
 
-// resendOne reports whether the request is worth answering.
-//
-// A listener guesses at a packet that is overdue, which may be one that we have not
-// sent, or sent late. A request that comes within a round trip of the packet was
-// made before that could arrive. To answer those would make a late loop later.
-func (c *conn) resendOne(q request) (ok bool) {
+func (c *conn) resendOne(q request) {
 	var p trunk.Packet
 	var again parcel
-	slot, kind, _ := rtc.SlotOf(q.ssrc)
-	tooSoon := c.path.least * 3 / 4
-	if s := &c.downlink.sounds[slot]; kind == rtc.Audio && !s.sentWithin(q.at, tooSoon, q.seq) {
-		again.header, ok = s.again(q.seq, &p)
-	}
-	if s := &c.downlink.pictures[slot]; kind == rtc.Video && !s.sentWithin(q.at, tooSoon, q.seq) {
-		again.header, again.padding, ok = s.again(q.seq, &p)
+	slot, kind, ok := rtc.SlotOf(q.ssrc)
+	switch {
+	case ok && kind == rtc.Audio:
+		again.header, ok = c.downlink.sounds[slot].again(q.seq, &p)
+	case ok:
+		again.header, again.padding, ok = c.downlink.pictures[slot].again(q.seq, &p)
 	}
 	if !ok {
-		return false
+		return
 	}
+	c.core().counts[countResent] += copies
 	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
 	for range copies {
 		c.core().outbox.add(again)
 	}
-	return true
 }

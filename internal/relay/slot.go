@@ -42,10 +42,10 @@ func (n *numbering) note(now clock.Time, seq rtc.Seq, p *trunk.Packet) {
 	n.bytes += uint32(len(p.Payload))
 }
 
-// sentWithin reports whether a packet is known to have been first sent in the last d.
-func (n *numbering) sentWithin(now clock.Time, d time.Duration, wire uint16) bool {
-	recent := uint16(n.newest)-wire < uint16(len(n.sentAt))
-	return recent && time.Duration(millis(now)-n.sentAt[int(wire)%len(n.sentAt)])*time.Millisecond < d
+// sentBy reports whether a packet had been sent by time t, as far as we can tell.
+func (n *numbering) sentBy(t clock.Time, wire uint16) bool {
+	back := int(int16(uint16(n.newest) - wire))
+	return back >= len(n.sentAt) || back >= 0 && int16(millis(t)-n.sentAt[int(wire)%len(n.sentAt)]) >= 0
 }
 
 func (n *numbering) reading(now clock.Time, codec rtc.Codec) rtc.Reading {

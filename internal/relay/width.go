@@ -16,10 +16,10 @@ const (
 
 	// A link is congested when packets both wait and go missing, since random loss
 	// makes no queue and jitter loses nothing, or when they wait for very long.
-	// A listener who asks twice for 5% of the packets is far below askedShare.
-	fullQueue  = 150 * time.Millisecond
-	deepQueue  = 450 * time.Millisecond
-	askedShare = 4 // one request for this many packets
+	// A good link loses one packet in twenty.
+	fullQueue = 150 * time.Millisecond
+	deepQueue = 450 * time.Millisecond
+	lostShare = 8 // one packet in this many
 
 	// After a calm of firstCalm we try one more picture. Each relapse doubles that.
 	firstCalm = 3 * time.Second
@@ -39,10 +39,10 @@ type width struct {
 	congested bool  // and believed it
 	trying    bool  // the last change was one more picture, so one sign is enough
 
-	sent, asked int // packets since the last review
-	reviewed    clock.Time
-	changed     clock.Time
-	calm        time.Duration
+	sent, lost int // packets since the last review
+	reviewed   clock.Time
+	changed    clock.Time
+	calm       time.Duration
 }
 
 func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
@@ -58,9 +58,9 @@ func (w *width) reportEvery() time.Duration {
 // review halves the pictures on congestion, and tries one more after a calm. The
 // listener could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
-	suspect := queue > deepQueue || queue > fullQueue && w.asked*askedShare > w.sent
+	suspect := queue > deepQueue || queue > fullQueue && w.lost*lostShare > w.sent
 	w.congested, w.suspect = suspect && (w.suspect || w.trying), suspect
-	w.sent, w.asked, w.reviewed = 0, 0, now
+	w.sent, w.lost, w.reviewed = 0, 0, now
 
 	shown, since := min(w.pictures, offered), now.Sub(w.changed)
 	switch {

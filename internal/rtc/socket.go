@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,6 +30,8 @@ type Datagram struct {
 	// Segment, if not 0, makes Data a train of datagrams of this size, of which
 	// only the last may be shorter. A train takes one trip through the kernel.
 	Segment int
+	// Waited is how long it lay in the socket, by the wall clock. See TimeArrivals.
+	Waited time.Duration
 }
 
 // A Socket is a UDP socket that never blocks. It is kept out of the runtime's

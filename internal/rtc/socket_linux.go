@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,11 +23,14 @@ type mmsghdr struct {
 // An envelope is the memory that one mmsghdr points at, apart from the data.
 type envelope struct {
 	iovec   unix.Iovec
-	control struct {
-		unix.Cmsghdr
-		segment [8]byte
-	}
-	name [unix.SizeofSockaddrInet6]byte
+	control [2]control // on reading, the time of arrival comes first, if it was asked for
+	name    [unix.SizeofSockaddrInet6]byte
+}
+
+// A control is a control message: a time, or in its first bytes a size of segment.
+type control struct {
+	unix.Cmsghdr
+	value unix.Timespec
 }
 
 // messages is the argument of a recvmmsg or a sendmmsg.
@@ -61,13 +65,19 @@ func (m messages) transfer(call uintptr, fd, n int) int {
 
 // offload is what a socket keeps for sending in batches.
 type offload struct {
-	out messages
+	out   messages
+	timed bool
 }
 
 func (s *Socket) tune() {
 	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	// With CAP_NET_ADMIN we get the whole buffer, whatever net.core.rmem_max says.
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
+}
+
+// TimeArrivals has Read say how long each datagram waited, where the system can tell.
+func (s *Socket) TimeArrivals() {
+	s.timed = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil
 }
 
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
@@ -92,14 +102,23 @@ func (b *Batch) buffer(i int) []byte { return b.buffers[i*bufferStride:][:buffer
 // Trains come apart. The datagrams are valid until b is used again.
 func (s *Socket) Read(b *Batch) []Datagram {
 	b.datagrams = b.datagrams[:0]
-	for i := range b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers)) {
+	n, wall := b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers)), int64(0)
+	if s.timed {
+		wall = time.Now().UnixNano()
+	}
+	for i := range n {
 		h, e := &b.in.headers[i], &b.in.envelopes[i]
 		from, data, segment := e.address(), b.buffer(i)[:h.length], bufferStride
-		if h.Controllen > 0 && e.control.Type == unix.UDP_GRO {
-			segment = max(1, int(binary.NativeEndian.Uint32(e.control.segment[:])))
+		var waited time.Duration
+		for j := 0; j*int(unsafe.Sizeof(control{})) < int(h.Controllen); j++ {
+			if c := &e.control[j]; c.Level == unix.SOL_SOCKET {
+				waited = max(0, time.Duration(wall-c.value.Nano()))
+			} else {
+				segment = max(1, int(*(*int32)(unsafe.Pointer(&c.value))))
+			}
 		}
 		for datagram := range slices.Chunk(data, segment) {
-			b.datagrams = append(b.datagrams, Datagram{Addr: from, Data: datagram})
+			b.datagrams = append(b.datagrams, Datagram{Addr: from, Data: datagram, Waited: waited})
 		}
 		b.in.point(i, b.buffer(i))
 	}
@@ -121,9 +140,10 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 				h.SetControllen(0)
 				continue
 			}
-			e.control.Level, e.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-			e.control.SetLen(unix.CmsgLen(2))
-			binary.NativeEndian.PutUint16(e.control.segment[:], uint16(d.Segment))
+			c := &e.control[0]
+			c.Level, c.Type, *(*uint16)(unsafe.Pointer(&c.value)) = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(d.Segment)
+			c.SetLen(unix.CmsgLen(2))
+			h.SetControllen(unix.CmsgSpace(2))
 		}
 		sent := s.out.transfer(unix.SYS_SENDMMSG, s.fd, n)
 		if sent < n {

@@ -15,6 +15,9 @@ type offload struct{}
 
 func (offload) tune() {}
 
+// TimeArrivals has Read say how long each datagram waited, where the system can tell.
+func (*Socket) TimeArrivals() {}
+
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
 	buffers   []byte
