@@ -36,6 +36,9 @@ func (m *mixer) cutDue() {
 	now := m.node.Clock.Now()
 	m.due = m.due[:0]
 	for _, p := range m.posts {
+		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
+			p.due, _ = p.room.Due(now)
+		}
 		if p.due == 0 || p.due > now || p.encoding.Load() {
 			continue
 		}

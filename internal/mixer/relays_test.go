@@ -1,0 +1,171 @@
+package mixer
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A farEnd speaks a relay's side of a trunk, for one room.
+type farEnd struct {
+	mu      sync.Mutex
+	cut     bool
+	behind  time.Duration
+	talking bool
+	id      uint32
+	scopes  []trunk.Scope // of the subscriptions so far
+}
+
+func (f *farEnd) set(change func(*farEnd)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change(f)
+}
+
+func (f *farEnd) Dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	go func() {
+		for r, err := trunk.ReadRequest(far); err == nil; r, err = trunk.ReadRequest(far) {
+			if r.Verb == trunk.Subscribe {
+				f.set(func(f *farEnd) { f.id, f.scopes = r.ID, append(f.scopes, r.Scope) })
+			}
+		}
+	}()
+	go func() {
+		for err := error(nil); err == nil; _, err = far.Write(f.batch()) {
+			time.Sleep(50 * time.Millisecond)
+		}
+	}()
+	return near, nil
+}
+
+func (f *farEnd) batch() (b []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cut {
+		return nil
+	}
+	if f.talking {
+		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
+	}
+	b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
+	return trunk.Message{Kind: trunk.Tick, UpTo: clock.At(time.Now().Add(-f.behind))}.Append(b)
+}
+
+func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
+	const ms = time.Millisecond
+	cut := func(f *farEnd) { f.cut = true }
+	slow := func(f *farEnd) { f.behind = time.Second }
+	well := func(*farEnd) {}
+	tests := []struct {
+		name             string
+		primary, standby func(*farEnd)
+		least, most      time.Duration
+		widened          [2]bool
+	}{
+		{"all is well", well, well, 0, 100 * ms, [2]bool{}},
+		{"the primary is behind", slow, well, time.Second, 1100 * ms, [2]bool{}},
+		{"the primary is silent", cut, well, 250 * ms, 450 * ms, [2]bool{false, true}},
+		{"a standby that nobody uses is silent", well, cut, 250 * ms, 400 * ms, [2]bool{}},
+		{"a standby that nobody uses is behind", well, slow, 250 * ms, 400 * ms, [2]bool{}},
+		{"a standby in use is behind", well, func(f *farEnd) { f.talking = true; slow(f) }, time.Second, 1100 * ms, [2]bool{}},
+	}
+	for _, tt := range tests {
+		t.Run(tt.name, func(t *testing.T) {
+			withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+				ends[0].set(tt.primary)
+				ends[1].set(tt.standby)
+				if waited := wait(); waited < tt.least || waited > tt.most {
+					t.Errorf("waited %v, want %v to %v", waited, tt.least, tt.most)
+				}
+				for i, end := range ends {
+					end.set(func(f *farEnd) {
+						if slices.Contains(f.scopes, trunk.Everything) != tt.widened[i] {
+							t.Errorf("relay %d was asked for scopes %v", i, f.scopes)
+						}
+					})
+				}
+			})
+		})
+	}
+}
+
+func TestAFeedGoesOnWithoutRelaysAfterOneLongWait(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+		for _, end := range ends {
+			end.set(func(f *farEnd) { f.cut = true })
+		}
+		if first, second := wait(), wait(); first < longestWait || first > longestWait+4*round || second > round {
+			t.Errorf("waited %v for one part and %v for the next", first, second)
+		}
+	})
+}
+
+func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+		for _, cut := range []bool{true, false, false} {
+			ends[0].set(func(f *farEnd) { f.cut = cut })
+			time.Sleep(100 * time.Millisecond)
+			wait()
+		}
+		ends[1].set(func(f *farEnd) {
+			if want := []trunk.Scope{trunk.Local, trunk.Everything, trunk.Local}; !slices.Equal(f.scopes, want) {
+				t.Errorf("the standby was asked for scopes %v, want %v", f.scopes, want)
+			}
+		})
+	})
+}
+
+// withTaps runs a test in virtual time. wait runs rounds until a part that is due now may be cut.
+func withTaps(t *testing.T, test func(ends [2]*farEnd, wait func() time.Duration)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second) // for the trunks to end
+		defer stop()
+		ends := [2]*farEnd{{talking: true}, {}}
+		primary, standby := connect(ctx, ends[0], ledger.Node{}), connect(ctx, ends[1], ledger.Node{})
+		taps := taps{room: "r", deliver: func(trunk.Run) {}}
+		taps.follow(primary, standby, 0)
+		wait := func() time.Duration {
+			for due := clock.At(time.Now()); ; {
+				time.Sleep(round)
+				now := clock.At(time.Now())
+				primary.listen()
+				standby.listen()
+				if taps.reroute(now, due); taps.delivered(now, due) {
+					return now.Sub(due)
+				}
+			}
+		}
+		wait()
+		time.Sleep(10 * time.Millisecond)
+		test(ends, wait)
+	})
+}
+
+func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) {
+	overdue := func(id room.ID, by time.Duration, catchingUp bool) *post {
+		return &post{id: id, due: opening.Add(-by), catchingUp: catchingUp}
+	}
+	posts := []*post{
+		overdue("on time", 50*time.Millisecond, false),
+		overdue("taken over", time.Second, true),
+		overdue("taken over, and furthest behind", 2*time.Second, true),
+		overdue("kept waiting", courtesy+time.Millisecond, false),
+	}
+	slices.SortFunc(posts, byUrgency(opening))
+	for i, want := range []room.ID{"kept waiting", "taken over, and furthest behind", "taken over", "on time"} {
+		if posts[i].id != want {
+			t.Errorf("place %d goes to the room %q, want %q", i, posts[i].id, want)
+		}
+	}
+}
