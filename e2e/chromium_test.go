@@ -59,8 +59,8 @@ func (c *cell) expectSpeakers(id room.ID, count int) {
 
 func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	c := startCell(t)
-	ann, bob := must(c.operator.Invite(t.Context(), c.demo)), must(c.operator.Invite(t.Context(), c.demo))
-	browsers := []*browser{c.join(ann.Token), c.join(bob.Token)}
+	first, second := must(c.operator.Invite(t.Context(), c.demo)), must(c.operator.Invite(t.Context(), c.demo))
+	browsers := []*browser{c.join(first.Token), c.join(second.Token)}
 
 	// Each gets the four synthetic speakers, and the other's camera and microphone.
 	everyoneIsReceived := func() {
@@ -80,7 +80,7 @@ func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	}
 	everyoneIsReceived()
 
-	must(c.operator.Change(t.Context(), c.demo, room.Kick, bob.Speaker))
+	must(c.operator.Change(t.Context(), c.demo, room.Kick, second.Speaker))
 	browsers[1].until(`speaker.state === "kicked"`)
 	browsers[0].until(`speaker.seats.length === 5`)
 	c.expectSpeakers(c.demo, 5)

@@ -16,8 +16,13 @@ import (
 // ffmpeg returns what ffmpeg makes of a playlist, and fails on its least complaint.
 func ffmpeg(t *testing.T, playlist string, output ...string) []byte {
 	t.Helper()
-	args := slices.Concat([]string{"-v", "error", "-xerror", "-err_detect", "crccheck+bitstream+buffer+explode", "-i", playlist}, output, []string{"-"})
-	cmd := exec.CommandContext(t.Context(), "ffmpeg", args...)
+	return ffmpegFrom(t, nil, append([]string{"-err_detect", "crccheck+bitstream+buffer+explode", "-i", playlist}, output...)...)
+}
+
+func ffmpegFrom(t *testing.T, input []byte, args ...string) []byte {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), "ffmpeg", slices.Concat([]string{"-v", "error", "-xerror"}, args, []string{"-"})...)
+	cmd.Stdin = bytes.NewReader(input)
 	var complaints bytes.Buffer
 	cmd.Stderr = &complaints
 	out, err := cmd.Output()

@@ -1,9 +1,14 @@
-// Package web holds the pages, which are built into the binary.
+// Package web holds the pages, which are built into the binary: the studio, the
+// watch page and the operator's status page. They hold no secret. A token comes
+// in a link's fragment, which a browser sends to nobody.
 package web
 
 import (
 	"embed"
+	"encoding/json"
 	"net/http"
+
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // static/vendor is filled from npm by `make build`. Without it the binary still
@@ -12,14 +17,41 @@ import (
 //go:embed static
 var embedded embed.FS
 
-// Mount adds the watch page to mux, at /watch/ROOM, with the files that it loads.
-func Mount(mux *http.ServeMux) {
+// policy keeps a guest's name from ever running as a script, and other sites
+// from framing the host's buttons.
+const policy = "script-src 'self'; worker-src blob:; object-src 'none'; base-uri 'none'; frame-ancestors 'self'"
+
+// Mount adds the pages to mux, with the files that they load.
+func Mount(mux *http.ServeMux, cell *ledger.Mirror) {
 	files := http.FileServerFS(embedded)
 	mux.HandleFunc("GET /static/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // other sites may import the client
 		files.ServeHTTP(w, r)
 	})
-	mux.HandleFunc("GET /watch/{room}", func(w http.ResponseWriter, r *http.Request) {
-		http.ServeFileFS(w, r, embedded, "static/watch.html")
+	// A page learns from us where else to turn. Were that in its link, whoever
+	// wrote the link could have a token sent to them.
+	mux.HandleFunc("GET /static/cell.json", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("Cache-Control", "max-age=5")
+		_ = json.NewEncoder(w).Encode(map[string][]string{"control": urls(cell, ledger.Control), "edges": urls(cell, ledger.Edge)})
 	})
+	for route, page := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
+		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", policy)
+			http.ServeFileFS(w, r, embedded, "static/"+page+".html")
+		})
+	}
+}
+
+// urls lists a role's public addresses, those that are up first.
+func urls(cell *ledger.Mirror, role ledger.Role) []string {
+	up, others := []string{}, []string{}
+	for _, n := range cell.Nodes(role) {
+		if n.State == ledger.Up {
+			up = append(up, n.URL)
+		} else {
+			others = append(others, n.URL)
+		}
+	}
+	return append(up, others...)
 }

@@ -25,6 +25,7 @@ type cli struct {
 	Store   storeCmd   `cmd:"" group:"Run one node" help:"Keep saved feeds on a disk."`
 	Edge    edgeCmd    `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 
+	Pages    pagesCmd    `cmd:"" group:"Operate a cell" help:"Print links to the studio and to the status page."`
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List and drain nodes."`

@@ -24,23 +24,45 @@ type operator struct {
 }
 
 func (o *operator) connect() (*api.Client, error) {
-	var cell up.Cluster
+	cell, err := o.find()
+	if err != nil {
+		return nil, err
+	}
+	return api.NewClient(cell.API, cell.AdminToken, nil), nil
+}
+
+// find returns the cell's API and token, from the flags or else from the file.
+func (o *operator) find() (cell up.Cluster, _ error) {
 	if len(o.API) == 0 || o.Token == "" {
 		text, err := os.ReadFile(o.Cluster)
 		if err == nil {
 			err = json.Unmarshal(text, &cell)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("find the cell (name its file with --cluster, or give --api and --token): %w", err)
+			return cell, fmt.Errorf("find the cell (name its file with --cluster, or give --api and --token): %w", err)
 		}
 	}
 	if len(o.API) > 0 {
 		cell.API = o.API
 	}
 	if len(cell.API) == 0 {
-		return nil, fmt.Errorf("%s names no control node; give --api", o.Cluster)
+		return cell, fmt.Errorf("%s names no control node; give --api", o.Cluster)
 	}
-	return api.NewClient(cell.API, cmp.Or(o.Token, cell.AdminToken), nil), nil
+	cell.AdminToken = cmp.Or(o.Token, cell.AdminToken)
+	return cell, nil
+}
+
+type pagesCmd struct{ operator }
+
+func (c *pagesCmd) Run() error {
+	links := func(*api.Client) (map[string]string, error) {
+		cell, err := c.find()
+		link := func(page string) string { return fmt.Sprintf("%s/%s#token=%s", cell.API[0], page, cell.AdminToken) }
+		return map[string]string{"studio": link("studio"), "status": link("status")}, err
+	}
+	return operate(&c.operator, links, func(w io.Writer, links map[string]string) {
+		fmt.Fprintf(w, "These links hold the operator's token. Keep them to yourself.\n\nHost a show\t%s\nSee the cell\t%s\n", links["studio"], links["status"])
+	})
 }
 
 // operate asks the cell for something, and prints it as JSON or by table, whose

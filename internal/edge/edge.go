@@ -36,11 +36,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
 		return err
 	}
-	n.ServePublic(ctx, feeds.routes())
+	n.ServePublic(ctx, feeds.routes(n.Mirror))
 	return nil
 }
 
-func (s *hls) routes() http.Handler {
+func (s *hls) routes(cell *ledger.Mirror) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file}", s)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
@@ -50,7 +50,7 @@ func (s *hls) routes() http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux)
+	web.Mount(mux, cell)
 	return mux
 }
 

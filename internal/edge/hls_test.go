@@ -99,7 +99,7 @@ func (o *origin) edge() func(path string) reply {
 	s := &hls{heads: newHeads(o, func() clock.Time { return clock.At(time.Now()) }), cache: newCache(1<<20, o.fetch)}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
-	routes := s.routes()
+	routes := s.routes(ledger.NewMirror())
 	return func(path string) reply {
 		w, start := httptest.NewRecorder(), time.Now()
 		routes.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/live/"+path, nil))

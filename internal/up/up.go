@@ -112,7 +112,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if len(demo.rooms) > 0 {
 		fmt.Printf("\nWatch the demo room at %s/watch/%s\n\n", cell.Edges[0], demo.rooms[0])
 	}
-	fmt.Fprintf(os.Stderr, "The cell is up. %s says how to reach it. Ctrl-C stops it.\n", cell.file)
+	fmt.Fprintf(os.Stderr, "To host a show yourself, or to see the nodes: %s pages --cluster %s\nCtrl-C stops the cell.\n", os.Args[0], cell.file)
 	<-ctx.Done()
 	return nil
 }

@@ -1,54 +1,94 @@
 // Plays the room that the page's path names: live, or with ?replay from its start.
+// A link that holds the room's audience token also lets the viewer ask for a seat.
+
+import { Control } from "./client/kiteline.js";
+import { cell, link, say, trying, ui } from "./page.js";
 
 const room = location.pathname.split("/").pop();
 const replay = new URLSearchParams(location.search).has("replay");
 const source = `/live/${room}/${replay ? "replay" : "index"}.m3u8`;
-const { feed, badge, behind, other, status } = Object.fromEntries(
-  [...document.querySelectorAll("[id]")].map((element) => [element.id, element]),
-);
+
+// Every edge serves the same URLs, so the player need not know when we change.
+const edges = [...new Set([location.origin, ...cell.edges])];
+let edge = 0;
+
+// A blocked reload is answered within a second. The buffer allows for one more.
+const PATIENCE_MS = 1500;
+const retry = { maxNumRetry: 2 * edges.length, retryDelayMs: 0, maxRetryDelayMs: 0, shouldRetry: (_, tries, __, response) => tries < 2 * edges.length && response?.code !== 404 };
+const patience = { default: { maxTimeToFirstByteMs: PATIENCE_MS, maxLoadTimeMs: 10000, timeoutRetry: retry, errorRetry: retry } };
+
+function fromCurrentEdge(request, url) {
+  const asked = edge;
+  const { pathname, search } = new URL(url, location);
+  const passOver = () => edge === asked && (edge = (asked + 1) % edges.length);
+  const overdue = setTimeout(passOver, PATIENCE_MS - 50);
+  request.open("GET", edges[asked] + pathname + search);
+  request.addEventListener("error", passOver);
+  request.addEventListener("readystatechange", () => {
+    clearTimeout(overdue);
+    if (request.status >= 500) passOver();
+  });
+}
 
 function play() {
-  // By default hls.js never wins back the time that a stall cost.
-  const hls = new Hls(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2 });
+  const hls = new Hls({
+    xhrSetup: fromCurrentEdge,
+    playlistLoadPolicy: patience,
+    fragLoadPolicy: patience,
+    // By default hls.js never wins back the time that a stall cost.
+    ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2 }),
+  });
   let live = false;
 
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
     live = details.live && !replay;
-    badge.hidden = false;
-    badge.classList.toggle("live", live);
-    badge.textContent = live ? "LIVE" : replay ? "REPLAY" : "ENDED";
-    other.hidden = replay && !details.live;
+    ui.badge.hidden = false;
+    ui.badge.classList.toggle("live", live);
+    ui.badge.textContent = live ? "LIVE" : replay ? "REPLAY" : "ENDED";
+    ui.other.hidden = replay && !details.live;
+    ui.ask.hidden = !details.live || !link.has("token");
   });
   hls.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
     hls.destroy();
-    if (error.response?.code === 404) {
-      status.textContent = "There is no such room. Check the link.";
-      return;
-    }
-    status.textContent = "The feed cannot be reached. Trying again…";
+    if (error.response?.code === 404) return say("There is no such room, or its recording was deleted. Check the link.", true);
+    say("The feed cannot be reached. Trying again…", true);
     setTimeout(play, 1000 + 1000 * Math.random());
   });
-  feed.ontimeupdate = () => {
+  ui.feed.ontimeupdate = () => {
     const captured = live && hls.playingDate;
-    behind.textContent = captured ? `${((Date.now() - captured) / 1000).toFixed(1)} s behind` : "";
+    ui.behind.textContent = captured ? `${((Date.now() - captured) / 1000).toFixed(1)} s behind` : "";
   };
   hls.loadSource(source);
-  hls.attachMedia(feed);
+  hls.attachMedia(ui.feed);
 }
 
-other.textContent = replay ? "Watch live" : "Watch from the start";
-other.href = replay ? location.pathname : "?replay";
-feed.onplaying = feed.onvolumechange = () => {
-  status.textContent = feed.muted ? "The sound is off until you turn it on." : "";
+async function askForSeat() {
+  const { token } = await new Control(cell.control, link.get("token")).ask(ui.asker.value);
+  const guest = new Control(cell.control, token);
+  const stop = new AbortController();
+  ui.askButton.disabled = true;
+  say("The host has been asked. Keep watching: you will be taken to the studio when they accept.");
+  try {
+    await guest.follow(({ seats, event }) => {
+      if (!seats?.invited?.includes(guest.speaker) && !(event?.op === "accept" && event.speaker === guest.speaker)) return;
+      stop.abort();
+      location.href = `/studio#${new URLSearchParams({ token, name: ui.asker.value })}`;
+    }, stop.signal);
+    if (!stop.signal.aborted) say("The host has no seat for you this time.");
+  } finally {
+    ui.askButton.disabled = false;
+  }
+}
+
+ui.ask.onsubmit = trying(askForSeat);
+ui.other.textContent = replay ? "Watch live" : "Watch from the start";
+ui.other.href = location.pathname + (replay ? "" : "?replay") + location.hash;
+ui.feed.onplaying = ui.feed.onvolumechange = () => {
+  if (!ui.askButton.disabled) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
 };
 
-if (window.Hls?.isSupported()) {
-  play();
-} else if (feed.canPlayType("application/vnd.apple.mpegurl")) {
-  feed.src = source;
-} else if (window.Hls) {
-  status.textContent = "This browser cannot play the feed.";
-} else {
-  status.textContent = "This binary was built without hls.js. Build it with `make build`.";
-}
+if (window.Hls?.isSupported()) play();
+else if (ui.feed.canPlayType("application/vnd.apple.mpegurl")) ui.feed.src = source;
+else if (window.Hls) say("This browser cannot play the feed.", true);
+else say("This binary was built without hls.js. Build it with `make build`.", true);

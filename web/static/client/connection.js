@@ -4,6 +4,8 @@ import { backOff } from "./control.js";
 
 const KINDS = /** @type {const} */ (["audio", "video"]);
 const SLOTS = 8;
+// Enough for 360p, and little enough that a phone can download eight.
+const VIDEO_BITS = 600_000;
 // A connection that is not up by then is offered again.
 const CONNECT_MS = 8000;
 
@@ -24,6 +26,8 @@ export class Connection {
   #peer;
   #counts = { bytes: 0, answers: 0 };
   #closed = false;
+  /** @type {Promise<unknown>} */
+  #configuring = Promise.resolve();
 
   /** @param {import("./control.js").Post} post */
   constructor(post) {
@@ -66,15 +70,25 @@ export class Connection {
   }
 
   /** Starts to send, opening with a keyframe, or with null stops. @param {MediaStream | null} media */
-  async send(media) {
+  send(media) {
+    this.#configure(async (sender, kind) => {
+      await sender.replaceTrack(media?.getTracks().find((track) => track.kind === kind) ?? null);
+      const parameters = sender.getParameters();
+      Object.assign(parameters.encodings[0], { active: media !== null }, kind === "video" && { maxBitrate: VIDEO_BITS });
+      await sender.setParameters(parameters);
+    });
+    // An encoder that has sent before would resume on a delta frame.
+    if (media) this.sendKeyframe();
+  }
+
+  sendKeyframe() {
+    this.#configure((sender, kind) => kind === "video" && sender.setParameters(sender.getParameters(), { encodingOptions: [{ keyFrame: true }] }));
+  }
+
+  /** A sender takes one change at a time. @param {(sender: RTCRtpSender, kind: string) => unknown} change */
+  #configure(change) {
     const senders = this.#peer?.getSenders() ?? [];
-    await Promise.allSettled(KINDS.map(async (kind, i) => {
-      await senders[i].replaceTrack(media?.getTracks().find((track) => track.kind === kind) ?? null);
-      const parameters = senders[i].getParameters();
-      parameters.encodings[0].active = media !== null;
-      // An encoder that has sent before would otherwise resume on a delta frame.
-      await senders[i].setParameters(parameters, kind === "video" ? { encodingOptions: [{ keyFrame: true }] } : {});
-    }));
+    this.#configuring = this.#configuring.then(() => Promise.allSettled(KINDS.map(async (kind, i) => change(senders[i], kind))));
   }
 
   /**

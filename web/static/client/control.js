@@ -1,13 +1,17 @@
 // The HTTP API and the signaling of a cell, through whichever control node answers.
 
 /**
- * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "end"} Op
- * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number}} SeatEvent
- * @typedef {{version: number, seats: {speaker?: number, muted_by?: number}[], ended?: boolean}} Seats
+ * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end"} Op
+ * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string}} SeatEvent
+ * @typedef {{speaker?: number, name?: string}} Person
+ * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post}} Relays
  * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}}} Signal
  */
+
+/** The speaker who hosts a room. */
+export const HOST = 1;
 
 // A node that takes longer than this is passed over. The idempotency key makes that safe.
 const PATIENCE_MS = 3000;
@@ -26,11 +30,20 @@ export class Refusal extends Error {
 }
 
 /** @param {unknown} error */
-export const isFinal = (error) => error instanceof Refusal && error.code !== "unavailable";
+export const isFinal = (error) => error instanceof Refusal && !["unavailable", "rate_limited"].includes(error.code);
 
 /** Waits a random while, longer with each failure, so that a crowd does not return as one. @param {number} failures */
 export const backOff = (failures) =>
   new Promise((done) => setTimeout(done, Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS)));
+
+/** @param {string} token */
+function claimsOf(token) {
+  try {
+    return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+  } catch {
+    throw new Refusal("unauthorized", "the token is malformed");
+  }
+}
 
 /** Speaks to a cell's control nodes with one token. */
 export class Control {
@@ -42,11 +55,30 @@ export class Control {
   constructor(urls, token) {
     this.#urls = urls;
     this.#token = token;
-    const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+    const claims = claimsOf(token);
     /** The room that the token is for. @type {string} */
     this.room = claims.room;
-    /** The token's holder. The host is speaker 1. @type {number} */
+    /** The token's holder. @type {number} */
     this.speaker = claims.speaker;
+  }
+
+  /** @returns {Promise<{state: Seats, feeds: string[], watch: string[], ice_servers: RTCIceServer[] | null}>} */
+  show() {
+    return this.request("GET", `/v1/rooms/${this.room}`);
+  }
+
+  /** Returns a token with which viewers can ask for a seat. It takes the host's. @returns {Promise<string>} */
+  async audienceToken() {
+    return (await this.request("POST", `/v1/rooms/${this.room}/tokens`, { speaker: 0 })).token;
+  }
+
+  /**
+   * Asks for a seat, with the audience's token. The one returned can follow the
+   * room, and can join once the host has accepted.
+   * @param {string} name @returns {Promise<SeatEvent & {token: string}>}
+   */
+  ask(name) {
+    return this.request("POST", `/v1/rooms/${this.room}/asks`, { name });
   }
 
   /** @returns {Promise<SeatEvent & {token: string}>} */
@@ -56,11 +88,13 @@ export class Control {
 
   /**
    * Changes a seat, and returns the change's place in the room's order.
-   * @param {"join" | "leave" | "kick" | "mute" | "unmute"} op
+   * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight"} op
+   * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
+   * @param {string} [name] What to call whoever joins.
    * @returns {Promise<SeatEvent>}
    */
-  change(op, speaker = this.speaker) {
-    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker });
+  change(op, speaker = this.speaker, name) {
+    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name });
   }
 
   /** @returns {Promise<SeatEvent>} */
@@ -92,7 +126,7 @@ export class Control {
       } catch (error) {
         if (isFinal(error)) throw error;
         this.#passOver(node);
-        if (failures + 1 >= tries) throw new Refusal("unavailable", "the service cannot be reached; check your connection");
+        if (failures + 1 >= tries) throw error instanceof Refusal ? error : new Refusal("unavailable", "the service cannot be reached; check your connection");
         await backOff(failures);
       }
     }

@@ -4,7 +4,7 @@
 //   const control = new Control(["https://api.example"], token);
 //   const speaker = new Speaker(control, await navigator.mediaDevices.getUserMedia({ audio: true, video: true }));
 //   speaker.addEventListener("change", () => draw(speaker.seats));
-//   await speaker.join();
+//   await speaker.join("Ann");
 
-export { Control, Refusal } from "./control.js";
+export { Control, HOST, Refusal } from "./control.js";
 export { Speaker } from "./speaker.js";

@@ -1,11 +1,21 @@
 // A host or a guest: their seat, the others' seats, and the move between relays.
 
+import { Activity, SELF } from "./activity.js";
 import { Connection } from "./connection.js";
-import { Refusal } from "./control.js";
+import { HOST, Refusal } from "./control.js";
 
 /**
- * A taken seat. Its stream is null while the seat is muted or we are not connected.
- * @typedef {{seat: number, speaker: number, self: boolean, mutedBy: number, late: boolean, stream: MediaStream | null}} Seat
+ * @typedef {object} Seat A taken seat.
+ * @property {number} seat
+ * @property {number} speaker
+ * @property {string} name
+ * @property {boolean} self
+ * @property {number} mutedBy Who muted it, or 0.
+ * @property {boolean} spotlit
+ * @property {boolean} talking
+ * @property {boolean} poor Their link, or ours, has lately been bad enough to notice.
+ * @property {boolean} late Their frames keep coming too late for the feed.
+ * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
  */
 
 // The relay that we send to sends something at least every 60 ms. This is five
@@ -18,9 +28,13 @@ const ALIVE_MS = 6000;
 const PROBATION_MS = 3000;
 // A failed relay's speakers all hear of the next at once. This spreads their offers.
 const SPREAD_MS = 1500;
+// A browser sends keyframes only on request. With one this often, a relay always
+// holds one to start a new listener from, or a mixer that takes over.
+const KEYFRAME_MS = 2000;
+const ACTIVITY_MS = 300;
 
 /**
- * Fires "change" whenever `seats`, `relay` or `state` has changed, and "event",
+ * Fires "change" whenever `seats`, `asking`, `relay` or `state` may have changed, and "event",
  * with a SeatEvent as its detail, for each change in the room's order.
  */
 export class Speaker extends EventTarget {
@@ -30,6 +44,8 @@ export class Speaker extends EventTarget {
   error;
   /** How often we have changed relay. */
   moves = 0;
+  /** The viewers who ask for a seat, oldest first. @type {import("./control.js").Person[]} */
+  asking = [];
 
   #control;
   #media;
@@ -38,6 +54,8 @@ export class Speaker extends EventTarget {
   #joinedAt = 0;
   /** @type {import("./control.js").Seats["seats"]} */
   #seats = [];
+  #spotlight = 0;
+  #activity = new Activity();
   /** @type {Set<number>} */
   #late = new Set();
   /** @type {import("./control.js").Relays} */
@@ -61,9 +79,9 @@ export class Speaker extends EventTarget {
   }
 
   /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. */
-  async join() {
+  async join(name = "") {
     try {
-      this.#joinedAt = (await this.#control.change("join")).version;
+      this.#joinedAt = (await this.#control.change("join", undefined, name)).version;
     } catch (error) {
       if (!(error instanceof Refusal && error.code === "seated")) throw error;
     }
@@ -72,7 +90,16 @@ export class Speaker extends EventTarget {
       this.error = error;
       this.#finish({ not_invited: "kicked", ended: "ended" }[String(error.code)] ?? "refused");
     });
-    this.#watchRelays();
+    this.#every(LISTEN_MS, async () => {
+      const asked = performance.now();
+      await Promise.all(this.#connections.map((c) => c.listen()));
+      if (this.state === "seated") this.#chooseRelay(asked);
+    });
+    this.#every(KEYFRAME_MS, () => this.#active?.sendKeyframe());
+    this.#every(ACTIVITY_MS, async () => {
+      this.#activity.update(await this.stats());
+      this.dispatchEvent(new Event("change"));
+    });
   }
 
   /** Gives up the seat. */
@@ -84,11 +111,15 @@ export class Speaker extends EventTarget {
   /** The taken seats, in order. @returns {Seat[]} */
   get seats() {
     const own = this.#seats.findIndex(({ speaker }) => speaker === this.#control.speaker);
-    return this.#seats.flatMap(({ speaker, muted_by: mutedBy = 0 }, seat) => {
+    return this.#seats.flatMap(({ speaker, name = "", muted_by: mutedBy = 0 }, seat) => {
       if (!speaker) return [];
-      // A seat is discarded as soon as we are told, whatever a relay still sends.
-      const stream = seat === own ? this.#media : this.#active?.slots[seat > own ? seat - 1 : seat];
-      return { seat, speaker, self: seat === own, mutedBy, late: this.#late.has(speaker), stream: (!mutedBy && stream) || null };
+      const slot = seat === own ? SELF : seat > own ? seat - 1 : seat;
+      return {
+        seat, speaker, name, mutedBy, self: slot === SELF, spotlit: speaker === this.#spotlight,
+        talking: !mutedBy && this.#activity.talking.has(slot), poor: this.#activity.isPoor(slot), late: this.#late.has(speaker),
+        // A seat is discarded as soon as we are told, whatever a relay still sends.
+        stream: mutedBy ? null : slot === SELF ? this.#media : (this.#active?.slots[slot] ?? null),
+      };
     });
   }
 
@@ -104,7 +135,9 @@ export class Speaker extends EventTarget {
 
   /** @param {import("./control.js").Signal} signal */
   #hear({ seats, event, relays, notice }) {
-    if (seats) this.#seats = seats.seats;
+    if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
+    // A stream opens with the relays, and then repeats the notices that still stand.
+    if (relays && relays.version === this.#relays.version) this.#late.clear();
     if (event) this.#apply(event);
     if (relays && relays.version > this.#relays.version) this.#place(relays);
     if (notice) this.#late[notice.late ? "add" : "delete"](notice.speaker);
@@ -120,10 +153,15 @@ export class Speaker extends EventTarget {
 
   /** @param {import("./control.js").SeatEvent} event */
   #apply(event) {
-    const { op, seat, speaker, by } = event;
-    if (op === "join") this.#seats[seat] = { speaker };
-    if (op === "leave" || (op === "kick" && seat >= 0)) this.#seats[seat] = {};
-    if (op === "mute" && this.#seats[seat].muted_by !== 1) this.#seats[seat].muted_by = by;
+    const { op, seat, speaker = 0, by, name } = event;
+    const gone = op === "leave" || op === "kick";
+    if (op === "ask") this.asking = [...this.asking, { speaker, name }];
+    if (op === "accept" || gone) this.asking = this.asking.filter((asker) => asker.speaker !== speaker);
+    if (op === "join") this.#seats[seat] = { speaker, name };
+    if (gone && seat >= 0) this.#seats[seat] = {};
+    if (gone && speaker === this.#spotlight) this.#spotlight = 0;
+    if (op === "spotlight") this.#spotlight = speaker;
+    if (op === "mute" && this.#seats[seat].muted_by !== HOST) this.#seats[seat].muted_by = by;
     if (op === "unmute") this.#seats[seat].muted_by = 0;
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
   }
@@ -146,12 +184,11 @@ export class Speaker extends EventTarget {
     return this.#connections.find((c) => c.post.node === post?.node && c.post.run === post.run && c.post.epoch === post.epoch);
   }
 
-  async #watchRelays() {
-    while (!this.#stop.signal.aborted) {
-      const asked = performance.now();
-      await Promise.all(this.#connections.map((c) => c.listen()));
-      if (!this.#stop.signal.aborted) this.#chooseRelay(asked);
-      await new Promise((done) => setTimeout(done, LISTEN_MS));
+  /** @param {number} ms @param {() => unknown} act */
+  async #every(ms, act) {
+    while (this.state === "seated") {
+      await act();
+      await new Promise((done) => setTimeout(done, ms));
     }
   }
 

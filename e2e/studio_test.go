@@ -1,0 +1,223 @@
+package e2e
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A person is a Chromium whose camera shows one colour and whose microphone hums one note.
+type person struct {
+	name, colour string
+	hertz        int
+}
+
+var (
+	ann = person{"Ann", "red", 300}
+	bob = person{"Bob", "lime", 700}
+	cyd = person{"Cyd", "blue", 1100}
+)
+
+func (p person) open(t *testing.T, url string) *browser {
+	camera, microphone := filepath.Join(t.TempDir(), "camera.y4m"), filepath.Join(t.TempDir(), "microphone.wav")
+	picture := fmt.Sprintf("color=%s:640x360:r=15[back];color=white:60x60[spot];[back][spot]overlay=x='290+200*sin(PI*t)':y=150", p.colour)
+	// The note comes in syllables, or the browser would take it for noise and remove it.
+	sound := fmt.Sprintf("aevalsrc=0.5*sin(2*PI*%d*t)*max(0\\,sin(4*PI*t)):s=48000", p.hertz)
+	_ = os.WriteFile(camera, ffmpegFrom(t, nil, "-f", "lavfi", "-i", picture, "-t", "2", "-pix_fmt", "yuv420p", "-f", "yuv4mpegpipe"), 0o600)
+	ffmpegFrom(t, nil, "-f", "lavfi", "-i", sound, "-t", "2", microphone, "-t", "0", "-f", "null")
+	return openBrowser(t, url, chromedp.Flag("use-file-for-fake-video-capture", camera), chromedp.Flag("use-file-for-fake-audio-capture", microphone))
+}
+
+// enter goes through the studio's lobby, by keyboard alone.
+func (b *browser) enter(name string) {
+	b.t.Helper()
+	b.until(`window.preview?.videoWidth > 0 && document.activeElement.id === "name"`)
+	b.screenshot("lobby")
+	if err := chromedp.Do(b.ctx, chromedp.KeyEvent(name+kb.Enter)); err != nil {
+		b.t.Fatal(err)
+	}
+	b.until(`!onAir.hidden`)
+}
+
+// press clicks the button with some text, within whatever has that label if one is given.
+func (b *browser) press(within, text string) {
+	b.t.Helper()
+	button := fmt.Sprintf(`[...(document.querySelector('[aria-label="%s"]') ?? document).querySelectorAll("button")].find((b) => b.innerText === %q && b.checkVisibility())`, within, text)
+	b.until("%s", button)
+	eval[any](b, "window.confirm = () => true; %s.click()", button)
+}
+
+func (b *browser) link(button string) string {
+	eval[any](b, `sharedLink.value = ""`)
+	b.press("", button)
+	b.until(`sharedLink.value`)
+	return eval[string](b, `return sharedLink.value`)
+}
+
+// seesMoving waits until so many tiles of the studio have each shown ten more frames.
+func (b *browser) seesMoving(count int) {
+	b.t.Helper()
+	b.until(`await Promise.all([...tiles.querySelectorAll("video")].map(async (video) => {
+		for (let i = 0; i < 10; i++) await new Promise((done, fail) => (video.requestVideoFrameCallback(done), setTimeout(fail, 1000)));
+	})).then((moved) => moved.length === %d, () => false)`, count)
+}
+
+// A sighting is who is in one segment of a feed.
+type sighting struct {
+	seen, heard string
+	largest     string // whose colour covers the most
+}
+
+// look has ffmpeg decode a segment, and looks for each person's colour and note.
+func (c *cell) look(id room.ID, segment int) (s sighting) {
+	data := slices.Concat(download(c.t, c.file(id, "init.mp4")), download(c.t, c.file(id, fmt.Sprint(segment, ".m4s"))))
+	pixels := ffmpegFrom(c.t, data, "-i", "-", "-s", "160x90", "-pix_fmt", "rgb24", "-f", "rawvideo")
+	sound := ffmpegFrom(c.t, data, "-i", "-", "-ar", "8000", "-f", "s16le")
+	most := 0
+	for channel, p := range []person{ann, bob, cyd} {
+		area := 0
+		for rgb := range slices.Chunk(pixels, 3) {
+			if int(rgb[channel])-int(rgb[(channel+1)%3])-int(rgb[(channel+2)%3]) > 200 {
+				area++
+			}
+		}
+		if area > 0 {
+			s.seen += p.name
+		}
+		if area > most {
+			most, s.largest = area, p.name
+		}
+		if loudness(sound, p.hertz) > 100 {
+			s.heard += p.name
+		}
+	}
+	return s
+}
+
+// loudness returns the greatest amplitude of one note in any 50 ms of 8 kHz sound.
+func loudness(sound []byte, hertz int) (most float64) {
+	const window = 400
+	for samples := range slices.Chunk(sound, 2*window) {
+		var re, im float64
+		for i := 0; i+1 < len(samples); i += 2 {
+			hann := 1 - math.Cos(math.Pi*float64(i)/window)
+			sin, cos := math.Sincos(math.Pi * float64(hertz*i) / 8000)
+			v := hann * float64(int16(binary.LittleEndian.Uint16(samples[i:])))
+			re, im = re+v*cos, im+v*sin
+		}
+		most = max(most, 2*math.Hypot(re, im)/window)
+	}
+	return most
+}
+
+// expectFeed waits for a new segment in which exactly these people are seen and heard.
+func (c *cell) expectFeed(id room.ID, people string) (s sighting) {
+	c.t.Helper()
+	c.letRun(id, 2)
+	defer func() { c.t.Logf("the feed: %+v", s) }()
+	eventually(c.t, people+" in the feed", func() bool {
+		n, _ := c.segments(id)
+		s = c.look(id, n-1)
+		return s.seen == people && s.heard == people
+	})
+	return s
+}
+
+// firstSegmentAfter returns the first segment of a room that starts at or after a time.
+func (c *cell) firstSegmentAfter(id room.ID, at time.Time) int {
+	_, date, _ := strings.Cut(string(download(c.t, c.file(id, "replay.m3u8"))), "#EXT-X-PROGRAM-DATE-TIME:")
+	date, _, _ = strings.Cut(date, "\n")
+	return int(math.Ceil(at.Sub(must(time.Parse(time.RFC3339, date))).Seconds()))
+}
+
+func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
+	c := startCell(t)
+	host := ann.open(t, c.API[0]+"/studio#token="+c.AdminToken)
+	host.enter(ann.name)
+	id := room.ID(eval[string](host, `return watch.href.split("/").pop()`))
+	if strings.Contains(eval[string](host, "return location.href"), c.AdminToken) {
+		t.Error("the host's page has kept the operator's token")
+	}
+
+	guest := bob.open(t, host.link("Invite a guest"))
+	guest.enter(bob.name)
+
+	watchLink := host.link("Share with viewers")
+	asker := cyd.open(t, watchLink)
+	asker.until(`!ask.hidden`)
+	eval[any](asker, `asker.value = %q`, cyd.name)
+	asker.press("", "Ask for a seat")
+	host.press("Viewers who ask for a seat", "Accept")
+	time.Sleep(time.Second) // a script that is running when the page changes would fail
+	asker.enter("")
+
+	viewer := openBrowser(t, watchLink)
+	for _, b := range []*browser{host, guest, asker} {
+		b.seesMoving(3)
+	}
+	host.until(`tiles.innerText.includes("Cyd") && tiles.querySelector('.talking[aria-label="Bob"]')`)
+	c.expectFeed(id, "AnnBobCyd")
+	host.screenshot("studio")
+
+	host.press(bob.name, "Spotlight")
+	eventually(t, "Bob in the spotlight", func() bool { return c.expectFeed(id, "AnnBobCyd").largest == bob.name })
+	viewer.screenshot("show")
+
+	status := openBrowser(t, c.API[1]+"/status#token="+c.AdminToken)
+	status.until(`rooms.innerText.includes(%q)`, id)
+	before := must(c.operator.Room(t.Context(), id))
+	for _, node := range []string{before.Relay, before.Mixer, "edge-0"} {
+		c.kill(node)
+		status.until(`log.innerText.includes("%s is down")`, node)
+		status.screenshot("status-" + node[:len(node)-2])
+		played := eval[float64](viewer, "return feed.currentTime")
+		viewer.until("feed.currentTime > %f", played+4)
+		for _, b := range []*browser{host, guest, asker} {
+			b.seesMoving(3)
+		}
+		status.until(`log.innerText.includes("%s is up")`, node)
+		c.expectFeed(id, "AnnBobCyd")
+	}
+
+	host.press(cyd.name, "Mute")
+	asker.until(`mute.disabled && onAir.hidden`)
+	c.expectFeed(id, "AnnBob")
+
+	// The test kicks by itself, so that it knows the moment of the acknowledgement.
+	must(c.operator.Change(t.Context(), id, room.Kick, 2))
+	gone := c.firstSegmentAfter(id, time.Now())
+	guest.until(`why.innerText.includes("removed you")`)
+	c.expectFeed(id, "Ann")
+
+	host.press("", "End the show")
+	asker.until(`why.innerText.includes("has ended")`)
+	viewer.until(`badge.innerText === "ENDED"`)
+	for last, _ := c.segments(id); gone < last; gone++ {
+		if s := c.look(id, gone); strings.Contains(s.seen+s.heard, bob.name) {
+			t.Errorf("segment %d began after Bob was kicked, and has %+v", gone, s)
+		}
+	}
+	ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")
+}
+
+func TestTheStudioExplainsWhatIsWrong(t *testing.T) {
+	c := startCell(t)
+	kicked := must(c.operator.Invite(t.Context(), c.demo))
+	must(c.operator.Change(t.Context(), c.demo, room.Kick, kicked.Speaker))
+	for fragment, words := range map[string]string{"": "needs a link", "#token=x": "not complete", "#token=" + kicked.Token: "was kicked"} {
+		b := openBrowser(t, c.API[0]+"/studio"+fragment, chromedp.WindowSize(390, 800))
+		b.until(`document.querySelector("#status.trouble")?.innerText.includes(%q) || preview.videoWidth > 0 && go.click()`, words)
+		b.screenshot("phone")
+	}
+}

@@ -1,0 +1,42 @@
+// Who is talking and whose link is poor, as the browser's own figures show them.
+
+// About -34 dB: above a quiet room, below a quiet voice.
+const TALKING_LEVEL = 0.02;
+// A picture that stood still for this share of a second is one that people notice.
+const POOR_FREEZE = 0.25;
+const POOR_LOSS = 0.08;
+const POOR_ROUND_TRIP_S = 0.5;
+// A link stays marked for this long, so that the mark does not flicker.
+const POOR_FOR_MS = 5000;
+
+/** Our own place among the slots. */
+export const SELF = -1;
+
+export class Activity {
+  /** @type {Set<number>} */
+  talking = new Set();
+  /** @type {Map<number, number>} */
+  #poorAt = new Map();
+  /** @type {Map<string, any>} */
+  #last = new Map();
+
+  /** @param {number} slot */
+  isPoor(slot) {
+    return performance.now() - (this.#poorAt.get(slot) ?? -Infinity) < POOR_FOR_MS;
+  }
+
+  /** @param {any[]} stats A connection's, whose sections are ours and then two for each slot. */
+  update(stats) {
+    this.talking.clear();
+    for (const now of stats) {
+      const before = this.#last.get(now.id) ?? now;
+      const grown = (/** @type {string} */ field) => now[field] - before[field];
+      const slot = now.type === "inbound-rtp" ? Math.floor(now.mid / 2) - 1 : SELF;
+      if (Math.sqrt(grown("totalAudioEnergy") / grown("totalSamplesDuration")) > TALKING_LEVEL) this.talking.add(slot);
+      if (grown("totalFreezesDuration") > POOR_FREEZE || now.fractionLost > POOR_LOSS || now.roundTripTime > POOR_ROUND_TRIP_S) {
+        this.#poorAt.set(slot, performance.now());
+      }
+    }
+    this.#last = new Map(stats.map((s) => [s.id, s]));
+  }
+}

@@ -1,0 +1,48 @@
+// What the pages have in common.
+
+/** The page's elements, by id. */
+export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));
+
+/** What the link's fragment holds. */
+export const link = new URLSearchParams(location.hash.slice(1));
+
+/** The public addresses of the cell's control nodes and edges. */
+export const cell = await (await fetch("/static/cell.json")).json();
+
+/** Makes an element. Strings become text, never markup. */
+export function make(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** Shows one of the page's sections, and moves the keyboard's focus into it. */
+export function show(section) {
+  for (const other of document.querySelectorAll("main > section")) other.hidden = other !== section;
+  section.querySelector("[autofocus]")?.focus();
+}
+
+/** Tells the person something, in the page's status line. */
+export function say(text, trouble = false) {
+  ui.status.textContent = text;
+  ui.status.classList.toggle("trouble", trouble);
+}
+
+/** Wraps a handler, so that whatever goes wrong in it is said in plain words. */
+export const trying = (handler) => async (event) => {
+  event?.preventDefault();
+  try {
+    say("");
+    await handler(event);
+  } catch (error) {
+    const words = explanations[error.code] ?? explanations[error.name] ?? error.message;
+    say(words[0].toUpperCase() + words.slice(1).replace(/\.?$/, "."), true);
+  }
+};
+
+const explanations = {
+  unauthorized: "This link has expired, or is not complete. Ask for a new one",
+  NotAllowedError: "The browser was not allowed to use your camera and microphone. Allow them beside the address, and try again",
+  NotFoundError: "No camera or microphone was found. Connect one, and try again",
+  NotReadableError: "Another program is using your camera or microphone. Close it, and try again",
+};
