@@ -11,6 +11,7 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/record"
 )
@@ -39,6 +40,7 @@ type word struct {
 
 // work is a worker's part.
 func work(ctx context.Context, parent *line) error {
+	heap.UseHugePages()
 	var a assignment
 	if err := parent.receive(&a); err != nil {
 		return err
@@ -108,13 +110,13 @@ func profile(ctx context.Context, clock record.Clock, a assignment) {
 	if !clock.Reach(ctx, a.ProfileAt) {
 		return
 	}
-	var cpu, heap bytes.Buffer
+	var cpu, memory bytes.Buffer
 	err := pprof.StartCPUProfile(&cpu)
 	clock.Reach(ctx, a.ProfileAt+profileLength(clock, a.ProfileAt))
 	pprof.StopCPUProfile()
 	path := filepath.Join(a.Profile, fmt.Sprint("lab-", a.Worker.Index))
-	err = errors.Join(err, pprof.WriteHeapProfile(&heap),
-		os.WriteFile(path+".cpu", cpu.Bytes(), 0o644), os.WriteFile(path+".heap", heap.Bytes(), 0o644))
+	err = errors.Join(err, pprof.WriteHeapProfile(&memory),
+		os.WriteFile(path+".cpu", cpu.Bytes(), 0o644), os.WriteFile(path+".heap", memory.Bytes(), 0o644))
 	if err != nil {
 		slog.Warn("could not profile a worker", "err", err)
 	}

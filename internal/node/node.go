@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -55,6 +56,9 @@ type Node struct {
 // Run joins the cell and plays a role until ctx ends or the role returns. It
 // waits for as long as it takes the ledger to have a majority.
 func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.Context, *Node) error) error {
+	if role == ledger.Relay || role == ledger.Edge {
+		heap.UseHugePages() // the other roles gained nothing by it
+	}
 	n, identity, err := prepare(role, flags)
 	if err != nil {
 		return err
