@@ -1,0 +1,259 @@
+// Package rehearsal measures control's and etcd's share of a large cell on one
+// machine. The three control nodes are real. The other nodes are understudies
+// that carry no media: they mirror, beat, claim, commit and read heads through
+// the real client and the real publisher, at the rates of scenarios/peak.yaml.
+// It judges no promise, and its figures are no substitute for a run.
+//
+//	make build && go test ./e2e/rehearsal -bench . -benchtime 1x -rooms 20000
+package rehearsal
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+var (
+	rooms    = flag.Int("rooms", 2000, "how many rooms to open; the other nodes grow in proportion")
+	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
+	profiles = flag.String("profiles", "", "a folder for a CPU profile of each control node")
+)
+
+// These are peak.yaml's figures for 20,000 rooms.
+const (
+	peakRooms      = 20_000
+	speakers       = 6
+	openedASecond  = peakRooms / 90
+	changesAMinute = 3.4 // in each room
+)
+
+var peakNodes = map[ledger.Role]int{ledger.Relay: 30, ledger.Mixer: 10, ledger.Store: 30, ledger.Edge: 16}
+
+// A stage is the control nodes, and the way to them.
+type stage struct {
+	*testing.B
+	ledger   ledger.Config
+	controls []*exec.Cmd
+	debug    []string
+	operator *api.Client
+	cast     []*understudy
+
+	openings, changes, commits samples
+}
+
+func BenchmarkControl(b *testing.B) {
+	s := newStage(b)
+	for role, atPeak := range peakNodes {
+		count := max(3, atPeak**rooms/peakRooms)
+		for i := range count {
+			s.cast = append(s.cast, s.newUnderstudy(role, i, count))
+		}
+	}
+	shows := s.openRooms()
+	s.report("open", s.openings.take())
+	s.report("ramp-change", s.changes.take())
+	s.report("ramp-commit", s.commits.take())
+
+	go s.changeSeats(shows)
+	time.Sleep(3 * time.Second)
+	s.measureSteadyState()
+	s.measureTakeover()
+	s.measureLeaderLoss()
+	b.ReportMetric(0, "ns/op")
+}
+
+func newStage(b *testing.B) *stage {
+	s, dir := &stage{B: b}, b.TempDir()
+	secretFile := filepath.Join(dir, "secret")
+	secret := must(mesh.CreateSecret(secretFile))
+	port := 31_000 + 30*rand.N(50)
+	var join, urls []string
+	for i := range 3 {
+		join = append(join, fmt.Sprint("127.0.0.1:", port+10*i))
+		urls = append(urls, fmt.Sprint("http://127.0.0.1:", port+10*i+1))
+		s.debug = append(s.debug, fmt.Sprint("127.0.0.1:", port+10*i+9))
+	}
+	for i := range join {
+		name := fmt.Sprint("control-", i)
+		cmd := exec.CommandContext(b.Context(), "../../bin/kiteline", "control", "--name", name, "--dir", filepath.Join(dir, name),
+			"--port", strconv.Itoa(port+10*i), "--join", strings.Join(join, ","), "--secret-file", secretFile,
+			"--debug-addr", s.debug[i], "--node-rooms", "2500", "--log-level", "warn")
+		cmd.Stderr = os.Stderr
+		if err := cmd.Start(); err != nil {
+			b.Fatalf("run `make build` first: %v", err)
+		}
+		b.Cleanup(func() { _ = cmd.Wait() })
+		s.controls = append(s.controls, cmd)
+	}
+	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
+	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}})
+	return s
+}
+
+// A show is an open room, and its host's client.
+type show struct {
+	id   room.ID
+	host *api.Client
+}
+
+func (s *stage) openRooms() []show {
+	time.Sleep(2 * time.Second) // for the understudies' first beats
+	shows := make([]show, *rooms)
+	var opening sync.WaitGroup
+	start := time.Now()
+	for i := range shows {
+		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / openedASecond)))
+		opening.Go(func() { shows[i] = s.openRoom(i) })
+	}
+	opening.Wait()
+	return slices.DeleteFunc(shows, func(sh show) bool { return sh.host == nil })
+}
+
+func (s *stage) openRoom(i int) show {
+	ctx, start := s.Context(), time.Now()
+	created, err := s.operator.Via(i%3).CreateRoom(ctx, api.NewRoom{Profile: feed.Thin, Speakers: speakers})
+	if s.openings.add(start, err); err != nil {
+		return show{}
+	}
+	sh := show{created.ID, s.operator.Via(i % 3).As(created.HostToken)}
+	s.change(sh, room.Join, room.Host)
+	for range speakers - 1 {
+		if guest, err := sh.host.Invite(ctx, sh.id); err == nil {
+			s.change(sh, room.Join, guest.Speaker)
+		}
+	}
+	for _, u := range s.cast {
+		u.opened(i, sh.id)
+	}
+	return sh
+}
+
+func (s *stage) change(sh show, op room.Op, who room.Speaker) {
+	start := time.Now()
+	_, err := sh.host.Change(s.Context(), sh.id, op, who)
+	s.changes.add(start, err)
+}
+
+func (s *stage) changeSeats(shows []show) {
+	interval := time.Duration(float64(time.Minute) / changesAMinute / float64(len(shows)))
+	for next := time.Now(); s.Context().Err() == nil; next = next.Add(interval) {
+		time.Sleep(time.Until(next))
+		go s.change(shows[rand.N(len(shows))], []room.Op{room.Mute, room.Unmute}[rand.N(2)], 1+rand.N[room.Speaker](speakers))
+	}
+}
+
+func (s *stage) measureSteadyState() {
+	s.changes.take()
+	s.commits.take()
+	var before [3]float64
+	for i := range before {
+		before[i] = s.metric(i, "process_cpu_seconds_total")
+		if *profiles != "" {
+			go s.profile(i)
+		}
+	}
+	time.Sleep(*duration)
+	commits := s.commits.take()
+	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
+	s.report("commit", commits)
+	s.report("change", s.changes.take())
+	leader := s.leader()
+	for i, name := range []string{"leader", "follower"} {
+		node := (leader + i) % 3
+		s.ReportMetric((s.metric(node, "process_cpu_seconds_total")-before[node])/duration.Seconds(), name+"-cores")
+		s.ReportMetric(s.metric(node, "process_resident_memory_bytes")/1e6, name+"-MB")
+	}
+}
+
+// measureTakeover stops a mixer, and reports the longest that a feed stood still.
+func (s *stage) measureTakeover() {
+	s.cast[slices.IndexFunc(s.cast, func(u *understudy) bool { return u.Role == ledger.Mixer })].stop()
+	time.Sleep(5 * time.Second)
+	s.reportWorst("mixer-death")
+}
+
+func (s *stage) measureLeaderLoss() {
+	_ = s.controls[s.leader()].Process.Signal(syscall.SIGSTOP)
+	time.Sleep(5 * time.Second)
+	s.reportWorst("leader-death")
+}
+
+func (s *stage) reportWorst(name string) {
+	s.ReportMetric(float64(slices.Max(s.commits.take()).Milliseconds()), name+"-late-ms")
+}
+
+func (s *stage) leader() int {
+	return max(0, slices.IndexFunc([]int{0, 1, 2}, func(i int) bool { return s.metric(i, "kiteline_ledger_leader") == 1 }))
+}
+
+func (s *stage) get(node int, path string) []byte {
+	response := must(http.Get("http://" + s.debug[node] + path))
+	defer response.Body.Close()
+	return must(io.ReadAll(response.Body))
+}
+
+func (s *stage) metric(node int, name string) float64 {
+	return must(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(s.get(node, "/metrics"))[1]), 64))
+}
+
+func (s *stage) profile(node int) {
+	profile := s.get(node, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())))
+	_ = os.WriteFile(filepath.Join(*profiles, fmt.Sprintf("control-%d.pprof", node)), profile, 0o644)
+}
+
+func (s *stage) report(name string, took []time.Duration) {
+	slices.Sort(took)
+	for _, q := range []int{50, 99} {
+		s.ReportMetric(float64(took[(len(took)-1)*q/100].Milliseconds()), fmt.Sprintf("%s-p%d-ms", name, q))
+	}
+}
+
+// samples collects how long things took. One that failed took an hour.
+type samples struct {
+	mu   sync.Mutex
+	took []time.Duration
+}
+
+func (s *samples) add(start time.Time, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		start = start.Add(-time.Hour)
+	}
+	s.took = append(s.took, time.Since(start))
+}
+
+func (s *samples) take() (took []time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	took, s.took = s.took, nil
+	return took
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
