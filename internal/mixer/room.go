@@ -21,6 +21,10 @@ const (
 	// longestFill is the furthest behind that a feed is still filled in. A relay's
 	// replay reaches no further, and by then viewers have given the time up.
 	longestFill = 4 * time.Second
+	// mostAhead is how many parts may await their commit. They lengthen the outage
+	// that is filled in and not skipped: with more, a viewer who came at the end of
+	// one could be over 4 s behind for more than 20 s.
+	mostAhead = min(6, publish.Window)
 )
 
 // A Room cuts one room's feed into parts. It is a state machine that is handed
@@ -114,7 +118,7 @@ func (r *Room) adrift(now clock.Time) bool { return now.Sub(r.start(r.turn.next)
 // its claim, newer seats, or commits.
 func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	t := &r.turn
-	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || t.next-t.committed >= publish.Window {
+	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || t.next-t.committed >= mostAhead {
 		return 0, false
 	}
 	// The end comes when the next part would have. If it came with the last part,

@@ -202,7 +202,7 @@ func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 		s.wait(500 * time.Millisecond)
 		s.cut()
 	}
-	if len(s.pending) != publish.Window {
+	if len(s.pending) != mostAhead {
 		t.Errorf("%d parts are under way", len(s.pending))
 	}
 }
