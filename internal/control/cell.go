@@ -76,14 +76,17 @@ func (c *Cell) open() {
 	c.mu.Lock()
 	c.rev = c.mirror.Rev() // Read first, so that the changes cover it.
 	changes := c.changes.Take()
-	newest := c.newest
+	opened := false
 	for _, id := range append(c.supposed, changes.Rooms...) {
 		r, _ := c.mirror.Room(id)
 		c.enter(id, newTenant(r))
-		c.newest = max(c.newest, r.Placement.Booking.At)
+		// Desks' clocks differ a little, and a room's opening may merge with its first change.
+		at := r.Placement.Booking.At
+		opened = opened || at > c.newest || r.Placement.Version == 1 && r.Seats.Version == 0
+		c.newest = max(c.newest, at)
 	}
 	c.supposed = nil
-	if c.newest > newest {
+	if opened {
 		c.vouched = c.booked
 	}
 	if changes.Nodes {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
-	fullLoad = 0.9
+	fullLoad = 0.85
 	// A disk is full at diskFloor of its size or maxDiskFloor bytes, and must hold
 	// diskHorizon more of every room that is admitted.
 	diskFloor    = 0.05

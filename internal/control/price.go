@@ -54,6 +54,10 @@ const (
 	// takes to follow a change: long enough to average out who is talking.
 	meterInterval = 250 * time.Millisecond
 	meterMemory   = 3 * time.Second
+	// meterDelay is how long a seat takes to show in a beat: its speaker connects, and
+	// the node averages over a second. Without it, a flood would make rooms look cheap
+	// just when it matters.
+	meterDelay = 1500 * time.Millisecond
 	// meterRest is how long the meter looks away when a node comes or goes. What
 	// the others spend on catching up is not what their rooms cost.
 	meterRest = 3 * time.Second
@@ -68,20 +72,23 @@ const (
 
 // A meter compares the CPU that the nodes use with the list price of their rooms.
 type meter struct {
-	rest   time.Duration
-	seated [goods]float64 // Smoothed in step with the members' busy.
+	delayed [meterDelay / meterInterval]price // What was seated at the last readings, oldest first.
+	rest    time.Duration
+	seated  [goods]float64 // Smoothed in step with the members' busy.
 }
 
 // measure takes one reading. It is called every meterInterval.
 func (c *Cell) measure() {
 	defer c.calibrate()
+	seated := c.meter.delayed[0]
+	copy(c.meter.delayed[:], append(c.meter.delayed[1:], c.seated))
 	if c.meter.rest > 0 {
 		c.meter.rest -= meterInterval
 		return
 	}
 	smooth := func(mean *float64, x float64) { *mean += (x - *mean) * float64(meterInterval) / float64(meterMemory) }
 	for g := range goods {
-		smooth(&c.meter.seated[g], float64(c.seated[g]))
+		smooth(&c.meter.seated[g], float64(seated[g]))
 	}
 	for _, role := range roles {
 		for _, m := range c.roster[role] {
