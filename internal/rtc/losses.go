@@ -48,13 +48,13 @@ const (
 // newest did not end its frame, or else when the next frame is overdue. A wrong
 // guess costs one request, which the sender ignores.
 type losses struct {
-	codec   Codec
-	started bool
-	first   Seq
-	newest  Seq
-	next    clock.Time // no request is due before this
-	tail    hole       // the suspicion about newest+1
-	holes   []hole     // in rising order
+	codec    Codec
+	started  bool
+	first    Seq
+	newest   Seq
+	tail     hole       // the suspicion about newest+1
+	holes    []hole     // in rising order
+	holesDue clock.Time // none of them is due before this
 
 	cadence     cadence
 	reorderWait time.Duration
@@ -75,7 +75,7 @@ type hole struct {
 }
 
 func newLosses(codec Codec) losses {
-	return losses{codec: codec, next: never, reorderWait: firstReorderWait}
+	return losses{codec: codec, holesDue: never, tail: hole{due: never}, reorderWait: firstReorderWait}
 }
 
 // arrived notes a packet that came off the wire.
@@ -121,8 +121,21 @@ func (l *losses) take(now clock.Time, h Header) (was hole, ok bool) {
 	if ok {
 		was = l.holes[i]
 		l.holes = slices.Delete(l.holes, i, i+1)
+		l.review()
 	}
 	return was, ok
+}
+
+// due returns when the next request is.
+func (l *losses) due() clock.Time { return min(l.holesDue, l.tail.due) }
+
+// review keeps holesDue exact, since most holes are filled before they are due, and
+// to wake for each would cost more than this does.
+func (l *losses) review() {
+	l.holesDue = never
+	for i := range l.holes {
+		l.holesDue = min(l.holesDue, l.holes[i].due)
+	}
 }
 
 func (l *losses) find(seq Seq) (int, bool) {
@@ -138,7 +151,7 @@ func (l *losses) start(now clock.Time, first Seq) {
 	for seq := max(0, first-leadIn); seq < first; seq++ {
 		l.holes = append(l.holes, hole{seq: seq, noticed: now, due: now.Add(l.reorderWait), guess: true})
 	}
-	l.next = now.Add(l.reorderWait)
+	l.holesDue = now.Add(l.reorderWait)
 }
 
 // advance makes h the newest packet, opens holes for those that it skipped, and
@@ -158,7 +171,6 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
 		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
 	}
-	l.next = min(l.next, l.tail.due)
 	return was
 }
 
@@ -176,7 +188,7 @@ func (l *losses) openHoles(now clock.Time, before Seq) {
 		case now.Sub(l.tail.asked) < l.roundTrip:
 			h.asked, h.asks, h.due = l.tail.asked, l.tail.asks, min(l.tail.due, l.tail.asked.Add(l.roundTrip+l.reorderWait))
 		}
-		l.holes, l.next = append(l.holes, h), min(l.next, h.due)
+		l.holes, l.holesDue = append(l.holes, h), min(l.holesDue, h.due)
 	}
 	l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
 	l.trim(now)
@@ -192,11 +204,12 @@ func (l *losses) trim(now clock.Time) {
 }
 
 func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
-	l.roundTrip, l.next = roundTrip, never
+	l.roundTrip = roundTrip
 	l.trim(now)
 	for i := range l.holes {
 		dst = l.ask(now, &l.holes[i], dst)
 	}
+	l.review()
 	return l.ask(now, &l.tail, dst)
 }
 
@@ -217,7 +230,6 @@ func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
 			h.due = now.Add(l.roundTrip + l.reorderWait)
 		}
 	}
-	l.next = min(l.next, h.due)
 	return dst
 }
 

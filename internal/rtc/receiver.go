@@ -98,14 +98,14 @@ func (r *Receiver) rebuild(now clock.Time, deliver func(Packet)) {
 // tick: it returns at once when nothing is due. The caller must send each
 // call's requests in a datagram of its own, as they are repeated on purpose.
 func (r *Receiver) Missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
-	if now < r.losses.next {
+	if now < r.losses.due() {
 		return dst
 	}
 	return r.losses.missing(now, roundTrip, dst)
 }
 
 // Due returns the earliest time at which Missing may have something to ask for.
-func (r *Receiver) Due() clock.Time { return r.losses.next }
+func (r *Receiver) Due() clock.Time { return r.losses.due() }
 
 // NoteReport remembers a sender report, so that our next report can show the
 // sender its round trip.

@@ -38,8 +38,9 @@ type Datagram struct {
 // poller: a loop comes to it on every tick, and waking a thread for each
 // datagram would cost more than reading it. It belongs to one goroutine.
 type Socket struct {
-	fd   int
-	addr netip.AddrPort
+	fd         int
+	addr, peer netip.AddrPort
+	connected  bool
 	offload
 }
 
@@ -67,6 +68,31 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
 	s.tune()
 	return s, nil
+}
+
+// Dial returns a socket on a fresh port that talks to one address. That spares the
+// kernel a search for the route with each Send.
+func Dial(to netip.AddrPort) (*Socket, error) {
+	local := netip.IPv6Unspecified()
+	if to.Addr().Is4() {
+		local = netip.IPv4Unspecified()
+	}
+	s, err := Listen(netip.AddrPortFrom(local, 0))
+	if err != nil {
+		return nil, err
+	}
+	// A relay that can't be reached just now is no reason to give up the socket.
+	s.peer, s.connected = to, unix.Connect(s.fd, s.sockaddr(to)) == nil
+	return s, nil
+}
+
+// Send writes one datagram to the address that was dialed. It may be lost.
+func (s *Socket) Send(datagram []byte) {
+	if s.connected {
+		s.send(datagram)
+	} else {
+		s.writeApart(Datagram{Addr: s.peer, Data: datagram})
+	}
 }
 
 func (s *Socket) bind(addr netip.AddrPort) error {

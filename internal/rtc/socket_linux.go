@@ -156,6 +156,10 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 	return dropped
 }
 
+func (s *Socket) send(b []byte) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), 0, 0, 0)
+}
+
 func (e *envelope) address() netip.AddrPort {
 	ip := netip.AddrFrom4([4]byte(e.name[4:]))
 	if binary.NativeEndian.Uint16(e.name[:]) == unix.AF_INET6 {

@@ -50,6 +50,8 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 	return dropped
 }
 
+func (s *Socket) send(b []byte) { _, _ = unix.Write(s.fd, b) }
+
 // A Poller finds which of many sockets have something to read.
 type Poller struct {
 	ids map[*Socket]int

@@ -106,9 +106,6 @@ func (c *connection) step(now clock.Time) (next clock.Time) {
 		c.check(now)
 	}
 	next = c.checkAt
-	if c.cipher != nil {
-		next = min(next, c.askForRepair(now))
-	}
 	if c == c.speaker.active {
 		next = min(next, c.report(now))
 	}
@@ -183,7 +180,7 @@ func (c *connection) checked(now, asked clock.Time) {
 	if c == s.active || c.post != s.relays.Primary {
 		c.checkAt = now.Add(consentInterval - s.within(consentInterval/5))
 	}
-	s.loop.wake(s, now)
+	s.loop.wake(s)
 }
 
 func (c *connection) sendFlight(datagram []byte) { c.later(func(clock.Time) { c.send(datagram) }) }
@@ -214,11 +211,6 @@ func (c *connection) receive(now clock.Time, datagram []byte) {
 		}
 	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
 		c.handshake.Feed(datagram)
-	case protocol == rtc.RTP && c.cipher != nil:
-		if p, ok := c.cipher.OpenRTP(datagram); ok {
-			c.heard, c.fed = now, now
-			c.receiveMedia(now, p)
-		}
 	case protocol == rtc.RTCP && c.cipher != nil:
 		if messages, ok := c.cipher.OpenRTCP(datagram); ok {
 			c.heard, c.fed = now, now

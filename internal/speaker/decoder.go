@@ -32,8 +32,8 @@ func (p *picture) whole() bool { return p.first >= 0 && p.packets == p.last-p.fi
 
 // add takes a packet that it has not had before, and calls play for each picture
 // that this makes decodable.
-func (d *decoder) add(now clock.Time, packet rtc.Packet, play func(synthetic.Shot)) {
-	if len(packet.Payload) == 0 {
+func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) {
+	if packet.size == 0 {
 		return
 	}
 	p := d.picture(now, packet.Time)
@@ -41,8 +41,8 @@ func (d *decoder) add(now clock.Time, packet rtc.Packet, play func(synthetic.Sho
 	if packet.Marker {
 		p.last = packet.Seq
 	}
-	if shot, ok := synthetic.ReadShot(packet.Payload); ok {
-		p.first, p.shot = packet.Seq, shot
+	if packet.shot.Source != 0 {
+		p.first, p.shot = packet.Seq, packet.shot
 		if d.stuckSince == 0 {
 			d.stuckSince = now
 		}

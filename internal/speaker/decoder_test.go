@@ -14,7 +14,7 @@ import (
 const epoch = clock.Time(1e18)
 
 // film returns the packets of a keyframe, three delta frames and another keyframe.
-func film() (frames [5][]rtc.Packet) {
+func film() (frames [5][]packet) {
 	camera, seq := synthetic.NewCamera(feed.Standard, 1), rtc.Seq(0)
 	for i := range frames {
 		if i == 4 {
@@ -23,7 +23,7 @@ func film() (frames [5][]rtc.Packet) {
 		_, payloads := camera.Capture(0)
 		for j, payload := range payloads {
 			h := rtc.Header{Seq: seq, Time: 6000 * uint32(i), Marker: j == len(payloads)-1}
-			frames[i], seq = append(frames[i], rtc.Packet{Header: h, Payload: slices.Clone(payload)}), seq+1
+			frames[i], seq = append(frames[i], readPacket(rtc.Video, rtc.Packet{Header: h, Payload: payload})), seq+1
 		}
 	}
 	return frames
@@ -34,7 +34,7 @@ func TestAPictureIsPlayedOnceItsChainIsWhole(t *testing.T) {
 	var d decoder
 	for _, step := range []struct {
 		what    string
-		packets []rtc.Packet
+		packets []packet
 		want    []uint32
 	}{
 		{"a keyframe but for its middle", slices.Concat(f[0][3:], f[0][:2]), nil},
@@ -46,7 +46,7 @@ func TestAPictureIsPlayedOnceItsChainIsWhole(t *testing.T) {
 	} {
 		var got []uint32
 		for _, p := range step.packets {
-			d.add(epoch, p, func(s synthetic.Shot) { got = append(got, s.Index) })
+			d.add(epoch, &p, func(s synthetic.Shot) { got = append(got, s.Index) })
 		}
 		if !slices.Equal(got, step.want) {
 			t.Fatalf("after %s: played %v, want %v", step.what, got, step.want)
@@ -57,7 +57,7 @@ func TestAPictureIsPlayedOnceItsChainIsWhole(t *testing.T) {
 func TestAKeyframeIsWantedOnlyWhenRepairHasGivenUp(t *testing.T) {
 	var d decoder
 	for _, p := range film()[1] {
-		d.add(epoch, p, func(synthetic.Shot) { t.Error("a delta frame was played on its own") })
+		d.add(epoch, &p, func(synthetic.Shot) { t.Error("a delta frame was played on its own") })
 	}
 	var asked []time.Duration
 	for wait := time.Duration(0); wait < 5*rtc.Patience/2; wait += rtc.Patience / 10 {

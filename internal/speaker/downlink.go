@@ -15,42 +15,81 @@ const promptEchoes = 8
 type downlink struct {
 	bySlot [room.Slots][rtc.Kinds]*track
 	tracks []*track
-	due    clock.Time // no track has anything to ask for before this
+	dues   []clock.Time // when each of those has something to ask for
 	echoes int
+}
+
+// due returns when any track next has something to ask for.
+func (d *downlink) due() clock.Time {
+	due := never
+	for _, t := range d.dues {
+		due = min(due, t)
+	}
+	return due
 }
 
 // A track is one kind of one slot.
 type track struct {
-	slot     int
-	kind     rtc.Kind
-	receiver *rtc.Receiver
-	decoder  decoder
+	index, slot int
+	kind        rtc.Kind
+	receiver    *rtc.Receiver
+	decoder     decoder
 }
 
 func (c *connection) track(slot int, kind rtc.Kind) *track {
 	d := &c.downlink
 	if d.bySlot[slot][kind] == nil {
-		t := &track{slot: slot, kind: kind, receiver: rtc.NewReceiver(kind, rtc.SpeakerFormats)}
-		d.bySlot[slot][kind], d.tracks = t, append(d.tracks, t)
+		t := &track{index: len(d.tracks), slot: slot, kind: kind, receiver: rtc.NewReceiver(kind, rtc.Formats{Media: rtc.SpeakerFormats.Media})}
+		d.bySlot[slot][kind], d.tracks, d.dues = t, append(d.tracks, t), append(d.dues, never)
 	}
 	return d.bySlot[slot][kind]
 }
 
-func (c *connection) receiveMedia(now clock.Time, p rtc.Packet) {
-	slot, kind, ok := rtc.SlotOf(p.SSRC)
-	if !ok {
-		return
+// A packet is all that a listener needs of an RTP packet.
+type packet struct {
+	rtc.Header
+	size, padding uint16
+	// shot has the stamp of sound, or of a picture in its first packet. Its Source is 0 if there is none.
+	shot synthetic.Shot
+}
+
+func readPacket(kind rtc.Kind, p rtc.Packet) packet {
+	var shot synthetic.Shot
+	var stamped bool
+	if kind == rtc.Audio {
+		shot.Stamp, stamped = synthetic.ReadSound(p.Payload)
+	} else {
+		shot, stamped = synthetic.ReadShot(p.Payload)
 	}
+	if !stamped {
+		shot = synthetic.Shot{}
+	}
+	return packet{p.Header, uint16(len(p.Payload)), uint16(p.Padding), shot}
+}
+
+func (c *connection) openMedia(datagram []byte) (packet, bool) {
+	if c.cipher == nil {
+		return packet{}, false
+	}
+	p, authentic := c.cipher.OpenRTP(datagram)
+	_, kind, ok := rtc.SlotOf(p.SSRC)
+	return readPacket(kind, p), authentic && ok
+}
+
+func (c *connection) receiveMedia(now clock.Time, p *packet) {
+	slot, kind, _ := rtc.SlotOf(p.SSRC)
 	s, t := c.speaker, c.track(slot, kind)
-	if t.receiver.Receive(now, p, func(p rtc.Packet) { c.decode(now, t, p) }) {
-		s.down.Repair += len(p.Payload)
+	c.heard, c.fed = now, now
+	// Slots have no parity or redundancy, so the receiver needs no payload, and can hand up only p.
+	if t.receiver.Receive(now, rtc.Packet{Header: p.Header}, func(rtc.Packet) { c.decode(now, t, p) }) {
+		s.down.Repair += int(p.size)
 	} else {
 		s.down.Packets++
-		s.down.Media += len(p.Payload)
+		s.down.Media += int(p.size)
 	}
-	s.down.Padding += p.Padding
-	c.downlink.due = min(c.downlink.due, t.receiver.Due())
-	s.loop.wake(s, c.downlink.due)
+	s.down.Padding += int(p.padding)
+	c.downlink.dues[t.index] = t.receiver.Due()
+	s.loop.wakes[s.index] = s.due()
 }
 
 func (c *connection) noteReport(now clock.Time, m rtc.Message) {
@@ -67,11 +106,11 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	}
 }
 
-func (c *connection) decode(now clock.Time, t *track, p rtc.Packet) {
+func (c *connection) decode(now clock.Time, t *track, p *packet) {
 	s := c.speaker
 	if t.kind == rtc.Audio {
-		if stamp, ok := synthetic.ReadSound(p.Payload); ok {
-			s.play(t, stamp)
+		if p.shot.Source != 0 {
+			s.play(t, p.shot.Stamp)
 		}
 		return
 	}
@@ -95,20 +134,18 @@ func (s *speaker) play(t *track, stamp synthetic.Stamp) {
 	}
 }
 
-// askForRepair sends the requests that are due, and returns when the next is.
-func (c *connection) askForRepair(now clock.Time) clock.Time {
+// askForRepair sends the requests that are due, in one datagram.
+func (c *connection) askForRepair(now clock.Time) {
 	d, l := &c.downlink, c.speaker.loop
-	if d.due > now {
-		return d.due
-	}
-	d.due, l.plain = never, l.plain[:0]
-	for _, t := range d.tracks {
-		l.missing = t.receiver.Missing(now, c.roundTrip, l.missing[:0])
-		l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
-		d.due = min(d.due, t.receiver.Due())
+	l.plain = l.plain[:0]
+	for i, due := range d.dues {
+		if t := d.tracks[i]; due <= now {
+			l.missing = t.receiver.Missing(now, c.roundTrip, l.missing[:0])
+			l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
+			d.dues[i] = t.receiver.Due()
+		}
 	}
 	if len(l.plain) > 0 {
 		c.sendRTCP(l.plain)
 	}
-	return d.due
 }

@@ -2,7 +2,6 @@ package speaker
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -51,7 +50,8 @@ type loop struct {
 
 	wheel   [wheelSize][]passage
 	turned  int64 // the last tick whose passages have been delivered
-	buffers [][]byte
+	slots   spares[passage]
+	buffers spares[byte]
 
 	// These are scratch space.
 	sealed, plain []byte
@@ -61,11 +61,20 @@ type loop struct {
 
 // A passage is a datagram on its way through a link.
 type passage struct {
-	conn    *connection
-	data    []byte
-	tick    int64
-	inbound bool
+	conn   *connection
+	tick   int64
+	way    way
+	data   []byte
+	packet packet // in place of data, if the way is inboundMedia
 }
+
+type way uint8
+
+const (
+	outbound way = iota
+	inbound
+	inboundMedia
+)
 
 func newLoop(identity *rtc.Identity, stop <-chan struct{}) (*loop, error) {
 	poller, err := rtc.NewPoller()
@@ -138,10 +147,7 @@ func (l *loop) turn() {
 		datagrams := c.socket.Read(l.batch)
 		l.readClock()
 		for _, d := range datagrams {
-			if d.Addr == c.relay.Addr {
-				delays, n := c.speaker.Link.Receive(l.wall, len(d.Data))
-				l.launch(c, d.Data, true, delays[:n])
-			}
+			l.take(c, d.Data)
 		}
 	}
 	for last := int64(l.now) / int64(tick); l.turned < last; {
@@ -151,48 +157,94 @@ func (l *loop) turn() {
 	for i, wake := range l.wakes {
 		if wake <= l.now {
 			l.readClock()
-			l.wakes[i] = l.speakers[i].step(l.now)
+			s := l.speakers[i]
+			s.step(l.now)
+			l.wakes[i] = s.due()
 		}
 	}
 }
 
-// send puts a copy of a datagram on the connection's link.
-func (l *loop) send(c *connection, data []byte) {
-	delays, n := c.speaker.Link.Send(l.wall, len(data))
-	l.launch(c, data, false, delays[:n])
+// take puts a datagram from the relay on the connection's link. Media is opened
+// now, while it and the keys are in the cache, and only what it says travels on.
+func (l *loop) take(c *connection, datagram []byte) {
+	delays, n := c.speaker.Link.Receive(l.wall, len(datagram))
+	if rtc.Classify(datagram) != rtc.RTP {
+		for _, delay := range delays[:n] {
+			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
+		}
+	} else if p, ok := c.openMedia(datagram); ok {
+		for _, delay := range delays[:n] {
+			l.launch(passage{conn: c, way: inboundMedia, packet: p}, delay)
+		}
+	}
 }
 
-func (l *loop) launch(c *connection, data []byte, inbound bool, delays []time.Duration) {
-	for _, delay := range delays {
-		var buffer []byte
-		if n := len(l.buffers) - 1; n >= 0 {
-			buffer, l.buffers = l.buffers[n], l.buffers[:n]
-		}
-		due := max(l.turned+1, int64(l.now.Add(delay+tick-1))/int64(tick))
-		slot := &l.wheel[due%wheelSize]
-		*slot = append(*slot, passage{c, append(buffer[:0], data...), due, inbound})
+// send puts a datagram for the relay on the connection's link.
+func (l *loop) send(c *connection, datagram []byte) {
+	delays, n := c.speaker.Link.Send(l.wall, len(datagram))
+	for _, delay := range delays[:n] {
+		l.launch(passage{conn: c, way: outbound, data: l.keep(datagram)}, delay)
 	}
+}
+
+// keep returns a copy that lasts until its passage ends.
+func (l *loop) keep(datagram []byte) []byte { return append(l.buffers.take(), datagram...) }
+
+func (l *loop) launch(p passage, delay time.Duration) {
+	p.tick = max(l.turned+1, int64(l.now.Add(delay+tick-1))/int64(tick))
+	l.queue(p)
+}
+
+func (l *loop) queue(p passage) {
+	slot := &l.wheel[p.tick%wheelSize]
+	if *slot == nil {
+		*slot = l.slots.take()
+	}
+	*slot = append(*slot, p)
 }
 
 // deliver ends the passages of the tick l.turned.
 func (l *loop) deliver() {
-	slot := &l.wheel[l.turned%wheelSize]
-	for i := 0; i < len(*slot); i++ {
+	passages := l.wheel[l.turned%wheelSize]
+	l.wheel[l.turned%wheelSize] = nil
+	for i := range passages {
 		if i%clockEvery == 0 {
 			l.readClock()
 		}
-		switch p := (*slot)[i]; {
+		p := &passages[i]
+		switch {
 		case p.tick > l.turned:
+			l.queue(*p)
 			continue
 		case p.conn.socket == nil:
-		case p.inbound:
+		case p.way == outbound:
+			p.conn.socket.Send(p.data)
+		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		default:
-			p.conn.socket.Write([]rtc.Datagram{{Addr: p.conn.relay.Addr, Data: p.data}})
+			p.conn.receiveMedia(l.now, &p.packet)
 		}
-		l.buffers = append(l.buffers, (*slot)[i].data)
+		l.buffers.give(p.data)
 	}
-	*slot = slices.DeleteFunc(*slot, func(p passage) bool { return p.tick <= l.turned })
+	clear(passages)
+	l.slots.give(passages)
+}
+
+// spares is memory for reuse. The last given is the first taken, as it is the
+// likeliest to be in the cache.
+type spares[T any] [][]T
+
+func (s *spares[T]) give(spare []T) {
+	if spare != nil {
+		*s = append(*s, spare[:0])
+	}
+}
+
+func (s *spares[T]) take() (spare []T) {
+	if last := len(*s) - 1; last >= 0 {
+		spare, *s = (*s)[last], (*s)[:last]
+	}
+	return spare
 }
 
 func (l *loop) add(s *speaker) {
@@ -209,16 +261,12 @@ func (l *loop) remove(s *speaker) {
 	s.close()
 }
 
-// wake has s stepped by t.
-func (l *loop) wake(s *speaker, t clock.Time) { l.wakes[s.index] = min(l.wakes[s.index], t) }
+// wake has s look at its chores in this tick.
+func (l *loop) wake(s *speaker) { s.choresAt, l.wakes[s.index] = l.now, l.now }
 
 // open gives a connection a socket on a fresh port.
 func (l *loop) open(c *connection) error {
-	local := netip.IPv6Unspecified()
-	if c.relay.Addr.Addr().Is4() {
-		local = netip.IPv4Unspecified()
-	}
-	socket, err := rtc.Listen(netip.AddrPortFrom(local, 0))
+	socket, err := rtc.Dial(c.relay.Addr)
 	if err != nil {
 		return err
 	}

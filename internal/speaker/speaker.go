@@ -22,14 +22,15 @@ func Source(id room.ID, who room.Speaker) uint32 {
 // A speaker is one client's state. It belongs to its loop.
 type speaker struct {
 	Config
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	loop    *loop
-	index   int // in the loop's lists
-	closed  bool
-	control *api.Client
-	random  *rand.Rand
-	sources uint32 // the room's Source of Nobody
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	loop     *loop
+	index    int // in the loop's lists
+	closed   bool
+	choresAt clock.Time
+	control  *api.Client
+	random   *rand.Rand
+	sources  uint32 // the room's Source of Nobody
 
 	seats room.Seats
 	gone  []room.Speaker // the last few who left or were kicked
@@ -61,7 +62,7 @@ func (s *speaker) post(f func()) {
 	s.loop.post(func() {
 		if !s.closed {
 			f()
-			s.loop.wake(s, s.loop.now)
+			s.loop.wake(s)
 		}
 	})
 }
@@ -80,8 +81,28 @@ func (s *speaker) close() {
 	s.closed = true
 }
 
-// step does whatever is due, and returns when something next is.
-func (s *speaker) step(now clock.Time) (next clock.Time) {
+// step does whatever is due.
+func (s *speaker) step(now clock.Time) {
+	for _, c := range s.conns {
+		c.askForRepair(now)
+	}
+	if s.choresAt <= now {
+		s.choresAt = s.doChores(now)
+	}
+}
+
+// due returns when step next has something to do. Each packet that arrives may
+// put that off, as it ends the suspicion that it was lost.
+func (s *speaker) due() clock.Time {
+	due := s.choresAt
+	for _, c := range s.conns {
+		due = min(due, c.downlink.due())
+	}
+	return due
+}
+
+// doChores does all that is due but repair, and returns when something next is.
+func (s *speaker) doChores(now clock.Time) (next clock.Time) {
 	if s.rebindAt <= now {
 		s.rebind(now)
 	}

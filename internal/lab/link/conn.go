@@ -2,7 +2,6 @@ package link
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -41,8 +40,8 @@ func (l *Link) dial(ctx context.Context, network, address string, settings scena
 		return dialer.DialContext(ctx, network, address)
 	}
 	stream := firstConn + 2*l.dialed.Add(1)
-	up := newPath(settings, l.outages, rand.New(rand.NewPCG(l.seed, stream)))
-	down := newPath(settings, l.outages, rand.New(rand.NewPCG(l.seed, stream+1)))
+	up := newPath(settings, l.outages, l.seed, stream)
+	down := newPath(settings, l.outages, l.seed, stream+1)
 	if !sleepUntil(down.carry(up.carry(time.Now(), 1), 1), ctx.Done()) {
 		return nil, ctx.Err()
 	}

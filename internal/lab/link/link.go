@@ -46,8 +46,8 @@ func New(settings scenario.Link, seed uint64, start time.Time) *Link {
 		offset:  time.Duration((2*once.Float64() - 1) * float64(settings.ClockOffset)),
 		ppm:     (2*once.Float64() - 1) * settings.ClockPPM,
 	}
-	l.Up = newPath(settings, l.outages, rand.New(rand.NewPCG(seed, drawUp)))
-	l.Down = newPath(settings, l.outages, rand.New(rand.NewPCG(seed, drawDown)))
+	l.Up = newPath(settings, l.outages, seed, drawUp)
+	l.Down = newPath(settings, l.outages, seed, drawDown)
 	return l
 }
 

@@ -18,7 +18,10 @@ const (
 type Path struct {
 	settings scenario.Link
 	outages  schedule
-	random   *rand.Rand
+	// The generator lies here, and not behind pointers, because a lab has thousands
+	// of paths, and finds each one cold.
+	source rand.PCG
+	random rand.Rand
 
 	// Loss follows a Gilbert chain: each packet's chance depends on whether the
 	// last was lost. With equal chances, losses are independent.
@@ -28,8 +31,10 @@ type Path struct {
 	free time.Time // when a capped link will have sent all that it holds
 }
 
-func newPath(settings scenario.Link, outages schedule, random *rand.Rand) *Path {
-	p := &Path{settings: settings, outages: outages, random: random, afterLoss: settings.Loss, afterPassed: settings.Loss}
+func newPath(settings scenario.Link, outages schedule, seed, stream uint64) *Path {
+	p := &Path{settings: settings, outages: outages, afterLoss: settings.Loss, afterPassed: settings.Loss}
+	p.source.Seed(seed, stream)
+	p.random = *rand.New(&p.source)
 	if loss, burst := settings.Loss, settings.Burst; burst > 0 && loss < 1 {
 		// Runs can't be so short that the packets between them are fewer than one.
 		burst = max(burst, 1, loss/(1-loss))
@@ -41,7 +46,7 @@ func newPath(settings scenario.Link, outages schedule, random *rand.Rand) *Path 
 // Pass decides the fate of a datagram of size bytes that is sent now: it arrives
 // n times, after these delays.
 func (p *Path) Pass(now time.Time, size int) (delays [2]time.Duration, n int) {
-	if p.outages.remaining(now) > 0 || p.free.Sub(now) > queueLimit {
+	if p.outages.remaining(now) > 0 || p.settings.Kbps > 0 && p.free.Sub(now) > queueLimit {
 		return delays, 0
 	}
 	queued := p.enqueue(now, size+wireOverhead)
