@@ -27,7 +27,9 @@ type code struct {
 	width uint
 }
 
-func (c code) then(d code) code { return code{c.bits<<d.width | d.bits, c.width + d.width} }
+func (c code) then(d code) code {
+	return code{uint32(uint64(c.bits)<<(d.width&63)) | d.bits, c.width + d.width}
+}
 
 // golomb returns the Exp-Golomb code for v, which is under 65,535.
 func golomb(v int) code { return code{uint32(v + 1), uint(2*bits.Len32(uint32(v+1)) - 1)} }

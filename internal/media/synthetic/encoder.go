@@ -102,12 +102,18 @@ func appendSized(dst []byte, appendNAL func([]byte) []byte) []byte {
 	return dst
 }
 
-// mix adds the spans to out in their order, clipping as it goes.
+// mix adds the spans to out, which is silent, in their order, clipping as it goes.
 func mix(out []int16, spans []media.Span) {
 	const loudest = math.MaxInt16 &^ (1<<wastedBits - 1)
+	silentFrom := 0
 	for _, s := range spans {
 		in := s.Sound.PCM[s.From : s.From+s.Len]
 		sum := out[s.Offset:][:len(in)]
+		if s.Offset >= silentFrom { // Mostly, one person talks at a time.
+			silentFrom = s.Offset + copy(sum, in)
+			continue
+		}
+		silentFrom = max(silentFrom, s.Offset+s.Len)
 		for i, v := range in {
 			sum[i] = int16(max(math.MinInt16, min(loudest, int32(sum[i])+int32(v))))
 		}

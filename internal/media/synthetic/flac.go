@@ -60,16 +60,27 @@ func appendPredicted(dst []byte, samples []int16) []byte {
 	w.put(uint32(uint16(samples[0])>>wastedBits), sampleBits)
 	w.put(uint32(uint16(samples[1])>>wastedBits), sampleBits)
 	w.put(uint32(k), 10) // one partition, and its parameter
-	stop := uint32(1) << k
-	for _, e := range errs {
-		zeros := uint(e >> (k & 31))
-		for ; zeros > 16; zeros -= 16 {
-			w.put(0, 16)
-		}
-		w.put(stop|e&(stop-1), zeros+1+k)
-	}
+	w.rice(errs, k)
 	w.align()
 	return w.buf
+}
+
+// rice writes each value's low k bits, after the rest of it in unary. It gathers
+// codes in registers, since going through put for each takes twice as long.
+func (w *bitWriter) rice(values []uint32, k uint) {
+	stop := uint32(1) << (k & 31)
+	var gathered code
+	for _, v := range values {
+		next := code{stop | v&(stop-1), uint(v>>(k&31)) + 1 + k}
+		if gathered.width+next.width > 32 {
+			w.putCode(gathered)
+			for gathered = (code{}); next.width > 32; next.width -= 16 {
+				w.put(0, 16)
+			}
+		}
+		gathered = gathered.then(next)
+	}
+	w.putCode(gathered)
 }
 
 func crc8(b []byte) (crc byte) {

@@ -88,11 +88,13 @@ func (p *Part) Samples() ([]int16, bool) {
 		return nil, false
 	}
 	samples := make([]int16, samplesIn(p.Profile, p.Number))
+	spans := make([]media.Span, len(p.Spans))
 	var payload []byte
-	for _, s := range p.Spans {
+	for i, s := range p.Spans {
 		payload = NewMicrophone(p.Profile, s.Source).Capture(payload[:0], s.Index, s.Captured)
-		mix(samples, []media.Span{{Sound: media.Sound{PCM: expand(payload)}, From: s.From, Len: s.Len, Offset: s.Offset}})
+		spans[i] = media.Span{Sound: media.Sound{PCM: expand(payload)}, From: s.From, Len: s.Len, Offset: s.Offset}
 	}
+	mix(samples, spans)
 	return samples, true
 }
 
