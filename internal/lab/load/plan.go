@@ -132,7 +132,7 @@ func (v venue) mostSpeakers(within time.Duration) int {
 
 const (
 	// A speaker holds two connections to relays and one to control, and one more while it makes an offer. A viewer
-	// holds one for playlists and one for media.
+	// holds one, and for a moment two as it changes edge.
 	filesPerSpeaker, filesPerViewer = 4, 2
 	// crowd is the audience above which a room's viewers are spread over all workers.
 	crowd = 500

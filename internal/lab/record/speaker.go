@@ -38,6 +38,11 @@ type Speaker struct {
 
 	room  *Room
 	clock Clock
+	// recent stands in front of Heard, since a map costs each frame three misses of the cache.
+	recent [16]struct {
+		who    room.Speaker
+		tracks *Tracks
+	}
 }
 
 // Tracks holds a timeline for each kind of media.
@@ -82,12 +87,14 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 
 // Played records when a frame was whole and decodable.
 func (s *Speaker) Played(f speaker.Frame, at time.Time) {
-	heard := s.Heard[f.Speaker]
-	if heard == nil {
-		heard = new(Tracks)
-		s.Heard[f.Speaker] = heard
+	recent := &s.recent[int(f.Speaker)%len(s.recent)]
+	if recent.who != f.Speaker || recent.tracks == nil {
+		if s.Heard[f.Speaker] == nil {
+			s.Heard[f.Speaker] = new(Tracks)
+		}
+		recent.who, recent.tracks = f.Speaker, s.Heard[f.Speaker]
 	}
-	heard[f.Kind].Set(f.Number, s.clock.Of(at))
+	recent.tracks[f.Kind].Set(f.Number, s.clock.Of(at))
 }
 
 // ignoredGap is the longest pause within one span of discarded frames. It is longer than any frame.
