@@ -67,7 +67,7 @@ const (
 	// tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
 	tail = 2 * time.Second
 	// speakersPerLoop keeps a loop at well under half a core, where its wakings are not late.
-	speakersPerLoop = 400
+	speakersPerLoop = 200
 )
 
 // NewWorker prepares a job. tell must pass News on to every other worker of the shard.
