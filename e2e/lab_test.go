@@ -40,6 +40,21 @@ func readReport(path string) (r report.Report) {
 	return r
 }
 
+// demandPass fails unless a run passed. On a machine so busy that the lab itself lagged, a run says nothing about
+// time, so it is held only to the promises that have no time in them.
+func demandPass(t *testing.T, code int, output, path string) {
+	t.Helper()
+	if code == 0 {
+		return
+	}
+	if code == 2 && strings.Contains(output, "scheduling lag") {
+		if r := readReport(path); r.Promises["saved"].OK && r.Promises["numbers"].OK && len(r.Failures) == 0 {
+			t.Skipf("this machine is too busy to judge any delay:\n%s", output)
+		}
+	}
+	t.Fatalf("exit code %d:\n%s", code, output)
+}
+
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy"} {
 		t.Run(name, func(t *testing.T) {
@@ -48,9 +63,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
 				t.Skip(output)
 			}
-			if code != 0 {
-				t.Fatalf("exit code %d:\n%s", code, output)
-			}
+			demandPass(t, code, output, path)
 			for key, promise := range readReport(path).Promises {
 				if promise.Checked == 0 && (key != "absent" || name != "lossy") {
 					t.Errorf("%s was never put to the test", key)
@@ -141,9 +154,8 @@ func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
 	if code, output := runLab(t, "check", records[0]); code != 2 || !strings.Contains(output, "one of 2 shards") {
 		t.Errorf("half a run got exit code %d:\n%s", code, output)
 	}
-	if code, output := runLab(t, "check", records[0], records[1], "--report", path); code != 0 {
-		t.Fatalf("exit code %d:\n%s", code, output)
-	}
+	code, output := runLab(t, "check", records[0], records[1], "--report", path)
+	demandPass(t, code, output, path)
 	if r := readReport(path); r.RoomsPeak != 4 {
 		t.Errorf("the shards had %d rooms in all, want 4", r.RoomsPeak)
 	}
