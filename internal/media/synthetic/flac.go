@@ -66,7 +66,7 @@ func appendPredicted(dst []byte, samples []int16) []byte {
 }
 
 // rice writes each value's low k bits, after the rest of it in unary. It gathers
-// codes in registers, since going through put for each takes twice as long.
+// codes in registers, and so stores once for several.
 func (w *bitWriter) rice(values []uint32, k uint) {
 	stop := uint32(1) << (k & 31)
 	var gathered code

@@ -116,13 +116,22 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 				}
 			}},
 		},
+		{name: "a move to a relay that agrees, and back", guest: guest{link: moves(during, 0)}, worst: inStep},
 		{
-			name: "a move to a relay that guesses early, and back", audio: 22, video: 8, worst: 150*ms + inStep,
-			guest: guest{link: moves(during, -150*ms)},
+			name: "a move to a relay that guesses early, and back", audio: 15, video: 5, worst: 290*ms + inStep,
+			guest: guest{link: moves(during, -290*ms)},
 		},
 		{
-			name: "a move to a relay that guesses late, and back", audio: 22, video: 8, worst: 150*ms + inStep,
-			guest: guest{link: moves(during, 150*ms)},
+			name: "a move to a relay that guesses late, and back", audio: 15, video: 5, worst: 290*ms + inStep,
+			guest: guest{link: moves(during, 290*ms)},
+		},
+		{
+			name: "talk that begins just before the move back", audio: 200 + 30, video: 3, worst: 150*ms + inStep,
+			guest: guest{link: func(s *sending, random *rand.Rand) {
+				if moves(during, 150*ms)(s, random); !s.Video && during(s.truth.At+50*ms) {
+					s.copies = 0
+				}
+			}},
 		},
 		{
 			name: "undecodable frames", audio: 200, video: 60 + toKeyframe, worst: inStep,

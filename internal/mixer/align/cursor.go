@@ -9,11 +9,18 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// streamGuard is what a speaker loses on changing streams. Two streams share no
-// numbering, so only capture times can order their frames, and two relays'
-// estimates of those differ: by some 20 ms on a good link, and by its jitter on
-// a bad one. When a relay dies, the speaker has been silent for longer anyway.
-const streamGuard = 200 * time.Millisecond
+// Two streams of one speaker share no numbering, so only capture times can order
+// their frames, and two relays' estimates of those differ. But a speaker sends on
+// one stream at a time. So a frame from another stream lies either before or after
+// the whole stretch that we are in, and its capture time need only tell which.
+const (
+	// disagreement is the most by which two estimates may differ: each is promised
+	// to be within 300 ms.
+	disagreement = 600 * time.Millisecond
+	// stretchGap ends a stretch. It is more than a frame's interval, and less than
+	// a speaker ever spends on the other stream.
+	stretchGap = 250 * time.Millisecond
+)
 
 // A place says where in a speaker's track a frame or a packet stands.
 type place struct {
@@ -29,32 +36,42 @@ type cursor struct {
 	since uint64     // which spell
 	from  clock.Time // see spell
 
-	// Each track's capture time is the latest yet, even if a relay's estimate has
-	// stepped back since. It is zero until something is mixed.
-	picture, sound place
+	picture, sound mark
 	// showing says that the last frame had the picture, so the next may hold it.
 	showing bool
 	// The last sound ends at this sample of the feed, and at this RTP time.
 	soundEnd, soundEndRTP int64
 }
 
+// A mark is the last frame or packet of a track that was mixed. It is zero until one is.
+type mark struct {
+	// Its capture time is the latest yet, even if a relay's estimate has stepped back since.
+	place
+	// began is when the unbroken stretch of its stream began.
+	began clock.Time
+}
+
 // admits reports whether p is surely later than last, and within the spell.
-func (c *cursor) admits(last, p place) bool {
+func (c *cursor) admits(last *mark, p place) bool {
 	if p.stream == last.stream && last.capture != 0 {
 		return p.seq > last.seq
 	}
-	return p.stream.Within(c.since) && p.capture >= c.from && (p.capture >= last.capture.Add(streamGuard) || p.outOfAge(last))
+	later := p.capture > max(last.capture, last.began.Add(disagreement)) || last.outOfAge(p)
+	return later && p.stream.Within(c.since) && p.capture >= c.from
 }
 
-// outOfAge reports whether p seems older than last by more than any replay can
+// outOfAge reports whether p seems older than m by more than any replay can
 // be. Then the room clock has gone back, and p is really the later.
-func (p place) outOfAge(last place) bool { return last.capture.Sub(p.capture) > memory }
+func (m *mark) outOfAge(p place) bool { return m.capture.Sub(p.capture) > memory }
 
-func (p *place) advance(to place) {
-	if !to.outOfAge(*p) {
-		to.capture = max(to.capture, p.capture)
+func (m *mark) advance(to place) {
+	if !m.outOfAge(to) {
+		to.capture = max(to.capture, m.capture)
 	}
-	*p = to
+	if to.stream != m.stream || to.capture.Sub(m.capture).Abs() > stretchGap {
+		m.began = to.capture
+	}
+	m.place = to
 }
 
 // Cursors returns what the parts composed so far have had of each speaker. They
@@ -62,7 +79,8 @@ func (p *place) advance(to place) {
 func (a *Aligner) Cursors() []byte {
 	base := a.composition.At
 	b := binary.AppendVarint(make([]byte, 0, 64*len(a.speakers)), int64(base))
-	// Rounding up can only keep a frame out, never let one in again.
+	// Rounding up can only keep a frame out, never let one in again. The lowest bit
+	// tells a time from none.
 	millis := func(t clock.Time) int64 {
 		if t == 0 {
 			return 0
@@ -77,17 +95,16 @@ func (a *Aligner) Cursors() []byte {
 		if c.showing {
 			showing = 1
 		}
-		for _, v := range [cursorFields]int64{
-			millis(c.from), showing, int64(c.picture.stream), c.picture.seq, millis(c.picture.capture),
-			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), c.soundEnd, c.soundEndRTP,
+		for _, v := range [...]int64{
+			millis(c.from), showing, c.soundEnd, c.soundEndRTP,
+			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), millis(c.picture.began),
+			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), millis(c.sound.began),
 		} {
 			b = binary.AppendVarint(b, v)
 		}
 	}
 	return b
 }
-
-const cursorFields = 10
 
 // Rewind makes the next part follow the one whose cursors these are, whichever
 // mixer composed it. Without cursors, everyone starts from when we learned of them.
@@ -107,10 +124,9 @@ func (a *Aligner) Rewind(cursors []byte) {
 	for seat := range room.MaxSeats {
 		c := cursor{since: uint64(next())}
 		if c.since != 0 {
-			c.from, c.showing = moment(), next() == 1
-			c.picture = place{trunk.Stream(next()), next(), moment()}
-			c.sound = place{trunk.Stream(next()) ^ c.picture.stream, next(), moment()}
-			c.soundEnd, c.soundEndRTP = next(), next()
+			c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
+			c.picture = mark{place{trunk.Stream(next()), next(), moment()}, moment()}
+			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment()}, moment()}
 		}
 		a.cursors[seat] = c
 	}

@@ -110,14 +110,14 @@ func (s *speaker) decode(g *grid, report *Report) {
 // next, and those behind it queue up after it rather than push it out.
 func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *grid) {
 	var image media.Picture
-	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture) }); cur.showing && i >= 0 {
+	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture.place) }); cur.showing && i >= 0 {
 		image, s.pictures[i].shown = s.pictures[i].image, true
 	}
 	rest := s.pictures
 	for i := range c.Frames {
 		held := true
 		for at := g.frame(i); held && len(rest) > 0 && rest[0].capture <= at.Add(g.window); rest = rest[1:] {
-			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(cur.picture, p.place) {
+			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place) {
 				cur.picture.advance(p.place)
 				image, held, p.shown = p.image, false, true
 			}
@@ -140,13 +140,13 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 		}
 	}
 	end := int(cur.soundEnd - g.firstSample) // within the part
-	if i := slices.IndexFunc(s.sounds, func(snd sound) bool { return snd.is(cur.sound) }); end > 0 && i >= 0 {
+	if i := slices.IndexFunc(s.sounds, func(snd sound) bool { return snd.is(cur.sound.place) }); end > 0 && i >= 0 {
 		lay(&s.sounds[i], end-len(s.sounds[i].PCM), 0)
 	}
 	slack := g.samplesIn(soundSlack)
 	for i := range s.sounds {
 		snd := &s.sounds[i]
-		if !cur.admits(cur.sound, snd.place) {
+		if !cur.admits(&cur.sound, snd.place) {
 			continue
 		}
 		start := g.samplesIn(snd.capture.Sub(g.at))

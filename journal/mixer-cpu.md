@@ -1,0 +1,57 @@
+# How near can a mixer get to its fixed work?
+
+The fixed work of a standard room of 6.3 speakers is about 2,400 units a second, and a unit takes 1.17 µs here. No design
+can make that less, so a core carries at most 350 rooms, and all that we can win is the rest. The target was 1.6 times the
+fixed work.
+
+## Decided before measuring
+
+- **Compose a part at once**, rather than a frame at a time. A room is then touched twice a second, not fifteen times.
+- **Draw with motion vectors.** A delta frame of nine moving faces is a few hundred bytes and no pixel is ever touched.
+  Padding, which is one copy, makes up the rate.
+- **Write the fMP4 header by hand**, into a gap before the samples, so that they are encoded in place. We did not time
+  the library's writer against it. The verifier reads our fragments with the library, so it checks our writer too.
+- **Compress the sound**, although that costs more CPU than storing it. Raw FLAC is 128 kbit/s, more than a whole thin
+  feed, and by calculation would have nearly doubled what 50,000 viewers download.
+
+## Measured
+
+One mixer on one pinned core, with real relays and stores, on a machine shared with other runs. The ratio is all the
+mixer's samples over those in the fixed work.
+
+| | rooms | core | ms per room-second | ratio |
+|---|---|---|---|---|
+| first version, `pprof` | 200 | 74% | 3.7 | 1.23 |
+| packets sorted once a part, cheaper pictures (`2269d5d`), `pprof` | 240 | 85% | 3.5 | 1.19 |
+| the same run, `perf`, while the heap still grew | | | | 1.24 |
+| later, across network namespaces with the whole machine busy, `perf` with stacks | 210 | 84% | 4.0 | 1.32 |
+
+So the rest of the machine matters more than anything that we changed: what is not fixed work is mostly cache misses, and
+those get dearer when the neighbours are busy. In the last run, for each 100 of fixed work:
+
+| pictures and names | kernel | aligning | Go's runtime | sound | TLS | copies | trunk | driver | packs | other |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 5.3 | 4.9 | 3.8 | 3.6 | 3.5 | 2.8 | 2.4 | 1.4 | 1.4 | 1.3 | 1.5 |
+
+No single function is above 2. `BenchmarkRooms` runs the part without a network.
+
+## What helped
+
+- **Sorting packets once a part.** Putting each packet in its track as it came cost 4.1% of the mixer: 500 ns a packet,
+  for a chain of pointers into a room that had long left the cache. Now a run is only appended to its room's tray, and is
+  sorted and decoded where it lies. The two steps together are 2.9%.
+- **Sharing the trays' memory.** Growing a buffer for each room allocated 225 MB for 240 rooms, all of it fresh pages, and
+  a takeover would do so at the worst moment. Trays now take 64 KB sheets from one pool.
+- **Skipping what moves with its neighbours**, and one code for a run of flat macroblocks: encoding a segment went from
+  150 to 112 µs beside its fixed work. Gathering Rice codes in registers and copying a lone voice took about 20 µs more off.
+
+## What did not
+
+- **A bit writer with no branch**: 125 µs against 117, within the noise. We kept it only because it is shorter.
+- **Huge pages**: 10% of the benchmark's 340 µs at best, which is 1% of the mixer, and not seen in a whole run.
+
+## What we did not try
+
+Two chains of the fixed work would run side by side in the time of one, since each is bound by latency. That is a gain no
+codec offers, so `synthetic.Work` is never inlined and runs one chain. Nor do we skip decoding a frame that came too late
+to be shown.

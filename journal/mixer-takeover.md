@@ -1,0 +1,53 @@
+# How does a mixer fill the time that a dead one missed?
+
+Trade-off 2 of the design. When a mixer dies, each of its rooms has about 1.5 s that was captured and never committed:
+a part that was filling, the 400 ms deadline, a pack on its way, and the 450 ms in which control notices. The successor
+has no decoder state for any speaker. We built three ways to go on, behind one flag. Commit `62ab2ae` holds all three,
+and `9045af0` removes the two that lost.
+
+- **Replay.** The successor asks the relays for each stream from the keyframe before the head's end, decodes up to the
+  cursors, and mixes the missed time.
+- **Fresh keyframes.** It takes only live packets, asks every speaker for a keyframe, and leaves the missed time empty.
+  The relay still sent its replay, which the mixer threw away, so this variant's saving on the trunk was not measured.
+- **A hot second mixer.** Another mixer pulls and decodes every room all the time, and keeps four seconds of pictures.
+  At a takeover it has only to claim the head and encode.
+
+## What we measured
+
+120 standard rooms on links with 1% loss, on two mixers with one core each. One is killed, with 60 or 61 rooms. Two
+seeds of each, one after another.
+
+| | replay | fresh keyframes | hot second mixer |
+|---|---|---|---|
+| longest gap between announcements (0.6 s is normal) | 1,208 and 1,214 ms | 1,136 and 1,114 ms | 1,090 and 1,076 ms |
+| longest stall of a player | 0 | 0 | 0 |
+| longest hold | 0 | 1,667 and 1,933 ms | 0 |
+| video frames not in the feed, of 192,000 | 1 and 1 | 7,418 and 7,696 | 3 and 3 |
+| keyframe requests to speakers, first seed | 0 | 395 | 0 |
+| both mixers' cores, before the kill | 0.56 and 0.60 | 0.58 and 0.62 | 0.76 and 0.75 |
+| `mix_complete` | held | **broken** | held |
+
+The lab had only two cores, and four of the six runs were invalid because it lagged by 22 to 57 ms: all but the first
+of replay and the first of fresh keyframes. Those four also broke `content`, for a reason that all three variants shared
+([aligning](aligning.md)). The differences above are far larger than anything that such lag explains.
+
+## Why replay
+
+Fresh keyframes break a promise. A fault excuses frames from 500 ms before it, and what a dead mixer takes with it goes
+back twice as far. They also turn a failover that nobody sees into a hold of nearly two seconds.
+
+The hot mixer wins about 130 ms of a gap that the viewers' buffer hides anyway. It pays for that with 30% more CPU, every
+second of every room's life, in the role that decides how many rooms a cell carries. We had expected it to win more, but
+most of the gap is noticing the death, which it does not shorten.
+
+Replay's cost falls only on the takeover. Calculated from the fixed work: on average a second of decoding from the last
+keyframe (1 ms a room), and the missed time (2.5 ms), so a quarter of a core-second for 70 rooms.
+
+## Who goes first
+
+That quarter second matters when the survivor is nearly full, since it is repaid only from the idle tenth. The design
+says that rooms on time go first. Taken strictly, the displaced rooms would then carry all the lateness, on top of the
+half second that they have lost already, while everyone else's buffer stood unused. Oldest first shares it evenly, but
+under a real overload it makes every room late, including those that no fault excuses. So we cut the longest overdue
+first, except that a room which is catching up never counts as more than 300 ms overdue.
+
