@@ -53,6 +53,8 @@ type storeCmd struct {
 	store.Config
 }
 
+func (c *storeCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Config.Validate()) }
+
 func (c *storeCmd) Run(ctx context.Context) error {
 	return play(ctx, ledger.Store, c.Flags, c.Config, store.Run)
 }

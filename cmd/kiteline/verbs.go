@@ -91,6 +91,7 @@ type roomCmd struct {
 	Show   roomShowCmd   `cmd:"" help:"Show a room's seats and its feed's URLs."`
 	Create roomCreateCmd `cmd:"" help:"Open a room, and print its host's token."`
 	End    roomEndCmd    `cmd:"" help:"End a room. Its recording stays."`
+	Delete roomDeleteCmd `cmd:"" help:"Delete an ended room's recording, for good."`
 }
 
 func printRooms(w io.Writer, rooms []api.Room) {
@@ -121,6 +122,23 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 			fmt.Fprintln(w, "\nFEED")
 			for _, url := range r.Feeds {
 				fmt.Fprintln(w, url)
+			}
+		})
+}
+
+type roomDeleteCmd struct {
+	operator
+	Room room.ID `arg:""`
+}
+
+func (c *roomDeleteCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (api.Deletion, error) { return cell.DeleteRecording(ctx, c.Room) },
+		func(w io.Writer, d api.Deletion) {
+			if d.Deleted {
+				fmt.Fprintf(w, "The recording of %s is deleted. The stores are erasing its bytes.\n", c.Room)
+			} else {
+				fmt.Fprintf(w, "There is no recording of %s.\n", c.Room)
 			}
 		})
 }

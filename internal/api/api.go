@@ -146,3 +146,8 @@ type Resource struct {
 	Fill    float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve string  `json:"reserve" doc:"The loss that the reserve covers."`
 }
+
+// Deletion answers a request to delete a recording.
+type Deletion struct {
+	Deleted bool `json:"deleted" doc:"False if there was no such recording, as when an earlier try has deleted it."`
+}

@@ -84,6 +84,11 @@ func (c *Client) EndRoom(ctx context.Context, id room.ID) (room.Event, error) {
 	return call[room.Event](ctx, c, http.MethodDelete, roomPath(id), nil)
 }
 
+// DeleteRecording deletes an ended room's feed for good. It takes the operator's token.
+func (c *Client) DeleteRecording(ctx context.Context, id room.ID) (Deletion, error) {
+	return call[Deletion](ctx, c, http.MethodDelete, roomPath(id)+"/recording", nil)
+}
+
 // Invite names a new guest. It takes the host's token, or the operator's.
 func (c *Client) Invite(ctx context.Context, id room.ID) (Invitation, error) {
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/invitations", nil)

@@ -17,6 +17,7 @@ const (
 	NotFound     Code = "not_found"
 	KeyReused    Code = "key_reused"   // the idempotency key was used for another change
 	Ended        Code = "ended"        // room.ErrEnded
+	Live         Code = "live"         // a recording can be deleted a moment after its room has ended
 	Full         Code = "full"         // room.ErrFull or ErrQueueFull
 	NotInvited   Code = "not_invited"  // room.ErrNotInvited
 	Seated       Code = "seated"       // room.ErrSeated
@@ -54,7 +55,7 @@ func (c Code) Status() int {
 // Error is the body of every refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,full,not_invited,seated,not_seated,moved,at_capacity,rate_limited,unavailable"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`

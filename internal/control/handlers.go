@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -171,6 +172,17 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 
 func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Event], error) {
 	return respond(s.change(ctx, in.Room, in.Keyed, room.Change{Op: room.End}))
+}
+
+// deleteRecording succeeds for a recording that is not there, so that it can be asked again.
+func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	err := ledger.DeleteRecording(ctx, s.ledger, in.Room)
+	if errors.Is(err, ledger.ErrNoRecording) {
+		return respond(api.Deletion{}, nil)
+	}
+	return respond(api.Deletion{Deleted: true}, refusalOf(in.Room, err))
 }
 
 func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -42,6 +43,7 @@ var codes = []struct {
 	{room.ErrNotAsking, api.NotSeated},
 	{room.ErrQueueFull, api.Full},
 	{room.ErrBadName, api.BadRequest},
+	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},
 	{trunk.ErrNotHere, api.Moved},
 }

@@ -26,9 +26,13 @@ type Config struct {
 
 // Run serves viewers until ctx ends or the node is drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
+	saved, err := bucket.Open(n)
+	if err != nil {
+		return err
+	}
 	feeds := &hls{
 		heads: newHeads(n.Ledger, n.Clock.Now),
-		cache: newCache(config.CacheMB<<20, bucket.Open(n).Read),
+		cache: newCache(config.CacheMB<<20, saved.Read),
 	}
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
@@ -43,6 +47,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 func (s *hls) routes(cell *ledger.Mirror) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file}", s)
+	mux.HandleFunc("GET /live/{room}/"+recordingName, s.download)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")

@@ -25,6 +25,9 @@ const (
 	firstLag = 500 * time.Millisecond
 	lagStep  = 5 * time.Millisecond
 	maxLag   = 700 * time.Millisecond
+	// trustFor is how long a head is used without being read again, and so how long
+	// a deleted recording is still served.
+	trustFor = 5 * time.Second
 	// forgetAfter is how long a head that nobody asks for is kept.
 	forgetAfter = 30 * time.Second
 )
@@ -69,17 +72,18 @@ type watched struct {
 	lag     time.Duration
 	missed  bool // the next part was looked for too early
 	used    clock.Time
+	read    clock.Time
 }
 
 func newHeads(kv ledger.KV, now func() clock.Time) *heads {
 	return &heads{kv: kv, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
 }
 
-// known returns the last view of a room, which may be old, or nil.
+// known returns the last view of a room, which may be a little old, or nil.
 func (h *heads) known(id room.ID) *view {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if w := h.rooms[id]; w != nil {
+	if w := h.rooms[id]; w != nil && h.now().Sub(w.read) < trustFor {
 		return w.view
 	}
 	return nil
@@ -91,7 +95,7 @@ func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w := h.watch(id)
-	if w.view != nil && w.view.Ended {
+	if w.view != nil && w.view.Ended && h.now().Sub(w.read) < trustFor {
 		return w.view, nil
 	}
 	if h.lost {
@@ -197,8 +201,9 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	}
 	for i, id := range ids {
 		if w := h.rooms[id]; found[i].Rev != 0 {
-			w.advance(found[i].Head, h.now())
-		} else if !w.wanted {
+			w.read = h.now()
+			w.advance(found[i].Head, w.read)
+		} else if w.view = nil; !w.wanted {
 			delete(h.rooms, id)
 		}
 	}

@@ -51,8 +51,9 @@ func playlist(body []byte, caching string) answer {
 type hls struct {
 	heads *heads
 	cache *cache
-	// served and refused count answers. blocked counts the requests that wait.
-	served, refused, blocked atomic.Int64
+	// served and refused count answers. blocked counts the requests that wait, and
+	// downloads the recordings being sent.
+	served, refused, blocked, downloads atomic.Int64
 }
 
 func (s *hls) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -64,23 +64,29 @@ func Heads(ctx context.Context, kv KV, ids []room.ID) ([]Head, error) {
 
 // Bid asks for a room's feed, under the epoch of its placement.
 type Bid struct {
-	Room    room.ID
-	Epoch   uint64
-	Profile feed.Profile
+	Room  room.ID
+	Epoch uint64
 }
 
 // Claim raises the heads of up to [HeadsPerTxn] rooms to the bids' epochs, so
 // that no earlier mixer can commit again, and returns them. A bid has won if its
-// head has its epoch and has not ended. Claim also makes writer known to the
-// stores, and may be called again after an error.
+// head has its epoch and has not ended. Claim never makes a head, so a deleted
+// recording stays deleted. It also makes writer known to the stores, and may be
+// called again after an error.
 func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error) {
-	// The first round takes each head for absent, and so reads those that are not.
-	heads := make([]Head, len(bids))
+	ids := make([]room.ID, len(bids))
+	for i, bid := range bids {
+		ids[i] = bid.Room
+	}
+	heads, err := Heads(ctx, kv, ids)
+	if err != nil {
+		return nil, err
+	}
 	for {
 		var open []int
 		var ops []Op
 		for i, bid := range bids {
-			if h := heads[i]; h.Epoch < bid.Epoch && !h.Ended {
+			if h := heads[i]; h.Rev != 0 && h.Epoch < bid.Epoch && !h.Ended {
 				open, ops = append(open, i), append(ops, claim(bid, h))
 			}
 		}
@@ -103,7 +109,7 @@ func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error
 // claim raises a head if it is still as seen, and reads it either way.
 func claim(bid Bid, seen Head) Op {
 	key := HeadKey(bid.Room)
-	seen.Epoch, seen.Profile = bid.Epoch, bid.Profile
+	seen.Epoch = bid.Epoch
 	return Nest(Txn{
 		If:   []Compare{Unchanged(key, seen.Rev)},
 		Then: []Op{Put(key, seen.Encode()), Get(key)},

@@ -55,6 +55,14 @@ type Writer struct {
 	rev int64
 }
 
+// Reach returns one past the highest of w's packs that the ledger has heard of.
+func (w Writer) Reach() uint64 {
+	if len(w.Marked) == 0 {
+		return w.Settled
+	}
+	return w.Marked[len(w.Marked)-1] + 1
+}
+
 // Writers returns every writer that has claimed a room, ordered by ID.
 func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{GetPrefix(settledPrefix), GetPrefix(keptPrefix)}})

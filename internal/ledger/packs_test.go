@@ -23,7 +23,9 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 			}
 		}
 		kv := memory.New()
-		_, err := ledger.Claim(ctx, kv, writer, []ledger.Bid{{Room: "r", Epoch: 1}})
+		_, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", feed.Standard)}})
+		must(err)
+		_, err = ledger.Claim(ctx, kv, writer, []ledger.Bid{{Room: "r", Epoch: 1}})
 		must(err)
 		var readings []ledger.Writer
 		read := func() ledger.Writer {

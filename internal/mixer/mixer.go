@@ -40,7 +40,7 @@ const (
 // A mixer belongs to the goroutine that runs its rounds, but for outcomes and beat.
 type mixer struct {
 	node      *node.Node
-	disks     *bucket.Disks
+	bucket    bucket.Client
 	publisher *publish.Service
 	engines   engines
 	metrics   *metrics
@@ -79,14 +79,18 @@ type post struct {
 func Run(ctx context.Context, n *node.Node, _ Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	saved, err := bucket.Open(n)
+	if err != nil {
+		return err
+	}
 	m := &mixer{
-		node: n, disks: bucket.Open(n), metrics: newMetrics(n.Metrics),
+		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
 		engines: openEngines(n.Log),
 	}
 	m.report()
 	n.ChildCPU = real.CPUTime
-	m.publisher = publish.NewService(n.Ledger, m.disks, n.Clock, n.Metrics)
+	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, m.tell)
 
 	changes := n.Mirror.Subscribe()
@@ -182,7 +186,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 		p.room.Receive(run)
 	}}
 	m.posts[id] = p
-	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch, Profile: placement.Profile}, engine.Init())
+	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init())
 	return p
 }
 
@@ -239,7 +243,7 @@ func (m *mixer) hearOutcomes() {
 
 // report leaves our next beat where the node will find it.
 func (m *mixer) report() {
-	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.disks.Unreachable()}
+	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable()}
 	for name, r := range m.relays {
 		if r.silent() {
 			beat.Unreachable = append(beat.Unreachable, name)

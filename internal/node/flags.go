@@ -27,6 +27,9 @@ type Flags struct {
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
 
+	S3       string `name:"s3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every mixer, edge and store, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
+	S3Region string `name:"s3-region" group:"S3 in place of disks" default:"us-east-1" help:"The bucket's region (${default})."`
+
 	EtcdFlags `group:"An etcd of your own"`
 }
 
@@ -46,6 +49,9 @@ func (f *Flags) Validate() error {
 	}
 	if u, err := url.Parse(f.PublicURL); f.PublicURL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 		return fmt.Errorf("--public-url must be like https://live.example.com, not %q", f.PublicURL)
+	}
+	if u, err := url.Parse(f.S3); f.S3 != "" && (err != nil || u.Host == "" || len(u.Path) < 2 || u.Scheme != "http" && u.Scheme != "https") {
+		return fmt.Errorf("--s3 must be like https://s3.example.com/bucket, not %q", f.S3)
 	}
 	for _, addr := range f.Join {
 		if _, _, err := net.SplitHostPort(addr); err != nil {

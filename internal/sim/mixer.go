@@ -107,7 +107,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 		e := engine{m.cell.shows[id], appointed.Epoch}
 		p = &post{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id}
 		m.posts = append(m.posts, p)
-		m.publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch, Profile: state.Placement.Profile}, e.Init())
+		m.publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch}, e.Init())
 	}
 	p.placement = state.Placement
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)

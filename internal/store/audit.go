@@ -160,6 +160,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		return err
 	}
 	a.stock.cleared(id)
+	a.eraser.lookAgain(pack.ShelfOf(id))
 	a.metrics.restored.Inc()
 	return a.pace.WaitN(ctx, len(data))
 }

@@ -45,11 +45,13 @@ type member struct {
 
 func newCell(t *testing.T, stores int) *cell {
 	c := &cell{t: t, kv: memory.New(), mirror: ledger.NewMirror(), stores: make([]*member, stores)}
-	c.client = bucket.Open(c.node("mixer", ""))
+	c.client = bucket.OpenDisks(c.node("mixer", ""))
 	for i := range stores {
 		c.start(i, t.TempDir(), Config{})
 	}
-	_, err := ledger.Claim(t.Context(), c.kv, writer, []ledger.Bid{{Room: "r", Epoch: 1}})
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.NewFeed("first", feed.Standard), ledger.NewFeed("last", feed.Standard)}})
+	c.must(err)
+	_, err = ledger.Claim(t.Context(), c.kv, writer, []ledger.Bid{{Room: "last", Epoch: 1}})
 	c.must(err)
 	// Third copies may still be landing, and the folders are about to be removed.
 	t.Cleanup(func() {
@@ -86,7 +88,7 @@ func (c *cell) start(i int, dir string, cfg Config) {
 	s, err := open(ctx, n, c.kv, cfg)
 	c.must(err)
 	go n.Mesh.Serve(ctx, c.listenAs(n.Name)) //nolint:errcheck // it ends only with ctx
-	c.stores[i] = &member{s, dir, stop, newSettler(s), newAuditor(s)}
+	c.stores[i] = &member{s, dir, stop, newSettler(c.kv, s.stock.reachOf), newAuditor(s)}
 }
 
 // silence leaves store i up in the ledger, at an address where nothing answers.

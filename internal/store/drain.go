@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -14,16 +13,11 @@ import (
 // coming, and each that it holds is on a quorum of the others. It copies
 // nothing, so an upgrade is quick. If the store stays away, the others make
 // their third copies.
-func (s *store) drain(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(round): // ample for every mixer to hear of the drain
-		}
+func (s *store) drain(ctx context.Context) {
+	for sleep(ctx, round) { // the first is ample for every mixer to hear of the drain
 		err := s.dispensable(ctx)
 		if err == nil {
-			return nil
+			return
 		}
 		s.warn("cannot stop yet", err)
 	}

@@ -15,21 +15,22 @@ const graceRounds = 5
 // A settler has the ledger decide the fate of the packs that it knows of. Every
 // store has one, and whichever comes first does the work.
 type settler struct {
-	*store
+	kv ledger.KV
+	// reachOf returns one past the highest of a writer's packs that has been seen saved.
+	reachOf func(writer uint64) uint64
 	// sightings holds, for each writer with unsettled packs, how far they reached
 	// in the last rounds, oldest first.
 	sightings map[uint64][]uint64
 }
 
-func newSettler(s *store) *settler { return &settler{s, map[uint64][]uint64{}} }
+func newSettler(kv ledger.KV, reachOf func(writer uint64) uint64) *settler {
+	return &settler{kv, reachOf, map[uint64][]uint64{}}
+}
 
 func (s *settler) settle(ctx context.Context) error {
 	writers, err := ledger.Writers(ctx, s.kv)
 	for _, w := range writers {
-		reach := s.stock.reachOf(w.ID)
-		if n := len(w.Marked); n > 0 {
-			reach = max(reach, w.Marked[n-1]+1)
-		}
+		reach := max(w.Reach(), s.reachOf(w.ID))
 		if reach <= w.Settled {
 			delete(s.sightings, w.ID)
 			continue

@@ -1,11 +1,3 @@
-// Package store is the role that keeps packs on a disk.
-//
-// A store says yes to a pack only once it is synced, and serves only bytes that
-// their checksum proves. It is never asked what exists, only for bytes that the
-// ledger has promised, so a disk that comes back old, empty or rotten can delay
-// an answer but not change it. In the background it settles the fate of packs
-// in the ledger, deletes the void, copies from its peers the kept ones that it
-// lacks, and reads its disk for rot.
 package store
 
 import (
@@ -17,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,11 +22,6 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// Config holds the store's own flags.
-type Config struct {
-	KeepFree float64 `default:"2" placeholder:"PERCENT" help:"Refuse packs once less than this much of the file system is free (${default})."`
-}
-
 // maxUnsynced bounds the bytes that wait for the disk, at about three seconds of
 // a busy store's. Beyond it the store declines its own copy, which it fetches
 // later, and still passes the pack on.
@@ -43,6 +29,7 @@ const maxUnsynced = 256 << 20
 
 var errBehind = errors.New("the disk is too far behind")
 
+// A store is the role on a disk.
 type store struct {
 	name   string
 	log    *slog.Logger
@@ -55,54 +42,24 @@ type store struct {
 	unsynced *semaphore.Weighted
 	fresh    freshPacks
 	stock    stock
+	eraser   *eraser
 	gauge    gauge
 	metrics  metrics
 	warnings rate.Sometimes
 }
 
-// Run plays the store until ctx ends or it has been drained.
-func Run(ctx context.Context, n *node.Node, cfg Config) error {
-	var chores sync.WaitGroup
-	defer chores.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-
-	s, err := open(ctx, n, n.Ledger, cfg)
-	if err != nil {
-		return err
-	}
-	if s.gauge.capacity, err = s.disk.Speed(); err != nil {
-		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
-	}
-	if err := n.Announce(ctx, s.report); err != nil {
-		return err
-	}
-	chores.Go(func() { s.every(ctx, round, newSettler(s).settle) })
-	chores.Go(func() { s.every(ctx, round, newAuditor(s).audit) })
-	chores.Go(func() { s.every(ctx, round, newScrubber(s).scrub) })
-
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-n.Draining():
-		return s.drain(ctx)
-	}
-}
-
 // open returns a store that answers its peers.
 func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, error) {
-	if cfg.KeepFree < 0 || cfg.KeepFree > 100 {
-		return nil, fmt.Errorf("--keep-free must be from 0 to 100, not %v", cfg.KeepFree)
-	}
 	d, err := disk.Open(n.Dir, cfg.KeepFree/100)
 	if err != nil {
 		return nil, err
 	}
 	s := &store{
-		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.Open(n),
+		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n),
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
-		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: 5 * time.Second},
+		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: warningGap},
 	}
+	s.eraser = newEraser(kv, onDisk{s}, n.Log)
 	if err := s.stock.take(d); err != nil {
 		return nil, err
 	}
@@ -110,23 +67,6 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		s.log.Debug("a stream has ended", "peer", conn.RemoteAddr(), "why", bucket.Serve(ctx, conn, s))
 	})
 	return s, nil
-}
-
-// round is the pace of the chores.
-const round = time.Second
-
-// every repeats a chore, with a pause between, until ctx ends.
-func (s *store) every(ctx context.Context, pause time.Duration, chore func(context.Context) error) {
-	for {
-		if err := chore(ctx); err != nil && ctx.Err() == nil {
-			s.warn("a chore failed, and will be tried again", err)
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
-	}
 }
 
 func (s *store) warn(what string, err error) { s.warnings.Do(func() { s.log.Warn(what, "err", err) }) }

@@ -28,7 +28,7 @@ func TestASilentStoreStopsNeitherWritesNorReads(t *testing.T) {
 	c.save(6)
 	c.silence(0)
 	c.readAll()
-	c.client = bucket.Open(c.node("a mixer that has not noticed", ""))
+	c.client = bucket.OpenDisks(c.node("a mixer that has not noticed", ""))
 	c.save(12)
 	c.readAll()
 

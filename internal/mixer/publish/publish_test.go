@@ -107,7 +107,11 @@ type mixer struct {
 func (w *world) mixer(writer, epoch uint64, rooms ...room.ID) *mixer {
 	m := &mixer{New(writer), w, map[room.ID]Part{}}
 	for _, id := range rooms {
-		m.Claim(ledger.Bid{Room: id, Epoch: epoch, Profile: feed.Standard}, []byte("^"))
+		_, err := w.ledger.Do(w.t.Context(), ledger.Txn{
+			If: []ledger.Compare{ledger.Absent(ledger.HeadKey(id))}, Then: []ledger.Op{ledger.NewFeed(id, feed.Standard)},
+		})
+		w.must(err)
+		m.Claim(ledger.Bid{Room: id, Epoch: epoch}, []byte("^"))
 	}
 	return m
 }

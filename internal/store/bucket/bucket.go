@@ -1,10 +1,13 @@
-// Package bucket is how mixers and edges reach what is saved.
+// Package bucket is how mixers and edges reach what is saved: on the cell's own
+// stores, or in S3. Either way a write that returns is durable, and a read that
+// returns is verified.
 package bucket
 
 import (
 	"context"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -16,4 +19,19 @@ type Bucket interface {
 	// Read returns the bytes that ref proves. The ledger alone says what exists,
 	// so an error always means "not now", never "no such thing".
 	Read(ctx context.Context, ref feed.Ref) ([]byte, error)
+}
+
+// A Client is a node's Bucket.
+type Client interface {
+	Bucket
+	// Unreachable names the stores that are up, yet do not answer this node.
+	Unreachable() []string
+}
+
+// Open returns the bucket that a node's flags choose. A node needs only one.
+func Open(n *node.Node) (Client, error) {
+	if n.S3 != "" {
+		return OpenS3(n)
+	}
+	return OpenDisks(n), nil
 }

@@ -7,10 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -24,40 +20,18 @@ import (
 type Disks struct {
 	mesh          *mesh.Mesh
 	mirror        *ledger.Mirror
-	writes, reads patience
+	writes, reads *patience
 
 	mu    sync.Mutex
 	peers map[string]*peer
 }
 
-// Open returns a node's way to the stores. A node needs only one.
-func Open(n *node.Node) *Disks {
-	hedges := promauto.With(n.Metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "kiteline_bucket_hedges_total", Help: "Calls that went to another store because the first was late.",
-	}, []string{"call"})
-	return &Disks{
-		mesh: n.Mesh, mirror: n.Mirror, peers: map[string]*peer{},
-		// A viewer's buffer hides about 1.4 s, so both fit in it with ease. A write
-		// has two syncs in it, and is dear to repeat.
-		writes: patience{least: 150 * time.Millisecond, most: time.Second, hedges: hedges.WithLabelValues("write")},
-		reads:  patience{least: 50 * time.Millisecond, most: 400 * time.Millisecond, hedges: hedges.WithLabelValues("read")},
-	}
+// OpenDisks returns a node's way to the stores.
+func OpenDisks(n *node.Node) *Disks {
+	d := &Disks{mesh: n.Mesh, mirror: n.Mirror, peers: map[string]*peer{}}
+	d.writes, d.reads = newPatience(n.Metrics)
+	return d
 }
-
-// patience says how long to wait for one store before trying the next. It
-// follows the usual time of a call, so that when every store is slow, hedging
-// does not double their load.
-type patience struct {
-	least, most time.Duration
-	usual       atomic.Int64
-	hedges      prometheus.Counter
-}
-
-func (p *patience) limit() time.Duration {
-	return min(p.most, max(p.least, 3*time.Duration(p.usual.Load())))
-}
-
-func (p *patience) note(took time.Duration) { p.usual.Add((int64(took) - p.usual.Load()) / 8) }
 
 func (d *Disks) peer(store ledger.Node) *peer {
 	d.mu.Lock()
@@ -114,7 +88,7 @@ func (d *Disks) Write(ctx context.Context, pk pack.Pack) error {
 	defer cancel()
 
 	var saved holders
-	err := d.writes.hedge(ctx, line, &tries, func(i int) (bool, error) {
+	err := d.writes.hedge(ctx, len(line), &tries, func(i int) { line[i].doubt() }, func(i int) (bool, error) {
 		if saved.has(line[i].name) {
 			return false, nil
 		}
@@ -173,7 +147,7 @@ func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	var found atomic.Pointer[[]byte]
 	// A late answer is cheaper to let in than a new stream is to open.
 	unhurried := context.WithoutCancel(ctx)
-	err := d.reads.hedge(ctx, line, new(sync.WaitGroup), func(i int) (bool, error) {
+	err := d.reads.hedge(ctx, len(line), new(sync.WaitGroup), func(i int) { line[i].doubt() }, func(i int) (bool, error) {
 		data, err := line[i].ask(unhurried, request{Verb: verbRead, Ref: ref})
 		if err != nil {
 			return false, err
@@ -190,47 +164,7 @@ func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	return nil, fmt.Errorf("no store can give %d bytes of pack %s now: %w", ref.Size, ref.Pack, err)
 }
 
-// hedge calls try for one store of the line after another, each as soon as the
-// one before has failed or is late, until one reports that the work is done.
-func (p *patience) hedge(ctx context.Context, line []*peer, tries *sync.WaitGroup, try func(i int) (done bool, err error)) error {
-	type result struct {
-		done bool
-		err  error
-	}
-	results := make(chan result, len(line))
-	late := time.NewTimer(p.limit())
-	defer late.Stop()
-	var failures error
-	for started, ended := 0, 0; ended < len(line); {
-		if i := started; i < len(line) {
-			started++
-			late.Reset(p.limit())
-			tries.Go(func() {
-				began := time.Now()
-				done, err := try(i)
-				if done {
-					p.note(time.Since(began))
-				}
-				results <- result{done, err}
-			})
-		}
-		select {
-		case r := <-results:
-			if r.done {
-				return nil
-			}
-			ended, failures = ended+1, errors.Join(failures, r.err)
-		case <-late.C:
-			line[started-1].doubt()
-			p.hedges.Inc()
-		case <-ctx.Done():
-			return errors.Join(failures, ctx.Err())
-		}
-	}
-	return failures
-}
-
-// Unreachable names the stores that are up, yet do not answer this node.
+// Unreachable implements [Client].
 func (d *Disks) Unreachable() []string {
 	var names []string
 	for _, s := range d.mirror.Nodes(ledger.Store) {

@@ -68,17 +68,19 @@ func (d *Disk) Put(id feed.PackID, data []byte) error {
 			// Whoever named it may have died before the name was synced.
 			return nil, d.syncShelf(pack.ShelfOf(id))
 		}
+		if free, _, err := d.Space(); err == nil && free < int64(len(data)) {
+			return nil, ErrFull
+		}
 		return nil, d.Replace(id, data)
 	})
 	return err
 }
 
-// Replace is Put for a pack whose copy is damaged. That stays until the new one is whole.
+// Replace is Put for a pack whose copy is damaged or is to be erased. That stays
+// until the new one is whole. It may use the space that is kept free, since
+// deleting recordings is how a full disk is emptied.
 func (d *Disk) Replace(id feed.PackID, data []byte) error {
-	if free, _, err := d.Space(); err == nil && free < int64(len(data)) {
-		return ErrFull
-	}
-	temp, err := d.writeTemp(data)
+	temp, err := d.writeTemp(data, pack.Holes(id, data))
 	if err == nil {
 		defer os.Remove(temp) //nolint:errcheck // it is gone unless the rename failed
 		err = d.shelve(temp, id)
@@ -89,7 +91,7 @@ func (d *Disk) Replace(id feed.PackID, data []byte) error {
 	return err
 }
 
-func (d *Disk) writeTemp(data []byte) (path string, err error) {
+func (d *Disk) writeTemp(data []byte, holes []feed.Ref) (path string, err error) {
 	f, err := os.CreateTemp(d.incoming, "")
 	if err != nil {
 		return "", err
@@ -99,6 +101,9 @@ func (d *Disk) writeTemp(data []byte) (path string, err error) {
 		_, err = f.Write(data[n:])
 	}
 	if err == nil {
+		for _, hole := range holes {
+			punch(f, hole)
+		}
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -150,16 +155,12 @@ func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
 
 // Get returns a whole pack, unverified, for the caller to release.
 func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
-	f, err := os.Open(d.Path(id))
+	f, length, err := d.open(id)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return nil, err
-	}
-	buf := NewBuffer(int(min(info.Size(), pack.MaxSize)))
+	buf := NewBuffer(length)
 	n, err := direct(f, buf.Data, f.Read)
 	if err == nil {
 		_, err = io.ReadFull(f, buf.Data[n:])
@@ -168,6 +169,29 @@ func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
 		return nil, err
 	}
 	return buf, nil
+}
+
+// Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
+func (d *Disk) Tail(id feed.PackID, size int) ([]byte, error) {
+	f, length, err := d.open(id)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	tail := make([]byte, min(size, length))
+	_, err = f.ReadAt(tail, int64(length-len(tail)))
+	return tail, err
+}
+
+func (d *Disk) open(id feed.PackID) (f *os.File, length int, err error) {
+	if f, err = os.Open(d.Path(id)); err != nil {
+		return nil, 0, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, f.Close())
+	}
+	return f, int(min(info.Size(), pack.MaxSize)), nil
 }
 
 // Delete removes a pack. A loss of power may bring it back.

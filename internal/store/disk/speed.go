@@ -23,7 +23,7 @@ func (d *Disk) Speed() (float64, error) {
 	var writers errgroup.Group
 	for range trialFiles {
 		writers.Go(func() error {
-			path, err := d.writeTemp(data)
+			path, err := d.writeTemp(data, nil)
 			if err != nil {
 				return err
 			}

@@ -37,6 +37,7 @@ const (
 	Part Kind = iota + 1
 	Init
 	IndexPage
+	Erased // zeros, where a deleted recording was
 )
 
 // A Label says whose an entry is.
@@ -109,37 +110,58 @@ var ErrDamaged = errors.New("damaged")
 
 // Contents returns the table of a pack. It verifies the table, not the entries.
 func Contents(id feed.PackID, data []byte) ([]Entry, error) {
-	table, body, ok := cutTable(data)
-	if !ok || id != (feed.PackID{Writer: order.Uint64(table), Seq: order.Uint64(table[8:])}) {
-		return nil, fmt.Errorf("the table of pack %s is %w", id, ErrDamaged)
+	entries, err := Table(id, data)
+	size := TailSize(data)
+	for _, e := range entries {
+		size += int(e.Ref.Size)
 	}
+	if err == nil && size != len(data) {
+		return nil, fmt.Errorf("pack %s is %w: it has %d bytes, and its table says %d", id, ErrDamaged, len(data), size)
+	}
+	return entries, err
+}
+
+// UsualTail bytes hold the table of nearly any pack.
+const UsualTail = 8 << 10
+
+// TailSize returns how many of a pack's last bytes Table needs, given at least
+// the last dozen.
+func TailSize(tail []byte) int {
+	if len(tail) < trailerSize {
+		return trailerSize
+	}
+	return min(trailerSize+int(order.Uint32(tail[len(tail)-trailerSize:])), MaxSize)
+}
+
+// Table is Contents for a caller who has read only the end of a pack.
+func Table(id feed.PackID, tail []byte) ([]Entry, error) {
+	table, ok := cutTable(tail)
+	ok = ok && id == feed.PackID{Writer: order.Uint64(table), Seq: order.Uint64(table[8:])}
 	var entries []Entry
-	offset := 0
-	for table = table[idSize:]; len(table) >= rowSize && len(table) >= rowSize+int(table[0]); {
-		row := table[:rowSize+int(table[0])]
-		e := Entry{
-			Label{Room: room.ID(row[rowSize:]), Kind: Kind(row[1]), Part: feed.Part(order.Uint64(row[2:]))},
-			feed.Ref{Pack: id, Offset: uint32(offset), Size: order.Uint32(row[10:]), CRC: order.Uint32(row[14:])},
+	for at, offset := idSize, uint32(0); ok && at < len(table); {
+		end := at + rowSize + int(table[at])
+		if ok = end <= len(table); ok {
+			row := table[at:end]
+			e := Entry{
+				Label{Room: room.ID(row[rowSize:]), Kind: Kind(row[1]), Part: feed.Part(order.Uint64(row[2:]))},
+				feed.Ref{Pack: id, Offset: offset, Size: order.Uint32(row[10:]), CRC: order.Uint32(row[14:])},
+			}
+			entries, at, offset = append(entries, e), end, offset+e.Ref.Size
 		}
-		entries, offset, table = append(entries, e), offset+int(e.Ref.Size), table[len(row):]
 	}
-	if len(table) > 0 || offset != body {
+	if !ok {
 		return nil, fmt.Errorf("the table of pack %s is %w", id, ErrDamaged)
 	}
 	return entries, nil
 }
 
-// cutTable returns a pack's table, and the length of the entries before it.
-func cutTable(data []byte) (table []byte, body int, ok bool) {
-	end := len(data) - trailerSize
-	if end < 0 || string(data[end+8:]) != magic {
-		return nil, 0, false
+// cutTable returns the table within a pack's tail, if its checksum holds.
+func cutTable(tail []byte) (table []byte, ok bool) {
+	start, end := len(tail)-TailSize(tail), len(tail)-trailerSize
+	if start < 0 || end-start < idSize || string(tail[end+8:]) != magic {
+		return nil, false
 	}
-	body = end - int(order.Uint32(data[end:]))
-	if body < 0 || end-body < idSize {
-		return nil, 0, false
-	}
-	return data[body:end], body, feed.Checksum(data[body:end]) == order.Uint32(data[end+4:])
+	return tail[start:end], feed.Checksum(tail[start:end]) == order.Uint32(tail[end+4:])
 }
 
 // Verify checks every byte of a pack.

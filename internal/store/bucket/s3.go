@@ -1,0 +1,177 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// s3Timeout ends a request that has been forgotten. It is long, so that a feed
+	// creeps on while the service is merely very slow.
+	s3Timeout = 30 * time.Second
+	// s3Tries is a request and its hedge, which is likely to meet another server.
+	s3Tries = 2
+)
+
+// S3 is a [Bucket] in an S3 service, which must not answer a PUT before the object
+// is durable. It is relied on for nothing else: no condition, no order of writes.
+type S3 struct {
+	client         minio.Core
+	bucket, prefix string
+	writes, reads  *patience
+}
+
+// OpenS3 returns a node's way to the bucket that its flags name.
+func OpenS3(n *node.Node) (*S3, error) {
+	u, err := url.Parse(n.S3)
+	if err != nil {
+		return nil, fmt.Errorf("--s3: %w", err)
+	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, fmt.Errorf("--s3: %w", err)
+	}
+	transport.MaxIdleConnsPerHost = maxCalls
+	client, err := minio.NewCore(u.Host, &minio.Options{
+		Secure: u.Scheme == "https", Region: n.S3Region, Transport: transport,
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
+		}),
+		MaxRetries: 1, // our callers know better when to try again
+	})
+	if err != nil {
+		return nil, fmt.Errorf("--s3: %w", err)
+	}
+	s := &S3{client: *client}
+	s.bucket, s.prefix, _ = strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
+	s.writes, s.reads = newPatience(n.Metrics)
+	return s, nil
+}
+
+func (s *S3) folder(writer uint64) string {
+	return path.Join(s.prefix, fmt.Sprintf("%016x", writer)) + "/"
+}
+
+// key sorts as the sequence numbers do.
+func (s *S3) key(id feed.PackID) string { return fmt.Sprintf("%s%020d", s.folder(id.Writer), id.Seq) }
+
+// Write implements [Bucket].
+func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
+	// An HTTP client may read a body after it has returned, so it gets a copy.
+	data := bytes.Join(pk.Chunks, nil)
+	options := minio.PutObjectOptions{
+		// A CRC guards the upload for a small part of what SHA-256 would cost the mixer.
+		DisableContentSha256: true,
+		UserMetadata: map[string]string{
+			"X-Amz-Checksum-Crc32c": base64.StdEncoding.EncodeToString(order.AppendUint32(nil, feed.Checksum(data))),
+		},
+	}
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(pk.ID), bytes.NewReader(data), int64(len(data)), "", "", options)
+		return err == nil, err
+	})
+	return s.explain("write", pk.ID, err)
+}
+
+// Read implements [Bucket].
+func (s *S3) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var found atomic.Pointer[[]byte]
+	err := s.reads.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
+		data, err := s.get(ctx, ref.Pack, fmt.Sprintf("bytes=%d-%d", ref.Offset, ref.Offset+ref.Size-1))
+		if err == nil && !ref.Proves(data) {
+			err = s.explain("read", ref.Pack, pack.ErrDamaged)
+		}
+		if err == nil {
+			found.Store(&data)
+		}
+		return err == nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *found.Load(), nil
+}
+
+// Unreachable implements [Client]. All mixers have the same S3, so none would do better.
+func (s *S3) Unreachable() []string { return nil }
+
+// Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
+func (s *S3) Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
+	return s.get(ctx, id, fmt.Sprintf("bytes=-%d", size))
+}
+
+func (s *S3) get(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	options.Set("Range", span)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(id), options)
+	if err != nil {
+		return nil, s.explain("read", id, err)
+	}
+	defer body.Close()
+	data := make([]byte, min(max(info.Size, 0), pack.MaxSize))
+	_, err = io.ReadFull(body, data)
+	return data, s.explain("read", id, err)
+}
+
+// List returns, in order, which of a writer's packs in [from, to) exist.
+func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	options := minio.ListObjectsOptions{Prefix: s.folder(writer), Recursive: true}
+	if from > 0 {
+		options.StartAfter = s.key(feed.PackID{Writer: writer, Seq: from - 1})
+	}
+	var seqs []uint64
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		if object.Err != nil {
+			return nil, s.explain("list from", feed.PackID{Writer: writer, Seq: from}, object.Err)
+		}
+		if seq, err := strconv.ParseUint(path.Base(object.Key), 10, 64); err == nil && seq < to {
+			seqs = append(seqs, seq)
+		} else if err == nil {
+			break
+		}
+	}
+	return seqs, ctx.Err()
+}
+
+// Delete removes a pack, if it exists.
+func (s *S3) Delete(ctx context.Context, id feed.PackID) error {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	return s.explain("delete", id, s.client.RemoveObject(ctx, s.bucket, s.key(id), minio.RemoveObjectOptions{}))
+}
+
+func (s *S3) explain(verb string, id feed.PackID, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s pack %s in the S3 bucket %s: %w", verb, id, s.bucket, err)
+}

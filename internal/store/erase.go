@@ -1,0 +1,191 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// eraseRate, in bytes a second, leaves a disk most of its time. A pack is
+// rewritten whole, so that a crash cannot harm the other rooms in it.
+const eraseRate = 64 << 20
+
+// shelving is where an eraser finds packs: on a disk, or in S3. A pack that has
+// gone meanwhile gives fs.ErrNotExist.
+type shelving interface {
+	list(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
+	// tail returns the last size bytes of a pack, or all if it is shorter.
+	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
+	// erase applies pack.Erase, and returns how many bytes it read.
+	erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, error)
+}
+
+// An eraser takes the bytes of deleted recordings out of the packs. It goes by the
+// packs' own tables, not by a feed's index, so it also finds parts that were
+// refused, and those on a disk that has come back old.
+type eraser struct {
+	kv       ledger.KV
+	shelving shelving
+	log      *slog.Logger
+	pace     *rate.Limiter
+	// digests holds a *digest for each shelf, so that a deletion costs reads only
+	// on the shelves that it touches.
+	digests sync.Map
+}
+
+type digest struct {
+	packs   int
+	rooms   []room.ID
+	checked int64 // the last deletion that has been carried out here
+}
+
+func newEraser(kv ledger.KV, s shelving, log *slog.Logger) *eraser {
+	return &eraser{kv: kv, shelving: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
+}
+
+// lookAgain notes that a shelf has got a pack from elsewhere, which may not be erased yet.
+func (e *eraser) lookAgain(shelf pack.Shelf) { e.digests.Delete(shelf) }
+
+func (e *eraser) erase(ctx context.Context) error {
+	last, err := ledger.LastDeletion(ctx, e.kv)
+	if last == 0 {
+		return err
+	}
+	// Only the packs of the ledger's own writers are judged by its heads.
+	writers, err := ledger.Writers(ctx, e.kv)
+	for _, w := range writers {
+		for first := uint64(0); first <= w.Reach() && ctx.Err() == nil; first += pack.ShelfSize {
+			shelf := pack.Shelf{Writer: w.ID, First: first}
+			entry, _ := e.digests.LoadOrStore(shelf, &digest{})
+			if d := entry.(*digest); d.checked < last {
+				failure := e.eraseShelf(ctx, shelf, d)
+				if err = cmp.Or(err, failure); failure == nil {
+					d.checked = last
+				}
+			}
+		}
+	}
+	return err
+}
+
+func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest) error {
+	seqs, err := e.shelving.list(ctx, shelf)
+	if err != nil {
+		return err
+	}
+	if len(seqs) == d.packs {
+		if gone, _, err := e.sift(ctx, d.rooms); len(gone) == 0 {
+			return err
+		}
+	}
+	// The tables are read before the heads. A room that is in one and has no head
+	// afterwards was deleted, and is not one that has yet to open.
+	packsOf := map[room.ID][]uint64{}
+	var failure error
+	for _, seq := range seqs {
+		rooms, err := e.roomsIn(ctx, shelf.Pack(seq))
+		failure = cmp.Or(failure, err)
+		for _, id := range rooms {
+			packsOf[id] = append(packsOf[id], seq)
+		}
+	}
+	gone, kept, err := e.sift(ctx, slices.Collect(maps.Keys(packsOf)))
+	if err != nil {
+		return err
+	}
+	var touched []uint64
+	for id := range gone {
+		touched = append(touched, packsOf[id]...)
+	}
+	slices.Sort(touched)
+	for _, seq := range slices.Compact(touched) {
+		size, err := e.shelving.erase(ctx, shelf.Pack(seq), func(id room.ID) bool { return gone[id] })
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failure = cmp.Or(failure, fmt.Errorf("erase deleted recordings from pack %s: %w", shelf.Pack(seq), err))
+		}
+		if err := e.pace.WaitN(ctx, size); err != nil {
+			return err
+		}
+	}
+	if failure != nil {
+		return failure
+	}
+	if d.packs, d.rooms = len(seqs), kept; len(gone) > 0 {
+		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", shelf.Pack(shelf.First))
+	}
+	return nil
+}
+
+func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error) {
+	tail, err := e.shelving.tail(ctx, id, pack.UsualTail)
+	if size := pack.TailSize(tail); err == nil && size > len(tail) {
+		tail, err = e.shelving.tail(ctx, id, size)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	entries, err := pack.Table(id, tail)
+	var rooms []room.ID
+	for _, entry := range entries {
+		if entry.Kind != pack.Erased {
+			rooms = append(rooms, entry.Room)
+		}
+	}
+	return slices.Compact(rooms), err
+}
+
+// sift parts the rooms that have no head from those that have.
+func (e *eraser) sift(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
+	heads, err := ledger.Heads(ctx, e.kv, rooms)
+	gone = map[room.ID]bool{}
+	for i, h := range heads {
+		if h.Rev == 0 {
+			gone[rooms[i]] = true
+		} else {
+			kept = append(kept, rooms[i])
+		}
+	}
+	return gone, kept, err
+}
+
+// onDisk is a store's own shelving.
+type onDisk struct{ *store }
+
+func (d onDisk) list(_ context.Context, shelf pack.Shelf) ([]uint64, error) {
+	return d.disk.List(shelf)
+}
+
+func (d onDisk) tail(_ context.Context, id feed.PackID, size int) ([]byte, error) {
+	return d.disk.Tail(id, size)
+}
+
+// erase keeps a pack with nothing left in it, since the ledger still counts it.
+func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
+	buf, err := d.disk.Get(id)
+	if err != nil {
+		return 0, err
+	}
+	defer buf.Release()
+	erased, _, err := pack.Erase(id, buf.Data, gone)
+	if err != nil {
+		d.check(id)
+		return len(buf.Data), err
+	}
+	return len(buf.Data), d.disk.Replace(id, erased)
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// revisitAfter is how often a janitor starts over, for the packs that a paused
+// mixer sent after their time. S3 charges for each request, so it is seldom.
+const revisitAfter = time.Hour
+
+// A janitor is a store in a cell whose packs are in S3, which keeps copies and
+// finds rot by itself. What is left is to settle, collect and erase, and no feed
+// waits for that.
+type janitor struct {
+	kv      ledger.KV
+	s3      *bucket.S3
+	visits  map[uint64]*visit
+	started time.Time
+}
+
+// A visit is what a janitor knows of one writer.
+type visit struct {
+	collected uint64 // the void packs before this have been deleted
+	listed    bool   // S3 has been searched since that last moved
+	reach     uint64 // one past the highest pack found
+}
+
+func janitorDuties(n *node.Node) (duties, error) {
+	s3, err := bucket.OpenS3(n)
+	if err != nil {
+		return duties{}, err
+	}
+	j := &janitor{kv: n.Ledger, s3: s3}
+	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
+	// These two share the visits, so they take turns.
+	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
+	return duties{
+		chores: []chore{tidy, newEraser(n.Ledger, j, n.Log).erase},
+		report: func() ledger.Beat { return ledger.Beat{} },
+		drain:  func(context.Context) {},
+	}, nil
+}
+
+func (j *janitor) visit(writer uint64) *visit {
+	if j.visits[writer] == nil {
+		j.visits[writer] = &visit{}
+	}
+	return j.visits[writer]
+}
+
+func (j *janitor) collect(ctx context.Context) error {
+	if time.Since(j.started) > revisitAfter {
+		j.visits, j.started = map[uint64]*visit{}, time.Now()
+	}
+	writers, err := ledger.Writers(ctx, j.kv)
+	for _, w := range writers {
+		if v := j.visit(w.ID); v.collected < w.Settled {
+			err = errors.Join(err, j.deleteVoids(ctx, w, v))
+		} else if !v.listed {
+			err = errors.Join(err, j.search(ctx, w, v))
+		}
+	}
+	return err
+}
+
+func (j *janitor) deleteVoids(ctx context.Context, w ledger.Writer, v *visit) error {
+	voids, err := ledger.Voids(ctx, j.kv, w.ID, v.collected, w.Settled)
+	if err != nil {
+		return err
+	}
+	for _, seq := range voids {
+		if err := j.s3.Delete(ctx, feed.PackID{Writer: w.ID, Seq: seq}); err != nil {
+			return err
+		}
+	}
+	v.collected, v.listed = w.Settled, false
+	return nil
+}
+
+// search looks for what a writer that has fallen quiet left after its last commit.
+func (j *janitor) search(ctx context.Context, w ledger.Writer, v *visit) error {
+	seqs, err := j.s3.List(ctx, w.ID, w.Settled, math.MaxUint64)
+	if v.listed = err == nil; len(seqs) > 0 {
+		v.reach = seqs[len(seqs)-1] + 1
+	}
+	return err
+}
+
+func (j *janitor) list(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
+	return j.s3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+}
+
+func (j *janitor) tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
+	return j.s3.Tail(ctx, id, size)
+}
+
+// erase may overwrite another janitor's work with an older version of the pack.
+// This one then has that deletion still to come, and erases it in its turn.
+func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
+	data, err := j.s3.Tail(ctx, id, pack.MaxSize)
+	if err != nil {
+		return 0, err
+	}
+	erased, left, err := pack.Erase(id, data, gone)
+	switch {
+	case err != nil:
+	case left:
+		err = j.s3.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{erased}})
+	default:
+		err = j.s3.Delete(ctx, id)
+	}
+	return len(data), err
+}

@@ -1,0 +1,121 @@
+// Package store is the role that keeps packs on a disk.
+//
+// A store says yes to a pack only once it is synced, and serves only bytes that
+// their checksum proves. It is never asked what exists, only for bytes that the
+// ledger has promised, so a disk that comes back old, empty or rotten can delay
+// an answer but not change it. In the background it settles the fate of packs
+// in the ledger, deletes the void, copies from its peers the kept ones that it
+// lacks, reads its disk for rot, and erases deleted recordings.
+//
+// In a cell on S3 a store has no disk, and does only the chores.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+)
+
+// Config holds the store's own flags.
+type Config struct {
+	KeepFree  float64       `default:"2" placeholder:"PERCENT" help:"Refuse packs once less than this much of the file system is free (${default})."`
+	Retention time.Duration `placeholder:"DURATION" help:"Delete each recording this long after its room ended, such as 720h. By default nothing is deleted. The shortest setting of any store holds for the cell."`
+}
+
+// Validate refuses settings that cannot work.
+func (c *Config) Validate() error {
+	if c.KeepFree < 0 || c.KeepFree > 100 {
+		return fmt.Errorf("--keep-free must be from 0 to 100, not %v", c.KeepFree)
+	}
+	if c.Retention < 0 {
+		return errors.New("--retention cannot be negative")
+	}
+	return nil
+}
+
+// A chore is background work that is done again after each round.
+type chore func(context.Context) error
+
+const round = time.Second
+
+// duties are all that differs between a store on a disk and one on S3.
+type duties struct {
+	chores []chore
+	report func() ledger.Beat
+	drain  func(context.Context)
+}
+
+// Run plays the store until ctx ends or it has been drained.
+func Run(ctx context.Context, n *node.Node, cfg Config) error {
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+
+	var d duties
+	var err error
+	if n.S3 != "" {
+		d, err = janitorDuties(n)
+	} else {
+		d, err = diskDuties(ctx, n, cfg)
+	}
+	if err != nil {
+		return err
+	}
+	if err := n.Announce(ctx, d.report); err != nil {
+		return err
+	}
+	for _, c := range d.chores {
+		chores.Go(func() { c.repeat(ctx, n) })
+	}
+	if cfg.Retention > 0 {
+		chores.Go(func() { retain(ctx, n, cfg.Retention) })
+	}
+	select {
+	case <-ctx.Done():
+	case <-n.Draining():
+		d.drain(ctx)
+	}
+	return nil
+}
+
+func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
+	s, err := open(ctx, n, n.Ledger, cfg)
+	if err != nil {
+		return duties{}, err
+	}
+	if s.gauge.capacity, err = s.disk.Speed(); err != nil {
+		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
+	}
+	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase}
+	return duties{chores, s.report, s.drain}, nil
+}
+
+func (c chore) repeat(ctx context.Context, n *node.Node) {
+	warnings := rate.Sometimes{Interval: warningGap}
+	for again := true; again; again = sleep(ctx, round) {
+		if err := c(ctx); err != nil && ctx.Err() == nil {
+			warnings.Do(func() { n.Log.Warn("a chore failed, and will be tried again", "err", err) })
+		}
+	}
+}
+
+// warningGap keeps a fault that lasts from filling the log.
+const warningGap = 5 * time.Second
+
+// sleep waits for d, and reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
