@@ -49,6 +49,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0").Replace(route), credentials[name], "", row.body)
 			res.Body.Close()
 			passed, refused := res.StatusCode/100 == 2, slices.Contains([]int{401, 403, 409}, res.StatusCode)
+			// The room is live, so whoever gets past the guard to its recording is told to wait.
+			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
 			}

@@ -27,6 +27,7 @@ type cache struct {
 	fetch   func(context.Context, feed.Ref) ([]byte, error)
 	fetched atomic.Int64
 	lost    atomic.Bool
+	probing atomic.Bool
 }
 
 func newCache(bytes uint64, fetch func(context.Context, feed.Ref) ([]byte, error)) *cache {
@@ -45,11 +46,22 @@ func (c *cache) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 // Load is otter's way to fill a miss. It goes on if the viewer who caused it
 // leaves, since others may be waiting.
 func (c *cache) Load(ctx context.Context, ref feed.Ref) ([]byte, error) {
-	timeout := fetchTimeout
-	if c.lost.Load() {
-		timeout = lostTimeout
+	ctx = context.WithoutCancel(ctx)
+	if !c.lost.Load() {
+		return c.load(ctx, ref, fetchTimeout)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	// Stores that are back, but slower than lostTimeout, must get a chance to show it.
+	if c.probing.CompareAndSwap(false, true) {
+		go func() {
+			defer c.probing.Store(false)
+			_, _ = c.load(ctx, ref, fetchTimeout)
+		}()
+	}
+	return c.load(ctx, ref, lostTimeout)
+}
+
+func (c *cache) load(ctx context.Context, ref feed.Ref, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
 	before := c.fetched.Load()

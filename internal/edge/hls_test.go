@@ -31,6 +31,7 @@ type origin struct {
 
 	reads, fetches       atomic.Int64
 	ledgerCut, storesCut atomic.Bool
+	storeDelay           time.Duration
 }
 
 func withOrigin(t *testing.T, test func(*origin)) {
@@ -86,6 +87,7 @@ func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	o.fetches.Add(1)
 	data, _ := o.saved.Load(ref)
+	time.Sleep(o.storeDelay)
 	return data.([]byte), travel(ctx, &o.storesCut)
 }
 
@@ -268,6 +270,45 @@ func FuzzParseName(f *testing.F) {
 		}
 		if ok && file != want {
 			t.Errorf("%q is a second name for %q", file, want)
+		}
+	})
+}
+
+func TestStoresThatComeBackSlowAreUsedAgain(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(4)
+		o.storesCut.Store(true)
+		o.expect(get("r/0.m4s"), http.StatusServiceUnavailable, "try another")
+		o.storesCut.Store(false)
+		o.storeDelay = 2 * lostTimeout
+		get("r/0.m4s")
+		time.Sleep(time.Second)
+		o.expect(get("r/0.m4s"), http.StatusOK, "<0><1>")
+	})
+}
+
+func TestARecordingIsOneFileUntilItIsDeleted(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(2*locatorParts + 3)
+		want := "init"
+		for part := range 2*locatorParts + 2 {
+			want += fmt.Sprintf("<%d>", part)
+		}
+		if got := get("r/" + recordingName).Body.String(); got != want {
+			t.Errorf("the recording is %q, want %q", got, want)
+		}
+
+		if err := ledger.DeleteRecording(t.Context(), o.ledger, "r"); err != nil {
+			t.Fatal(err)
+		}
+		for range trustFor / time.Second {
+			get("r/0.m4s") // asking does not keep it alive
+			time.Sleep(time.Second)
+		}
+		for _, file := range []string{"0.m4s", initName, replayName, recordingName} {
+			o.expect(get("r/"+file), http.StatusNotFound, "no such room")
 		}
 	})
 }

@@ -175,3 +175,48 @@ func TestADrainWaitsUntilTheOthersHoldEverything(t *testing.T) {
 	c.converge(three)
 	c.must(c.stores[0].dispensable(t.Context()))
 }
+
+func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(4)
+	c.converge(three)
+	old := t.TempDir()
+	c.must(os.CopyFS(old, os.DirFS(c.stores[1].dir)))
+	// erased runs the erasers, and reports whether no pack holds the text any more.
+	erased := func(text string) bool {
+		found := false
+		for _, m := range c.stores {
+			c.must(m.eraser.erase(t.Context()))
+			for _, ref := range c.refs {
+				data, err := os.ReadFile(m.disk.Path(ref.Pack))
+				c.must(err)
+				found = found || strings.Contains(string(data), text)
+			}
+		}
+		return !found
+	}
+	const first, last = "\x01\x01\x01\x01", "part "
+	if erased(first) {
+		t.Fatal("a recording was erased unasked")
+	}
+
+	c.must(ledger.DeleteRecording(t.Context(), c.kv, "first"))
+	if !erased(first) || !erased("first") {
+		t.Error("a deleted recording is still on a disk")
+	}
+	c.start(0, t.TempDir(), Config{})
+	c.start(1, old, Config{})
+	c.start(2, c.stores[2].dir, Config{})
+	c.must(c.stores[0].eraser.erase(t.Context()))
+	c.converge(three)
+	if !erased(first) {
+		t.Error("an old disk has brought a deleted recording back")
+	}
+	c.readAll()
+
+	c.must(ledger.DeleteRecording(t.Context(), c.kv, "last"))
+	if !erased(last) {
+		t.Error("a second deletion is not carried out")
+	}
+	c.converge(three)
+}

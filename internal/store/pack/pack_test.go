@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 var id = feed.PackID{Writer: 7, Seq: 42}
@@ -63,6 +64,27 @@ func TestTwoDamagedCopiesMakeASoundOne(t *testing.T) {
 		if !bytes.Equal(Mend(id, copies[0], copies[1]), data) {
 			t.Errorf("%s: not mended", name)
 		}
+	}
+}
+
+func TestErasingOneRoomLeavesTheOthersWhereTheyWere(t *testing.T) {
+	data, entries := sample()
+	data, left, err := Erase(id, data, func(r room.ID) bool { return r == "red" })
+	if err != nil || !left || Verify(id, data) != nil || bytes.Contains(data, []byte("red")) {
+		t.Fatalf("Erase gives %q, %v, %v", data, left, err)
+	}
+	green := entries[2].Ref
+	if !green.Proves(Slice(data, green)) {
+		t.Error("the other room's entry has changed")
+	}
+	if diff := cmp.Diff([]feed.Ref{{Pack: id, Size: green.Offset}}, Holes(id, data)); diff != "" {
+		t.Error(diff)
+	}
+	if _, _, err := Erase(id, flipped(data, int(green.Offset)), func(room.ID) bool { return false }); !errors.Is(err, ErrDamaged) {
+		t.Errorf("erasing from a damaged pack gives %v", err)
+	}
+	if data, left, err = Erase(id, data, func(room.ID) bool { return true }); err != nil || left || Verify(id, data) != nil {
+		t.Errorf("erasing the last room gives %q, %v, %v", data, left, err)
 	}
 }
 

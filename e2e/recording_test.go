@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// checkRecording has ffmpeg decode a room's download, which must be its segments joined.
+func (c *cell) checkRecording(id room.ID, segments int) {
+	c.t.Helper()
+	want := download(c.t, c.file(id, "init.mp4"))
+	for n := range segments {
+		want = append(want, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
+	}
+	if got := download(c.t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
+		c.t.Errorf("the download has %d bytes, and differs from the %d of the segments", len(got), len(want))
+	}
+	ffmpeg(c.t, c.file(id, "recording.mp4"), "-f", "null")
+}
+
+func (c *cell) deleteRecording(id room.ID) {
+	c.t.Helper()
+	eventually(c.t, "the recording to be deleted", func() bool {
+		_, err := c.operator.DeleteRecording(c.t.Context(), id)
+		return err == nil
+	})
+}
+
+func (c *cell) awaitUnserved(id room.ID) {
+	c.t.Helper()
+	for _, name := range []string{"0.m4s", "init.mp4", "replay.m3u8", "recording.mp4"} {
+		eventually(c.t, "the edge to stop serving "+name, func() bool {
+			status, _ := request(c.t, http.MethodGet, c.file(id, name), "", "")
+			return status == http.StatusNotFound
+		})
+	}
+}
+
+// onDisks reports whether any store's pack holds some bytes.
+func (c *cell) onDisks(data []byte) bool {
+	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "store-*", "packs", "*", "*"))) {
+		if pack, _ := os.ReadFile(path); bytes.Contains(pack, data) {
+			return true
+		}
+	}
+	return false
+}
+
+// neighbours opens rooms on a room's mixer, enough that they share its packs.
+func (c *cell) neighbours(of room.ID) (ids []room.ID) {
+	mixer := must(c.operator.Room(c.t.Context(), of)).Mixer
+	for range 5 {
+		ids = append(ids, must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{Mixer: mixer})).ID)
+	}
+	return ids
+}
+
+func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
+	c := startCell(t)
+	others := c.neighbours(c.demo)
+	c.letRun(c.demo, 9) // long enough to have index pages
+	if _, err := c.operator.DeleteRecording(t.Context(), c.demo); api.CodeOf(err) != api.Live {
+		t.Errorf("deleting the recording of a live room gives %v", err)
+	}
+	segments := c.end(c.demo)
+	c.checkRecording(c.demo, segments)
+	part := download(t, c.file(c.demo, fmt.Sprint(segments-3, ".0.m4s")))
+	if !c.onDisks(part) {
+		t.Fatal("a saved part is on no disk")
+	}
+
+	c.deleteRecording(c.demo)
+	c.awaitUnserved(c.demo)
+	eventually(t, "the stores to erase it", func() bool { return !c.onDisks(part) && !c.onDisks([]byte(c.demo)) })
+	for _, id := range others {
+		c.checkRecording(id, c.end(id))
+	}
+}
+
+func TestARetentionDeletesOnlyWhatHasEnded(t *testing.T) {
+	c := startCell(t, "store=--retention=10s")
+	live := c.neighbours(c.demo)[0]
+	c.checkRecording(c.demo, c.end(c.demo))
+	c.awaitUnserved(c.demo)
+	eventually(t, "the stores to erase it", func() bool { return !c.onDisks([]byte(c.demo)) })
+	ffmpeg(t, c.file(live, "recording.mp4"), "-f", "null")
+}
