@@ -19,6 +19,9 @@ const (
 	// maxFlights bounds the packs under way. Beyond it parts wait in their rooms'
 	// windows, and leave in fuller packs.
 	maxFlights = 32
+	// maxWrites bounds those that are not durable yet, so that stores that come back
+	// from an outage are met by a few large packs and not by a stampede.
+	maxWrites = 8
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -62,10 +65,10 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
-	for len(p.waiting) > 0 && len(p.flights) < maxFlights && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
+	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
+	for len(p.waiting) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
 		p.seal(now)
 	}
-	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
 	for i, fl := range p.flights {
 		if fl.job == nil && !slices.ContainsFunc(p.flights[:i], fl.follows) {
 			fl.job = fl.commit()
@@ -76,6 +79,16 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		}
 	}
 	return jobs, wake
+}
+
+func (p *Publisher) maySeal() bool {
+	writes := 0
+	for _, fl := range p.flights {
+		if _, writing := fl.job.(*writeJob); writing {
+			writes++
+		}
+	}
+	return writes < maxWrites && len(p.flights) < maxFlights
 }
 
 // seal makes a pack of the rooms that have waited longest.
