@@ -1,0 +1,51 @@
+# How does a seat change get one answer, with no leader?
+
+## The problem
+
+Seat changes must be linearizable, answers included, through any control node. A client
+whose node falls silent asks another after 400 ms, so the same change is often in flight
+twice, and a transaction that timed out may still land. Joins and new rooms must not
+overshoot the cell's capacity together either.
+
+## The options
+
+Only the last was built. The others' figures are calculated, for 20,000 rooms that make
+four changes a minute.
+
+| | why not |
+|---|---|
+| One elected desk | Its election would come on top of etcd's, and a lease cannot fence it. |
+| A key in etcd for each idempotency key | 160,000 keys for two minutes of memory, and a sweeper or leases to remove them. |
+| The answers inside the seats' record | A refusal would change the seats' revision and fail the mixer's commit, so a guest could stall the feed by asking for nonsense. |
+| Decide from the mirror, and only write | It saves a round trip, but every node would mirror every answer. |
+| **Read the rooms, decide, write by compare-and-swap** | Two round trips. |
+
+Each room has one record of its recent answers beside its seats, and a write compares
+both. That makes an unknown outcome need no code of its own: the next round reads the
+record, and finds the answer or not. If the first write lands later still, its compare
+fails or makes the second's fail. The record goes when the room goes.
+
+Refusals are recorded too. Otherwise a join that one node refused as `full` could be
+granted a moment later by a slower try at another. The exception is a refusal that stands
+for good (a kicked guest, an ended room), so a kicked guest cannot make us write.
+
+A room's id is a keyed hash of its idempotency key, so opening a room needs no record at
+all. What remains: a try that was refused at capacity can be overtaken by a slower try of
+the same key, which leaves a room that only the operator's list shows.
+
+Capacity is fenced by one empty key. Whatever takes capacity writes it, and compares that
+nobody has written it since the revision of the mirror from which it was judged. Kicks,
+mutes, and the joins that a room announced when it opened take nothing and never touch it.
+
+## What it costs
+
+On a busy shared machine, `zombies.yaml` at 120 rooms (about 90 changes a second, two in
+five of them racing through different nodes) had a change answered in 6 ms at the median
+and 23 ms at p99. In `overload.yaml`, with 1,000 rooms asked for in 3 s, every refusal came
+within the second that is allowed.
+
+Under the cell's lock, with 20,000 rooms on 30 relays and 10 mixers (`BenchmarkTheTarget`):
+
+| a beat | an admission | a sweep of all rooms, four times a second | planning a mixer's 2,000 rooms |
+|---|---|---|---|
+| 0.2 us | 13 us | 2.6 ms | 12 ms |

@@ -1,0 +1,39 @@
+# Signaling keeps no queues
+
+## The problem
+
+A control node holds up to 15,000 speakers' streams. Each must get every event once and
+in order, be resumable at any other node, and cost the others nothing when its client
+stops reading. Webhooks ask for the same, towards a server that may be down for an hour.
+
+## What we chose
+
+The last 64 events travel inside the room's seats record, packed into 7 bytes each plus
+any name. Every node's mirror therefore has them, and a stream is only a cursor: when
+woken, it sends the difference between what it has told and what the mirror holds. There
+is no queue to bound. A client that falls further behind gets the whole state. The webhook
+is one more cursor, kept in the ledger so that it survives its sender.
+
+We rejected on paper a log of one key per event (a second watch, 1.3 million keys at
+20,000 rooms, and a read for each resumption, in the very moment when 15,000 resume), and
+an outbox for the webhook (it grows for as long as the receiver is down).
+
+Server-sent events, rather than WebSocket, because resuming is part of the format, curl can
+read them, and requests need their own retries and keys anyway.
+
+## What it costs
+
+One control node on two shared cores, 15,000 idle streams, one run of 10 s each:
+
+| | cores, over the idle node's | memory |
+|---|---|---|
+| a timer for each stream's ping | 0.27 | 38 KB a stream |
+| pings fall due on a 50 ms grid | 0.24 | the same |
+
+We expected the grid to matter more. The rest is one write a second for each stream.
+Taking the connections over from `net/http` should save much of the memory, but would lose
+HTTP/2, and 570 MB for a full node did not call for it.
+
+The ping was to come every 1.5 s. It comes every second, with 2.5 s of patience, so that a
+speaker whose node has been cut off from the ledger hears of a kick in time: the node pings
+on for at most a second, and the speaker then waits 2.5 s and up to 0.4 s of jitter.

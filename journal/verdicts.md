@@ -1,0 +1,36 @@
+# When is a node dead?
+
+## The problem
+
+A mixer's death stops its feeds until its rooms are moved, and a player's buffer hides
+about 1.4 s. A wrong verdict is safe but dear, since hundreds of rooms are taken over for
+nothing. The likeliest cause of a wrong one is an election in etcd, which silences every
+node at once for 0.5 to 0.8 s: longer than we want to wait.
+
+## What we chose
+
+Beats go through the ledger, and silence is measured on a clock that only beats advance. A
+gap of over 150 ms between any two beats counts as 25 ms. So an election, or a pause of the
+observer, accuses nobody, while a ledger that is merely slow still reaches verdicts. A node
+is down after 4.5 of its intervals: 450 ms for a mixer.
+
+Every control node runs the same planner and acts at once, by compare-and-swap. We had meant
+to stagger them by rank, but that adds its delay exactly when the first has died with the
+mixer, and a plan that loses the race costs only some failed compares.
+
+In `scenarios/extra/capped.yaml` the rooms had their new mixers 6 ms after the verdict. The
+longest gap between two announcements, which is 0.53 s at best, was 1.12 s after a kill,
+and in `zombies.yaml` 1.08 s after a pause and after a one-way cut. No player stalled. With
+the leader cut off it was 0.89 s, and no mixer or relay was suspected.
+
+## What we got wrong
+
+- **Nodes that fail together are found out one by one.** If all the relays lose control at
+  once, acting on each verdict would herd every room onto the last, and tear down connections
+  on which people are still talking. So a node that is halfway to a verdict is given nothing.
+- **They come back one by one, too.** We had missed that, and a test in virtual time showed
+  it: the first mixer to be marked up again was handed all 12 rooms, although their own mixer
+  had been beating for a second. Now a node that beats keeps what it has.
+- **A mixer that cannot reach two stores may be right for everyone.** Its complaint counts
+  only against peers that have beaten since it was made. Otherwise the death of two stores
+  would send every room on a tour of the mixers.
