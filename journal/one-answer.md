@@ -39,7 +39,7 @@ mutes, and the joins that a room announced when it opened take nothing and never
 
 ## What it costs
 
-On a busy shared machine, `zombies.yaml` at 120 rooms (about 90 changes a second, two in
+On a busy shared machine, a short `zombies.yaml` at 120 rooms (about 90 changes a second, two in
 five of them racing through different nodes) had a change answered in 6 ms at the median
 and 23 ms at p99. In `overload.yaml`, with 1,000 rooms asked for in 3 s, every refusal came
 within the second that is allowed.

@@ -29,8 +29,8 @@ the leader cut off it was 0.89 s, and no mixer or relay was suspected.
   once, acting on each verdict would herd every room onto the last, and tear down connections
   on which people are still talking. So a node that is halfway to a verdict is given nothing.
 - **They come back one by one, too.** We had missed that, and a test in virtual time showed
-  it: the first mixer to be marked up again was handed all 12 rooms, although their own mixer
-  had been beating for a second. Now a node that beats keeps what it has.
+  it: when the first nodes were marked up again, all 12 rooms were moved, although their own
+  nodes had been beating for a second. Now a node that beats keeps what it has.
 - **A mixer that cannot reach two stores may be right for everyone.** Its complaint counts
   only against peers that have beaten since it was made. Otherwise the death of two stores
   would send every room on a tour of the mixers.
