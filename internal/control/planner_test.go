@@ -146,6 +146,16 @@ func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
 	}
 }
 
+func TestOneOfTwoRelaysCanBeDrainedButNotTheLast(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 1)
+	w.open(4, pairs)
+	for _, name := range []string{"relay-0", "relay-1"} {
+		w.drain(name)
+		w.pass(3 * settling)
+		w.want(byPair, counts{"relay-1 ": 4})
+	}
+}
+
 func TestANodeThatReturnsTakesLoadAgainAndThenAllIsStill(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 2)
 	w.open(90, pairs)

@@ -132,7 +132,11 @@ func (s *sweep) tend(t *tenant) bool {
 		return t.settled(s.now, mourning) && s.moveStandby(t, c.bestStandby(t), 1) || mixed
 	case !t.settled(s.now, settling):
 	case standby.State == ledger.Draining:
-		return s.moveStandby(t, c.bestStandby(t), 1) || mixed
+		if heir := c.bestStandby(t); heir != nil {
+			return s.moveStandby(t, heir, 1) || mixed
+		}
+		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
+		return true
 	case primary.State == ledger.Draining:
 		return s.swapRelays(t, standby, 1) || mixed
 	case standby.Zone == primary.Zone:
