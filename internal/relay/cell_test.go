@@ -25,7 +25,10 @@ const (
 	primary, standby = 0, 1
 )
 
-var relayNames = []string{"primary", "standby"}
+var (
+	relayNames = []string{"primary", "standby"}
+	testOffer  = &rtc.Offer{Formats: rtc.SpeakerFormats, Slots: [rtc.Kinds]int{room.Slots, room.Slots}}
+)
 
 type cell struct {
 	testing.TB
@@ -84,15 +87,14 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 
 // A testRelay is a driver.
 type testRelay struct {
-	cell   *cell
-	core   *core
-	ends   map[netip.AddrPort]*end
-	dead   bool
-	writes int
+	cell *cell
+	core *core
+	ends map[netip.AddrPort]*end
+	dead bool
+	spy  func(*end, []byte) // sees what arrives
 }
 
 func (r *testRelay) write(datagrams []rtc.Datagram) {
-	r.writes += len(datagrams)
 	for _, d := range datagrams {
 		size := d.Segment
 		if size == 0 {
@@ -233,6 +235,8 @@ type guest struct {
 	phase    time.Duration
 
 	silent      bool
+	protected   bool   // by parity
+	spread      int    // how far a frame's size may be from the mean
 	keyEvery    uint32 // frames; 0 for only on request, like a browser
 	keyWanted   bool
 	frames      [rtc.Kinds]uint32
@@ -251,6 +255,8 @@ type end struct {
 	credentials rtc.Credentials
 	cipher      *rtc.Cipher
 	seq         [rtc.Kinds]rtc.Seq
+	parity      rtc.Parity
+	paritySeq   rtc.Seq
 	sent        map[rtc.Header][]byte // by SSRC and Seq
 	seen        map[rtc.Header][]byte
 	receivers   [room.Slots * rtc.Kinds]*rtc.Receiver
@@ -260,18 +266,17 @@ type end struct {
 // join seats a new guest, connected to both relays and sending to the primary.
 func (c *cell) join(link wire) *guest {
 	g := &guest{
-		cell: c, id: room.Host, up: link, down: link, keyEvery: 30, phase: time.Duration(c.random.IntN(66)) * ms,
+		cell: c, id: room.Host, up: link, down: link, keyEvery: 30, spread: 450, phase: time.Duration(c.random.IntN(66)) * ms,
 		captured: map[frameID]clock.Time{}, parts: map[frameID]uint8{}, whole: map[frameID]clock.Time{},
 	}
 	if len(c.guests) > 0 {
 		g.id = c.change(room.Invite, 0).Speaker
 	}
 	c.change(room.Join, g.id)
-	offer := &rtc.Offer{Formats: rtc.SpeakerFormats, Slots: [rtc.Kinds]int{room.Slots, room.Slots}}
 	for i, r := range c.relays {
 		e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
 		e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-		if err := r.core.admit(c.now, testRoom, g.id, offer, e.credentials); err != nil {
+		if err := r.core.admit(c.now, testRoom, g.id, testOffer, e.credentials); err != nil {
 			c.Fatal(err)
 		}
 		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(i)})
@@ -299,6 +304,9 @@ func (e *end) rebind() {
 func (e *end) send(data []byte) {
 	c, from := e.guest.cell, e.addr
 	e.guest.up.carry(c, data, func(b []byte) {
+		if e.relay.spy != nil {
+			e.relay.spy(e, b)
+		}
 		if !e.relay.dead {
 			e.relay.core.receive(c.now, rtc.Datagram{Addr: from, Data: b})
 		}
@@ -317,7 +325,7 @@ func (g *guest) step() {
 		g.sendFrame(rtc.Audio, nalDelta, 160)
 	}
 	if g.active != nil && age%(66*ms) == 0 {
-		nal, size := uint8(nalDelta), 1400+g.cell.random.IntN(900)
+		nal, size := uint8(nalDelta), 1880-g.spread+g.cell.random.IntN(2*g.spread+1)
 		if g.keyWanted || g.keyEvery > 0 && g.frames[rtc.Video]%g.keyEvery == 0 {
 			nal, size, g.keyWanted = nalKey, 4*size, false
 		}
@@ -349,6 +357,17 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 		e.sent[key] = e.cipher.SealRTP(nil, h, payload, 0)
 		e.send(e.sent[key])
 		e.seq[kind]++
+		if s.Video && g.protected {
+			e.protect(h, payload, h.Marker || s.Part%2 == 1)
+		}
+	}
+}
+
+func (e *end) protect(h rtc.Header, payload []byte, full bool) {
+	if e.parity.Add(h, payload); full {
+		e.paritySeq++
+		h = rtc.Header{Type: rtc.SpeakerFormats.Parity, Seq: e.paritySeq, Time: h.Time, SSRC: rtc.ParitySSRC, CSRC: rtc.VideoSSRC}
+		e.send(e.cipher.SealRTP(nil, h, e.parity.Take(), 0))
 	}
 }
 
