@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"math"
 	"net/netip"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -32,14 +34,23 @@ func (p *parcel) size() int {
 	return len(p.payload) + int(p.padding) + rtc.Overhead
 }
 
-// stretch pads the parcel to a size, and reports whether it has that size now.
-func (p *parcel) stretch(size int) bool {
+// fits reports whether the parcel has a size, or can be padded to it.
+func (p *parcel) fits(size int) bool {
 	short := size - p.size()
-	if short > 0 && short <= rtc.MaxPadding && p.record != nil {
+	return short == 0 || p.record != nil && short > 0 && short <= rtc.MaxPadding
+}
+
+func (p *parcel) padTo(size int) {
+	if short := size - p.size(); short > 0 {
 		p.padding, p.record.padding = uint8(short), uint8(short)
-		return true
 	}
-	return short == 0
+}
+
+// blocked reports whether a parcel must wait for one before it. The packets of one
+// SSRC are added together, and leave in order: a browser that gets a keyframe's
+// slice before its parameters cannot decode it.
+func blocked(before []parcel, p *parcel) bool {
+	return len(before) > 0 && before[len(before)-1].header.SSRC == p.header.SSRC
 }
 
 // An outbox gathers one listener's packets at a time, seals them, and hands many
@@ -78,33 +89,45 @@ func (o *outbox) depart(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) 
 	return true
 }
 
-// couple makes one train: the largest parcel, all that can match it, in their
-// order, and the largest of the rest as its tail.
+// couple makes one train: all that can have its size, and one smaller parcel as its tail.
 func (o *outbox) couple(to netip.AddrPort, cipher *rtc.Cipher) {
-	start, size := len(o.sealed), o.parcels[largest(o.parcels)].size()
+	start, size := len(o.sealed), o.trainSize()
 	cars, rest := 0, o.parcels[:0]
 	for i := range o.parcels {
-		if p := &o.parcels[i]; cars < maxCars-1 && p.stretch(size) {
+		if p := &o.parcels[i]; cars < maxCars-1 && !blocked(rest, p) && p.fits(size) {
+			p.padTo(size)
 			o.seal(cipher, p)
 			cars++
 		} else {
 			rest = append(rest, *p)
 		}
 	}
-	if len(rest) > 0 {
-		tail := largest(rest)
+	if tail := largestFree(rest, size); tail >= 0 {
 		o.seal(cipher, &rest[tail])
-		rest = append(rest[:tail], rest[tail+1:]...)
+		rest = slices.Delete(rest, tail, tail+1)
 	}
 	o.parcels = rest
 	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to, Data: o.sealed[start:], Segment: size})
 }
 
-// largest returns the first of the largest parcels.
-func largest(parcels []parcel) (best int) {
+// trainSize returns the largest size that the largest free parcel can share with another.
+func (o *outbox) trainSize() int {
+	engine := &o.parcels[largestFree(o.parcels, math.MaxInt)]
+	size := engine.size()
+	for i := range o.parcels {
+		if other := o.parcels[i].size(); other > size && engine.fits(other) {
+			size = other
+		}
+	}
+	return size
+}
+
+// largestFree returns the largest parcel of at most limit that is not blocked, or -1.
+func largestFree(parcels []parcel, limit int) int {
+	best, bestSize := -1, 0
 	for i := range parcels {
-		if parcels[i].size() > parcels[best].size() {
-			best = i
+		if size := parcels[i].size(); size > bestSize && size <= limit && !blocked(parcels[:i], &parcels[i]) {
+			best, bestSize = i, size
 		}
 	}
 	return best
