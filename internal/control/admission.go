@@ -24,9 +24,9 @@ const (
 	// own ceiling, never reach that of the rooms that were there before: up to
 	// earlyMargin for having opened in an emptier cell, and up to seniorMargin for
 	// having opened before the newest room, half of it for seniorAge.
-	churnMargin  = 0.06
-	earlyMargin  = 0.04
-	seniorMargin = 0.15
+	churnMargin  = 0.05
+	earlyMargin  = 0.03
+	seniorMargin = 0.12
 	seniorAge    = 10 * time.Second
 )
 
@@ -55,6 +55,11 @@ func (c *Cell) admitRoom(now clock.Time, id room.ID, ask api.NewRoom) (room.Plac
 	g, fill := c.fullest(c.booked.plus(t.booked, 1))
 	if fill > 1 && c.config.admits() {
 		return p, refuse(api.AtCapacity, "the cell is at capacity (%s); try again later, or add nodes", g.name)
+	}
+	if c.config.admits() && c.config.NodeRooms == 0 && c.rushed(now, &t.placement) {
+		refusal := refuse(api.AtCapacity, "rooms are opening faster than the relays can connect their speakers; try again in a moment")
+		refusal.RetryAfter = rushMemory
+		return p, refusal
 	}
 	t.placement.Booking.Fill = math.Round(100*min(fill, 1)) / 100
 	c.suppose(t)

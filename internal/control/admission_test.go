@@ -55,15 +55,27 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w := newWorld(t, c.config, c.relays, 3)
 			c.setUp(w)
 			w.pass(15 * time.Second)
-			var requests []*Request
-			for range 300 {
-				requests = append(requests, w.opening(sixes))
-			}
-			w.ask(requests...)
+			w.rush(300, sixes)
 			if got := w.cell.Capacity(); got.Rooms != int(c.want) || got.RoomsLeft > 0 {
 				t.Errorf("admitted %d rooms with %d left, want %.0f", got.Rooms, got.RoomsLeft, c.want)
 			}
 		})
+	}
+}
+
+func TestRoomsOpenNoFasterThanTheirSpeakersCanConnect(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 3)
+	for _, want := range []int{50, 25} {
+		var requests []*Request
+		for range 100 {
+			requests = append(requests, w.opening(sixes))
+		}
+		before := len(w.mirror.Rooms())
+		w.ask(requests...)
+		if got := len(w.mirror.Rooms()) - before; got < want || got > want+want/2 {
+			t.Errorf("%d rooms were opened at once, want about %d", got, want)
+		}
+		w.now = w.now.Add(rushMemory)
 	}
 }
 
@@ -99,23 +111,23 @@ func TestDesksThatRaceCannotOvershoot(t *testing.T) {
 
 // flood opens all the rooms that fit, and then seats guests in them until none does.
 func (w *world) flood() {
-	ids := w.open(300, api.NewRoom{Speakers: 4})
+	ids := w.open(400, sixes)
 	for range room.MaxSeats {
 		for _, id := range ids {
 			w.seat(id)
 		}
 	}
-	if len(ids) == 300 || w.seat(ids[len(ids)-1]) != api.AtCapacity {
+	if len(ids) == 400 || w.seat(ids[len(ids)-1]) != api.AtCapacity {
 		w.Fatal("the flood did not fill the cell")
 	}
 }
 
 func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
-	w := newWorld(t, Config{}, 2, 3)
-	first := w.open(60, sixes)
-	w.pass(5 * time.Second)
+	w := newWorld(t, Config{}, 3, 4)
+	first := w.open(100, sixes)
+	w.pass(15 * time.Second)
 	w.flood()
-	if _, fill := w.cell.fullest(w.cell.booked); fill > 1+churnMargin+earlyMargin {
+	if _, fill := w.cell.fullest(w.cell.booked); fill > 1+churnMargin+earlyMargin+seniorMargin/2 {
 		t.Errorf("the flood filled the cell to %.2f", fill)
 	}
 	// They may use the reserve, too, while it is needed.
@@ -134,7 +146,7 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 	for _, id := range ids {
 		w.seat(id)
 	}
-	if m := w.cell.member("relay-0"); m.rooms != len(ids) || m.fill(0) > 1+churnMargin+earlyMargin {
+	if m := w.cell.member("relay-0"); m.rooms != len(ids) || m.fill(0) > 1+churnMargin+earlyMargin+seniorMargin/2 {
 		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.rooms, len(ids), m.fill(0))
 	}
 }

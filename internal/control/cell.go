@@ -39,6 +39,7 @@ type Cell struct {
 	vouched price      // What was booked when the newest room had been admitted.
 	newest  clock.Time // When that was.
 
+	rush   rush
 	pulse  pulse
 	meter  meter
 	gauges []gauge
@@ -110,7 +111,7 @@ func (c *Cell) enrol(nodes []ledger.Node) {
 		c.roster[n.Role] = append(c.roster[n.Role], m)
 	}
 	// A node that has restarted holds none of the posts of its last life.
-	c.booked, c.seated = price{}, price{}
+	c.booked, c.seated, c.rush = price{}, price{}, rush{}
 	for _, t := range c.rooms {
 		c.count(t, +1)
 	}
@@ -177,6 +178,7 @@ func (c *Cell) count(t *tenant, sign int) {
 	}
 	p, times := &t.placement, int64(sign)
 	c.booked, c.seated = c.booked.plus(t.booked, times), c.seated.plus(t.seated, times)
+	c.rush.count(p, sign)
 
 	if relay := c.appointee(p.Relay); relay != nil {
 		relay.rooms += sign

@@ -207,11 +207,7 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 // BenchmarkTheTarget times what holds the cell's lock, with the nodes and rooms of peak.yaml.
 func BenchmarkTheTarget(b *testing.B) {
 	w := newWorld(b, Config{Admission: "off"}, 30, 10)
-	var requests []*Request
-	for range 20_000 {
-		requests = append(requests, w.opening(sixes))
-	}
-	w.ask(requests...)
+	w.rush(20_000, sixes)
 	w.pass(settling)
 	b.Run("a beat", func(b *testing.B) {
 		for rev := w.mirror.Rev() + 1e9; b.Loop(); rev++ {

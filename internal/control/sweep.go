@@ -15,10 +15,12 @@ const (
 	// mourning is how long a room goes without a standby after a death, so that the
 	// handshakes do not come on top of the keyframes.
 	mourning = time.Second
-	// handovers is how many rooms a second a node is handed for each of its cores,
-	// up to pacedCores. One costs about 7 ms, so that is a tenth of a core.
-	handovers  = 15
-	pacedCores = 4
+	// A node is handed up to handovers rooms a second for each of its cores, up to
+	// pacedCores. One costs a relay about 12 ms of handshakes, so a node that is over
+	// half busy is handed fewer, down to fewestHandovers when it is full.
+	handovers       = 15
+	fewestHandovers = 2
+	pacedCores      = 4
 	// rebalanceCost is how many handovers a move counts for that only evens the load.
 	rebalanceCost = 6
 	// uneven is the share of the fuller node's fill by which two nodes must differ
@@ -104,7 +106,8 @@ func (s *sweep) canRescue(heir *member) bool {
 func (s *sweep) allow() {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, m := range s.cell.roster[role] {
-			allowance := handovers * min(m.cores(), pacedCores) * sweepInterval.Seconds()
+			ease := min(1, (fullLoad-m.beat.Busy/m.cores())/(fullLoad-0.5))
+			allowance := max(fewestHandovers, ease*handovers) * min(m.cores(), pacedCores) * sweepInterval.Seconds()
 			m.credit = min(m.credit+allowance, max(allowance, rebalanceCost))
 		}
 	}

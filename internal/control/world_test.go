@@ -123,14 +123,26 @@ func (w *world) changing(id room.ID, op room.Op, who room.Speaker) *Request {
 	return &Request{Room: id, Key: fmt.Sprint(w.serial), Change: room.Change{Op: op, Speaker: who, By: room.Host}}
 }
 
-// open asks for n rooms at once, seats their speakers, and returns those admitted.
-func (w *world) open(n int, ask api.NewRoom) (ids []room.ID) {
-	var requests []*Request
+// rush asks for n rooms at once, and a moment later for those that came too fast.
+func (w *world) rush(n int, ask api.NewRoom) (requests []*Request) {
 	for range n {
 		requests = append(requests, w.opening(ask))
 	}
-	w.ask(requests...)
-	for _, r := range requests {
+	for again := requests; ; w.now = w.now.Add(rushMemory / 2) {
+		w.ask(again...)
+		again = slices.DeleteFunc(slices.Clone(again), func(r *Request) bool { return r.Refusal == nil || r.Refusal.RetryAfter != rushMemory })
+		if len(again) == 0 {
+			return requests
+		}
+		for _, r := range again {
+			r.Answered = false
+		}
+	}
+}
+
+// open asks for n rooms, seats their speakers, and returns those admitted.
+func (w *world) open(n int, ask api.NewRoom) (ids []room.ID) {
+	for _, r := range w.rush(n, ask) {
 		if r.Refusal != nil {
 			continue
 		}
