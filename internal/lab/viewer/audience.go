@@ -96,7 +96,8 @@ func (a *Audience) Watch(ctx context.Context) {
 
 	v := a.newViewer(number)
 	if v.good = a.Link.Class() == scenario.Good; a.Link != (scenario.Link{}) {
-		v.dial = link.New(a.Link, v.rand.Uint64(), time.Now()).Dial
+		v.link = link.New(a.Link, v.rand.Uint64(), time.Now())
+		v.dial = v.link.Dial
 	}
 	v.watch(ctx)
 }

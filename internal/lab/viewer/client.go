@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/record"
 )
 
@@ -23,9 +24,12 @@ const (
 type client struct {
 	audience *Audience
 	rand     *rand.Rand
+	link     *link.Link // nil if it is perfect
 	dial     dialer
 
 	edge     int
+	opened   time.Time
+	ahead    []string // the requests that are to come, if they are known
 	conn     *connection
 	asked    record.Time // when the last request began
 	failures int         // in a row
@@ -95,13 +99,26 @@ func (c *client) turn() {
 }
 
 func (c *client) exchange(ctx context.Context, path string, deadline time.Time) (body *bytes.Buffer, err error) {
-	if c.conn != nil && c.conn.closing {
+	if c.conn != nil && (!c.conn.serves(path) || c.rebound()) {
 		c.hangUp()
 	}
 	if c.conn == nil {
+		c.opened = time.Now()
 		if c.conn, err = connect(ctx, c.dial, c.audience.Edges[c.edge].Addr, deadline); err != nil {
 			return nil, err
 		}
 	}
-	return c.conn.get(path, deadline)
+	if len(c.ahead) == 0 || c.ahead[0] != path {
+		c.ahead = append(c.ahead[:0], path)
+	}
+	return c.conn.get(c.ahead, deadline)
+}
+
+// rebound reports whether the viewer's address has changed under its connection.
+func (c *client) rebound() bool {
+	if c.link == nil {
+		return false
+	}
+	at, ok := c.link.NextRebind(c.opened)
+	return ok && at.Before(time.Now())
 }

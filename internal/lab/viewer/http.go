@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -28,7 +29,8 @@ type connection struct {
 	reader  *bufio.Reader
 	host    string
 	request []byte
-	closing bool // the edge will not answer again
+	asked   []string // and not yet answered
+	closing bool     // the edge will not answer again
 	release func() bool
 }
 
@@ -66,17 +68,29 @@ func (c *connection) close() {
 	_ = c.socket.Close()
 }
 
-// get returns the body at path, which the caller gives back to bodies. All of it must have come by the deadline.
-func (c *connection) get(path string, deadline time.Time) (*bytes.Buffer, error) {
+// get returns the body at the first of paths, which the caller gives back to bodies. All of it must have come by the
+// deadline. The other paths are asked for in advance. Any that already were must come first, in the same order.
+func (c *connection) get(paths []string, deadline time.Time) (*bytes.Buffer, error) {
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
-	c.request = append(append(c.request[:0], "GET "...), path...)
-	c.request = append(append(append(c.request, " HTTP/1.1\r\nHost: "...), c.host...), "\r\n\r\n"...)
-	if _, err := c.socket.Write(c.request); err != nil {
-		return nil, err
+	c.request = c.request[:0]
+	for _, path := range paths[min(len(c.asked), len(paths)):] {
+		c.request = append(append(c.request, "GET "...), path...)
+		c.request = append(append(append(c.request, " HTTP/1.1\r\nHost: "...), c.host...), "\r\n\r\n"...)
+		c.asked = append(c.asked, path)
+	}
+	if c.asked = slices.Delete(c.asked, 0, 1); len(c.request) > 0 {
+		if _, err := c.socket.Write(c.request); err != nil {
+			return nil, err
+		}
 	}
 	return c.answer()
+}
+
+// serves reports whether the next answer on the connection can be the one for path.
+func (c *connection) serves(path string) bool {
+	return !c.closing && (len(c.asked) == 0 || c.asked[0] == path)
 }
 
 func (c *connection) answer() (*bytes.Buffer, error) {

@@ -25,17 +25,27 @@ type player struct {
 	// reached, if set, is called when the player begins a piece.
 	reached func(captured, at record.Time)
 
+	holdBack, partTarget time.Duration
+
+	state  playerState
 	now    record.Time
-	placed bool          // it knows where to play from
+	from   record.Time   // the capture time at which it was last placed
+	placed record.Time   // and when
 	shown  record.Time   // the capture time on the screen
-	resume record.Time   // what was captured before this is only decoded
 	buffer []record.Span // downloaded and not yet played, in capture time
 	fresh  bool          // the first in the buffer has not been begun
 	listed time.Duration // in the playlist and not yet downloaded
-	limit  time.Duration // the distance from the playlist's end past which it speeds up
 	done   bool          // nothing more will come, so an empty buffer is no stall
 	worst  time.Duration // the farthest behind capture since this was last reset
 }
+
+type playerState uint8
+
+const (
+	adrift  playerState = iota // it has to be placed
+	filling                    // it is waiting for enough to begin with
+	playing                    // or stalled, if its buffer is empty
+)
 
 func (p *player) showing() bool { return p.story.FirstPicture != record.Never }
 
@@ -44,28 +54,33 @@ func (p *player) place(at record.Time) {
 	if p.showing() {
 		at = max(at, p.shown)
 	}
-	p.placed, p.resume, p.buffer = true, at, p.buffer[:0]
+	p.state, p.from, p.placed, p.buffer = filling, at, p.now, p.buffer[:0]
 }
 
-// add gives the player a piece that has just been downloaded.
-func (p *player) add(captured record.Span) {
-	if p.placed && captured.From < p.resume {
-		captured.From = p.resume
-	}
-	if !p.placed || captured.Length() == 0 {
+// add gives the player a piece that has just been downloaded, and says how much more is listed.
+//
+// A player begins once it has a part's worth to play. Its starting point keeps up with the playlist's end meanwhile,
+// as that of hls.js does, so that a far edge does not put it further behind than its hold-back.
+func (p *player) add(captured record.Span, listed time.Duration) {
+	if p.listed = listed; p.state == adrift {
 		return
 	}
-	if !p.showing() {
-		p.story.FirstPicture, p.shown = p.now, captured.From
-	}
-	p.resume = -record.Never
 	p.fresh = p.fresh || len(p.buffer) == 0
-	p.buffer = append(p.buffer, captured)
+	if p.buffer = append(p.buffer, captured); p.state == playing {
+		return
+	}
+	from := p.from + min(p.now-p.placed, p.holdBack-p.partTarget)
+	rest := record.Spans(p.buffer).And(record.Spans{{From: from, To: record.Never}})
+	if len(rest) > 0 && (rest.Length() >= p.partTarget || listed == 0) {
+		if p.state, p.buffer = playing, rest; !p.showing() {
+			p.story.FirstPicture, p.shown = p.now, rest[0].From
+		}
+	}
 }
 
 // advance plays until now.
 func (p *player) advance(now record.Time) {
-	for p.now < now && len(p.buffer) > 0 {
+	for p.now < now && p.state == playing && len(p.buffer) > 0 {
 		p.play(now - p.now)
 	}
 	if p.now < now && p.showing() && !p.done {
@@ -81,7 +96,7 @@ func (p *player) play(most time.Duration) {
 		p.begin(piece.From)
 	}
 	speed, media := 1.0, piece.Length()
-	if excess := record.Spans(p.buffer).Length() + p.listed - p.limit; excess > 0 {
+	if excess := record.Spans(p.buffer).Length() + p.listed - p.holdBack - p.partTarget; excess > 0 {
 		speed, media = catchUp, min(media, excess)
 	}
 	took := time.Duration(float64(media) / speed)
@@ -112,8 +127,8 @@ func (p *player) stall(until record.Time) {
 	last := &stalls[len(stalls)-1]
 	last.To, p.story.Stalls = until, stalls
 	p.move(until-p.now, 0)
-	if rejoining := p.resume != -record.Never; !rejoining {
-		p.placed = p.placed && last.Length() <= maxHold && p.now-p.shown <= record.MaxBehind+maxHold
+	if p.state == playing && (last.Length() > maxHold || p.now-p.shown > record.MaxBehind+maxHold) {
+		p.state = adrift
 	}
 }
 

@@ -20,6 +20,7 @@ type listing struct {
 	pieces   []piece // the feed in order: parts where they are listed, and whole segments elsewhere
 	segments []piece // those that are complete
 	next     record.File
+	reload   string // the path of the blocking reload for next
 	ended    bool
 }
 
@@ -57,6 +58,7 @@ func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, err
 		l.add(m.MediaSequence+i, s, at, base, i < len(m.Segments)-1)
 		at += s.Duration
 	}
+	l.reload = fmt.Sprintf("%s?_HLS_msn=%d&_HLS_part=%d", base.Path, l.next.Segment, l.next.Part)
 	return l, nil
 }
 

@@ -3,7 +3,6 @@ package viewer
 import (
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -47,9 +46,10 @@ func (v *viewer) watch(ctx context.Context) {
 
 // step makes the one request that the viewer needs most. Whatever fails is tried again by the next step.
 func (v *viewer) step(ctx context.Context) {
-	if v.list != nil && !v.player.placed {
+	if v.list != nil && v.player.state == adrift {
 		v.join()
 	}
+	v.planAhead()
 	switch {
 	case v.list == nil || !v.list.reaches(v.want) && !v.list.ended:
 		v.reload(ctx)
@@ -59,6 +59,27 @@ func (v *viewer) step(ctx context.Context) {
 		v.hasInit = v.download(ctx, record.Init, v.list.init, func([]byte) {}) == nil
 	default:
 		v.proceed(ctx)
+	}
+}
+
+// planAhead lists the requests that the viewer knows it will make. A real player has them in flight together, on
+// several connections or streams. That only matters on a link with delay, so elsewhere it is not done.
+func (v *viewer) planAhead() {
+	if v.ahead = v.ahead[:0]; v.link == nil || v.list == nil {
+		return
+	}
+	rest := v.list.from(v.want)
+	if len(rest) == 0 {
+		return
+	}
+	if !v.hasInit {
+		v.ahead = append(v.ahead, v.list.init)
+	}
+	for _, p := range rest {
+		v.ahead = append(v.ahead, p.path)
+	}
+	if !v.list.ended {
+		v.ahead = append(v.ahead, v.list.reload)
 	}
 }
 
@@ -77,7 +98,6 @@ func (v *viewer) join() {
 		if at, from := v.list.start(); v.player.now-at <= stale {
 			v.player.place(at)
 			want = from
-			v.replay(from)
 		}
 	}
 	if v.probe == nil {
@@ -86,16 +106,7 @@ func (v *viewer) join() {
 	}
 	for _, p := range v.list.from(want) {
 		if before(p.file, v.want) {
-			v.player.add(p.captured)
-		}
-	}
-}
-
-// replay gives the player what a probe has downloaded already, from a part on. Any other viewer downloads it anew.
-func (v *viewer) replay(from record.File) {
-	for _, p := range v.list.from(from) {
-		if v.probe != nil && !before(v.want, p.after) {
-			v.player.add(p.captured)
+			v.player.add(p.captured, length(v.list.from(p.after)))
 		}
 	}
 }
@@ -103,8 +114,7 @@ func (v *viewer) replay(from record.File) {
 func (v *viewer) reload(ctx context.Context) {
 	path, wait := v.audience.live.Path, time.Duration(0)
 	if v.list != nil {
-		path += "?_HLS_msn=" + strconv.Itoa(v.list.next.Segment) + "&_HLS_part=" + strconv.Itoa(v.list.next.Part)
-		wait = max(0, v.due-v.player.now)
+		path, wait = v.list.reload, max(0, v.due-v.player.now)
 	}
 	var list *listing
 	err := v.get(ctx, path, wait, func(body []byte) (err error) {
@@ -121,7 +131,7 @@ func (v *viewer) reload(ctx context.Context) {
 	if err == nil {
 		v.catchUp()
 		v.list, v.due = list, v.player.now+list.partTarget
-		v.player.listed, v.player.limit = length(list.from(v.want)), list.holdBack+list.partTarget
+		v.player.listed, v.player.holdBack, v.player.partTarget = length(list.from(v.want)), list.holdBack, list.partTarget
 		v.probe.listed(list, v.player.now)
 	}
 }
@@ -144,13 +154,13 @@ func (v *viewer) proceed(ctx context.Context) {
 			body, p.captured.From = body[min(v.gotSize, len(body)):], v.got
 		}
 		v.catchUp()
-		v.player.add(p.captured)
+		v.player.add(p.captured, length(rest[1:]))
 		v.probe.read(v.want, p.captured, body, v.player.now)
 		v.gotSize += len(body)
 		if p.after.Part == 0 {
 			v.gotSize = 0
 		}
-		v.want, v.got, v.player.listed = p.after, p.captured.To, length(rest[1:])
+		v.want, v.got = p.after, p.captured.To
 	})
 }
 

@@ -3,6 +3,7 @@ package viewer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"net/url"
 	"strings"
 	"testing"
@@ -12,7 +13,9 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
 func ms(n int) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -95,6 +98,46 @@ func TestAViewerThatFallsOutOfThePlaylistSkipsNothing(t *testing.T) {
 		got := s.watch(t, s.audience(t, "edge-0"), 1, span(0, 30000))
 		if story := got.Troubled[0]; len(story.Jumps) > 0 || len(story.Stalls) != 1 {
 			t.Errorf("want one stall and no jump: %+v", story)
+		}
+	})
+}
+
+func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEveryPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage()
+		s.pause = span(10500, 20100)
+		a := s.audience(t, "edge-0")
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		parts := a.Probe(ctx)
+		story := a.Record().Troubled[0]
+		if want := []record.Jump{{At: ms(20100), By: ms(8000)}}; !cmp.Equal(story.Jumps, want, toTheMillisecond) || len(story.Stalls) != 1 {
+			t.Errorf("want one stall and the jump %v: %+v", want, story)
+		}
+		if len(parts) != 58 {
+			t.Errorf("it read %d parts of 58", len(parts))
+		}
+	})
+}
+
+func TestAViewerOnALinkAsksAhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage()
+		a := s.audience(t, "edge-0")
+		s.clock.Reach(t.Context(), ms(5000))
+		v := a.newViewer(1)
+		v.link = link.New(scenario.Link{}, 0, time.Now())
+		defer v.hangUp()
+		v.step(t.Context())
+		v.step(t.Context())
+		want := "2.0.m4s 2.1.m4s 3.0.m4s 3.1.m4s index.m3u8?_HLS_msn=4&_HLS_part=0"
+		if got := strings.ReplaceAll(strings.Join(v.conn.asked, " "), "/live/room/", ""); got != want {
+			t.Errorf("with the initialization section it asked for %q, want %q", got, want)
+		}
+		for conn := v.conn; s.clock.Now() < ms(15000); v.step(t.Context()) {
+			if v.conn != conn || len(v.story.Stalls) > 0 {
+				t.Fatalf("at %v it had lost its connection (%s), or met trouble: %+v", s.clock.Now(), v.failure, v.story)
+			}
 		}
 	})
 }
