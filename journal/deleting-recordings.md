@@ -1,0 +1,29 @@
+# How is one room deleted from packs that hold a hundred?
+
+## The problem
+
+A deleted recording must really leave the disks. Its parts lie in thousands of immutable packs, between those of other
+rooms whose Refs must go on working. The options were weighed on paper.
+
+| | why not |
+|---|---|
+| Encrypt each room, and delete its key | Another pass over every byte on the mixer's core, and no space comes back. |
+| Copy the living parts into new packs | Every Ref to them changes, in index pages that are immutable too. |
+| Follow the room's index, and punch holes | It misses parts that were refused but lie in a kept pack, and a disk that comes back old. A pack could no longer be verified by itself. |
+| A tombstone for each room | With a retention, the ledger would keep a key for every room there ever was. |
+
+## What we do
+
+Deleting is deleting the head. A head is made with its room, so bytes whose room has no head are garbage. A store reads
+its packs' own tables, asks the ledger about the rooms in them, in that order, and rewrites each pack with zeros and a blank
+label in place of what is gone. Offsets hold, the pack still verifies, and the rename is atomic. On a disk the zeros become
+holes. The same code runs on S3.
+
+This made us change `Claim`, which used to create a head that it did not find. A mixer waking from a long pause would have
+brought a deleted room back.
+
+## What it costs
+
+Calculated: a mixer with 267 rooms puts about 53 in a pack, so deleting one room rewrites about 53 times its own size. A
+retention therefore deletes in batches, at the same moments on every store. A store reads all its tables once after each
+start, if anything has ever been deleted, and remembers which rooms are on each shelf of 1,024 packs.
