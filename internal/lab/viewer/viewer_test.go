@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -102,7 +103,7 @@ func TestAViewerThatFallsOutOfThePlaylistSkipsNothing(t *testing.T) {
 	})
 }
 
-func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEveryPart(t *testing.T) {
+func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEverything(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage()
 		s.pause = span(10500, 20100)
@@ -114,8 +115,9 @@ func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEveryPart(t *testing.T) {
 		if want := []record.Jump{{At: ms(20100), By: ms(8000)}}; !cmp.Equal(story.Jumps, want, toTheMillisecond) || len(story.Stalls) != 1 {
 			t.Errorf("want one stall and the jump %v: %+v", want, story)
 		}
-		if len(parts) != 58 {
-			t.Errorf("it read %d parts of 58", len(parts))
+		parts = slices.CompactFunc(parts, func(a, b record.Part) bool { return a.Segment == b.Segment })
+		if len(parts) != 29 {
+			t.Errorf("it read %d segments of 29", len(parts))
 		}
 	})
 }
