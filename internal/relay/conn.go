@@ -29,6 +29,9 @@ const (
 	// keysDoubt is how long we wait for a sign that the speaker has the keys too.
 	// Before that, the opening keyframes would be thrown away.
 	keysDoubt = 500 * time.Millisecond
+	// settleTime gives a new stream three frames in which to show its quickest
+	// packet, and still leaves its first in time for the mix.
+	settleTime = 150 * time.Millisecond
 )
 
 // A handshake agrees on a connection's keys. It is an *rtc.Handshake.
@@ -67,6 +70,7 @@ type conn struct {
 	timed     bool    // the timeline has its flight
 	stream    *stream // nil before the first packet
 	opened    clock.Time
+	settling  bool // the stream
 
 	path     path
 	reports  reports
@@ -145,7 +149,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
 	}
-	c.stage.repairs = min(c.stage.repairs, receiver.Due())
+	c.stage.planRepair(c.seat, kind, receiver.Due())
 	if !c.listening {
 		c.stage.hurry()
 	}
@@ -167,7 +171,10 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	}
 	if c.stream == nil || c.stream.ended {
 		c.stream, c.opened = c.stage.open(seat, c.core().nextStream(seat.Since), true), now
-		c.stream.untimed = !c.timed
+		c.stream.timing, c.settling = untimed, true
+		if c.timed {
+			c.stream.timing = rough
+		}
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()
@@ -220,24 +227,26 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 }
 
 func (c *conn) measure(now clock.Time, trip time.Duration) {
-	c.path.measure(trip)
-	c.settle(c.path.least / 2)
-	c.timeline.flight, c.timeline.queue = c.path.least/2, c.path.queue()
+	if c.path.measure(trip); !c.timed {
+		c.timeline.setFlight(trip / 2)
+	}
+	c.timed, c.timeline.flight, c.timeline.queue = true, c.path.least/2, c.path.queue()
 	c.reviewWidth(now)
 }
 
-// settle gives the timeline its first flight, and with that lets the stream go to
-// subscribers. Had it gone sooner, a speaker on a long link would have been mixed
-// at the wrong time.
-func (c *conn) settle(flight time.Duration) {
-	if c.timed {
-		return
+// settle lets a new stream go to subscribers once its capture times can be
+// trusted. Its first packets were stamped without a round trip, perhaps, and as if
+// they had met no queue.
+func (c *conn) settle(now clock.Time) {
+	st, age := c.stream, now.Sub(c.opened)
+	// A browser that is alone in a room echoes nothing. Its handshake took at
+	// least a round trip, so that says how long an echo is worth waiting for.
+	if shake := c.secured.Sub(c.greeted); !c.timed && age > 3*(shake+usualTrip) {
+		c.timed = true
+		c.timeline.setFlight(min(shake, usualTrip) / 2)
 	}
-	c.timed = true
-	by := c.timeline.setFlight(flight)
-	if c.stream != nil {
-		c.stream.shift(by)
-		c.stream.untimed = false
-		c.stage.seats[c.seat].soundAt += by
+	if c.timed && age >= settleTime {
+		st.restamp(c.timeline.restamp)
+		st.timing, c.settling = settled, false
 	}
 }

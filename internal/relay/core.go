@@ -137,6 +137,9 @@ func (c *core) close(conn *conn) {
 		return
 	}
 	conn.closed = true
+	if conn.settling && conn.timed {
+		conn.stream.timing = settled // nothing more will be learned
+	}
 	if seat := &conn.stage.seats[conn.seat]; seat.pending == conn {
 		seat.pending = nil
 		c.pending--

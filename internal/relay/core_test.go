@@ -300,6 +300,18 @@ func TestCaptureTimesAreRightFromTheFirstPacket(t *testing.T) {
 	}
 }
 
+func TestALateOpeningIsPutRight(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	mixer, g, since := c.relays[standby].tap(trunk.Local, c.now), guests[1], c.now
+	g.move(standby)
+	for delay := 140 * ms; delay >= clean.delay; delay -= ms { // all is held for 100 ms
+		g.up.delay = delay
+		c.run(ms)
+	}
+	c.run(time.Second)
+	expectTapped(c, mixer.got, since.Add(ms), c.now.Add(-200*ms), 10*ms, g)
+}
+
 func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
 	c, guests := start(t, clean, clean, clean, clean, clean)
 	listener, talker := guests[0], guests[3]
@@ -328,6 +340,19 @@ func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
 func TestRandomLossIsNotTakenForCongestion(t *testing.T) {
 	c, _ := start(t, wire{delay: 80 * ms, jitter: 60 * ms, loss: 0.15}, clean, clean)
 	if c.run(20 * time.Second); c.relays[primary].core.counts[countNarrowed] > 0 {
+		t.Error("pictures were cut down")
+	}
+}
+
+func TestAStallIsNotTakenForCongestion(t *testing.T) {
+	c, guests := start(t, lossy, clean, clean)
+	for range 8 {
+		guests[0].down.delay, guests[0].down.loss = 600*ms, 0.3
+		c.run(700 * ms)
+		guests[0].down = lossy
+		c.run(1200 * ms)
+	}
+	if c.relays[primary].core.counts[countNarrowed] > 0 {
 		t.Error("pictures were cut down")
 	}
 }

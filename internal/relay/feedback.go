@@ -21,7 +21,7 @@ const (
 	// A new connection gets a sender report at every probeEvery, until it has echoed
 	// enough of them to show its round trip or has had probeTime to do so.
 	probeEvery = 40 * time.Millisecond
-	probeTrips = 3
+	probeTrips = 5
 	probeTime  = 3 * time.Second
 
 	// usualTrip stands in for a round trip that has not been measured.
@@ -71,10 +71,8 @@ func (c *conn) tick(now clock.Time) {
 	} else {
 		c.downlink.stop()
 	}
-	// A browser that is alone in a room echoes nothing. Its handshake took at
-	// least a round trip, so that says how long an echo is worth waiting for.
-	if shake := c.secured.Sub(c.greeted); c.stream != nil && now.Sub(c.opened) > 3*(shake+usualTrip) {
-		c.settle(min(shake, usualTrip) / 2)
+	if c.settling {
+		c.settle(now)
 	}
 	c.depart(now, c.appendFeedback(now, c.core().feedback[:0]))
 }
@@ -123,16 +121,15 @@ func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 }
 
 // askForRepairs asks the speaker for missing packets, without waiting for the
-// room's tick, and returns when it is next worth calling.
-func (c *conn) askForRepairs(now clock.Time) clock.Time {
-	core, next := c.core(), never
+// room's tick.
+func (c *conn) askForRepairs(now clock.Time) {
+	core := c.core()
 	b := core.feedback[:0]
-	for _, receiver := range c.receivers {
+	for kind, receiver := range c.receivers {
 		core.missing = receiver.Missing(now, c.path.roundTrip(), core.missing[:0])
 		core.counts[countRepairAsked] += uint64(len(core.missing))
 		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
-		next = min(next, receiver.Due())
+		c.stage.planRepair(c.seat, rtc.Kind(kind), receiver.Due())
 	}
 	c.depart(now, b)
-	return next
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// pageSize makes a page, with its bookkeeping, fill one of the allocator's sizes.
-	pageSize = 16<<10 - 24
+	// pageSize holds half a second of the standard profile.
+	pageSize = 16 << 10
 	// maxPages bounds a history at 1 MiB, which is six seconds at the most that a
 	// speaker may send. Past it the oldest page goes early.
 	maxPages = 64
@@ -25,27 +25,24 @@ type position int64
 // It is made of pages, so its memory follows the stream's rate.
 type history struct {
 	spare   *sparePages
-	pages   []*page
+	pages   []page
 	dropped int64 // how many pages came before those
 }
 
 type page struct {
-	used    int
+	records []byte
 	written clock.Time // when its last record arrived
-	newest  clock.Time // the latest capture time in it
-	bytes   [pageSize]byte
+	newest  clock.Time // no capture time in it is later
 }
 
-type sparePages []*page
+type sparePages [][]byte
 
-func (s *sparePages) take() *page {
+func (s *sparePages) take() (b []byte) {
 	if len(*s) == 0 {
-		return new(page)
+		return make([]byte, 0, pageSize)
 	}
-	p := (*s)[len(*s)-1]
-	*s = (*s)[:len(*s)-1]
-	p.used, p.newest = 0, 0
-	return p
+	b, *s = (*s)[len(*s)-1], (*s)[:len(*s)-1]
+	return b[:0]
 }
 
 func (h *history) position(page, offset int) position {
@@ -58,15 +55,15 @@ func (h *history) locate(at position) (page, offset int) {
 }
 
 func (h *history) append(now clock.Time, p *trunk.Packet) position {
-	if n := len(h.pages); n == 0 || h.pages[n-1].used+trunk.RecordHeader+len(p.Payload) >= pageSize {
+	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+trunk.RecordHeader+len(p.Payload) >= pageSize {
 		if n == maxPages {
 			h.drop(1)
 		}
-		h.pages = append(h.pages, h.spare.take())
+		h.pages = append(h.pages, page{records: h.spare.take()})
 	}
-	last := h.pages[len(h.pages)-1]
-	at := h.position(len(h.pages)-1, last.used)
-	last.used = len(p.Append(last.bytes[:last.used]))
+	last := &h.pages[len(h.pages)-1]
+	at := h.position(len(h.pages)-1, len(last.records))
+	last.records = p.Append(last.records)
 	last.written, last.newest = now, max(last.newest, p.Capture)
 	return at
 }
@@ -74,7 +71,7 @@ func (h *history) append(now clock.Time, p *trunk.Packet) position {
 // read sets p from the record at a position, if that is still held.
 func (h *history) read(at position, p *trunk.Packet) bool {
 	i, offset := h.locate(at)
-	return i >= 0 && p.Read(h.pages[i].bytes[offset:]) > 0
+	return i >= 0 && p.Read(h.pages[i].records[offset:]) > 0
 }
 
 // after returns the next records from a position on, or from the oldest held if
@@ -85,8 +82,8 @@ func (h *history) after(at position) ([]byte, position) {
 		i, offset = 0, 0
 	}
 	for ; i < len(h.pages); i, offset = i+1, 0 {
-		if p := h.pages[i]; offset < p.used {
-			return p.bytes[offset:p.used], h.position(i, p.used)
+		if records := h.pages[i].records; offset < len(records) {
+			return records[offset:], h.position(i, len(records))
 		}
 	}
 	return nil, at
@@ -96,27 +93,26 @@ func (h *history) after(at position) ([]byte, position) {
 func (h *history) seek(t clock.Time) (at position) {
 	var p trunk.Packet
 	for i, page := range h.pages {
-		for offset := 0; page.newest >= t && offset < page.used; {
-			size := p.Read(page.bytes[offset:])
+		for offset := 0; page.newest >= t && offset < len(page.records); {
+			size := p.Read(page.records[offset:])
 			if p.Capture >= t {
 				return h.position(i, offset)
 			}
 			offset += size
 		}
-		at = h.position(i, page.used)
+		at = h.position(i, len(page.records))
 	}
 	return at
 }
 
-// shift moves every capture time by the same amount.
-func (h *history) shift(by clock.Time) {
+// rewrite has change alter each packet, but not its payload.
+func (h *history) rewrite(change func(*trunk.Packet)) {
 	var p trunk.Packet
 	for _, page := range h.pages {
-		page.newest += by
-		for offset := 0; offset < page.used; {
-			p.Read(page.bytes[offset:])
-			p.Capture += by
-			offset = len(p.Append(page.bytes[:offset]))
+		for offset := 0; offset < len(page.records); {
+			p.Read(page.records[offset:])
+			change(&p)
+			offset = len(p.Append(page.records[:offset]))
 		}
 	}
 }
@@ -131,7 +127,9 @@ func (h *history) forget(t clock.Time) {
 }
 
 func (h *history) drop(n int) {
-	*h.spare = append(*h.spare, h.pages[:min(n, maxSparePages-len(*h.spare))]...)
+	for _, page := range h.pages[:min(n, maxSparePages-len(*h.spare))] {
+		*h.spare = append(*h.spare, page.records)
+	}
 	h.pages = slices.Delete(h.pages, 0, n)
 	h.dropped += int64(n)
 }

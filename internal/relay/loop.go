@@ -46,7 +46,9 @@ type loop struct {
 	emptied clock.Time // when the socket last was
 	public  netip.AddrPort
 	mailbox chan func(now clock.Time)
-	rooms   int // how many it has been given; guarded by relay.mu
+	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
+	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
+	booked map[string]int
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -64,7 +66,7 @@ type roomRun struct {
 }
 
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
-	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public}
+	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))

@@ -66,6 +66,26 @@ type relay struct {
 type posting struct {
 	loop    *loop
 	expires clock.Time // never, while the room is ours and has not ended
+	primary string
+	weight  int
+}
+
+// weigh books the room's work on its loop, in place of what was booked before.
+func (p *posting) weigh(primary string, weight int) {
+	if p.loop.booked[p.primary] -= p.weight; p.loop.booked[p.primary] == 0 {
+		delete(p.loop.booked, p.primary)
+	}
+	p.primary, p.weight = primary, weight
+	if weight > 0 {
+		p.loop.booked[primary] += weight
+	}
+}
+
+// weightOf grows as a room's work does: a speaker costs about as much to receive as
+// to send to four others.
+func weightOf(state ledger.Room) int {
+	n := max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)
+	return n * (n + 3)
 }
 
 // Run serves as a relay until ctx ends, or until it has been drained.
@@ -181,15 +201,15 @@ func (r *relay) update(id room.ID) *loop {
 	defer r.mu.Unlock()
 	state, _ := r.node.Mirror.Room(id)
 	ch, ours := r.chargeOf(id, state)
-	p := r.rooms[id]
+	p, primary := r.rooms[id], state.Placement.Relay.Node
 	switch {
 	case p == nil && !ours:
 		return nil
 	case p == nil:
-		p = &posting{loop: slices.MinFunc(r.loops, func(a, b *loop) int { return a.rooms - b.rooms })}
-		p.loop.rooms++
+		p = &posting{loop: slices.MinFunc(r.loops, func(a, b *loop) int { return a.booked[primary] - b.booked[primary] })}
 		r.rooms[id] = p
 	}
+	p.weigh(primary, weightOf(state))
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		p.expires = min(p.expires, r.node.Clock.Now().Add(roomLinger))
@@ -228,7 +248,7 @@ func (r *relay) sweep() int {
 	for id, p := range r.rooms {
 		if p.expires <= now {
 			p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
-			p.loop.rooms--
+			p.weigh("", 0)
 			delete(r.rooms, id)
 		}
 	}

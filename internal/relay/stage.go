@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -36,10 +38,11 @@ type link interface {
 
 // A stage is one room on this relay.
 type stage struct {
-	due     clock.Time // of the next tick
-	repairs clock.Time // when some connection next has packets to ask for
-	ticked  clock.Time
-	tidied  clock.Time
+	due      clock.Time // of the next tick
+	repairs  clock.Time // none of repairAt is sooner
+	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
+	ticked   clock.Time
+	tidied   clock.Time
 
 	core          *core
 	charge        charge
@@ -148,13 +151,24 @@ func (s *stage) tick(now clock.Time) {
 	}
 }
 
-// askForRepairs has each connection ask for the packets that it misses.
+// planRepair notes when one of a seat's receivers next has packets to ask for.
+func (s *stage) planRepair(seat int, kind rtc.Kind, at clock.Time) {
+	s.repairAt[seat][kind], s.repairs = at, min(s.repairs, at)
+}
+
+// askForRepairs has the connections whose time has come ask for what they miss.
+// Mostly the packet has arrived meanwhile, and no connection need be looked at.
 func (s *stage) askForRepairs(now clock.Time) {
 	s.repairs = never
-	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil {
-			s.repairs = min(s.repairs, c.askForRepairs(now))
+	for i := range s.repairAt {
+		at := &s.repairAt[i]
+		if slices.Min(at[:]) <= now {
+			*at = [rtc.Kinds]clock.Time{never, never}
+			if c := s.seats[i].conn; c != nil {
+				c.askForRepairs(now)
+			}
 		}
+		s.repairs = min(s.repairs, slices.Min(at[:]))
 	}
 }
 

@@ -35,7 +35,7 @@ type stream struct {
 	id      trunk.Stream
 	speaker room.Speaker
 	local   bool // it came from the speaker, not from the other relay
-	untimed bool // its capture times still lack the flight, so subscribers must wait
+	timing  timing
 	ended   bool
 
 	history   history
@@ -44,6 +44,15 @@ type stream struct {
 	chain     chain
 	requests  keyframeRequests
 }
+
+// A timing is how far a stream's capture times can be trusted.
+type timing uint8
+
+const (
+	settled timing = iota
+	rough          // well enough for listeners at the other relay, but not for a mixer
+	untimed        // they lack the flight, so every subscriber must wait
+)
 
 type keyframe struct {
 	seq              int64
@@ -188,13 +197,19 @@ func (s *stream) replayFrom(t clock.Time) position {
 	return s.history.seek(t)
 }
 
-// shift moves what an untimed stream holds to its proper capture times.
-func (s *stream) shift(by clock.Time) {
-	s.history.shift(by)
-	s.chain.capture += by
-	s.chain.key.capture += by
+// restamp has correct change the capture time of all that is held.
+func (s *stream) restamp(correct func(*trunk.Packet)) {
+	s.history.rewrite(correct)
+	var p trunk.Packet
+	reread := func(seq int64, capture *clock.Time) {
+		if s.get(rtc.Video, seq, &p) {
+			*capture = p.Capture
+		}
+	}
+	reread(s.chain.end-1, &s.chain.capture)
+	reread(s.chain.key.seq, &s.chain.key.capture)
 	for i := range s.keyframes {
-		s.keyframes[i].capture += by
+		reread(s.keyframes[i].seq, &s.keyframes[i].capture)
 	}
 }
 

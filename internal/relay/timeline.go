@@ -5,6 +5,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
@@ -122,13 +123,16 @@ func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration)
 	t.offset = t.offset.Add(miss)
 }
 
-// setFlight changes the flight at once instead of by slewing, and returns how far
-// that moves the capture times given so far.
-func (l *timeline) setFlight(flight time.Duration) clock.Time {
-	by := clock.Time(l.flight - flight)
-	l.flight = flight
+// setFlight changes the flight at once instead of by slewing.
+func (l *timeline) setFlight(flight time.Duration) {
 	for kind := range l.tracks {
-		l.tracks[kind].offset += by
+		l.tracks[kind].offset += clock.Time(l.flight - flight)
 	}
-	return by
+	l.flight = flight
+}
+
+// restamp corrects a packet's capture time by all that we have learned since it came.
+func (l *timeline) restamp(p *trunk.Packet) {
+	t := &l.tracks[kindOf(p)]
+	p.Capture = min(p.Capture, t.codec.Time(p.Time)+t.offset)
 }

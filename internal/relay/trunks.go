@@ -21,8 +21,9 @@ const (
 	// maxBatches bounds the batches that wait for one subscriber, as maxBacklog
 	// bounds their bytes, and with the same effect.
 	maxBatches = 1024
-	// spareBatches are kept for reuse, unless a replay made them larger than maxSpareBatch.
-	spareBatches  = 8
+	// Each loop has spareBatches kept for reuse, unless a replay made them larger
+	// than maxSpareBatch.
+	spareBatches  = 3
 	maxSpareBatch = 4 << 20
 )
 
@@ -64,7 +65,7 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 			return
 		}
 		p.bytes.Add(-int64(len(b)))
-		if cap(b) <= maxSpareBatch && len(p.empty) < spareBatches {
+		if cap(b) <= maxSpareBatch && len(p.empty) < cap(p.empty) {
 			p.empty <- b[:0]
 		}
 	}
@@ -72,7 +73,7 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 
 // serveTrunk passes a subscriber's requests to the loops that have its rooms.
 func (r *relay) serveTrunk(conn net.Conn) {
-	pipe := &trunkPipe{full: make(chan []byte, maxBatches+len(r.loops)), empty: make(chan []byte, spareBatches)}
+	pipe := &trunkPipe{full: make(chan []byte, maxBatches+len(r.loops)), empty: make(chan []byte, spareBatches*len(r.loops))}
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
 	go pipe.write(ctx, conn)

@@ -10,20 +10,22 @@ import (
 )
 
 const (
-	// tryingReportEvery is how often we ask for the round trip while trying one more
-	// picture, since a failed try hurts until we know.
-	tryingReportEvery = 250 * time.Millisecond
-
-	// A link is congested when packets both wait and go missing, since random loss
-	// makes no queue and jitter loses nothing, or when they wait for very long.
-	// A good link loses one packet in twenty.
+	// A link shows a sign of congestion when packets both wait and go missing, since
+	// random loss makes no queue and jitter loses nothing, or when they wait for
+	// very long. A good link loses one packet in twenty.
 	fullQueue = 150 * time.Millisecond
 	deepQueue = 450 * time.Millisecond
 	lostShare = 8 // one packet in this many
+	// A stall at either end looks the same for a moment, so it takes this many signs
+	// in a row. While we are in doubt, reports go at watchEvery.
+	signsNeeded = 6
+	watchEvery  = 250 * time.Millisecond
 
-	// After a calm of firstCalm we try one more picture. Each relapse doubles that.
-	firstCalm = 3 * time.Second
-	maxCalm   = 24 * time.Second
+	// After a calm of firstCalm we try more pictures. Each relapse doubles that.
+	firstCalm = 2 * time.Second
+	maxCalm   = 32 * time.Second
+	// tryTime is how long a try must last to have succeeded.
+	tryTime = time.Second
 
 	// showBias keeps a picture on until another speaker has talked this much later,
 	// as each change costs a keyframe.
@@ -34,12 +36,12 @@ const (
 // Sound is never held back.
 type width struct {
 	pictures  int
+	tried     int   // how many of them are on trial
 	hidden    uint8 // a bit for each slot
-	suspect   bool  // the last review saw a queue
-	congested bool  // and believed it
-	trying    bool  // the last change was one more picture, so one sign is enough
+	signs     int
+	congested bool
 
-	sent, lost int // packets since the last review
+	sent, lost int // packets since the last review without a sign
 	reviewed   clock.Time
 	changed    clock.Time
 	calm       time.Duration
@@ -49,43 +51,49 @@ func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
 
 // reportEvery spaces our sender reports, whose echoes prompt the reviews.
 func (w *width) reportEvery() time.Duration {
-	if w.trying {
-		return tryingReportEvery
+	if w.signs > 0 || w.pictures < room.Slots {
+		return watchEvery
 	}
 	return senderReportEvery
 }
 
-// review halves the pictures on congestion, and tries one more after a calm. The
-// listener could be shown offered of them.
+// review halves the pictures on congestion. After a calm it tries one more, then
+// twice as many more each time, so that a mistake is soon undone. The listener
+// could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
-	suspect := queue > deepQueue || queue > fullQueue && w.lost*lostShare > w.sent
-	w.congested, w.suspect = suspect && (w.suspect || w.trying), suspect
-	w.sent, w.lost, w.reviewed = 0, 0, now
+	if queue > deepQueue || queue > fullQueue && w.lost*lostShare > w.sent {
+		w.signs++
+	} else {
+		w.signs, w.sent, w.lost = 0, 0, 0
+	}
+	w.reviewed, w.congested = now, w.signs >= signsNeeded || w.signs > 0 && w.tried > 0
 
 	shown, since := min(w.pictures, offered), now.Sub(w.changed)
 	switch {
-	case w.congested && w.trying:
-		w.set(now, max(0, shown-1), false)
+	case w.congested && w.tried > 0:
+		w.set(now, w.pictures-w.tried, 0)
 		w.calm = min(maxCalm, 2*w.calm)
 	case w.congested:
-		w.set(now, shown/2, false)
+		w.set(now, shown/2, 0)
 		w.calm = firstCalm
-	case suspect || since < firstCalm || since < w.calm && !w.trying:
+	case w.signs > 0 || since < tryTime || since < w.calm && w.tried == 0:
 	case shown < offered:
-		w.set(now, shown+1, true)
+		more := min(offered-shown, max(1, 2*w.tried))
+		w.set(now, shown+more, more)
 	default:
-		w.set(now, room.Slots, false)
+		w.set(now, room.Slots, 0)
 	}
 }
 
-func (w *width) set(now clock.Time, pictures int, trying bool) {
-	w.pictures, w.trying, w.changed, w.suspect = pictures, trying, now, false
+func (w *width) set(now clock.Time, pictures, tried int) {
+	w.pictures, w.tried, w.changed = pictures, tried, now
+	w.signs, w.sent, w.lost = 0, 0, 0
 }
 
 // reviewWidth fits the pictures to the link, keeping those who talked last.
 func (c *conn) reviewWidth(now clock.Time) {
 	w := &c.downlink.width
-	if now.Sub(w.reviewed) < w.reportEvery()*4/5 {
+	if now.Sub(w.reviewed) < watchEvery/2 {
 		return
 	}
 	var talked [room.Slots]clock.Time
