@@ -70,7 +70,7 @@ type child struct {
 	*line
 }
 
-func startChild(part string, attr *syscall.SysProcAttr, cores []int, environment ...string) (*child, error) {
+func startChild(part string, attr *syscall.SysProcAttr, prepare func() error, environment ...string) (*child, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func startChild(part string, attr *syscall.SysProcAttr, cores []int, environment
 	cmd.Env = append(append(environment, os.Environ()...), partVariable+"="+part)
 	cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = os.Stderr, []*os.File{theirIn, theirOut}, attr
 	c := &child{line: newLine(ourIn, ourOut)}
-	if c.Process, err = proc.Start(cmd, func() error { return proc.PinThread(cores) }); err != nil {
+	if c.Process, err = proc.Start(cmd, prepare); err != nil {
 		c.hangUp()
 		return nil, err
 	}

@@ -52,8 +52,15 @@ func hire(ctx context.Context, a assignment) (*crew, error) {
 
 	// Each worker may use twice its share of the cores. With all of them, idle threads would mostly look for work.
 	threads := fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/count)))
+	prepare := func() error {
+		// A load of this size stands for clients on machines of their own, which no burst of the servers would delay.
+		if count > 1 {
+			proc.FavourThread()
+		}
+		return nil
+	}
 	for range count {
-		worker, err := startChild(workerPart, nil, nil, threads)
+		worker, err := startChild(workerPart, nil, prepare, threads)
 		if err != nil {
 			c.dismiss()
 			return nil, err

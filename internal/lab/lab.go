@@ -19,6 +19,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
@@ -84,7 +85,7 @@ func (b brief) hand(ctx context.Context) (*report.Report, error) {
 
 // startConductor returns a conductor that has built its network.
 func (b brief) startConductor(way *syscall.SysProcAttr) (*child, error) {
-	conductor, err := startChild(conductorPart, way, b.Cores.Lab)
+	conductor, err := startChild(conductorPart, way, func() error { return proc.PinThread(b.Cores.Lab) })
 	if err != nil {
 		return nil, err
 	}

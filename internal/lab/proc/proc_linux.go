@@ -58,3 +58,10 @@ func PinThread(cores []int) error {
 	}
 	return nil
 }
+
+// FavourThread lets the calling thread, and so the children that it starts, go before others on a busy core. That
+// takes a privilege; without it nothing changes.
+func FavourThread() {
+	const nice = -10 // nine times the weight of an ordinary thread
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nice)
+}

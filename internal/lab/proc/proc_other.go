@@ -20,3 +20,6 @@ func Cores() ([]int, error) {
 
 // PinThread has nothing to do, as Cores gives none to pin to.
 func PinThread([]int) error { return nil }
+
+// FavourThread does nothing on this system.
+func FavourThread() {}
