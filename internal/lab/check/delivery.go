@@ -17,7 +17,8 @@ const (
 	// These do not count against delivery.
 	afterRebind   = 2 * time.Second
 	beforeLeaving = 1500 * time.Millisecond
-	// longestJoin is how long a join or an unmute is waited for if it never shows. From then on, frames count.
+	// longestJoin is how long a join or an unmute may take between good links, and how long one that never shows
+	// is waited for on any. From then on, frames count.
 	longestJoin = 5 * time.Second
 
 	// floorFrames is how many frames a floor needs before it applies.
@@ -78,18 +79,14 @@ func (r *roomTally) show(f *flow, captured, arrived *record.Timeline) {
 }
 
 // counts returns the capture times that count against a flow's delivery. Failovers and outages only take times
-// away: they put off a join that never shows, and carry an ending back to the last announced part.
+// away: they give a join longer to show, and carry an ending back to the last announced part.
 func (r *roomTally) counts(f *flow, judged record.Span, troubles record.Spans) record.Spans {
 	var spans, holes []record.Span
+	good := r.Speakers[f.From].Class == scenario.Good && (f.To == theFeed || r.Speakers[f.To].Class == scenario.Good)
 	for i, s := range r.spells(f) {
 		span := record.Span{From: f.Shown[i], To: s.To - beforeLeaving}
-		if span.From == record.Never {
-			span.From = s.From + longestJoin
-			for _, trouble := range troubles {
-				if trouble.Touches(record.Span{From: s.From, To: span.From}) {
-					span.From = trouble.To + longestJoin
-				}
-			}
+		if span.From == record.Never || good {
+			span.From = min(span.From, showsBy(s.From, troubles))
 		}
 		if troubles.Has(s.To) {
 			span.To = min(span.To, s.Announced)
@@ -105,6 +102,17 @@ func (r *roomTally) counts(f *flow, judged record.Span, troubles record.Spans) r
 		}
 	}
 	return record.Union(spans...).Without(holes...)
+}
+
+// showsBy returns when a join or an unmute has had its time to show, which begins anew after any trouble that it meets.
+func showsBy(asked record.Time, troubles record.Spans) record.Time {
+	by := asked + longestJoin
+	for _, trouble := range troubles {
+		if trouble.Touches(record.Span{From: asked, To: by}) {
+			by = trouble.To + longestJoin
+		}
+	}
+	return by
 }
 
 // A share counts the frames of one kind that were due somewhere, and those that missed.

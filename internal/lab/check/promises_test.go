@@ -129,6 +129,9 @@ func TestSeatOrder(t *testing.T) {
 		{"a join shows after 1.8 s", slowReach(1.8), nothing},
 		{"a join shows after 2 s", slowReach(2), orderReach},
 		{"a join shows after 5 s", slowReach(5), orderReaches},
+		{"and so does one in the ramp", func(s *sample) {
+			delay(s.good[3], s.good[0], rtc.Video, record.Span{From: -time.Hour, To: sec(5)}, record.Never)
+		}, orderReaches},
 	})
 }
 
@@ -240,6 +243,7 @@ func TestMixComplete(t *testing.T) {
 		{"over 5% of one speaker", func(s *sample) { unmix(s.quiet, rtc.Video, during(5, 7), s.good[0]) }, mixFloor},
 		{"a speaker who never shows", func(s *sample) { unmix(s.quiet, rtc.Video, always, s.good[0]) }, mixFloor},
 		{"the time until a join shows", func(s *sample) { unmix(s.quiet, rtc.Video, during(-1, 4), s.good[0]) }, nothing},
+		{"but for no more than 5 s", func(s *sample) { unmix(s.quiet, rtc.Video, during(-1, 7), s.good[0]) }, mixFloor},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},
 		{"2.5 s before a kick", beforeKick(2.5), mixGroup},
 		{"47% of a poor link's video", func(s *sample) { unmix(s.quiet, rtc.Video, during(2, 19), s.poor) }, nothing},

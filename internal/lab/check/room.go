@@ -66,7 +66,8 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 		record: r, history: newHistory(r), delays: new([rtc.Kinds]record.Histogram),
 		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
 	}
-	s.room = &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement, Changes: r.Changes}
+	s.room = &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement}
+	s.keepChanges()
 	s.verdicts, s.Rooms, s.Delays[r.Group] = s.Verdicts, []*roomTally{s.room}, s.delays
 	for _, who := range r.Speakers {
 		s.addSpeaker(who)
@@ -83,6 +84,16 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.calm()
 	s.effort()
 	return s.sums
+}
+
+// keepChanges keeps the requests whose time is judged, and the refusals for want of room.
+func (s *study) keepChanges() {
+	for _, c := range s.record.Changes {
+		timed := (c.Outcome == record.Done || c.Outcome == record.Unknown) && s.judged.Has(c.Asked)
+		if timed || c.Outcome == record.NoCapacity || c.Outcome == record.Full {
+			s.room.Changes = append(s.room.Changes, c)
+		}
+	}
 }
 
 func (s *study) addSpeaker(who *record.Speaker) {

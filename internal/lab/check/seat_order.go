@@ -157,7 +157,9 @@ func (s *study) noteReach(f *flow) {
 	for i, both := range s.room.spells(f) {
 		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool { return own.From == both.From })
 		r := reach{f.From, f.To, both.From, min(f.Shown[i], both.To) - both.From}
-		if !begunBySender || !s.judged.Has(r.Asked) || f.Shown[i] == record.Never && r.Took <= reachWithin {
+		// One that was asked for in the ramp is judged only if it is still missing, past its 5 s, once the ramp is over.
+		judged := s.judged.Has(r.Asked) || r.Asked < 0 && r.Took > max(longestJoin, -r.Asked)
+		if !begunBySender || !judged || f.Shown[i] == record.Never && r.Took <= reachWithin {
 			continue
 		}
 		switch k := slices.IndexFunc(s.room.Reaches, func(o reach) bool { return o.Speaker == r.Speaker && o.Asked == r.Asked }); {
