@@ -32,7 +32,7 @@ e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -timeout 20m ./e2e/...
 
 tools:
-	@scripts/need ffmpeg chromium $(OPENH264)
+	@scripts/need ffmpeg chromium varnish $(OPENH264)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

@@ -46,7 +46,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 func (s *hls) routes(cell *ledger.Mirror) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /live/{room}/{file}", s)
+	mux.Handle("GET /live/{room}/{file}", lane{s})
 	mux.HandleFunc("GET /live/{room}/"+recordingName, s.download)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")

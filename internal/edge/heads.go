@@ -25,6 +25,10 @@ const (
 	firstLag = 500 * time.Millisecond
 	lagStep  = 5 * time.Millisecond
 	maxLag   = 700 * time.Millisecond
+	// blockLimit is three target durations, after which LL-HLS has us give up. The
+	// waiters of a stalled feed are woken to check it, which spares each a timer.
+	blockLimit   = 3 * feed.SegmentDuration
+	stalledAfter = 2 * time.Second
 	// trustFor is how long a head is used without being read again, and so how long
 	// a deleted recording is still served.
 	trustFor = 5 * time.Second
@@ -34,6 +38,7 @@ const (
 
 var (
 	errNoRoom     = errors.New("there is no such room")
+	errStalled    = errors.New("the feed has not advanced for 3 s; ask again")
 	errLedgerLost = errors.New("this edge cannot reach the ledger; try another")
 )
 
@@ -65,14 +70,15 @@ type heads struct {
 }
 
 type watched struct {
-	view    *view
-	changed chan struct{} // closed, and replaced, when the waiters should look again
-	waiters int
-	wanted  bool // someone waits for the next read, due or not
-	lag     time.Duration
-	missed  bool // the next part was looked for too early
-	used    clock.Time
-	read    clock.Time
+	view     *view
+	changed  chan struct{} // closed, and replaced, when the waiters should look again
+	waiters  int
+	wanted   bool // someone waits for the next read, due or not
+	lag      time.Duration
+	missed   bool // the next part was looked for too early
+	used     clock.Time
+	read     clock.Time
+	advanced clock.Time
 }
 
 func newHeads(kv ledger.KV, now func() clock.Time) *heads {
@@ -123,9 +129,14 @@ func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, e
 	w := h.watch(id)
 	w.waiters++
 	defer func() { w.waiters-- }()
-	for w.view == nil || (w.view.Next <= part && !w.view.Ended) {
-		if h.lost {
+	for since := w.used; w.view == nil || (w.view.Next <= part && !w.view.Ended); {
+		switch {
+		case h.lost:
 			return nil, errLedgerLost
+		case h.rooms[id] != w:
+			return nil, errNoRoom
+		case h.now().Sub(since).Abs() >= blockLimit:
+			return nil, errStalled
 		}
 		if err := h.wait(ctx, w.changed); err != nil {
 			return nil, err
@@ -205,6 +216,7 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 			w.advance(found[i].Head, w.read)
 		} else if w.view = nil; !w.wanted {
 			delete(h.rooms, id)
+			w.wake()
 		}
 	}
 }
@@ -241,6 +253,9 @@ func (w *watched) due(now clock.Time) bool {
 func (w *watched) advance(head feed.Head, now clock.Time) {
 	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
 		w.missed = w.missed || w.due(now)
+		if now.Sub(w.advanced).Abs() > stalledAfter {
+			w.wake()
+		}
 		return
 	}
 	if w.missed {
@@ -248,7 +263,7 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	w.view, w.missed = newView(head), false
+	w.view, w.missed, w.advanced = newView(head), false, now
 	w.wake()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,23 +27,48 @@ const (
 	never   = "no-cache"
 )
 
-// blockLimit is three target durations, after which LL-HLS has us give up.
-const blockLimit = 3 * feed.SegmentDuration
-
 var (
 	errNoFile    = errors.New("this feed has no such segment or part")
 	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
-	errStalled   = errors.New("the feed has not advanced for 3 s; ask again")
 )
 
-// An answer is a file of a feed. Its body is shared with other answers.
+// A request asks for one file of a feed.
+type request struct {
+	room        room.ID
+	file, query string
+}
+
+// An answer is a file of a feed, or a refusal. Its body is shared with other answers.
 type answer struct {
+	status               int
 	contentType, caching string
 	body                 [feed.PartsPerSegment][]byte
 }
 
+func newAnswer(contentType, caching string, body []byte) answer {
+	return answer{http.StatusOK, contentType, caching, [feed.PartsPerSegment][]byte{body}}
+}
+
 func playlist(body []byte, caching string) answer {
-	return answer{"application/vnd.apple.mpegurl", caching, [feed.PartsPerSegment][]byte{body}}
+	return newAnswer("application/vnd.apple.mpegurl", caching, body)
+}
+
+func (a *answer) headers(set func(name, value string)) {
+	set("Access-Control-Allow-Origin", "*")
+	set("Content-Type", a.contentType)
+	set("Cache-Control", a.caching)
+	set("Content-Length", strconv.Itoa(len(a.body[0])+len(a.body[1])))
+	if a.status == http.StatusServiceUnavailable {
+		set("Retry-After", "1")
+	}
+}
+
+func (a answer) writeTo(w http.ResponseWriter) {
+	a.headers(w.Header().Set)
+	w.WriteHeader(a.status)
+	for _, b := range a.body {
+		_, _ = w.Write(b) // the viewer has left
+	}
 }
 
 // hls serves feeds as LL-HLS.
@@ -56,45 +80,36 @@ type hls struct {
 	served, refused, blocked, downloads atomic.Int64
 }
 
-func (s *hls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	header := w.Header()
-	header.Set("Access-Control-Allow-Origin", "*")
-	a, err := s.find(r.Context(), room.ID(r.PathValue("room")), r.PathValue("file"), r.URL)
+func (s *hls) answer(ctx context.Context, r request) answer {
+	a, err := s.find(ctx, r.room, r.file, r.query)
 	if err != nil {
-		s.refuse(w, err)
-		return
+		return s.refusal(err)
 	}
-	header.Set("Content-Type", a.contentType)
-	header.Set("Cache-Control", a.caching)
-	header.Set("Content-Length", strconv.Itoa(len(a.body[0])+len(a.body[1])))
 	s.served.Add(1)
-	for _, b := range a.body {
-		_, _ = w.Write(b) // the viewer has left
-	}
+	return a
 }
 
-func (s *hls) refuse(w http.ResponseWriter, err error) {
-	status := http.StatusServiceUnavailable
+func (s *hls) refusal(err error) answer {
+	s.refused.Add(1)
+	// What is missing now may exist in a moment.
+	a := newAnswer("text/plain; charset=utf-8", "no-store", []byte(err.Error()+"\n"))
 	switch {
 	case errors.Is(err, errNoRoom), errors.Is(err, errNoFile):
-		status = http.StatusNotFound
+		a.status = http.StatusNotFound
 	case errors.Is(err, errBadReload):
-		status = http.StatusBadRequest
+		a.status = http.StatusBadRequest
 	default:
-		w.Header().Set("Retry-After", "1")
+		a.status = http.StatusServiceUnavailable
 	}
-	// What is missing now may exist in a moment.
-	w.Header().Set("Cache-Control", "no-store")
-	s.refused.Add(1)
-	http.Error(w, err.Error(), status)
+	return a
 }
 
-func (s *hls) find(ctx context.Context, id room.ID, file string, u *url.URL) (answer, error) {
+func (s *hls) find(ctx context.Context, id room.ID, file, query string) (answer, error) {
 	switch {
 	case !id.Valid():
 		return answer{}, errNoRoom
-	case file == liveName && strings.Contains(u.RawQuery, "_HLS_"):
-		return s.reload(ctx, id, u.Query())
+	case file == liveName && strings.Contains(query, "_HLS_"):
+		return s.reload(ctx, id, query)
 	case file == liveName, file == replayName:
 		return s.current(ctx, id, file)
 	case file == initName:
@@ -103,7 +118,7 @@ func (s *hls) find(ctx context.Context, id room.ID, file string, u *url.URL) (an
 			return answer{}, err
 		}
 		data, err := s.cache.read(ctx, v.Init)
-		return answer{"video/mp4", forever, [feed.PartsPerSegment][]byte{data}}, err
+		return newAnswer("video/mp4", forever, data), err
 	}
 	first, last, ok := parseName(file)
 	if !ok {
@@ -129,7 +144,7 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.
-func (s *hls) reload(ctx context.Context, id room.ID, query url.Values) (answer, error) {
+func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, error) {
 	part, ok := parseReload(query)
 	if !ok {
 		return answer{}, errBadReload
@@ -157,7 +172,7 @@ func (s *hls) reload(ctx context.Context, id room.ID, query url.Values) (answer,
 // media answers with a part, or with a segment, which is its parts joined.
 func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {
 	v, err := s.holding(ctx, id, first, last)
-	a := answer{contentType: "video/mp4", caching: forever}
+	a := newAnswer("video/mp4", forever, nil)
 	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
 	for part := first; part <= last && err == nil; part++ {
 		var ref feed.Ref
@@ -189,15 +204,9 @@ func (s *hls) holding(ctx context.Context, id room.ID, first, last feed.Part) (v
 }
 
 func (s *hls) block(ctx context.Context, id room.ID, part feed.Part) (*view, error) {
-	ctx, cancel := context.WithTimeout(ctx, blockLimit)
-	defer cancel()
 	s.blocked.Add(1)
 	defer s.blocked.Add(-1)
-	v, err := s.heads.await(ctx, id, part)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errStalled
-	}
-	return v, err
+	return s.heads.await(ctx, id, part)
 }
 
 // parseName returns the parts that make up the file N.m4s or N.P.m4s.
@@ -215,13 +224,17 @@ func parseName(file string) (first, last feed.Part, ok bool) {
 
 // parseReload returns the part that a blocking reload waits for. With no part
 // named, that is the segment's last; one past its end is the next segment's first.
-func parseReload(query url.Values) (feed.Part, bool) {
-	segment, ok := parseNumber(query.Get("_HLS_msn"))
-	if !query.Has("_HLS_part") {
-		return feed.FirstPart(segment+1) - 1, ok
+func parseReload(query string) (feed.Part, bool) {
+	segment, index, hasSegment, indexOK := uint64(0), uint64(feed.PartsPerSegment-1), false, true
+	for pair := range strings.SplitSeq(query, "&") {
+		switch name, value, _ := strings.Cut(pair, "="); name {
+		case "_HLS_msn":
+			segment, hasSegment = parseNumber(value)
+		case "_HLS_part":
+			index, indexOK = parseNumber(value)
+		}
 	}
-	index, indexOK := parseNumber(query.Get("_HLS_part"))
-	return feed.FirstPart(segment) + feed.Part(min(index, feed.PartsPerSegment)), ok && indexOK
+	return feed.FirstPart(segment) + feed.Part(min(index, feed.PartsPerSegment)), hasSegment && indexOK
 }
 
 // parseNumber takes only the spelling that our playlists use, so that a cache in

@@ -96,12 +96,17 @@ type reply struct {
 	took time.Duration
 }
 
-// edge starts an edge, and returns a way to get files from under /live/.
-func (o *origin) edge() func(path string) reply {
+// routes starts an edge.
+func (o *origin) routes() http.Handler {
 	s := &hls{heads: newHeads(o, func() clock.Time { return clock.At(time.Now()) }), cache: newCache(1<<20, o.fetch)}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
-	routes := s.routes(ledger.NewMirror())
+	return s.routes(ledger.NewMirror())
+}
+
+// edge starts an edge, and returns a way to get files from under /live/.
+func (o *origin) edge() func(path string) reply {
+	routes := o.routes()
 	return func(path string) reply {
 		w, start := httptest.NewRecorder(), time.Now()
 		routes.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/live/"+path, nil))

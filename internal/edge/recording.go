@@ -35,13 +35,13 @@ func (s *hls) download(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	defer s.downloads.Add(-1)
 	if s.downloads.Add(1) > maxDownloads {
-		s.refuse(w, errDownloads)
+		s.refusal(errDownloads).writeTo(w)
 		return
 	}
 	id := room.ID(r.PathValue("room"))
 	file, err := s.openRecording(r.Context(), id)
 	if err != nil {
-		s.refuse(w, err)
+		s.refusal(err).writeTo(w)
 		return
 	}
 	file.read = func(ref feed.Ref) ([]byte, error) {

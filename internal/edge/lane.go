@@ -1,0 +1,162 @@
+package edge
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// idleLimit is how long a viewer may leave a connection unused, or an answer unread.
+	idleLimit = time.Minute
+	// requestSize holds a browser's request. A longer one goes back to net/http.
+	requestSize = 1536
+)
+
+// A lane serves a player's stream of requests without net/http, whose work for
+// each request costs more than sending the answer (journal/edge-lane.md).
+//
+// It takes a connection over after net/http has read a request for a feed on it,
+// and keeps it for as long as each next request is plainly another such. At the
+// first that is not, it gives the connection back unread. So it never has to
+// refuse a request, or understand an odd one.
+type lane struct{ hls *hls }
+
+// ServeHTTP answers a request for a file of a feed, and then stays with its
+// connection if it can.
+func (l lane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	first := request{room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery}
+	if r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0 && !r.Close {
+		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
+			server := r.Context().Value(http.ServerContextKey).(*http.Server)
+			go l.serve(server, takeOver(conn, buffered.Reader), first) // on a fresh, small stack
+			return
+		}
+	}
+	l.hls.answer(r.Context(), first).writeTo(w)
+}
+
+func (l lane) serve(server *http.Server, conn *laneConn, r request) {
+	var head []byte
+	buffer := make([]byte, requestSize)
+	var vector [1 + len(answer{}.body)][]byte
+	var reply net.Buffers
+	for plain := true; plain; {
+		a, now := l.hls.answer(context.Background(), r), time.Now()
+		head = appendHead(head[:0], &a, now)
+		reply = append(append(vector[:0], head), a.body[:]...)
+		_ = conn.SetDeadline(now.Add(idleLimit)) // if it is closed, the write says so
+		_, err := reply.WriteTo(conn.Conn)
+		if err == nil && len(conn.ahead) == 0 {
+			var n int
+			n, err = conn.Conn.Read(buffer)
+			conn.ahead = buffer[:n]
+		}
+		if err != nil {
+			conn.Close()
+			return
+		}
+		var size int
+		r, size, plain = parsePlain(conn.ahead)
+		conn.ahead = conn.ahead[size:]
+	}
+	_ = conn.SetDeadline(time.Time{})
+	if errors.Is(server.Serve(&once{conn}), http.ErrServerClosed) {
+		conn.Close()
+	}
+}
+
+// once is a listener with a single connection. A server goes on serving that
+// after the listener has failed.
+type once struct{ conn net.Conn }
+
+func (o *once) Accept() (conn net.Conn, err error) {
+	if conn, o.conn = o.conn, nil; conn == nil {
+		err = net.ErrClosed
+	}
+	return conn, err
+}
+
+func (o *once) Close() error   { return nil }
+func (o *once) Addr() net.Addr { return &net.TCPAddr{} }
+
+func appendHead(b []byte, a *answer, now time.Time) []byte {
+	b = append(strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(a.status), 10), ' ')
+	b = now.UTC().AppendFormat(append(append(b, http.StatusText(a.status)...), "\r\nDate: "...), http.TimeFormat)
+	a.headers(func(name, value string) { b = append(append(append(append(b, "\r\n"...), name...), ": "...), value...) })
+	return append(b, "\r\n\r\n"...)
+}
+
+// parsePlain returns the request that opens b, and its size, if it is whole and
+// nothing but a GET of a feed's file on a connection that stays open.
+func parsePlain(b []byte) (r request, size int, ok bool) {
+	head, _, whole := bytes.Cut(b, []byte("\r\n\r\n"))
+	line, headers, _ := bytes.Cut(head, []byte(" HTTP/1.1\r\n"))
+	target, isGet := bytes.CutPrefix(line, []byte("GET /live/"))
+	if !whole || !isGet || len(headers) == 0 || bytes.ContainsFunc(target, func(c rune) bool { return !isPlain(c) }) {
+		return r, 0, false
+	}
+	for header := range bytes.SplitSeq(headers, []byte("\r\n")) {
+		if !harmless(header) {
+			return r, 0, false
+		}
+	}
+	path, query, _ := strings.Cut(string(target), "?")
+	id, file, _ := strings.Cut(path, "/")
+	if r = (request{room.ID(id), file, query}); !r.room.Valid() || file == recordingName || strings.Contains(file, "/") || strings.Trim(file, ".") == "" {
+		return r, 0, false
+	}
+	return r, len(head) + len("\r\n\r\n"), true
+}
+
+func isPlain(c rune) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("/.?=&_-", c)
+}
+
+// harmless reports whether a header is well formed, and has no say in where the
+// request ends or what becomes of the connection.
+func harmless(header []byte) bool {
+	name, value, ok := bytes.Cut(header, []byte(":"))
+	is := func(want string) bool { return bytes.EqualFold(name, []byte(want)) }
+	switch {
+	case !ok || len(name) == 0 || bytes.ContainsFunc(name, func(c rune) bool { return !isPlain(c) }) || bytes.ContainsAny(value, "\r\n"):
+		return false
+	case is("Connection"):
+		return bytes.EqualFold(value, []byte(" keep-alive"))
+	}
+	return !is("Content-Length") && !is("Transfer-Encoding")
+}
+
+// A laneConn is a connection that gives back what was read ahead on it.
+type laneConn struct {
+	net.Conn
+	ahead []byte
+}
+
+// takeOver wraps a hijacked connection. One that has been through the lane before
+// is unwrapped, or it would gain a layer with every turn.
+func takeOver(conn net.Conn, buffered *bufio.Reader) *laneConn {
+	ahead, _ := buffered.Peek(buffered.Buffered())
+	if old, ok := conn.(*laneConn); ok {
+		return &laneConn{old.Conn, slices.Concat(ahead, old.ahead)}
+	}
+	return &laneConn{conn, slices.Clone(ahead)}
+}
+
+func (c *laneConn) Read(b []byte) (int, error) {
+	if len(c.ahead) == 0 {
+		return c.Conn.Read(b)
+	}
+	n := copy(b, c.ahead)
+	c.ahead = c.ahead[n:]
+	return n, nil
+}
