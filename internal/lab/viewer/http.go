@@ -23,7 +23,7 @@ const maxBody = 64 << 20
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // A connection speaks just enough HTTP/1.1 to GET one thing after another. The standard client would spend two more
-// goroutines and several times the CPU on each viewer.
+// goroutines and over twice the CPU on each viewer.
 type connection struct {
 	socket  net.Conn
 	reader  *bufio.Reader
