@@ -52,7 +52,9 @@ func (h *history) bans() (bans []ban) {
 			}
 		}
 		// A second mute of the muted promises nothing that the first did not.
-		repeated := slices.ContainsFunc(bans, func(first ban) bool { return first.Speaker == b.Speaker && first.Covers(b.Span) })
+		repeated := slices.ContainsFunc(bans, func(first ban) bool {
+			return first.Speaker == b.Speaker && first.Covers(b.Span)
+		})
 		if b.Length() > 0 && !repeated {
 			bans = append(bans, b)
 		}
@@ -81,7 +83,7 @@ func (s *study) absentFromFeed(b ban) {
 		seen := slices.ContainsFunc(part.Pictures, func(in record.Input) bool { return in.Speaker == b.Speaker })
 		heard := slices.ContainsFunc(part.Sounds, func(in record.Sound) bool { return in.Speaker == b.Speaker })
 		if (seen || heard) && s.firstCaptured(part) >= b.From {
-			s.broken(absentFeed, s.room.Name, b.From, "%v begins %s after the %s of speaker %d was acknowledged, and holds them",
+			s.breach(absentFeed, b.From, "%v begins %s after the %s of speaker %d was acknowledged, and holds them",
 				part.File, brief(s.firstCaptured(part)-b.From), b.Op, b.Speaker)
 			return
 		}
@@ -116,7 +118,7 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 		}
 	}
 	for _, ignored := range listener.Ignored[sender.ID] {
-		if at := min(ignored.To, banned.To); ignored.From < banned.To && at >= banned.From && (last == record.Never || at > last) {
+		if at := min(ignored.To, banned.To); ignored.Touches(banned) && (last == record.Never || at > last) {
 			last = at
 		}
 	}
@@ -147,7 +149,8 @@ func (j *judgment) absent() {
 				j.excused(absentRelayed, 1)
 				continue
 			}
-			j.broken(absentRelayed, r.Name, l.Ban.From, "speaker %d was forwarded to speaker %d %s after the %s was acknowledged",
+			j.broken(absentRelayed, r.Name, l.Ban.From,
+				"speaker %d was forwarded to speaker %d %s after the %s was acknowledged",
 				l.Ban.Speaker, listener.ID, brief(l.At-l.Ban.From), l.Ban.Op)
 		}
 	}

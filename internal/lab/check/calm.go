@@ -59,7 +59,8 @@ func (j *judgment) calm() {
 			if j.outages.Touches(b.Span) {
 				j.excused(calmKeyframes, 1)
 			} else {
-				j.broken(calmKeyframes, r.Name, b.From, "speaker %d got %d in %s", r.Speakers[b.Speaker].ID, b.Requests, brief(b.Length()))
+				j.broken(calmKeyframes, r.Name, b.From, "speaker %d got %d in %s",
+					r.Speakers[b.Speaker].ID, b.Requests, brief(b.Length()))
 			}
 		}
 		for _, s := range r.Speakers {
@@ -145,6 +146,7 @@ func (j *judgment) repair() {
 		return
 	}
 	if j.checked(calmRepair, 1); good.overhead() > maxOverhead {
-		j.broken(calmRepair, "", 0, "%d bytes of repair and padding for %d of media, which is %.3f", good.Repair, good.Media, good.overhead())
+		j.broken(calmRepair, "", 0, "%d bytes of repair and padding for %d of media, which is %.3f",
+			good.Repair, good.Media, good.overhead())
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 var (
-	capacityClear  = clause{"capacity", "a room or a guest gets a clear answer within 1 s (a room, while a node is down: 5 s)"}
+	capacityClear = clause{"capacity",
+		"a room or a guest gets a clear answer within 1 s (a room, while a node is down: 5 s)"}
 	capacityEnough = clause{"capacity", "nothing is refused outside a may_be_refused group"}
 	capacityFilled = clause{"capacity", "with node_rooms, at least 90% of (nodes - 1) x cap is admitted"}
 )

@@ -49,7 +49,7 @@ func (s *study) content() {
 	for i := range s.record.Feed {
 		part := &s.record.Feed[i]
 		if s.checked(contentDecodes, 1+part.Worked+len(part.Pictures)+len(part.Sounds)); part.Flaw != "" {
-			s.broken(contentDecodes, s.room.Name, part.Captured.From, "%v: %s", part.File, part.Flaw)
+			s.breach(contentDecodes, part.Captured.From, "%v: %s", part.File, part.Flaw)
 		}
 		c.good = c.good[:0]
 		for _, in := range part.Pictures {
@@ -72,7 +72,7 @@ func (c *contentStudy) picture(part *record.Part, in record.Input) {
 	switch c.pictures[in.Speaker] = in.Frame; {
 	case shown && in.Frame == last:
 	case shown && in.Frame < last:
-		c.broken(contentForward, c.room.Name, at, "%v shows picture %d of speaker %d after %d", part.File, in.Frame, in.Speaker, last)
+		c.breach(contentForward, at, "%v shows picture %d of speaker %d after %d", part.File, in.Frame, in.Speaker, last)
 	default:
 		c.place(part, in, rtc.Video, record.Span{From: at, To: at + 1})
 	}
@@ -82,23 +82,25 @@ func (c *contentStudy) sound(part *record.Part, in record.Sound) {
 	at := part.Captured.From + in.At
 	last, heard := c.sounds[in.Speaker]
 	if c.sounds[in.Speaker] = in; heard && (in.Frame < last.Frame || in.Frame == last.Frame && in.From < last.To) {
-		c.broken(contentForward, c.room.Name, at, "%v plays packet %d of speaker %d from sample %d, after packet %d up to sample %d",
+		c.breach(contentForward, at, "%v plays packet %d of speaker %d from sample %d, after packet %d up to sample %d",
 			part.File, in.Frame, in.Speaker, in.From, last.Frame, last.To)
 		return
 	}
-	c.place(part, in.Input, rtc.Audio, record.Span{From: at + record.Time(in.From)*sampleTime, To: at + record.Time(in.To)*sampleTime})
+	span := record.Span{From: at + record.Time(in.From)*sampleTime, To: at + record.Time(in.To)*sampleTime}
+	c.place(part, in.Input, rtc.Audio, span)
 }
 
 // place compares where an input is in the feed with when it was really captured.
 func (c *contentStudy) place(part *record.Part, in record.Input, kind rtc.Kind, span record.Span) {
 	if !c.sent(in, kind) {
-		c.broken(contentSent, c.room.Name, span.From, "%v names %s frame %d of speaker %d", part.File, kindNames[kind], in.Frame, in.Speaker)
+		c.breach(contentSent, span.From, "%v names %s frame %d of speaker %d",
+			part.File, kindNames[kind], in.Frame, in.Speaker)
 		return
 	}
 	sender := c.speakers[in.Speaker]
 	shift := part.Captured.From + in.At - sender.Captured[kind].At(in.Frame)
 	if shift.Abs() > maxShift {
-		c.broken(contentOnTime, c.room.Name, span.From, "%v has %s frame %d of speaker %d (%v link) %s after its capture",
+		c.breach(contentOnTime, span.From, "%v has %s frame %d of speaker %d (%v link) %s after its capture",
 			part.File, kindNames[kind], in.Frame, in.Speaker, sender.Link.Class(), brief(shift))
 	}
 	if sender.Link.Class() == scenario.Good {
@@ -122,7 +124,8 @@ func (c *contentStudy) together(part *record.Part) {
 				limit += c.frameTime()
 			}
 			if apart := (a.shift - b.shift).Abs(); apart > limit {
-				c.broken(contentTogether, c.room.Name, b.From, "%v mixes %s of speaker %d, %s after its capture, with %s of speaker %d, %s after: %s apart",
+				c.breach(contentTogether, b.From,
+					"%v mixes %s of speaker %d, %s after its capture, with %s of speaker %d, %s after: %s apart",
 					part.File, kindNames[a.kind], a.who, brief(a.shift), kindNames[b.kind], b.who, brief(b.shift), brief(apart))
 			}
 		}

@@ -188,7 +188,8 @@ func (j *judgment) judgePath(c clause, from scenario.Class, to string, percent [
 				continue
 			}
 			j.report.Groups[i].Delivery = append(j.report.Groups[i].Delivery,
-				report.Delivery{Path: fmt.Sprintf("%v to %s", from, to), Kind: name, Due: s.due, Missed: s.missed, Excused: s.excused})
+				report.Delivery{Path: fmt.Sprintf("%v to %s",
+					from, to), Kind: name, Due: s.due, Missed: s.missed, Excused: s.excused})
 			j.checked(c, 1)
 			j.excused(c, s.excused)
 			if s.due >= least && s.under(percent[kind]) {

@@ -24,7 +24,9 @@ func (j *judgment) figures() *report.Report {
 		r.Outages = append(r.Outages, report.Outage{From: seconds(outage.From), To: seconds(min(outage.To, j.judged.To))})
 	}
 	r.Plots.Duration = seconds(j.judged.To)
-	r.Plots.Gaps = []report.Series{peaksSeries("between announcements", j.AnnounceGaps), peaksSeries("in a speaker's video", j.SpeakerGaps)}
+	r.Plots.Gaps = []report.Series{
+		peaksSeries("between announcements", j.AnnounceGaps), peaksSeries("in a speaker's video", j.SpeakerGaps),
+	}
 	j.averages(r)
 	j.costs(r)
 	return r

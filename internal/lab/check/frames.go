@@ -38,9 +38,9 @@ func (b *framesBuilder) add(number uint32, captured record.Time) {
 // frames returns the set so far.
 func (b *framesBuilder) frames() frames {
 	if b.run.count > 0 {
-		for _, n := range []int64{(b.run.first - b.end).Milliseconds(), (b.run.last - b.run.first).Milliseconds(), int64(b.run.count)} {
-			b.set = binary.AppendVarint(b.set, n)
-		}
+		b.set = binary.AppendVarint(b.set, (b.run.first - b.end).Milliseconds())
+		b.set = binary.AppendVarint(b.set, (b.run.last - b.run.first).Milliseconds())
+		b.set = binary.AppendVarint(b.set, int64(b.run.count))
 		b.end, b.run = b.run.last, frameRun{}
 	}
 	return b.set

@@ -62,7 +62,9 @@ func (h *history) settle(told record.Signal) {
 
 // version returns the change that has the given place in the order.
 func (h *history) version(version uint64) (record.Change, bool) {
-	i := slices.IndexFunc(h.requests, func(c record.Change) bool { return c.Outcome == record.Done && c.Event.Version == version })
+	i := slices.IndexFunc(h.requests, func(c record.Change) bool {
+		return c.Outcome == record.Done && c.Event.Version == version
+	})
 	if i < 0 {
 		return record.Change{}, false
 	}
@@ -92,7 +94,8 @@ func (h *history) spells(who room.Speaker, feed []record.Part) (seated record.Sp
 		case room.Join, room.Unmute:
 			seated.From = min(seated.From, c.Asked)
 			if !onAir {
-				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, max(c.Asked, cleared), record.Never})
+				spells = append(spells,
+					spell{record.Span{From: c.Asked, To: record.Never}, max(c.Asked, cleared), record.Never})
 			}
 			onAir = true
 		case room.Mute, room.Kick, room.Leave, room.End:

@@ -176,8 +176,8 @@ func (j *judgment) holds(r *roomTally, who string, v *record.Viewer) {
 func (j *judgment) failoverOf(r *roomTally, v *record.Viewer, hold record.Span, held []time.Duration) int {
 	best := -1
 	for i, f := range j.faults {
-		excuses := f.failover().Covers(hold) && (f.stalls(r) || f.strikes(v.Visits, f.lasts().Within(record.Span{From: f.At, To: hold.To})))
-		if excuses && (best < 0 || held[i] < held[best]) {
+		onItsEdge := f.strikes(v.Visits, record.Span{From: f.At, To: min(f.Undone, hold.To)})
+		if f.failover().Covers(hold) && (f.stalls(r) || onItsEdge) && (best < 0 || held[i] < held[best]) {
 			best = i
 		}
 	}
@@ -193,7 +193,8 @@ func describeHold(hold record.Span, stall bool, v *record.Viewer) string {
 
 func (j *judgment) noteFailover(f int, held, stalled time.Duration) {
 	figures := &j.report.Faults[f]
-	figures.HoldMax, figures.PlayerStallMax = max(figures.HoldMax, milliseconds(held)), max(figures.PlayerStallMax, milliseconds(stalled))
+	figures.HoldMax = max(figures.HoldMax, milliseconds(held))
+	figures.PlayerStallMax = max(figures.PlayerStallMax, milliseconds(stalled))
 	j.noteHold(held, stalled)
 }
 

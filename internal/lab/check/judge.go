@@ -29,7 +29,9 @@ type judgment struct {
 func (t *Tally) Judge(run record.Run) *report.Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	run.Faults = slices.SortedStableFunc(slices.Values(run.Faults), func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) })
+	run.Faults = slices.SortedStableFunc(slices.Values(run.Faults), func(a, b record.Fault) int {
+		return cmp.Compare(a.At, b.At)
+	})
 	j := &judgment{
 		sums: t.sums, verdicts: verdicts{}, excuses: newExcuses(run), run: run, judged: record.Span{To: run.Scenario.Duration},
 		audiences: map[string][]*record.Audience{}, paths: map[path]*share{},

@@ -68,7 +68,8 @@ func (j *judgment) running(r *roomTally, a *record.Audience) {
 	case j.outages.Touches(wait) || j.failovers(r).Touches(wait) && a.Running <= wait.To+maxHold:
 		j.excused(liveRuns, 1)
 	default:
-		j.broken(liveRuns, r.Name, wait.From, "the feed took %s to span its hold-back%s", brief(a.Running-wait.From), lastFailure(a.Failure))
+		j.broken(liveRuns, r.Name, wait.From, "the feed took %s to span its hold-back%s",
+			brief(a.Running-wait.From), lastFailure(a.Failure))
 	}
 }
 
@@ -79,7 +80,8 @@ func (j *judgment) firstPicture(r *roomTally, v *record.Viewer) {
 	case j.outages.Touches(record.Span{From: wait.From, To: wait.From + record.MaxFirstPicture}):
 		j.excused(liveFirst, 1)
 	default:
-		j.broken(liveFirst, r.Name, wait.From, "%s waited %s%s", viewerName(v), brief(wait.Length()), lastFailure(v.Failure))
+		j.broken(liveFirst, r.Name, wait.From, "%s waited %s%s",
+			viewerName(v), brief(wait.Length()), lastFailure(v.Failure))
 	}
 }
 
@@ -114,7 +116,8 @@ func (j *judgment) excursion(r *roomTally, who string, e record.Excursion, allow
 	case behind > excusedBehind && !j.outages.Touches(span):
 		j.broken(liveExcused, r.Name, span.From, "%s was up to %s behind", who, brief(behind))
 	case !allowed.Covers(span):
-		j.broken(liveAgain, r.Name, span.From, "%s was over 4 s behind until %s, and %s at worst", who, brief(span.To), brief(behind))
+		j.broken(liveAgain, r.Name, span.From, "%s was over 4 s behind until %s, and %s at worst",
+			who, brief(span.To), brief(behind))
 	default:
 		j.excused(liveBehind, 1)
 	}

@@ -21,7 +21,7 @@ func (s *study) findMixed() {
 	playing := map[room.Speaker]packet{}
 	for _, part := range s.record.Feed {
 		for _, in := range part.Pictures {
-			if mixed := s.mixed[in.Speaker]; mixed != nil && mixed[rtc.Video].At(in.Frame) == record.Never && s.sent(in, rtc.Video) {
+			if mixed := s.mixed[in.Speaker]; s.sent(in, rtc.Video) && mixed[rtc.Video].At(in.Frame) == record.Never {
 				mixed[rtc.Video].Set(in.Frame, part.Captured.From+in.At)
 			}
 		}

@@ -12,18 +12,18 @@ func (s *study) numbers() {
 	feed := s.record.Feed
 	s.checked(numbersRun, len(feed))
 	if len(feed) > 0 && feed[0].File != (record.File{}) {
-		s.broken(numbersRun, s.room.Name, feed[0].Captured.From, "the feed begins with %v", feed[0].File)
+		s.breach(numbersRun, feed[0].Captured.From, "the feed begins with %v", feed[0].File)
 	}
 	for i := 1; i < len(feed); i++ {
 		last, part := &feed[i-1], &feed[i]
 		next, nextSegment := record.File{Segment: last.Segment, Part: last.Part + 1}, record.File{Segment: last.Segment + 1}
 		switch {
 		case part.File != next && part.File != nextSegment:
-			s.broken(numbersRun, s.room.Name, part.Captured.From, "%v follows %v", part.File, last.File)
+			s.breach(numbersRun, part.Captured.From, "%v follows %v", part.File, last.File)
 		case part.Frames == 0 || last.Frames == 0:
 			// One of them has no timestamps to be read, which breaks content.
 		case part.Video.From != last.Video.To || part.Audio.From != last.Audio.To:
-			s.broken(numbersStamps, s.room.Name, part.Captured.From, "%v begins at video %d and audio %d, and %v ended at %d and %d",
+			s.breach(numbersStamps, part.Captured.From, "%v begins at video %d and audio %d, and %v ended at %d and %d",
 				part.File, part.Video.From, part.Audio.From, last.File, last.Video.To, last.Audio.To)
 		}
 		if s.judged.Has(last.Announced) {
@@ -46,7 +46,8 @@ func (v verdicts) replayNumbers(a *record.Audience) {
 	case a.Replay.Failure != "":
 		v.broken(savedBack, a.Room, at, "the replay playlist: %s", a.Replay.Failure)
 	case a.Replay.First != 0 || a.Replay.Count < announced:
-		v.broken(numbersRun, a.Room, at, "after the restart the replay playlist has %d segments from number %d, and %d were announced",
+		v.broken(numbersRun, a.Room, at,
+			"after the restart the replay playlist has %d segments from number %d, and %d were announced",
 			a.Replay.Count, a.Replay.First, announced)
 	}
 }

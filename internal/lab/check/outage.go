@@ -66,7 +66,9 @@ func (m moment) outOfService() bool {
 
 // weakened reports whether any node is down. To admission, one that is cut or degraded in part is down as well.
 func (m moment) weakened() bool {
-	return slices.ContainsFunc(m.faults, func(f fault) bool { return f.excuses() || slices.ContainsFunc(f.Nodes, m.stopped) })
+	return slices.ContainsFunc(m.faults, func(f fault) bool {
+		return f.excuses() || slices.ContainsFunc(f.Nodes, m.stopped)
+	})
 }
 
 // down reports whether a node is of no use. A control node is of none without a majority.

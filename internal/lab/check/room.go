@@ -66,7 +66,9 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 		record: r, history: newHistory(r), delays: new([rtc.Kinds]record.Histogram),
 		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
 	}
-	s.room = &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement}
+	s.room = &roomTally{
+		Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement,
+	}
 	s.keepChanges()
 	s.verdicts, s.Rooms, s.Delays[r.Group] = s.Verdicts, []*roomTally{s.room}, s.delays
 	for _, who := range r.Speakers {
@@ -109,6 +111,11 @@ func (s *study) addSpeaker(who *record.Speaker) {
 		}
 	}
 	s.room.Speakers = append(s.room.Speakers, t)
+}
+
+// breach notes that the room broke a clause.
+func (s *study) breach(c clause, at record.Time, format string, args ...any) {
+	s.broken(c, s.room.Name, at, format, args...)
 }
 
 // sent reports whether an input of the feed is a frame that a speaker of the room really sent.

@@ -3,7 +3,7 @@ package check
 import "kiteline.dev/kiteline/internal/lab/record"
 
 var (
-	savedSame = clause{"saved", "what was announced has the same bytes for every viewer, at every edge, and after the restart"}
+	savedSame = clause{"saved", "what was announced has the same bytes everywhere, and after the restart"}
 	savedBack = clause{"saved", "what was announced can be read back after the restart"}
 )
 

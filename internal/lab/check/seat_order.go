@@ -83,11 +83,12 @@ func (s *study) linearizable() {
 	}
 	for i, c := range s.history.requests {
 		if !slices.Contains(longest, i) && c.Outcome != record.Unknown {
-			s.broken(orderLinear, s.room.Name, c.Asked, "no order explains %s, after %d requests that can be explained", describe(c), len(longest))
+			s.breach(orderLinear, c.Asked, "no order explains %s, after %d requests that can be explained",
+				describe(c), len(longest))
 			return
 		}
 	}
-	s.broken(orderLinear, s.room.Name, s.record.Opening.Asked, "no order was found in %v", searchTime)
+	s.breach(orderLinear, s.record.Opening.Asked, "no order was found in %v", searchTime)
 }
 
 // An omission is a change that a speaker was never told, although it stayed for 5 s more.
@@ -104,7 +105,7 @@ func (s *study) told(index int, states []seats) {
 	var version uint64
 	for _, signal := range who.Signals {
 		if wrong := s.mistold(signal, version, states); wrong != "" {
-			s.broken(orderTold, s.room.Name, signal.At, "speaker %d was told %s", who.ID, wrong)
+			s.breach(orderTold, signal.At, "speaker %d was told %s", who.ID, wrong)
 			return
 		}
 		if signal.Event != nil {
@@ -155,14 +156,17 @@ type reach struct {
 // before it showed took at least as long as it lasted.
 func (s *study) noteReach(f *flow) {
 	for i, both := range s.room.spells(f) {
-		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool { return own.From == both.From })
+		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool {
+			return own.From == both.From
+		})
 		r := reach{f.From, f.To, both.From, min(f.Shown[i], both.To) - both.From}
 		// One that was asked for in the ramp is judged only if it is still missing, past its 5 s, once the ramp is over.
 		judged := s.judged.Has(r.Asked) || r.Asked < 0 && r.Took > max(longestJoin, -r.Asked)
 		if !begunBySender || !judged || f.Shown[i] == record.Never && r.Took <= reachWithin {
 			continue
 		}
-		switch k := slices.IndexFunc(s.room.Reaches, func(o reach) bool { return o.Speaker == r.Speaker && o.Asked == r.Asked }); {
+		same := func(other reach) bool { return other.Speaker == r.Speaker && other.Asked == r.Asked }
+		switch k := slices.IndexFunc(s.room.Reaches, same); {
 		case k < 0:
 			s.room.Reaches = append(s.room.Reaches, r)
 		case r.Took > s.room.Reaches[k].Took:
@@ -193,7 +197,8 @@ func (j *judgment) seatOrder() {
 			if j.outages.Touches(record.Span{From: o.At, To: o.At + changeFailover}) {
 				j.excused(orderTold, 1)
 			} else {
-				j.broken(orderTold, r.Name, o.At, "speaker %d was never told version %d", r.Speakers[o.Speaker].ID, o.Version)
+				j.broken(orderTold, r.Name, o.At, "speaker %d was never told version %d",
+					r.Speakers[o.Speaker].ID, o.Version)
 			}
 		}
 	}
@@ -218,7 +223,8 @@ func (j *judgment) changeTimes() {
 			case took > changeWithin && (outage || took <= changeFailover && j.slowChange(r, c.Request)):
 				j.excused(orderQuick, 1)
 			case took > changeWithin:
-				slow = append(slow, straggler{r.Name, c.Asked, fmt.Sprintf("%s took %s through %v", describe(c), brief(took), c.Via)})
+				what := fmt.Sprintf("%s took %s through %v", describe(c), brief(took), c.Via)
+				slow = append(slow, straggler{r.Name, c.Asked, what})
 				times.Add(took)
 			case !outage:
 				times.Add(took)
@@ -236,14 +242,16 @@ func (j *judgment) reachTimes() {
 		troubles := j.troubles(r)
 		for _, one := range r.Reaches {
 			waited := record.Span{From: one.Asked, To: one.Asked + min(one.Took, longestJoin)}
-			if troubles.Touches(waited) || one.Took > reachWithin && one.Took <= longestJoin && j.inFlightThroughFailed(r, one) {
+			slowed := one.Took > reachWithin && one.Took <= longestJoin && j.inFlightThroughFailed(r, one)
+			if troubles.Touches(waited) || slowed {
 				if one.Took > reachWithin {
 					j.excused(orderReach, 1)
 				}
 				continue
 			}
 			times.Add(one.Took)
-			what := fmt.Sprintf("speaker %d took %s to reach speaker %d", r.Speakers[one.Speaker].ID, brief(one.Took), r.Speakers[one.Listener].ID)
+			what := fmt.Sprintf("speaker %d took %s to reach speaker %d",
+				r.Speakers[one.Speaker].ID, brief(one.Took), r.Speakers[one.Listener].ID)
 			if one.Took > reachWithin {
 				slow = append(slow, straggler{r.Name, one.Asked, what})
 			}

@@ -12,7 +12,7 @@ import (
 var (
 	delayGroup = clause{"speaker_delay", "between good links, p99 is at most 400 ms in each group"}
 	delayFloor = clause{"speaker_delay", "between good links, no speaker has under 95% within 400 ms"}
-	delayPoor  = clause{"speaker_delay", "between a poor link and a good one, 80% of audio and 50% of video arrive within 1 s"}
+	delayPoor  = clause{"speaker_delay", "to and from a poor link, 80% of audio and 50% of video arrive within 1 s"}
 	delayBack  = clause{"speaker_delay", "a speaker is back within 3 s of an outage of its link"}
 )
 

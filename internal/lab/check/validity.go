@@ -54,7 +54,9 @@ func (j *judgment) validity() {
 	}
 	unread := slices.IndexFunc(j.Rooms, func(room *roomTally) bool {
 		return room.Opening.Outcome == record.Done &&
-			!slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool { return a.Probed && a.Replay != nil })
+			!slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool {
+				return a.Probed && a.Replay != nil
+			})
 	})
 	if unread >= 0 {
 		invalid("the lab did not probe and read back every room, such as %s", j.Rooms[unread].Name)

@@ -36,12 +36,15 @@ func (r *Report) Figures() []Figure {
 	}
 	return []Figure{
 		{"load", load},
-		{"speakers", fmt.Sprintf("audio %v, video %v, longest gap %g ms", r.SpeakerDelay.Audio, r.SpeakerDelay.Video, r.SpeakerGapMax)},
-		{"viewers", fmt.Sprintf("at most %g ms behind, held %g ms (%g stalled), announcements at most %g ms apart, first picture %v",
-			r.BehindLiveMax, r.HoldMax, r.PlayerStallMax, r.AnnounceGapMax, r.FirstPicture)},
+		{"speakers", fmt.Sprintf("audio %v, video %v, longest gap %g ms",
+			r.SpeakerDelay.Audio, r.SpeakerDelay.Video, r.SpeakerGapMax)},
+		{"viewers",
+			fmt.Sprintf("at most %g ms behind, held %g ms (%g stalled), announcements at most %g ms apart, first picture %v",
+				r.BehindLiveMax, r.HoldMax, r.PlayerStallMax, r.AnnounceGapMax, r.FirstPicture)},
 		{"seats", fmt.Sprintf("a change %v, a join or unmute reaches the others %v", r.SeatChange, r.JoinReach)},
-		{"calm", fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
-			r.RepairOverhead, r.RepairOverheadUp, r.RepairOverheadDown, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
+		{"calm",
+			fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
+				r.RepairOverhead, r.RepairOverheadUp, r.RepairOverheadDown, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
 		{"cores", strings.Join(cores, ", ")},
 		{"memory, MB", strings.Join(memory, ", ")},
 		{"the lab", fmt.Sprintf("sent %.3f%% of its frames, and lagged %g ms at p99", 100*r.LabSent, r.LabLag)},
@@ -74,7 +77,8 @@ func (r *Report) WriteText(w io.Writer) error {
 	fmt.Fprintf(table, "\ngroup\tpath\tkind\tdue\tmissed\tin time\texcused\n")
 	for _, g := range r.Groups {
 		for _, d := range g.Delivery {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%.3f%%\t%d\n", g.Name, d.Path, d.Kind, d.Due, d.Missed, d.Through(), d.Excused)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%.3f%%\t%d\n",
+				g.Name, d.Path, d.Kind, d.Due, d.Missed, d.Through(), d.Excused)
 		}
 	}
 	r.writeFaults(table)
@@ -102,7 +106,8 @@ func (r *Report) writeFaults(table io.Writer) {
 			f.At, f.What, f.Rooms, f.HoldMax, f.PlayerStallMax, f.AnnounceGapMax, f.SpeakerGapMax, f.Signaling, f.Displaced)
 	}
 	for _, o := range r.Outages {
-		fmt.Fprintf(table, "From %.1fs to %.1fs the cluster was out of service or recovering: only the never-excused were judged.\n", o.From, o.To)
+		fmt.Fprintf(table,
+			"From %.1fs to %.1fs the cluster was out of service or recovering: only the never-excused were judged.\n", o.From, o.To)
 	}
 }
 

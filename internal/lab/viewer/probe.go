@@ -81,7 +81,8 @@ func (p *probe) read(file record.File, captured record.Span, body []byte, now re
 	at := captured.From
 	for i := range p.parts[first:] {
 		part := &p.parts[first+i]
-		part.Captured = record.Span{From: at, To: at + captured.Length()*time.Duration(part.Frames)/time.Duration(max(1, frames))}
+		share := captured.Length() * time.Duration(part.Frames) / time.Duration(max(1, frames))
+		part.Captured = record.Span{From: at, To: at + share}
 		at = part.Captured.To
 	}
 }
