@@ -37,7 +37,7 @@ import (
 var (
 	rooms    = flag.Int("rooms", 2000, "how many rooms to open; the other nodes grow in proportion")
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
-	profiles = flag.String("profiles", "", "a folder for a CPU profile of each control node")
+	profile  = flag.String("profile", "", "a file for a CPU profile of the leader")
 )
 
 // These are peak.yaml's figures for 20,000 rooms.
@@ -166,24 +166,36 @@ func (s *stage) changeSeats(shows []show) {
 func (s *stage) measureSteadyState() {
 	s.changes.take()
 	s.commits.take()
-	var before [3]float64
-	for i := range before {
-		before[i] = s.metric(i, "process_cpu_seconds_total")
-		if *profiles != "" {
-			go s.profile(i)
-		}
+	leader := s.leader()
+	follower := (leader + 1) % 3
+	rates := []struct {
+		node         int
+		metric, unit string
+		before       float64
+	}{
+		{node: leader, metric: "process_cpu_seconds_total", unit: "leader-cores"},
+		{node: follower, metric: "process_cpu_seconds_total", unit: "follower-cores"},
+		// While the database is being written out, nothing is applied.
+		{node: leader, metric: "etcd_disk_backend_commit_duration_seconds_sum", unit: "writing-s/s"},
+		{node: leader, metric: "etcd_server_proposals_applied_total", unit: "txns/s"},
 	}
-	time.Sleep(*duration)
+	for i, r := range rates {
+		rates[i].before = s.metric(r.node, r.metric)
+	}
+	if *profile != "" {
+		_ = os.WriteFile(*profile, s.get(leader, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds()))), 0o644)
+	} else {
+		time.Sleep(*duration)
+	}
 	commits := s.commits.take()
 	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
 	s.report("commit", commits)
 	s.report("change", s.changes.take())
-	leader := s.leader()
-	for i, name := range []string{"leader", "follower"} {
-		node := (leader + i) % 3
-		s.ReportMetric((s.metric(node, "process_cpu_seconds_total")-before[node])/duration.Seconds(), name+"-cores")
-		s.ReportMetric(s.metric(node, "process_resident_memory_bytes")/1e6, name+"-MB")
+	for _, r := range rates {
+		s.ReportMetric((s.metric(r.node, r.metric)-r.before)/duration.Seconds(), r.unit)
 	}
+	s.ReportMetric(s.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
+	s.ReportMetric(s.metric(leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "db-MB")
 }
 
 // measureTakeover stops a mixer, and reports the longest that a feed stood still.
@@ -215,11 +227,6 @@ func (s *stage) get(node int, path string) []byte {
 
 func (s *stage) metric(node int, name string) float64 {
 	return must(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(s.get(node, "/metrics"))[1]), 64))
-}
-
-func (s *stage) profile(node int) {
-	profile := s.get(node, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds())))
-	_ = os.WriteFile(filepath.Join(*profiles, fmt.Sprintf("control-%d.pprof", node)), profile, 0o644)
 }
 
 func (s *stage) report(name string, took []time.Duration) {
