@@ -3,7 +3,7 @@
 # The nodes share the host's network, since a relay must advertise an address that
 # browsers can reach. Set HOST to that address to let other machines in.
 #
-#   docker compose -f deploy/compose.yaml exec control-0 kiteline token
+#   docker compose -f deploy/compose.yaml exec control-0 kiteline token operator
 
 name: kiteline
 

@@ -8,6 +8,7 @@ import (
 )
 
 type metrics struct {
+	waits                     prometheus.Histogram
 	answers, deeds, hooks     *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
 	streams                   prometheus.Gauge
@@ -16,8 +17,11 @@ type metrics struct {
 func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
-	registry.MustRegister(roomLeft{cell})
+	registry.MustRegister(census{cell})
 	return &metrics{
+		waits: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
+		}),
 		answers:   with.NewCounterVec(counter("answers_total", "Requests that the desk answered or a guard turned away, by their outcome."), []string{"code"}),
 		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
 		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
@@ -36,26 +40,35 @@ func (m *metrics) answered(refusal *api.Error) {
 	m.answers.WithLabelValues(code).Inc()
 }
 
-// roomLeft reads the cell's capacity when it is scraped.
-type roomLeft struct{ cell *Cell }
+// census reads the cell's capacity and nodes when it is scraped.
+type census struct{ cell *Cell }
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
 	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more rooms would be admitted, or -1 if nothing limits that.", nil, nil)
+	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes.", []string{"role", "state"}, nil)
 	fillDesc  = prometheus.NewDesc("kiteline_control_fill", "The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
 )
 
-func (roomLeft) Describe(descs chan<- *prometheus.Desc) {
+func (census) Describe(descs chan<- *prometheus.Desc) {
 	descs <- roomsDesc
 	descs <- leftDesc
 	descs <- fillDesc
+	descs <- nodesDesc
 }
 
-func (r roomLeft) Collect(out chan<- prometheus.Metric) {
+func (r census) Collect(out chan<- prometheus.Metric) {
 	capacity := r.cell.Capacity()
 	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
 	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
 	for _, resource := range capacity.Resources {
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, resource.Fill, resource.Name)
+	}
+	nodes := map[[2]string]float64{}
+	for _, n := range r.cell.Nodes() {
+		nodes[[2]string{n.Role, n.State}]++
+	}
+	for labels, count := range nodes {
+		out <- prometheus.MustNewConstMetric(nodesDesc, prometheus.GaugeValue, count, labels[:]...)
 	}
 }

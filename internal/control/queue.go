@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -40,6 +42,7 @@ func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength),
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
+	defer prometheus.NewTimer(q.metrics.waits).ObserveDuration()
 	t := ticket{r, ctx.Done(), make(chan struct{})}
 	select {
 	case q.tickets <- t:

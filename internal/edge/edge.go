@@ -64,6 +64,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 	metrics.MustRegister(
+		s.heads.delays,
 		counter("kiteline_edge_served_total", "Playlists, parts and segments served.", s.served.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -62,6 +64,8 @@ type heads struct {
 	kv   ledger.KV
 	now  func() clock.Time
 	kick chan struct{}
+	// delays is how long after its last frame each part that was waited for came.
+	delays prometheus.Histogram
 
 	mu    sync.Mutex
 	rooms map[room.ID]*watched
@@ -82,7 +86,11 @@ type watched struct {
 }
 
 func newHeads(kv ledger.KV, now func() clock.Time) *heads {
-	return &heads{kv: kv, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
+	delays := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "kiteline_edge_announce_delay_seconds", Help: "How long after its last frame was captured each awaited part was announced.",
+		Buckets: []float64{.5, .6, .7, .8, 1, 1.5, 2, 3, 4}, // past 2 s, players stall
+	})
+	return &heads{delays: delays, kv: kv, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
 }
 
 // known returns the last view of a room, which may be a little old, or nil.
@@ -213,6 +221,9 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	for i, id := range ids {
 		if w := h.rooms[id]; found[i].Rev != 0 {
 			w.read = h.now()
+			if w.waiters > 0 && w.view != nil && found[i].Next > w.view.Next {
+				h.delays.Observe(w.read.Sub(found[i].CapturedAt(w.view.Next + 1)).Seconds())
+			}
 			w.advance(found[i].Head, w.read)
 		} else if w.view = nil; !w.wanted {
 			delete(h.rooms, id)

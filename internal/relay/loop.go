@@ -91,6 +91,7 @@ func (l *loop) run(ctx context.Context) {
 			counted = began
 		}
 		worked := now().Sub(began)
+		l.relay.steps.Observe(worked.Seconds())
 		time.Sleep(stepEvery - worked)
 
 		elapsed := now().Sub(began)

@@ -60,6 +60,15 @@ func newCounters(registry prometheus.Registerer) *counters {
 	return c
 }
 
+func newSteps(registry prometheus.Registerer) prometheus.Histogram {
+	steps := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "kiteline_relay_step_seconds", Help: "How long each round of a loop took. A packet that arrives meanwhile waits for as long.",
+		Buckets: []float64{.002, .005, .01, .025, .05, .1, .25},
+	})
+	registry.MustRegister(steps)
+	return steps
+}
+
 // absorb moves a loop's counts into the metrics.
 func (c *counters) absorb(from *[counts]uint64) {
 	for i, n := range from {

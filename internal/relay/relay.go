@@ -27,6 +27,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
@@ -49,6 +51,7 @@ const (
 
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.
 type relay struct {
+	steps    prometheus.Histogram
 	ctx      context.Context
 	node     *node.Node
 	identity *rtc.Identity
@@ -96,7 +99,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
-	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), rooms: map[room.ID]*posting{}}
+	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {

@@ -1,0 +1,78 @@
+# Prometheus alert rules. Scrape each node's --debug-addr at /metrics.
+# The first five groups follow the promises of docs/promises.md.
+
+groups:
+  - name: saved
+    rules:
+      - alert: KitelineCopiesMissing
+        expr: kiteline_store_wanting_packs > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot restore packs that belong on it. Bring the other stores back."}
+      - alert: KitelineDiskRots
+        expr: increase(kiteline_store_damaged_packs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has found and replaced damaged packs. Replace its disk."}
+      - alert: KitelineStoreRefuses
+        expr: increase(kiteline_store_refused_packs_total[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, failing or too slow."}
+
+  - name: seats
+    rules:
+      - alert: KitelineLedgerHasNoLeader
+        expr: max(kiteline_ledger_leader) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Speakers still talk, but feeds hold and seats cannot change. Start every control node."}
+      - alert: KitelineSeatChangesAreSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(kiteline_control_change_seconds_bucket[5m]))) > 0.5
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Seat changes near their limit of 1 s. Look at the control nodes' disks and CPU."}
+
+  - name: speaker-delay
+    rules:
+      - alert: KitelineRelayIsSlow
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(kiteline_relay_step_seconds_bucket[2m]))) > 0.05
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} is adding to speakers' delay. Something else may be using its cores."}
+
+  - name: live
+    rules:
+      - alert: KitelineFeedsAreLate
+        expr: histogram_quantile(0.99, sum by (le) (rate(kiteline_edge_announce_delay_seconds_bucket[2m]))) > 1.5
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Viewers' buffers are nearly used up. Compare the mixers' cut lag with the stores' save time."}
+      - alert: KitelineFeedsSkipped
+        expr: increase(kiteline_mixer_jumps_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "An outage was too long to fill, and some feeds lack that time."}
+
+  - name: capacity
+    rules:
+      - alert: KitelineNearlyFull
+        expr: max by (resource) (kiteline_control_fill) > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The cell will soon refuse rooms for lack of {{ $labels.resource }}. Add a node."}
+      - alert: KitelineNodeIsDown
+        expr: max by (role) (kiteline_control_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A {{ $labels.role }} is down, and the cell is living on its reserve."}
+
+  - name: queues
+    rules:
+      - alert: KitelineQueueOverflows
+        expr: |
+          rate(kiteline_control_queue_overflows_total[5m]) > 0
+            or rate(kiteline_mixer_parts_overflowed_total[5m]) > 0
+            or rate(kiteline_relay_unsent_datagrams_total[5m]) > 0
+            or rate(kiteline_relay_dropped_peer_runs_total[5m]) > 0
+            or rate(kiteline_relay_refused_offers_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A bounded queue on {{ $labels.instance }} keeps overflowing."}
