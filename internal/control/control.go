@@ -109,7 +109,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 // work runs all that no request drives, until ctx ends.
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock) })
+	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	if s.config.Webhook != "" {

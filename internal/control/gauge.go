@@ -13,6 +13,9 @@ import (
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
 	fullLoad = 0.85
+	// controlCores is the most of a control node's work that is taken to last. The
+	// rest is the opening of rooms, which must not be a reason to refuse them.
+	controlCores = 0.35
 	// A disk is full at diskFloor of its size or maxDiskFloor bytes, and must hold
 	// diskHorizon more of every room that is admitted.
 	diskFloor    = 0.05
@@ -185,22 +188,32 @@ func (c *Cell) coreGauges() []gauge {
 	for _, set := range slices.Sorted(maps.Keys(sets)) {
 		nodes := sets[set]
 		capped := c.config.NodeRooms > 0 && slices.ContainsFunc(nodes, (*member).carries)
-		if capped || len(nodes) == 1 && nodes[0].Role != ledger.Store {
-			continue
+		if !capped && (len(nodes) > 1 || nodes[0].Role == ledger.Store) {
+			gauges = append(gauges, coreGauge(nodes, perCore))
 		}
-		g := gauge{name: "cores", reserve: "none: these are the cores of " + nodes[0].Name + " and any that share them"}
-		for _, m := range nodes {
-			if good, priced := timeOf[m.Role]; priced {
-				g.rates[good] += perCore[m.Role] * m.cores()
-			} else {
-				g.base += m.busy
-			}
-			g.limit = max(g.limit, fullLoad*m.cores())
-		}
-		g.guestLimit = g.limit
-		gauges = append(gauges, g)
 	}
 	return gauges
+}
+
+func coreGauge(nodes []*member, perCore map[ledger.Role]float64) gauge {
+	g := gauge{name: "cores", reserve: "none: these are the cores of " + nodes[0].Name + " and any that share them"}
+	for _, m := range nodes {
+		switch m.Role {
+		case ledger.Control:
+			g.base += min(m.busy, controlCores)
+		case ledger.Edge:
+			g.base += m.busy
+		default:
+			g.rates[timeOf[m.Role]] += perCore[m.Role] * m.cores()
+		}
+		g.limit = max(g.limit, m.cores())
+	}
+	// The other roles have a viewer's buffer to spend, and their batches grow under load.
+	if slices.ContainsFunc(nodes, (*member).carries) {
+		g.limit *= fullLoad
+	}
+	g.guestLimit = g.limit
+	return g
 }
 
 // carries reports whether rooms are placed on the node.

@@ -16,11 +16,13 @@ import (
 const (
 	// queueLength is about a second of the desk's work. A request that finds the
 	// queue full is refused at once, and its client turns to another node.
-	queueLength = 8192
+	queueLength = 4096
 	// ledgerPatience is how long a request waits for the ledger. It outlasts an election.
 	ledgerPatience = 4 * time.Second
-	// failurePause keeps a ledger that fails at once from being asked in a tight loop.
-	failurePause = 10 * time.Millisecond
+	// roundInterval is the least time between the starts of two rounds. A round costs
+	// the cell about as much for one change as for twenty: a sync on each member, and
+	// a message to every mirror.
+	roundInterval = 25 * time.Millisecond
 )
 
 // A queue brings requests to a desk. All that arrive during one round make the
@@ -61,22 +63,23 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	}
 }
 
-func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *clock.Clock) {
+func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *clock.Clock, interval time.Duration) {
 	var batch []ticket
 	for ctx.Err() == nil {
 		if batch = slices.DeleteFunc(q.fill(ctx, batch), ticket.abandoned); len(batch) == 0 {
 			continue
 		}
+		began := time.Now()
 		requests := make([]*Request, len(batch))
 		for i, t := range batch {
 			requests[i] = t.request
 		}
 		if err := desk.Round(ctx, kv, clock.Now(), requests); err != nil {
 			slog.Debug("a round of changes must be repeated", "err", err)
-			time.Sleep(failurePause)
 		}
 		batch = slices.DeleteFunc(batch, ticket.finish)
 		q.metrics.repeats.Add(float64(len(batch)))
+		time.Sleep(interval - time.Since(began))
 	}
 }
 

@@ -54,7 +54,7 @@ func newFront(t testing.TB, config Config) *front {
 	for range 2 {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
 		go s.mirror.Follow(t.Context(), f.kv)
-		go s.queue.serve(t.Context(), NewDesk(s.cell), f.kv, s.clock)
+		go s.queue.serve(t.Context(), NewDesk(s.cell), f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
 		s.signals.heard.Store(int64(s.clock.Now().Add(time.Hour)))
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
