@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -36,8 +37,11 @@ func startCeph(t *testing.T) ceph {
 	if err := script.Start(); err != nil {
 		t.Fatal(err)
 	}
-	ended := make(chan error, 1)
-	go func() { ended <- script.Wait() }()
+	ended := make(chan struct{}, 1)
+	go func() {
+		_ = script.Wait()
+		ended <- struct{}{}
+	}()
 	t.Cleanup(func() {
 		_ = script.Process.Signal(syscall.SIGTERM)
 		<-ended
@@ -79,8 +83,8 @@ func (s ceph) find(data []byte) string {
 
 func (s ceph) holds(data []byte) bool { return s.find(data) != "" }
 
-// plant saves data as the next pack of the writer of the object with that key.
-func (s ceph) plant(key string, data []byte) {
+// plant saves the next pack of the writer of the object with that key, and returns its key.
+func (s ceph) plant(key string) string {
 	var last uint64
 	for _, other := range s.keys() {
 		if path.Dir(other) == path.Dir(key) {
@@ -88,7 +92,8 @@ func (s ceph) plant(key string, data []byte) {
 		}
 	}
 	key = fmt.Sprintf("%s/%020d", path.Dir(key), last+1)
-	must(s.PutObject(s.t.Context(), cephBucket, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{}))
+	must(s.PutObject(s.t.Context(), cephBucket, key, strings.NewReader("orphan"), 6, minio.PutObjectOptions{}))
+	return key
 }
 
 // stutter freezes the gateway, again and again.
@@ -128,11 +133,10 @@ func TestACellRunsOnS3(t *testing.T) {
 	segments, _ := c.segments(c.demo)
 	recent := s3.find(download(t, c.file(c.demo, fmt.Sprint(segments-1, ".0.m4s"))))
 	c.kill(must(c.operator.Room(t.Context(), c.demo)).Mixer)
-	orphan := []byte("a pack that was never committed")
-	s3.plant(recent, orphan)
+	orphan := s3.plant(recent)
 	c.letRun(c.demo, 3)
 	c.checkRecording(c.demo, c.end(c.demo))
-	eventually(t, "that pack to be collected", func() bool { return !s3.holds(orphan) })
+	eventually(t, "that pack to be collected", func() bool { return !slices.Contains(s3.keys(), orphan) })
 
 	c.deleteRecording(c.demo)
 	c.awaitUnserved(c.demo)

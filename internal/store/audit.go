@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -26,8 +25,6 @@ const (
 	// restoreRate, in bytes a second, refills a disk faster than a thousand rooms
 	// fill it, and leaves it time for the packs that viewers wait for.
 	restoreRate = 128 << 20
-	// restorers keep the disk busy through each other's syncs.
-	restorers = 8
 )
 
 // An auditor brings the disk in line with the ledger, which says what is kept,
@@ -126,18 +123,13 @@ func (a *auditor) isHome(id feed.PackID) bool {
 // restoreAll returns how many of the packs could not be restored, and the first reason.
 func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
 	var restored atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(restorers)
-	for _, id := range ids {
-		group.Go(func() error {
-			if err := a.restore(ctx, id); err != nil {
-				return fmt.Errorf("restore pack %s: %w", id, err)
-			}
-			restored.Add(1)
-			return nil
-		})
-	}
-	err := group.Wait()
+	err := sideBySide(len(ids), func(i int) error {
+		if err := a.restore(ctx, ids[i]); err != nil {
+			return fmt.Errorf("restore pack %s: %w", ids[i], err)
+		}
+		restored.Add(1)
+		return nil
+	})
 	if n := restored.Load(); n > 0 {
 		a.log.Info("restored packs from other stores", "packs", n, "first", ids[0])
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 
@@ -93,35 +92,28 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest) er
 	}
 	// The tables are read before the heads. A room that is in one and has no head
 	// afterwards was deleted, and is not one that has yet to open.
-	packsOf := map[room.ID][]uint64{}
-	var failure error
-	for _, seq := range seqs {
-		rooms, err := e.roomsIn(ctx, shelf.Pack(seq))
-		failure = cmp.Or(failure, err)
-		for _, id := range rooms {
-			packsOf[id] = append(packsOf[id], seq)
-		}
-	}
-	gone, kept, err := e.sift(ctx, slices.Collect(maps.Keys(packsOf)))
+	tables := make([][]room.ID, len(seqs))
+	unread := sideBySide(len(seqs), func(i int) (err error) {
+		tables[i], err = e.roomsIn(ctx, shelf.Pack(seqs[i]))
+		return err
+	})
+	gone, kept, err := e.sift(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...)))))
 	if err != nil {
 		return err
 	}
-	var touched []uint64
-	for id := range gone {
-		touched = append(touched, packsOf[id]...)
-	}
-	slices.Sort(touched)
-	for _, seq := range slices.Compact(touched) {
-		size, err := e.shelving.erase(ctx, shelf.Pack(seq), func(id room.ID) bool { return gone[id] })
+	isGone := func(id room.ID) bool { return gone[id] }
+	unerased := sideBySide(len(seqs), func(i int) error {
+		if !slices.ContainsFunc(tables[i], isGone) {
+			return nil
+		}
+		size, err := e.shelving.erase(ctx, shelf.Pack(seqs[i]), isGone)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			failure = cmp.Or(failure, fmt.Errorf("erase deleted recordings from pack %s: %w", shelf.Pack(seq), err))
+			return fmt.Errorf("erase deleted recordings from pack %s: %w", shelf.Pack(seqs[i]), err)
 		}
-		if err := e.pace.WaitN(ctx, size); err != nil {
-			return err
-		}
-	}
-	if failure != nil {
-		return failure
+		return e.pace.WaitN(ctx, size)
+	})
+	if err := cmp.Or(unread, unerased); err != nil {
+		return err
 	}
 	if d.packs, d.rooms = len(seqs), kept; len(gone) > 0 {
 		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", shelf.Pack(shelf.First))

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -105,6 +106,20 @@ func (c chore) repeat(ctx context.Context, n *node.Node) {
 			warnings.Do(func() { n.Log.Warn("a chore failed, and will be tried again", "err", err) })
 		}
 	}
+}
+
+// hands is how many packs a chore works on at once. They keep up its pace through
+// a disk's syncs, or the round trips to S3.
+const hands = 8
+
+// sideBySide does all of n jobs, whichever fail, and returns the first error.
+func sideBySide(n int, do func(i int) error) error {
+	var group errgroup.Group
+	group.SetLimit(hands)
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
 }
 
 // warningGap keeps a fault that lasts from filling the log.
