@@ -50,3 +50,10 @@ That was more than needed, and speakers on the same cores felt it. The rates are
 
 We took out the file's fsync, and then the folder's, and cut the power of all three stores under 5 rooms. The lab found
 106 of 275 checks of `saved` broken, and 103 of 272.
+
+## What else disks.yaml found
+
+`saved` held, but `hold` broke 11 times, 13 to 24 s after the power came back. A seat change during the outage
+has a room's waiting parts refused, and six rooms, being over 4 s behind by then, skipped to the present instead of mixing
+that time again. Their viewers had sat out the pause, got no backlog to refill their buffers from, and stalled on every
+small delay after. A refused room now fills as much as any other: 7 s.

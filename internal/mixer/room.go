@@ -50,6 +50,7 @@ type turn struct {
 	seatsRev int64  // the oldest seats that the ledger might accept
 	encoder  media.Encoder
 
+	first       feed.Part
 	committed   feed.Part
 	committedTo clock.Time // we never go back before this
 	next        feed.Part
@@ -80,7 +81,8 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), committed: o.Head.Next, next: o.Head.Next}
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder()}
+		t.first, t.committed, t.next = o.Head.Next, o.Head.Next, o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
@@ -111,7 +113,14 @@ func (r *Room) Since(now clock.Time) clock.Time {
 // adrift reports whether the next part is too far from the present to be filled:
 // behind it after an outage, or ahead of it after the whole cell restarted with
 // another idea of the time.
-func (r *Room) adrift(now clock.Time) bool { return now.Sub(r.start(r.turn.next)).Abs() > longestFill }
+//
+// The parts that a turn cuts before its first commit are not counted as behind, so
+// a room that was refused during an outage fills as much as one that was not. A
+// skip after only 4 s would leave the viewers who sat it out with empty buffers.
+func (r *Room) adrift(now clock.Time) bool {
+	t := &r.turn
+	return now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill || r.start(t.next).Sub(now) > longestFill
+}
 
 // Due returns the time up to which the relays should have delivered before the
 // next part is cut. It reports false while the room waits for something else:

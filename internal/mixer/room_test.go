@@ -185,6 +185,19 @@ func TestAnOutageTooLongToFillMovesTheAnchorAtTheNextSegment(t *testing.T) {
 		"2.0 @1m0.143s [301 301]* [302 302] [303 303]")
 }
 
+func TestARefusalAtTheEndOfAShortOutageSkipsNothing(t *testing.T) {
+	s := started(t)
+	s.wait(5 * time.Second)
+	s.refuse()
+	for range 3 {
+		s.cut()
+		s.commit()
+	}
+	if behind := s.now.Sub(s.head.CapturedAt(s.head.Next)); len(s.head.Anchors) > 1 || behind > time.Second {
+		t.Errorf("the feed has %d anchors, and is %v behind", len(s.head.Anchors), behind)
+	}
+}
+
 func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 	s := started(t)
 	s.now, s.filmedTo, s.history = opening.Add(-time.Hour), opening.Add(-time.Hour), nil
