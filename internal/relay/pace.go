@@ -8,11 +8,11 @@ import "time"
 // that the promise leaves. journal/sending.md has the figures.
 const (
 	shortTick = 10 * time.Millisecond
-	longTick  = idleTick
+	longTick  = 80 * time.Millisecond
 
 	// The tick lengthens between these shares of a loop's time.
 	easyLoad = 0.2
-	hardLoad = 0.6
+	hardLoad = 0.75
 	// loadMemory is short enough to meet a failover's load within a second.
 	loadMemory = 500 * time.Millisecond
 )
