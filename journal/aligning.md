@@ -37,6 +37,10 @@ on one stream at a time: a frame from another stream lies before or after the *w
 measure from the start of that stretch, and can afford 600 ms, which is the most that two estimates within the promise
 can differ. A move between relays that agree now loses nothing, and otherwise only the overlap of their estimates.
 
+That was not the end of it. Sound comes in short stretches, and in a run with a drain four speakers who had begun to talk
+just before their move lost up to 560 ms, which put them under the promised 95%. So sound now also takes the picture's word
+for a move: a camera runs all the time, and shows which stream came after which.
+
 ## A track's first packets are stamped worst
 
 We first took the relay's capture times as final. In four of six runs on a starved machine `content` then broke, with
@@ -44,11 +48,18 @@ sound from a good link mixed 82 to 95 ms late in the cases that we read. A relay
 far, and for a track's first packets there is none: if they were held up, they are stamped late, and the estimate took
 a second to come down. The same slow descent also squeezed packets out: 0.1% of all sound was missing from the feed.
 
-The mixer works 400 ms behind, so it knows better than the relay could. The relay's estimate now comes down at once,
+The mixer works some hundreds of milliseconds behind, so it knows better than the relay could. The relay's estimate now comes down at once,
 and the mixer re-times whatever is still waiting by the newest packet of the same track, only ever to earlier. In the
 next such run, of 210 rooms on clean links with the lab lagging by 37 ms, `content` held and 1 packet of 318,180 was
 missing. Before, on clean links, it was 39 of 207,219 and 208 of 283,640. It is no cure for a sender that is late for
 seconds on end: with the lab lagging by 68 ms, `content` still broke.
+
+## The deadline
+
+The design said 500 ms, and we began with 400. Every millisecond of it puts viewers further from live, and a run of
+`failover.yaml` came within 8 ms of the promised 4 s. At 300 ms, `lossy.yaml` with 70 rooms had every one of 350,930 frames
+from good links in the feed and 99.99% of their sound, and from poor links 96.7% and 99.6%. Viewers were at most 3,172 ms
+behind. The deadline counts from a part's end, so most of its frames have far longer.
 
 ## Decoded frames stay until they are committed
 

@@ -1,7 +1,7 @@
 # How does a mixer fill the time that a dead one missed?
 
 Trade-off 2 of the design. When a mixer dies, each of its rooms has about 1.5 s that was captured and never committed:
-a part that was filling, the 400 ms deadline, a pack on its way, and the 450 ms in which control notices. The successor
+a part that was filling, the deadline (400 ms then), a pack on its way, and the 450 ms in which control notices. The successor
 has no decoder state for any speaker. We built three ways to go on, behind one flag. Commit `62ab2ae` holds all three,
 and `9045af0` removes the two that lost.
 

@@ -15,9 +15,9 @@ import (
 
 const (
 	// Deadline is how long after a part's end its packets may still reach the relay.
-	// It leaves a good link time for two resends, and every millisecond of it puts
+	// It leaves a good link time for parity and a resend, and every millisecond of it puts
 	// viewers further from live.
-	Deadline = 400 * time.Millisecond
+	Deadline = 300 * time.Millisecond
 	// longestFill is the furthest behind that a feed is still filled in. A relay's
 	// replay reaches no further, and by then viewers have given the time up.
 	longestFill = 4 * time.Second

@@ -203,7 +203,7 @@ func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 	s.now, s.filmedTo, s.history = opening.Add(-time.Hour), opening.Add(-time.Hour), nil
 	s.cameras[0].RequestKeyframe()
 	s.takeOver()
-	s.wait(1500 * time.Millisecond)
+	s.wait(1400 * time.Millisecond)
 	s.expect(
 		"1.1 []* []",
 		"2.0 @-59m59.857s [7]* [8] [9]")

@@ -10,7 +10,7 @@ import (
 
 const (
 	// exportEvery is how often a mixer gets a batch and every subscriber a tick.
-	// A mixer works 450 ms behind, and pays for each batch.
+	// A mixer works 300 ms behind, and pays for each batch.
 	exportEvery = 50 * time.Millisecond
 
 	// A subscriber with maxBacklog unwritten gets nothing more, and so no ticks,

@@ -50,7 +50,8 @@ const (
 type losses struct {
 	codec    Codec
 	started  bool
-	first    Seq
+	first    Seq // the first to arrive
+	oldest   Seq // the earliest that we have had or asked for
 	newest   Seq
 	tail     hole       // the suspicion about newest+1
 	holes    []hole     // in rising order
@@ -117,6 +118,9 @@ func (l *losses) take(now clock.Time, h Header) (was hole, ok bool) {
 	if h.Seq > l.newest {
 		return l.advance(now, h), true
 	}
+	if h.Seq < l.first && l.newest-h.Seq < maxHoles-leadIn {
+		l.lookBefore(now, h.Seq) // A stream opens with a burst, which jitter shuffles.
+	}
 	i, ok := l.find(h.Seq)
 	if ok {
 		was = l.holes[i]
@@ -147,11 +151,17 @@ func (l *losses) find(seq Seq) (int, bool) {
 }
 
 func (l *losses) start(now clock.Time, first Seq) {
-	l.started, l.first, l.newest = true, first, first-1
-	for seq := max(0, first-leadIn); seq < first; seq++ {
-		l.holes = append(l.holes, hole{seq: seq, noticed: now, due: now.Add(l.reorderWait), guess: true})
+	l.started, l.first, l.oldest, l.newest = true, first, first, first-1
+	l.lookBefore(now, first)
+}
+
+// lookBefore suspects the lead-in to a packet, and all between it and the oldest.
+func (l *losses) lookBefore(now clock.Time, seq Seq) {
+	for l.oldest > max(0, seq-leadIn) {
+		l.oldest--
+		l.holes = slices.Insert(l.holes, 0, hole{seq: l.oldest, noticed: now, due: now.Add(l.reorderWait), guess: true})
 	}
-	l.holesDue = now.Add(l.reorderWait)
+	l.review()
 }
 
 // advance makes h the newest packet, opens holes for those that it skipped, and

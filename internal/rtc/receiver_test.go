@@ -59,6 +59,8 @@ func TestWhatIsAskedForAndWhen(t *testing.T) {
 			"332:[3] 336:[3]"},
 		{"so does what may have come before the first packet",
 			requests(500*ms, arrival{0, 2, 0, true}), "18:[0 1] 22:[0 1]"},
+		{"and before any that an opening burst brings out of order",
+			requests(20*ms, arrival{0, 21, 0, true}, arrival{0, 12, 0, false}), "18:[5 6 7 8 9 10 11 13 14 15 16 17 18 19 20]"},
 		{"an outage is not asked for",
 			requests(500*ms, arrival{0, 0, 0, true}, arrival{10 * ms, 60, 30, true}), ""},
 	} {

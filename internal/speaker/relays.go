@@ -108,6 +108,12 @@ func (s *speaker) move(now clock.Time, c *connection) {
 		old.leftAt, old.steadySince, old.checkAt = now, now, now
 	} else {
 		s.studio.start(now)
+		// Others see us from here on, and would miss us for as long as we lack a standby.
+		for _, other := range s.conns {
+			if other.offerAt != never {
+				other.offerAt = now
+			}
+		}
 	}
 	s.active, s.movedAt = c, now
 	c.uplink.resume(now)

@@ -56,7 +56,9 @@ func (c *cursor) admits(last *mark, p place) bool {
 	if p.stream == last.stream && last.capture != 0 {
 		return p.seq > last.seq
 	}
-	later := p.capture > max(last.capture, last.began.Add(disagreement)) || last.outOfAge(p)
+	// Sound comes in short stretches, so it also takes the picture's word for a move.
+	moved := p.capture > last.began.Add(disagreement) || p.stream == c.picture.stream && c.picture.began > last.began
+	later := moved && p.capture > last.capture || last.outOfAge(p)
 	return later && p.stream.Within(c.since) && p.capture >= c.from
 }
 

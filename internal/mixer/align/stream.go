@@ -60,7 +60,7 @@ func (in *inbox) drop(n int) {
 
 // retime corrects the waiting packets' capture times by the newest one's. A relay
 // must stamp a track's first packets before it knows how quickly they can come, and
-// if they were held up it stamps them late. By our deadline it has seen twenty more.
+// if they were held up it stamps them late. By our deadline it has seen many more.
 func (in *inbox) retime() {
 	if len(in.packets) == 0 {
 		return
