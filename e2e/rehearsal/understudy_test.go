@@ -132,7 +132,7 @@ func (u *understudy) mix(ctx context.Context) {
 			}
 			if posts[id] == nil || posts[id].epoch != appointed.Epoch {
 				posts[id] = &post{epoch: appointed.Epoch}
-				publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch, Profile: feed.Thin}, []byte("init"))
+				publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch}, []byte("init"))
 			}
 			posts[id].seatsRev = state.SeatsRev
 		}
