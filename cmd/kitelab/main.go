@@ -21,6 +21,7 @@ type cli struct {
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
 	Check    checkCmd    `cmd:"" help:"Merge the records of the shards of a run, and judge them."`
 	Inspect  inspectCmd  `cmd:"" help:"Print who and what is in a segment, and verify it."`
+	Random   randomCmd   `cmd:"" help:"Print a small scenario with rooms, links and faults drawn from a seed."`
 }
 
 // The exit codes, besides 0 for a run in which every promise held.
