@@ -101,9 +101,13 @@ func (d *drawing) faults() {
 	d.line("faults:")
 	const last = 36
 	for at := 2 + d.IntN(3); at <= last; {
-		lasts, do := pick(d, 0.5, 2, 5, 7), pick(d, actions...)
+		// A cut has the most ways to fall.
+		lasts, do := pick(d, 0.5, 2, 5, 7), pick(d, append([]Action{Cut, Cut, Cut, Kill, Pause, Degrade}, actions...)...)
 		next := at + 9 + d.IntN(4)
 		keys, ok := d.fault(do)
+		for tries := 0; !ok && tries < 2*len(Roles); tries++ {
+			keys, ok = d.fault(do)
+		}
 		if !ok {
 			continue
 		}
