@@ -21,6 +21,8 @@ const (
 	testRoom room.ID = "room"
 	epoch            = clock.Time(1_800_000_000e9)
 	ms               = time.Millisecond
+	// roomLead is how far the room clock is ahead of the cell's own time.
+	roomLead = time.Hour
 
 	primary, standby = 0, 1
 )
@@ -45,7 +47,7 @@ func newCell(t testing.TB) *cell {
 	for i := range c.relays {
 		r := &testRelay{cell: c, ends: map[netip.AddrPort]*end{}}
 		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
-		c.relays[i] = r
+		c.relays[i], r.core.lead = r, roomLead
 	}
 	return c
 }
@@ -111,7 +113,7 @@ func (r *testRelay) write(datagrams []rtc.Datagram) {
 func (r *testRelay) accept(*conn) handshake { panic("test guests are given their keys") }
 
 func (r *testRelay) follow(peer string, id room.ID, since clock.Time) link {
-	t := r.cell.relays[slices.Index(relayNames, peer)].tap(trunk.Peer, since)
+	t := r.cell.relays[slices.Index(relayNames, peer)].tap(trunk.Peer, since.Add(-r.core.lead))
 	t.deliver = func(run trunk.Run) { r.core.receiveRun(r.cell.now, id, run) }
 	return t
 }
@@ -137,11 +139,11 @@ func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
-			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture})
+			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead)})
 		}
 	}
 	r.core.attach(t.subscriber)
-	t.ask(trunk.Request{Verb: trunk.Subscribe, Room: testRoom, Scope: scope, Since: since})
+	t.ask(trunk.Request{Verb: trunk.Subscribe, Room: testRoom, Scope: scope, Since: since.Add(r.core.lead)})
 	return t
 }
 
@@ -168,7 +170,7 @@ func (t *tap) send(batch []byte) []byte {
 			case m.Kind == trunk.Packets:
 				t.deliver(m.Run)
 			case m.Kind == trunk.Tick && t.current:
-				t.upTo = m.UpTo
+				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			default:
 				t.current = t.current || m.Kind == trunk.Current
 			}

@@ -165,7 +165,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
 
 	seat := &c.stage.seats[c.seat]
-	if !seat.onAir(now, packet.Capture) {
+	if !seat.onAir(packet.Capture) {
 		c.core().counts[countMuted]++
 		return
 	}

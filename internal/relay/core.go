@@ -36,6 +36,10 @@ type core struct {
 	driver driver
 	lane   uint8
 	tick   time.Duration // how long a room's packets gather before they are sent
+	// lead is how far the room clock is ahead of the times that the core is handed.
+	// Those never step, so a room clock that does cannot hold up the speakers.
+	// Times are converted where they meet a trunk.
+	lead time.Duration
 
 	stages       []*stage
 	stagesByRoom map[room.ID]*stage
@@ -213,9 +217,10 @@ func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	return countReceived
 }
 
-// receiveRun takes packets of a room from its other relay.
+// receiveRun takes packets of a room from its other relay, and may overwrite them.
 func (c *core) receiveRun(now clock.Time, id room.ID, run trunk.Run) {
 	if s := c.stagesByRoom[id]; s != nil {
+		trunk.Shift(run.Records, -c.lead)
 		s.receiveRun(now, run)
 	}
 }

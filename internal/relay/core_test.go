@@ -272,6 +272,20 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 	}
 }
 
+func TestAStepOfTheRoomClockReachesOnlySubscribers(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	guests[1].move(standby)
+	c.run(time.Second)
+	since := c.now
+	for _, r := range c.relays {
+		r.core.lead -= 2 * roomLead
+	}
+	mixer := c.relays[primary].tap(trunk.Everything, since)
+	c.run(time.Second)
+	c.expectAll(since, 125*ms, guests...)
+	expectTapped(c, slices.DeleteFunc(mixer.got, func(p tapped) bool { return p.Captured < since }), since, since.Add(time.Second), 10*ms, guests...)
+}
+
 func TestAStalledSubscriberCatchesUp(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	mixer, since := c.relays[primary].tap(trunk.Local, c.now), c.now

@@ -33,6 +33,9 @@ const (
 	// are dropped, and the stream goes on from its next keyframe.
 	maxInbox = 32 << 20
 
+	// promptReading is how long it may take to read two clocks, unless we are preempted.
+	promptReading = 100 * time.Microsecond
+
 	countEvery = 500 * time.Millisecond
 )
 
@@ -41,6 +44,7 @@ const (
 type loop struct {
 	relay   *relay
 	core    *core
+	clock   *clock.Clock // its own, which nothing steers
 	socket  *rtc.Socket
 	batch   *rtc.Batch
 	emptied clock.Time // when the socket last was
@@ -66,7 +70,7 @@ type roomRun struct {
 }
 
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
-	l := &loop{relay: r, socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
+	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
@@ -82,7 +86,7 @@ func (l *loop) post(f func(now clock.Time)) {
 }
 
 func (l *loop) run(ctx context.Context) {
-	now := l.relay.node.Clock.Now
+	now := l.clock.Now
 	var busy load
 	for began, counted := now(), now(); ctx.Err() == nil; {
 		l.step(began)
@@ -104,19 +108,22 @@ func (l *loop) run(ctx context.Context) {
 }
 
 func (l *loop) step(began clock.Time) {
+	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < promptReading {
+		l.core.lead = lead
+	}
 	for range len(l.mailbox) {
 		(<-l.mailbox)(began)
 	}
 	l.takeInbox(began)
 	l.read(began)
-	l.core.step(l.relay.node.Clock.Now())
+	l.core.step(l.clock.Now())
 	// A loop that never sleeps must still let trunks, handshakes and beats run.
 	runtime.Gosched()
 }
 
 func (l *loop) read(began clock.Time) {
 	for range maxReads {
-		datagrams, now := l.socket.Read(l.batch), l.relay.node.Clock.Now()
+		datagrams, now := l.socket.Read(l.batch), l.clock.Now()
 		if now.Sub(began) > longPause {
 			return
 		}

@@ -96,11 +96,11 @@ func (c *conn) resend(now clock.Time) {
 func (c *conn) resendOne(q request) {
 	var p trunk.Packet
 	var again parcel
-	slot, kind, ok := rtc.SlotOf(q.ssrc)
-	switch {
-	case ok && kind == rtc.Audio:
+	var ok bool
+	slot, kind, _ := rtc.SlotOf(q.ssrc)
+	if kind == rtc.Audio {
 		again.header, ok = c.downlink.sounds[slot].again(q.seq, &p)
-	case ok:
+	} else {
 		again.header, again.padding, ok = c.downlink.pictures[slot].again(q.seq, &p)
 	}
 	if !ok {

@@ -42,8 +42,7 @@ type sound struct {
 
 // onAir reports whether something was captured within the seat's spell. What was
 // said while muted may still be on its way at an unmute.
-func (s *seat) onAir(now, capture clock.Time) bool {
-	s.spellAt = min(s.spellAt, now) // in case the clock has stepped back
+func (s *seat) onAir(capture clock.Time) bool {
 	return s.Live() && capture >= s.spellAt.Add(captureError)
 }
 

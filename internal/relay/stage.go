@@ -214,7 +214,7 @@ func (s *stage) tidy(now clock.Time) {
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
 	if s.link == nil && s.charge.peer != "" {
-		s.link = s.core.driver.follow(s.charge.peer, s.charge.room, since)
+		s.link = s.core.driver.follow(s.charge.peer, s.charge.room, since.Add(s.core.lead))
 	}
 }
 

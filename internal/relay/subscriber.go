@@ -80,6 +80,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	switch {
 	case r.Verb == trunk.Subscribe:
 		from.end(sub)
+		r.Since = r.Since.Add(-c.lead)
 		from.subscribe(now, c.stagesByRoom[r.Room], r)
 	case r.Verb == trunk.Unsubscribe:
 		from.end(sub)
@@ -139,7 +140,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.replay(now, s)
 	}
 	if due {
-		s.say(trunk.Message{Kind: trunk.Tick, Lane: c.lane, UpTo: now})
+		s.say(trunk.Message{Kind: trunk.Tick, Lane: c.lane, UpTo: now.Add(c.lead)})
 		s.due = now.Add(exportEvery)
 	}
 	if len(s.batch) > 0 {
@@ -192,6 +193,7 @@ func (s *subscription) export(to *subscriber, replay bool) {
 			}
 			run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Records: records}
 			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+			trunk.Shift(to.batch[len(to.batch)-len(records):], s.stage.core.lead)
 		}
 	}
 }

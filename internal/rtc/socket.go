@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// MaxSegments and MaxTrain bound one Datagram of segments, as the kernel does.
+	// MaxSegments bounds the segments of one Datagram, as the kernel does.
 	MaxSegments = 64
-	MaxTrain    = 65000
+	// MaxTrain bounds its bytes.
+	MaxTrain = 65000
 
 	// socketBuffer is asked for each way, and is capped by net.core.rmem_max. A
 	// loop that is busy sending must not lose what arrives meanwhile.

@@ -13,6 +13,7 @@ package trunk
 import (
 	"encoding/binary"
 	"iter"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -58,7 +59,9 @@ func (p *Packet) SoundRate() int {
 }
 
 // RecordHeader is the size of a packet's record without its payload.
-const RecordHeader = 27
+const RecordHeader = captureAt + 8
+
+const captureAt = 19
 
 const (
 	flagVideo = 1 << iota
@@ -104,9 +107,16 @@ func (p *Packet) Read(b []byte) int {
 	p.Opus = b[2]&flagOpus != 0
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
-	p.Capture = clock.Time(le.Uint64(b[19:]))
+	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Payload = b[RecordHeader:size:size]
 	return size
+}
+
+// Shift adds to the capture time of each of some whole records, in place.
+func Shift(records []byte, by time.Duration) {
+	for b := records; len(b) >= RecordHeader; b = b[min(len(b), RecordHeader+int(le.Uint16(b))):] {
+		le.PutUint64(b[captureAt:], le.Uint64(b[captureAt:])+uint64(by))
+	}
 }
 
 // A Run is some packets of one stream.
