@@ -22,8 +22,11 @@ const (
 	// all of it unless closed, in case its last flight was lost and is asked for again.
 	handshakeLife = 10 * time.Second
 	// flightInterval is the wait before a flight is sent again. DTLS's own second,
-	// doubling, would make one join in five miss its 2 s at 5% loss.
+	// doubling, would make a join that loses a flight miss its 2 s.
 	flightInterval = 200 * time.Millisecond
+	// flightCopies of each datagram are sent, so that one handshake in a hundred has
+	// to wait for that at 5% loss, and not one in five. DTLS drops the duplicate.
+	flightCopies = 2
 	// inboxSize holds a few flights. On overflow a datagram is dropped, which DTLS repairs.
 	inboxSize = 16
 )
@@ -168,7 +171,7 @@ func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
 }
 
 func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	if p.ctx.Err() == nil {
+	for i := 0; i < flightCopies && p.ctx.Err() == nil; i++ {
 		p.send(slices.Clone(b))
 	}
 	return len(b), nil

@@ -20,9 +20,9 @@ const (
 
 	// maxHoles bounds the record of missing packets; the oldest are forgotten.
 	maxHoles = 128
-	// outageGap is the longest run of losses that is asked for. Behind a longer
-	// one, a keyframe costs less than the resends.
-	outageGap = 40
+	// outageGap is the longest run of losses that is asked for after a silence of
+	// more than Patience. Behind a longer one, a keyframe costs less than the resends.
+	outageGap = 20
 	// leadIn is how many packets before the first are asked for, in case the
 	// stream's opening was lost. It covers a keyframe of the standard profile.
 	leadIn = 7
@@ -50,7 +50,8 @@ const (
 type losses struct {
 	codec    Codec
 	started  bool
-	first    Seq // the first to arrive
+	began    clock.Time
+	first    Seq // the earliest that has come
 	oldest   Seq // the earliest that we have had or asked for
 	newest   Seq
 	tail     hole       // the suspicion about newest+1
@@ -118,8 +119,8 @@ func (l *losses) take(now clock.Time, h Header) (was hole, ok bool) {
 	if h.Seq > l.newest {
 		return l.advance(now, h), true
 	}
-	if h.Seq < l.first && l.newest-h.Seq < maxHoles-leadIn {
-		l.lookBefore(now, h.Seq) // A stream opens with a burst, which jitter shuffles.
+	if h.Seq < l.first && l.newest-h.Seq < maxHoles-leadIn && now.Sub(l.began) < Patience {
+		l.reachBack(now, h.Seq)
 	}
 	i, ok := l.find(h.Seq)
 	if ok {
@@ -150,17 +151,26 @@ func (l *losses) find(seq Seq) (int, bool) {
 	return i, i < len(l.holes) && l.holes[i].seq == seq
 }
 
-func (l *losses) start(now clock.Time, first Seq) {
-	l.started, l.first, l.oldest, l.newest = true, first, first, first-1
-	l.lookBefore(now, first)
+func (l *losses) start(now clock.Time, seq Seq) {
+	l.started, l.began, l.newest = true, now, seq-1
+	l.first, l.oldest = seq, seq
+	l.reachBack(now, seq)
 }
 
-// lookBefore suspects the lead-in to a packet, and all between it and the oldest.
-func (l *losses) lookBefore(now clock.Time, seq Seq) {
-	for l.oldest > max(0, seq-leadIn) {
-		l.oldest--
-		l.holes = slices.Insert(l.holes, 0, hole{seq: l.oldest, noticed: now, due: now.Add(l.reorderWait), guess: true})
+// reachBack makes seq the first packet. A stream opens with a burst, which jitter
+// shuffles, so the first to come may be far from the first that was sent.
+func (l *losses) reachBack(now clock.Time, seq Seq) {
+	for ; l.oldest > max(0, seq-leadIn); l.oldest-- {
+		l.holes = slices.Insert(l.holes, 0, hole{seq: l.oldest - 1, noticed: now, due: now.Add(l.reorderWait), guess: true})
 	}
+	for i := range l.holes {
+		if h := &l.holes[i]; h.guess && h.seq > seq {
+			h.guess, h.due = false, min(h.due, now.Add(l.reorderWait))
+		}
+	}
+	l.expected += int64(l.first - seq)
+	l.first = seq
+	l.trim(now)
 	l.review()
 }
 
@@ -186,7 +196,7 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 
 func (l *losses) openHoles(now clock.Time, before Seq) {
 	due := now.Add(l.reorderWait)
-	if before-l.newest > outageGap {
+	if before-l.newest > outageGap && now.Sub(l.tail.noticed) > Patience {
 		due = never
 	}
 	for seq := max(l.newest+1, before-maxHoles); seq < before; seq++ {

@@ -62,7 +62,10 @@ func TestWhatIsAskedForAndWhen(t *testing.T) {
 		{"and before any that an opening burst brings out of order",
 			requests(20*ms, arrival{0, 21, 0, true}, arrival{0, 12, 0, false}), "18:[5 6 7 8 9 10 11 13 14 15 16 17 18 19 20]"},
 		{"an outage is not asked for",
-			requests(500*ms, arrival{0, 0, 0, true}, arrival{10 * ms, 60, 30, true}), ""},
+			requests(2500*ms, arrival{0, 0, 0, true}, arrival{2000 * ms, 60, 30, true}), ""},
+		{"an opening burst may come in any order",
+			requests(30*ms, arrival{0, 11, 0, true}, arrival{ms, 2, 0, false}, arrival{ms, 9, 0, false}, arrival{2 * ms, 0, 0, false}),
+			"18:[4 5 6 7 8 10] 19:[1 3] 22:[4 5 6 7 8 10] 23:[1 3]"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: asked %q, want %q", c.name, c.got, c.want)
@@ -110,6 +113,22 @@ func TestParityRebuildsASingleLoss(t *testing.T) {
 			if diff := cmp.Diff(want, got); diff != "" {
 				t.Fatal(diff)
 			}
+		}
+	})
+}
+
+func TestNoPacketOfAShuffledOpeningIsDropped(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		burst := make([]Seq, 60)
+		for i := range burst {
+			burst[i] = 1000 + Seq(i)
+		}
+		r, got := NewReceiver(Video, SpeakerFormats), 0
+		for _, seq := range rapid.Permutation(burst).Draw(t, "order") {
+			r.Receive(epoch, clearPacket(Header{Seq: seq, SSRC: 1}, nil), func(Packet) { got++ })
+		}
+		if lost := r.Report(epoch).Lost; got != len(burst) || lost != 0 {
+			t.Fatalf("%d of %d came up, and %d are reported lost", got, len(burst), lost)
 		}
 	})
 }

@@ -96,13 +96,13 @@ type outcome struct {
 	err    error
 }
 
-// shake runs a handshake that loses every other datagram, each way.
+// shake runs a handshake that loses two datagrams of every three, each way.
 func shake(t *testing.T, client, server *Identity, expected Fingerprint) (active, passive chan outcome) {
 	var ends [2]atomic.Pointer[Handshake]
 	to := func(end int) func([]byte) {
 		var sent atomic.Int32
 		return func(b []byte) {
-			if h := ends[end].Load(); sent.Add(1)%2 == 0 && h != nil {
+			if h := ends[end].Load(); sent.Add(1)%3 == 0 && h != nil {
 				h.Feed(b)
 			}
 		}

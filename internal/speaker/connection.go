@@ -18,6 +18,8 @@ const (
 	// probeInterval is the wait when a check is unanswered, or when we are away from
 	// the primary and want to know how it is.
 	probeInterval = 200 * time.Millisecond
+	// firstChecks is the wait between a connection's first few, as a join waits for one.
+	firstChecks = 50 * time.Millisecond
 	// unsteadyGap is a silence that restarts the primary's probation.
 	unsteadyGap = 5 * probeInterval
 	// abandonAfter is the silence after which the relay is sent a new offer. It is
@@ -162,7 +164,9 @@ func (c *connection) check(now clock.Time) {
 	var id rtc.Transaction
 	binary.BigEndian.PutUint64(id[:], uint64(now))
 	c.send(rtc.Check(c.ours, c.relay.Credentials, id))
-	c.checkAt = now.Add(probeInterval)
+	if c.checkAt = now.Add(probeInterval); c.handshake == nil && now.Sub(c.heard) < probeInterval {
+		c.checkAt = now.Add(firstChecks)
+	}
 }
 
 func (c *connection) checked(now, asked clock.Time) {

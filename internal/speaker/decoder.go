@@ -17,7 +17,7 @@ type decoder struct {
 	pending []picture // in order of their first packet's arrival
 	decoded window
 	// stuckSince is when a picture first had to wait, if none has been decoded since.
-	stuckSince clock.Time
+	stuckSince, heard clock.Time
 }
 
 type picture struct {
@@ -36,6 +36,10 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 	if packet.size == 0 {
 		return
 	}
+	if now.Sub(d.heard) > rtc.Patience/2 {
+		d.stuckSince = 0 // whoever stopped in mid-frame, what follows a pause opens afresh
+	}
+	d.heard = now
 	p := d.picture(now, packet.Time)
 	p.packets++
 	if packet.Marker {
