@@ -30,7 +30,7 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 		c.promoted(now)
 	}
 	s.relays = relays
-	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
+	for _, post := range [...]room.Post{relays.Primary} {
 		if post.Vacant() || s.connection(post) != nil {
 			continue
 		}
