@@ -51,3 +51,14 @@ half second that they have lost already, while everyone else's buffer stood unus
 under a real overload it makes every room late, including those that no fault excuses. So we cut the longest overdue
 first, except that a room which is catching up never counts as more than 300 ms overdue.
 
+We did not build the two pure orders to compare. This one was measured with one surviving mixer on one core, clean links,
+seats changing and about 300 viewers, admission off. Both runs were valid and kept every promise.
+
+| rooms, and of those taken over | its core afterwards | longest gap between announcements | stall | furthest from live | deadline |
+|---|---|---|---|---|---|
+| 240, 121 | 85% | 1,374 ms | 0 | 3,917 ms | 400 ms |
+| 264, 66 | 95% | 1,357 ms | 0 | 3,599 ms | 300 ms |
+
+So admission lets mixers fill to 92% after a death, where a relay gets 85%. We also saw the other side, by mistake: on a
+machine with every core busy, 255 rooms needed more than the one core. The displaced rooms fell 2 to 3 s behind and broke
+`live` and `mix_complete`, while about half of all parts were still cut within half a second.

@@ -13,6 +13,9 @@ import (
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
 	fullLoad = 0.85
+	// A mixer can be fuller, since a viewer's buffer hides its lag. One at 95% has taken
+	// over a dead one's rooms with no stall.
+	fullMixerLoad = 0.92
 	// controlCores is the most of a control node's work that is taken to last. The
 	// rest is the opening of rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
@@ -106,9 +109,16 @@ func (c *Cell) carrierGauge(role ledger.Role) gauge {
 	g, rate := reserved(role, c.roster[role]), c.coresPer(role)
 	g.rates[timeOf[role]] = rate
 	for _, m := range c.roster[role] {
-		m.size = fullLoad * m.cores() / rate
+		m.size = fullLoadOf(role) * m.cores() / rate
 	}
 	return g
+}
+
+func fullLoadOf(role ledger.Role) float64 {
+	if role == ledger.Mixer {
+		return fullMixerLoad
+	}
+	return fullLoad
 }
 
 func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
@@ -117,7 +127,7 @@ func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no 
 func reserved(role ledger.Role, nodes []*member) gauge {
 	up, spare, loss := survivors(upOf(nodes))
 	_, planned, _ := survivors(nodes)
-	g := gauge{name: string(role), limit: fullLoad * spare, guestLimit: fullLoad * min(up, planned), reserve: noReserve(role)}
+	g := gauge{name: string(role), limit: fullLoadOf(role) * spare, guestLimit: fullLoadOf(role) * min(up, planned), reserve: noReserve(role)}
 	if loss != "" {
 		g.reserve = "any one " + loss
 	}
