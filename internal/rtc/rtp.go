@@ -14,7 +14,8 @@ import (
 
 var be = binary.BigEndian
 
-// Kind tells sound from pictures.
+// Kind tells sound from pictures. It is the media package's, named here too because
+// whoever uses this wire needs it on every other line.
 type Kind = media.Kind
 
 // The kinds, usable as indexes.
