@@ -80,11 +80,11 @@ func (c *Command) Validate() error {
 
 // Run keeps the cell running until ctx ends, and then leaves nothing running.
 func (c *Command) Run(ctx context.Context) error {
-	unlock, err := lock(c.Dir)
+	claim, err := lock(c.Dir)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer claim.Close()
 	secret, err := mesh.CreateSecret(c.secretFile())
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (c *Command) open(ctx context.Context, cell *cell) (*demo, error) {
 func (c *Command) secretFile() string { return filepath.Join(c.Dir, "secret") }
 
 // lock claims a cell's folder. The kernel lets go when the process ends.
-func lock(dir string) (unlock func() error, err error) {
+func lock(dir string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -147,7 +147,7 @@ func lock(dir string) (unlock func() error, err error) {
 		f.Close()
 		return nil, fmt.Errorf("another `kiteline up` is using %s; stop it, or choose another --dir", dir)
 	}
-	return f.Close, nil
+	return f, nil
 }
 
 // A cell is the processes that one Command looks after.

@@ -81,7 +81,7 @@ type show struct {
 	feed      []byte
 }
 
-func newShow(t testing.TB, films ...[][][]byte) *show {
+func newShow(films ...[][][]byte) *show {
 	s := &show{Engine: must(NewEngine(profile, must(buildCodec()))), films: films, spotlight: -1}
 	s.encoder, s.feed, s.pictures = s.NewEncoder().(*encoder), slices.Clone(s.Init()), make([]media.Picture, len(films))
 	for range films {
@@ -137,7 +137,7 @@ func expectRuns(t *testing.T, frames []string, want ...string) {
 }
 
 func redAndBlue(t *testing.T) *show {
-	return newShow(t, film(t, "color=red:640x360", 30), film(t, "color=blue:360x640", 30))
+	return newShow(film(t, "color=red:640x360", 30), film(t, "color=blue:360x640", 30))
 }
 
 func TestCamerasAreComposedAsAskedAndTheSoundIsExact(t *testing.T) {
@@ -211,7 +211,7 @@ func TestHostileFramesSpoilOnlyTheirOwnTile(t *testing.T) {
 		p := payloads[random.IntN(len(payloads))]
 		p[random.IntN(len(p))] ^= byte(random.Uint32())
 	}
-	s := newShow(t, film(t, "color=red:640x360", 30), hostile, film(t, "color=blue:4096x2304", 1))
+	s := newShow(film(t, "color=red:640x360", 30), hostile, film(t, "color=blue:4096x2304", 1))
 	s.run(12)
 	if frames := s.colours(t); s.pictures[2] != nil || slices.ContainsFunc(frames, func(f string) bool { return f[0] != 'R' }) {
 		t.Errorf("the feed shows %q", frames)
@@ -276,7 +276,7 @@ func FuzzDecode(f *testing.F) {
 
 // BenchmarkSixCameras reports the cores that the video of one room takes.
 func BenchmarkSixCameras(b *testing.B) {
-	s := newShow(b, slices.Repeat([][][][]byte{film(b, "testsrc2=640x360", 150)}, 6)...)
+	s := newShow(slices.Repeat([][][][]byte{film(b, "testsrc2=640x360", 150)}, 6)...)
 	before := CPUTime()
 	for b.Loop() {
 		s.feed = s.feed[:0]
