@@ -54,3 +54,12 @@ then been hedged for being late.
 Now a client opens one stream to a store at a time, while its calls take turns on those that exist. On 9 cores the
 speakers' longest run of late audio was still 480 ms, with handshakes a fifth of the stores' time, so a mixer also keeps
 at most 8 packs waiting for the stores, and not 32.
+
+## On S3
+
+Ceph's gateway seemed to take about 40 ms for each small GET, which looks like Nagle's algorithm meeting delayed
+acknowledgements. With `tcp_nodelay=1` in `scripts/ceph`, and eight packs erased at a time, our test went from 157 s to 82.
+
+One lab run on it, with 30 rooms and a mixer killed and then one paused, kept `saved`, `numbers` and `content`, with
+announcements at most 1,113 ms apart around the faults. It failed `hold` and `seat_order` at one later moment, in
+[the second in which two cells lost their disk](fate-of-packs.md#every-run-of-disksyaml-so-far).

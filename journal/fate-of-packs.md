@@ -44,7 +44,8 @@ In our first run of it, at 100 rooms, with repair at 200 MB/s and the fast pass 
 | corrupt | 175 | 4 s, the first damage found at once |
 | rewind | 2,575 | 4.3 s from the restart |
 
-That was more than needed, and speakers on the same cores felt it. The rates are now 128 and 200 MB/s.
+That was more than needed, and speakers on the same cores felt it. The rates are now 128 and 200 MB/s, at which
+the same three took 2.1, 4 and 6.7 s.
 
 ## Would we notice a missing fsync?
 
@@ -57,3 +58,16 @@ We took out the file's fsync, and then the folder's, and cut the power of all th
 has a room's waiting parts refused, and six rooms, being over 4 s behind by then, skipped to the present instead of mixing
 that time again. Their viewers had sat out the pause, got no backlog to refill their buffers from, and stalled on every
 small delay after. A refused room now fills as much as any other: 7 s.
+
+## Every run of disks.yaml so far
+
+`saved` held in all six, over about 47,000 checks each.
+
+| seed | cores | result |
+|---|---|---|
+| 5 | 6 | Invalid: the lab lagged 36 ms at p99. |
+| 5 | 7 | Invalid: 35 ms, from [the stampede](cost-of-saving.md#the-stampede-after-an-outage) after the loss of power. |
+| 5 | 12 | Failed on `hold`, as above. The last three runs have that fix. |
+| 5 | 10 | Failed on `hold`, `live` and `capacity`, all at 116 to 118 s, when no fault was on. The ledger stood still for over a second. So did that of another cell on the same disk, in the same second, so we blame the disk, but did not prove it. |
+| 51 | 10 | Passed. |
+| 52 | 10 | Passed. |
