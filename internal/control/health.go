@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 	// not a node's. It counts as stallCredit, so a slow ledger only slows verdicts.
 	stall       = 150 * time.Millisecond
 	stallCredit = 25 * time.Millisecond
+	// A node's network has turned bad if its beats take badTrip, and slowerBy times
+	// as long as they once did and as those of another of its role do now. Short of that, a busy
+	// disk or core would do the same.
+	badTrip  = 30 * time.Millisecond
+	slowerBy = 4
 )
 
 // A pulse is the clock by which silence is measured. It runs only while beats
@@ -44,6 +50,8 @@ type vitals struct {
 	heard      time.Duration // The pulse at its last beat.
 	steady     time.Duration // How long it has beaten without a break, since its record changed.
 	complained time.Duration // The pulse at which it last named a new peer as unreachable.
+	bestTrip   time.Duration // The least that its beats have taken.
+	limping    bool          // See limps.
 }
 
 // Hear takes note of a beat that the ledger stored at revision rev.
@@ -66,10 +74,32 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 	} else if m.heard <= c.complained {
 		c.upsets++ // This may be the sign of life that bears a complaint out.
 	}
+	// It is judged by its beat before this one, by which time a slow ledger has shown in the others' too.
+	if limping := c.limps(m); limping != m.limping {
+		m.limping = limping
+		c.upsets++
+	}
 	m.beat, m.beatRev, m.heard = beat, rev, c.pulse.elapsed
+	if beat.Trip > 0 {
+		m.bestTrip = min(cmp.Or(m.bestTrip, beat.Trip), beat.Trip)
+	}
 	if resized {
 		c.calibrate()
 	}
+}
+
+// limps reports whether feeds have fallen behind on a mixer or a relay whose network
+// has turned bad. It still beats and still reaches everyone, but TCP carries too
+// little. It goes on limping when its rooms are gone, until the network is good again.
+func (c *Cell) limps(m *member) bool {
+	trip := m.beat.Trip
+	if trip <= max(badTrip, slowerBy*m.bestTrip) {
+		return false
+	}
+	faster := func(other *member) bool { return !c.suspect(other) && other.beat.Trip*slowerBy < trip }
+	blames := func(mixer *member) bool { return !c.silent(mixer) && slices.Contains(mixer.beat.Behind, m.Name) }
+	return m.limping || m.beat.Busy < m.beat.Cores*2/3 &&
+		slices.ContainsFunc(c.roster[m.Role], faster) && slices.ContainsFunc(c.roster[ledger.Mixer], blames)
 }
 
 // missed returns how many of its own intervals a node has been silent for.
@@ -79,9 +109,11 @@ func (c *Cell) missed(m *member) float64 {
 
 func (c *Cell) silent(m *member) bool { return c.missed(m) > missedBeats }
 
-// suspect reports whether a node is down or halfway there. Nodes that fail
+// suspect reports whether a node is down, halfway there, or limps. Nodes that fail
 // together are found out one by one, and must not be given each other's rooms.
-func (c *Cell) suspect(m *member) bool { return m.State == ledger.Down || c.missed(m) > missedBeats/2 }
+func (c *Cell) suspect(m *member) bool {
+	return m.State == ledger.Down || m.limping || c.missed(m) > missedBeats/2
+}
 
 // verdict returns the state that a node should be in.
 func (c *Cell) verdict(m *member) ledger.State {
@@ -108,8 +140,8 @@ func (c *Cell) holder(post room.Post) *member {
 // there to be reached: one of the room's relays, and two stores. If the relays or
 // the stores are themselves silent, no other mixer would do better.
 func (c *Cell) cutOff(mixer *member, p *room.Placement) bool {
-	if len(mixer.beat.Unreachable) == 0 {
-		return false
+	if mixer.limping || len(mixer.beat.Unreachable) == 0 {
+		return mixer.limping
 	}
 	lacks := func(need int, peers ...*member) bool {
 		var beating, reached int

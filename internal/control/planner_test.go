@@ -237,3 +237,45 @@ func BenchmarkTheTarget(b *testing.B) {
 		}
 	})
 }
+
+func TestANodeThatLimpsLosesItsRoomsUntilItsNetworkHeals(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name   string
+		slow   []string // Whose beats come to take 100 ms.
+		behind string
+		moves  bool
+	}{
+		{"a mixer", []string{"mixer-0"}, "mixer-0", true},
+		{"a relay", []string{"relay-0"}, "relay-0", true},
+		{"one that is slow but keeps up", []string{"mixer-0"}, "", false},
+		{"one that is behind for another reason", nil, "mixer-0", false},
+		{"one that is as slow as the others", []string{"mixer-0", "mixer-1"}, "mixer-0", false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, Config{}, 2, 2)
+			trips := func(trip time.Duration, names ...string) {
+				for _, name := range names {
+					w.node(name).beat.Trip = trip
+				}
+			}
+			carried := func() int {
+				return min(w.tally(byMixer)["mixer-0"], w.tally(func(p room.Placement) string { return p.Relay.Node })["relay-0"])
+			}
+			trips(2*ms, "mixer-0", "mixer-1", "relay-0", "relay-1")
+			w.open(10, pairs)
+			w.pass(time.Second)
+			trips(100*ms, c.slow...)
+			for _, behind := range [][]string{{c.behind}, nil} {
+				w.node("mixer-0").beat.Behind = behind
+				if w.pass(5 * time.Second); (carried() == 0) != c.moves {
+					t.Fatalf("with feeds behind on %v, it carries %d rooms", behind, carried())
+				}
+			}
+			trips(2*ms, c.slow...)
+			if w.pass(10 * time.Second); carried() == 0 {
+				t.Error("it was given no rooms after it healed")
+			}
+		})
+	}
+}

@@ -65,6 +65,8 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 	c, p := s.cell, &t.placement
 	primary, standby := c.holder(p.Relay), c.holder(p.Standby)
 	switch {
+	case primary != nil && primary.limping && standby != nil && !c.suspect(standby):
+		p.Relay = p.Standby
 	case primary != nil && (standby != nil || p.Standby.Vacant() || c.suspect(primary)):
 		return false
 	case primary != nil:

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +28,10 @@ type Beat struct {
 	DiskSize int64 `json:"disk_size,omitempty"`
 	// Unreachable names the relays and stores that the node cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Trip is the least time that any of the node's last few beats took to commit.
+	Trip time.Duration `json:"trip,omitempty"`
+	// Behind names the nodes that most of a mixer's feeds are late on: itself, and relays.
+	Behind []string `json:"behind,omitempty"`
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.
@@ -59,12 +64,15 @@ func KeepBeating(ctx context.Context, kv KV, n Node, report func() Beat) {
 	// A beat that failed is repeated almost at once: after an election, control
 	// counts silence from the moment the ledger moves again.
 	const retry = 20 * time.Millisecond
-	for ctx.Err() == nil {
-		next := time.Now().Add(n.Role.BeatInterval())
-		beat := report()
-		beat.Run = n.Run
+	var trips [4]time.Duration
+	for i := 0; ctx.Err() == nil; i++ {
+		start, beat := time.Now(), report()
+		next := start.Add(n.Role.BeatInterval())
+		beat.Run, beat.Trip = n.Run, slices.Min(trips[:])
 		if _, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), beat)}}); err != nil {
 			next = time.Now().Add(retry)
+		} else {
+			trips[i%len(trips)] = time.Since(start)
 		}
 		sleep(ctx, time.Until(next))
 	}

@@ -35,6 +35,9 @@ const (
 	round = 25 * time.Millisecond
 	// maxLate bounds the late guests in a beat.
 	maxLate = 64
+	// overdue is how long after it is due a part may be committed. It is a few times
+	// the usual, and leaves half of a viewer's buffer for moving the room.
+	overdue = 600 * time.Millisecond
 )
 
 // A mixer belongs to the goroutine that runs its rounds, but for outcomes and beat.
@@ -67,6 +70,7 @@ type post struct {
 
 	// These say when to cut, and spare each round a look into every room.
 	due        clock.Time // 0 while the room waits for something else
+	owed       clock.Time // see Room.Owed
 	catchingUp bool       // it has not been on time since we took it over
 	late       []room.Speaker
 	encoding   atomic.Bool // a real room's last part is still with its codec
@@ -204,6 +208,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	apply(now)
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
+		p.owed = p.room.Owed()
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.room.Since(now))
 	}
 }
@@ -243,7 +248,7 @@ func (m *mixer) hearOutcomes() {
 
 // report leaves our next beat where the node will find it.
 func (m *mixer) report() {
-	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable()}
+	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), Behind: m.behind()}
 	for name, r := range m.relays {
 		if r.silent() {
 			beat.Unreachable = append(beat.Unreachable, name)
@@ -256,4 +261,26 @@ func (m *mixer) report() {
 	}
 	m.metrics.rooms.Set(float64(len(m.posts)))
 	m.beat.Store(beat)
+}
+
+// behind names the nodes on which more of our feeds are overdue than on time.
+func (m *mixer) behind() (names []string) {
+	now, votes := m.node.Clock.Now(), map[string]int{}
+	for _, p := range m.posts {
+		if p.over || p.catchingUp {
+			continue
+		}
+		vote := -1
+		if now.Sub(p.owed) > overdue {
+			vote = 1
+		}
+		votes[m.node.Name] += vote
+		votes[p.placement.Relay.Node] += vote
+	}
+	for name, sum := range votes {
+		if sum > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
 }

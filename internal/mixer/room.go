@@ -138,6 +138,9 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	return r.start(t.next + 1).Add(Deadline), true
 }
 
+// Owed returns when the first part that is not yet committed was due.
+func (r *Room) Owed() clock.Time { return r.start(r.turn.committed + 1).Add(Deadline) }
+
 // A Draft is a part that is composed, and not yet encoded.
 type Draft struct {
 	publish.Part

@@ -36,8 +36,11 @@ const (
 	// history is how far back a watch can resume. Heads are rewritten twice a
 	// second, so it is this that sets the size of the database.
 	history = 5 * time.Second
-	// changeTimeout bounds a change of the roster, and a handover.
+	// changeTimeout bounds a change of the roster.
 	changeTimeout = time.Second
+	// passTimeout is how long to wait for a handover, which Raft gives up after one
+	// election's worth of ticks. On a lossy link it takes a few tries.
+	passTimeout = 2 * electionTicks * tick
 	// clientsTurn is the time that clients take to turn to a new leader.
 	clientsTurn = 200 * time.Millisecond
 )
@@ -204,7 +207,7 @@ func (e *etcd) do(ctx context.Context, c chore, enrolled, living uint64, peerAdd
 
 // passLead asks a voter to take the lead. If it does not, nothing is lost.
 func (e *etcd) passLead(to uint64) {
-	ctx, cancel := context.WithTimeout(context.Background(), changeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), passTimeout)
 	defer cancel()
 	_ = e.MoveLeader(ctx, uint64(e.MemberID()), to)
 }

@@ -135,12 +135,12 @@ func (m *Member) run(ctx context.Context, id uint64, e *etcd) error {
 }
 
 // tend brings the leader's roster one step closer to the lives that the members
-// are really in, and gives up the lead if its disk is holding the others back.
+// are really in, and gives up the lead if it is holding the others back.
 func (m *Member) tend(ctx context.Context, e *etcd) {
 	r := e.roster()
 	s := m.survey(ctx)
 	if i := s.successor(m.cfg.Self); i >= 0 {
-		m.cfg.Log.Warn("the ledger's leader hands over because its disk is slow", "sync", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
+		m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
 		e.passLead(s[i].ID)
 	}
 	for i, peer := range s {

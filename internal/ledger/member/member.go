@@ -97,7 +97,7 @@ func Start(cfg Config) (*Member, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
-	m.running.Go(func() { m.timeDisk(ctx) })
+	m.running.Go(func() { m.keepPace(ctx) })
 	m.running.Go(func() {
 		for ctx.Err() == nil {
 			m.live(ctx)

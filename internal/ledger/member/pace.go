@@ -9,26 +9,28 @@ import (
 )
 
 const (
-	// A disk is timed by a few small syncs, so that one slow sync means nothing.
+	// A member is timed a few times over, so that one slow sample means nothing.
 	paceSamples  = 3
 	paceInterval = 200 * time.Millisecond
-	// slowSync is where a leader's disk starts to show in the feed's delay: a
-	// commit waits for about three of its syncs.
-	slowSync = 25 * time.Millisecond
-	// Disks of one kind under one load differ by less than this.
+	// A commit waits for about this many of the leader's syncs, and for one round
+	// trip to a majority.
+	syncsPerCommit = 3
+	// slowCommit is where a leader starts to show in the feed's delay.
+	slowCommit = 75 * time.Millisecond
+	// Members of one kind, in one place and under one load, differ by less than this.
 	slowerBy = 4
 )
 
-// pace is how long the last few syncs on a member's disk took. It is zero until
-// they have been timed.
+// pace is how long a commit would take if a member led, by its last few samples.
+// It is zero until one has been taken.
 type pace struct{ Fastest, Slowest time.Duration }
 
 // successor returns a voter to which the leader, self, should hand over because
-// its own disk is far slower, or -1. Raft replaces a leader whose disk has
+// its own disk or network is far slower, or -1. Raft replaces a leader that has
 // stopped, but keeps one that only delays every commit.
 func (s survey) successor(self int) int {
 	own, r := s[self].Pace.Fastest, s[self].Roster
-	if own < slowSync || r == nil {
+	if own < slowCommit || r == nil {
 		return -1
 	}
 	for i, peer := range s {
@@ -39,8 +41,8 @@ func (s survey) successor(self int) int {
 	return -1
 }
 
-// timeDisk keeps the member's pace current until ctx is done.
-func (m *Member) timeDisk(ctx context.Context) {
+// keepPace keeps the member's pace current until ctx is done.
+func (m *Member) keepPace(ctx context.Context) {
 	f, err := os.Create(filepath.Join(m.cfg.Dir, "pace"))
 	if err != nil {
 		return // etcd will say what is wrong with the disk.
@@ -50,9 +52,29 @@ func (m *Member) timeDisk(ctx context.Context) {
 	for i := 0; ctx.Err() == nil; i++ {
 		start := time.Now()
 		if _, err := f.WriteAt([]byte{byte(i)}, 0); err == nil && f.Sync() == nil {
-			took[i%paceSamples] = time.Since(start)
+			synced := time.Since(start)
+			took[i%paceSamples] = syncsPerCommit*synced + m.timeMajority(ctx)
 			m.pace.Store(&pace{slices.Min(took[:]), slices.Max(took[:])})
 		}
-		sleep(ctx, paceInterval)
+		sleep(ctx, paceInterval-time.Since(start))
 	}
+}
+
+// timeMajority returns how long it takes to hear from enough members to commit,
+// or to learn that they do not answer.
+func (m *Member) timeMajority(ctx context.Context) time.Duration {
+	start, answers := time.Now(), make(chan bool, len(m.peers))
+	for i, addr := range m.peers {
+		go func() { answers <- i == m.cfg.Self || m.ask(ctx, addr).ID != 0 }()
+	}
+	needed := majority(len(m.peers))
+	for range m.peers {
+		if <-answers {
+			needed--
+		}
+		if needed == 0 {
+			return time.Since(start)
+		}
+	}
+	return askTimeout
 }
