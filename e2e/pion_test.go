@@ -32,7 +32,7 @@ func seatPion(t *testing.T, c *cell, profiles ...dtls.SRTPProtectionProfile) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
-	pool := must(speaker.NewPool(1))
+	pool := must(speaker.NewPool(feed.Standard, 1))
 	defer pool.Close()
 
 	id := must(c.operator.CreateRoom(ctx, api.NewRoom{Profile: feed.Standard, Speakers: 4})).ID

@@ -18,6 +18,8 @@ import (
 const (
 	// stepEvery is how often a loop comes to its socket.
 	stepEvery = 5 * time.Millisecond
+	// doze is added while a loop has no room. It is short of the 50 ms between a trunk's ticks.
+	doze = 40 * time.Millisecond
 	// readBatch datagrams come with one system call. A step makes at most maxReads
 	// of those, so that a flood cannot keep the loop from sending.
 	readBatch = 64
@@ -97,6 +99,9 @@ func (l *loop) run(ctx context.Context) {
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
 		time.Sleep(stepEvery - worked)
+		if len(l.core.stages) == 0 {
+			time.Sleep(doze)
+		}
 
 		elapsed := now().Sub(began)
 		if began = began.Add(elapsed); elapsed > longPause {

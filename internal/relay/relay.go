@@ -30,6 +30,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -88,7 +89,27 @@ func (p *posting) weigh(primary string, weight int) {
 // to send to four others.
 func weightOf(state ledger.Room) int {
 	n := max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)
+	if state.Placement.Profile == feed.Thin {
+		return n * (n + 3) / 3
+	}
 	return n * (n + 3)
+}
+
+const (
+	// A loop with few rooms spends its time on waking up. So beyond the first few, loops
+	// are taken into use one for each loopWeight, which is about a third of a core.
+	firstLoops = 4
+	loopWeight = 3000
+)
+
+// loopFor returns the loop for one more of a primary's rooms.
+func (r *relay) loopFor(primary string) *loop {
+	total := 0
+	for _, l := range r.loops {
+		total += l.booked[primary]
+	}
+	inUse := r.loops[:min(len(r.loops), max(firstLoops, 1+total/loopWeight))]
+	return slices.MinFunc(inUse, func(a, b *loop) int { return a.booked[primary] - b.booked[primary] })
 }
 
 // Run serves as a relay until ctx ends, or until it has been drained.
@@ -209,7 +230,7 @@ func (r *relay) update(id room.ID) *loop {
 	case p == nil && !ours:
 		return nil
 	case p == nil:
-		p = &posting{loop: slices.MinFunc(r.loops, func(a, b *loop) int { return a.booked[primary] - b.booked[primary] })}
+		p = &posting{loop: r.loopFor(primary)}
 		r.rooms[id] = p
 	}
 	p.weigh(primary, weightOf(state))

@@ -115,8 +115,8 @@ func (l *loop) call(f func()) {
 	}
 }
 
-func (l *loop) run() {
-	ticker := time.NewTicker(tick)
+func (l *loop) run(period time.Duration) {
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for {
 		select {

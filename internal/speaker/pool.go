@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -22,22 +25,33 @@ type Pool struct {
 	mu sync.Mutex // guards each loop's load
 }
 
-// NewPool starts loops goroutines, or one. Each can carry about 800 speakers of
-// the standard profile.
-func NewPool(loops int) (*Pool, error) {
+// A pace says how loops carry the speakers of one profile.
+type pace struct {
+	// speakers keeps a loop at about half a core, where it is seldom late.
+	speakers int
+	// A loop wakes this often. With the few packets of the thin profile, waking every
+	// tick would cost more than they do. A packet waits half of it at each passage.
+	period time.Duration
+}
+
+var paces = map[feed.Profile]pace{feed.Standard: {200, tick}, feed.Thin: {400, 4 * tick}}
+
+// NewPool starts the loops for about so many speakers of a profile.
+func NewPool(profile feed.Profile, speakers int) (*Pool, error) {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return nil, err
 	}
 	p := &Pool{stop: make(chan struct{})}
-	for range max(1, loops) {
+	pace := paces[profile]
+	for range min(1+speakers/pace.speakers, runtime.GOMAXPROCS(0)) {
 		l, err := newLoop(identity, p.stop)
 		if err != nil {
 			p.Close()
 			return nil, err
 		}
 		p.loops = append(p.loops, l)
-		p.ended.Go(l.run)
+		p.ended.Go(func() { l.run(pace.period) })
 	}
 	return p, nil
 }

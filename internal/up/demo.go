@@ -21,8 +21,6 @@ const (
 	// demoSpeakers leaves five seats for whoever wants to join in.
 	demoSpeakers = 4
 	demoTalking  = 0.25
-	// demoRoomsPerLoop keeps a loop of speakers well under one core.
-	demoRoomsPerLoop = 100
 	// endTimeout is how long Ctrl-C waits for the demo rooms' last segments.
 	endTimeout = 4 * time.Second
 )
@@ -51,7 +49,7 @@ func newDemo(cluster Cluster, dir string) *demo {
 // open returns when each of count new rooms has a feed to watch.
 func (d *demo) open(ctx context.Context, count int) (err error) {
 	d.endListed(ctx)
-	if d.pool, err = speaker.NewPool(1 + count/demoRoomsPerLoop); err != nil {
+	if d.pool, err = speaker.NewPool(feed.Standard, count*demoSpeakers); err != nil {
 		return err
 	}
 	for range count {

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/check"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -63,12 +63,8 @@ func (p Progress) Add(q Progress) Progress {
 	return Progress{p.Rooms + q.Rooms, p.Refused + q.Refused, p.Speakers + q.Speakers, p.Viewers + q.Viewers, p.Changes + q.Changes}
 }
 
-const (
-	// tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
-	tail = 2 * time.Second
-	// speakersPerLoop keeps a loop at well under half a core, where its wakings are not late.
-	speakersPerLoop = 200
-)
+// tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
+const tail = 2 * time.Second
 
 // NewWorker prepares a job. tell must pass News on to every other worker of the shard.
 func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
@@ -85,7 +81,7 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 		speakers += v.speakers
 	}
 	var err error
-	if w.pool, err = speaker.NewPool(min(1+speakers/speakersPerLoop, runtime.GOMAXPROCS(0))); err != nil {
+	if w.pool, err = speaker.NewPool(feed.Profile(job.Scenario.Profile), speakers); err != nil {
 		return nil, fmt.Errorf("starting the speakers' loops: %w", err)
 	}
 	return w, nil
