@@ -5,7 +5,7 @@ LINT_VERSION := v2.15.0
 OPENH264 := libopenh264-7
 HLS := web/static/vendor/hls.min.js
 
-.PHONY: help run build test lint unit e2e tools clean
+.PHONY: help run build test lint unit e2e bench tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-6s %s\n", $$1, $$2}' Makefile
@@ -30,6 +30,9 @@ unit: tools ## Test the packages, under the race detector
 
 e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -timeout 20m ./e2e/...
+
+bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
+	@scripts/bench
 
 tools:
 	@scripts/need ffmpeg chromium varnish $(OPENH264)
