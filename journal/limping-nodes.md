@@ -1,0 +1,46 @@
+# What should happen to a node whose network is bad, but not dead?
+
+## The problem
+
+None of the frozen scenarios uses `degrade`, so we wrote some. Each gave one node's traffic with the others a bad link for
+8 to 11 s, under 4 to 15 rooms. A degraded store or edge harmed nobody: readers hedge, and viewers change edge. The other
+three roles failed, and for one reason. The node still beat, so nobody replaced it, while TCP carried too little for its
+work.
+
+| node | link | longest hold |
+|---|---|---|
+| control leader | 10% loss, 100 ms | 8.5 s, as long as the fault |
+| mixer | 5% loss, 40 ms, 20 ms of jitter | 3.1 s, and a jump of 4 s |
+| relay | the same | 5.3 s, and 7 s of frames missing from the feed |
+
+Worse links did *better*. With 300 ms of delay, or a cap of 300 kbit/s, the beats themselves were late, the node counted
+as dead, and all was well within 1.5 s.
+
+## The leader
+
+A leader already handed over when its disk was far slower than a follower's. Each member now times what a commit would
+cost if it led: three syncs, and a round trip to a majority. The same rule then covers both. The hold fell to 0.7 s.
+
+On the milder link the handover took three tries, a second apart. Raft drops a transfer after one election timeout, 200 ms
+here, which one lost packet uses up. We now try again after 400 ms. The next run had no hold.
+
+## Mixers and relays
+
+We weighed three signs, and built only the last.
+
+1. **Its feeds are late.** So are those of a mixer that is catching up after a takeover, or short of CPU. Moving its rooms
+   would load the next mixer, and the one after.
+2. **Its beats are slow.** So are those of a node at a distant site, which works well, and those of all nodes when the
+   ledger is slow.
+3. **Both**, with the slowness measured against the node's own best and against another node of its role, and with CPU to
+   spare. Such a node *limps*. A limping mixer's rooms are moved, and a limping relay's go to their standbys. It goes on
+   limping after its rooms have gone, until its beats are quick again; otherwise it would look healthy at once, be given
+   rooms, and fail them outside any excuse.
+
+After that, on the 5% link, the mixer's fault caused no hold (announcements paused for 1.4 s), and the relay's 1.2 s.
+The relay's figure is from a run that was invalid, because the machine was busy.
+
+## What remains
+
+A link that loses packets and adds under 15 ms each way does not slow the quickest of four beats, so it goes unnoticed. At
+20% loss and 5 ms, six rooms did not mind. Hundreds might.
