@@ -98,6 +98,7 @@ type Seats struct {
 	Version   uint64         `json:"version"`
 	Seat      [MaxSeats]Seat `json:"seats"`
 	Invited   []Speaker      `json:"invited,omitempty"`   // the guests who may join, oldest first
+	Silenced  []Speaker      `json:"silenced,omitempty"`  // guests who left under the host's mute, and would join under it
 	Asking    []Asker        `json:"asking,omitempty"`    // oldest first
 	Spotlight Speaker        `json:"spotlight,omitempty"` // who fills the feed, or Nobody for the grid
 	Guests    uint32         `json:"guests,omitempty"`    // how many were ever named
@@ -248,6 +249,9 @@ func (s *Seats) join(who Speaker, name string) (seat int, err error) {
 		}
 	}
 	s.Seat[seat] = Seat{Speaker: who, Name: name, Since: s.Version}
+	if i := slices.Index(s.Silenced, who); i >= 0 {
+		s.Seat[seat].MutedBy, s.Silenced = Host, without(s.Silenced, i)
+	}
 	return seat, nil
 }
 
@@ -275,6 +279,10 @@ func (s *Seats) alter(e Event) error {
 	seat := &s.Seat[e.Seat]
 	switch {
 	case e.Op == Leave:
+		if seat.MutedBy == Host && seat.Speaker != Host {
+			// Only those who could still join are kept, which bounds the list.
+			s.Silenced = slices.DeleteFunc(slices.Concat(s.Silenced, []Speaker{seat.Speaker}), func(g Speaker) bool { return !s.Admits(g) })
+		}
 		*seat = Seat{}
 	case e.Op == Mute && seat.MutedBy != Host:
 		seat.MutedBy = e.By

@@ -4,7 +4,7 @@
  * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end"} Op
  * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string}} SeatEvent
  * @typedef {{speaker?: number, name?: string}} Person
- * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
+ * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post}} Relays
  * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}}} Signal

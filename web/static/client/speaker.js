@@ -55,6 +55,8 @@ export class Speaker extends EventTarget {
   /** @type {import("./control.js").Seats["seats"]} */
   #seats = [];
   #spotlight = 0;
+  /** The guests who left under the host's mute. @type {Set<number>} */
+  #silenced = new Set();
   #activity = new Activity();
   /** @type {Set<number>} */
   #late = new Set();
@@ -136,6 +138,7 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Signal} signal */
   #hear({ seats, event, relays, notice }) {
     if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
+    if (seats) this.#silenced = new Set(seats.silenced);
     // A stream opens with the relays, and then repeats the notices that still stand.
     if (relays && relays.version === this.#relays.version) this.#late.clear();
     if (event) this.#apply(event);
@@ -157,7 +160,8 @@ export class Speaker extends EventTarget {
     const gone = op === "leave" || op === "kick";
     if (op === "ask") this.asking = [...this.asking, { speaker, name }];
     if (op === "accept" || gone) this.asking = this.asking.filter((asker) => asker.speaker !== speaker);
-    if (op === "join") this.#seats[seat] = { speaker, name };
+    if (op === "join") this.#seats[seat] = { speaker, name, muted_by: this.#silenced.delete(speaker) ? HOST : 0 };
+    if (op === "leave" && speaker !== HOST && this.#seats[seat]?.muted_by === HOST) this.#silenced.add(speaker);
     if (gone && seat >= 0) this.#seats[seat] = {};
     if (gone && speaker === this.#spotlight) this.#spotlight = 0;
     if (op === "spotlight") this.#spotlight = speaker;
