@@ -358,6 +358,17 @@ func TestRandomLossIsNotTakenForCongestion(t *testing.T) {
 	}
 }
 
+// A guest's lost sound leaves holes that every listener asks us to fill.
+func TestAGuestsHolesCostTheOthersNoResends(t *testing.T) {
+	c, guests := start(t, lossy, lossy, clean)
+	guests[2].up = wire{delay: 50 * ms, jitter: 20 * ms, loss: 0.02, kbps: 400}
+	since := c.now
+	c.run(20 * time.Second)
+	if got := guests[0].share(guests[1], true, since, c.now.Add(-time.Second), 400*ms); got < 0.98 {
+		t.Errorf("%.0f%% of the pictures between two good links came in time", 100*got)
+	}
+}
+
 func TestAStallIsNotTakenForCongestion(t *testing.T) {
 	c, guests := start(t, lossy, clean, clean)
 	for range 8 {

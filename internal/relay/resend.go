@@ -57,6 +57,11 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-max(sameRequest, c.path.least/2)), q) {
 		return
 	}
+	// A hole in a speaker's sound is the fault of that speaker's link. To charge for
+	// it would let one bad uplink use up the resends of everyone who listens.
+	if kind == rtc.Audio && !d.sounds[slot].holds(seq) {
+		return
+	}
 	r.turn++
 	r.answered[int(r.turn)%len(r.answered)] = q
 	d.width.lost++

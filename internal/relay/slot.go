@@ -92,6 +92,13 @@ func (s *soundSlot) again(wire uint16, p *trunk.Packet) (rtc.Header, bool) {
 	return s.header(p), true
 }
 
+// holds reports whether a packet could be sent again.
+func (s *soundSlot) holds(wire uint16) bool {
+	var p trunk.Packet
+	_, ok := s.again(wire, &p)
+	return ok
+}
+
 // A pictureSlot reads its source's chain, from a keyframe on, and numbers what it
 // sends without gaps.
 type pictureSlot struct {
