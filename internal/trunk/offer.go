@@ -56,6 +56,9 @@ func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (stri
 	if err != nil {
 		return "", err
 	}
+	// After a relay's restart, every idle connection to it is dead and does not know
+	// it. This lets the transport go on to the next, rather than fail one offer on each.
+	req.Header["Idempotency-Key"] = nil
 	resp, err := client.Do(req)
 	if err != nil {
 		return "", fmt.Errorf("pass an offer for room %s to its relay: %w", o.Room, err)
