@@ -3,6 +3,8 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 OPENH264 := libopenh264-7
+# How many cells the end-to-end tests run at once: one for every eight cores, up to four.
+CELLS := $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 16 ? 1 : n > 32 ? 4 : n / 8)))
 HLS := web/static/vendor/hls.min.js
 
 .PHONY: help run build test lint unit e2e bench tools clean
@@ -29,7 +31,7 @@ unit: tools ## Test the packages, under the race detector
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools ## Test real cells, with real clients and faults
-	go test -count=1 -p 1 -timeout 20m ./e2e/...
+	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m ./e2e/...
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench

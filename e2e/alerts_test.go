@@ -10,6 +10,7 @@ import (
 
 // An alert on a metric that was renamed would never fire, and never complain.
 func TestEveryMetricInTheAlertRulesIsExported(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	var exported []byte
 	for i := range c.Nodes {

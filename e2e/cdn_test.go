@@ -40,6 +40,7 @@ func (c *cell) varnish() (url string) {
 }
 
 func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	cdn := c.varnish()
 	p := play(t, fmt.Sprintf("%s/live/%s/index.m3u8", cdn, c.demo), cdn+"/static/style.css")

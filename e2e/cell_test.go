@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ type cell struct {
 // its nodes, as `kiteline up --flag` takes it.
 func startCell(t *testing.T, flags ...string) *cell {
 	t.Helper()
-	c := &cell{t: t, dir: t.TempDir(), port: freePorts(), flags: flags}
+	c := &cell{t: t, dir: t.TempDir(), port: freePorts(t), flags: flags}
 	t.Cleanup(func() {
 		c.stop()
 		if t.Failed() {
@@ -56,14 +57,23 @@ func startCell(t *testing.T, flags ...string) *cell {
 	return c
 }
 
+// portsTaken holds the blocks of ports that this process's cells have.
+var portsTaken sync.Map
+
 // freePorts picks a cell's first port, below the range of outgoing connections.
-func freePorts() int {
+func freePorts(t *testing.T) int {
 	for {
-		port := 17_000 + 1200*rand.N(12) + 10*rand.N(6)
+		block := rand.N(12)
+		port := 17_000 + 1200*block + 10*rand.N(4)
+		if _, taken := portsTaken.LoadOrStore(block, true); taken {
+			continue
+		}
 		if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
 			l.Close()
+			t.Cleanup(func() { portsTaken.Delete(block) })
 			return port
 		}
+		portsTaken.Delete(block)
 	}
 }
 

@@ -58,6 +58,7 @@ func (c *cell) expectSpeakers(id room.ID, count int) {
 }
 
 func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	first, second := must(c.operator.Invite(t.Context(), c.demo)), must(c.operator.Invite(t.Context(), c.demo))
 	browsers := []*browser{c.join(first.Token), c.join(second.Token)}

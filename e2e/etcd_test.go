@@ -37,6 +37,7 @@ func startEtcd(t *testing.T) (dir string, flags []string) {
 }
 
 func TestACellRunsOnAnEtcdOfTheOperatorsOwn(t *testing.T) {
+	t.Parallel()
 	dir, flags := startEtcd(t)
 	c := startCell(t, flags...)
 	if _, err := os.Stat(filepath.Join(c.dir, "control-0", "ledger")); err == nil {

@@ -50,6 +50,7 @@ func (c *cell) end(id room.ID) (segments int) {
 }
 
 func TestFFmpegDecodesEveryFrameAndTheExactSamples(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	c.letRun(c.demo, 3)
 	must(c.operator.Change(t.Context(), c.demo, room.Kick, 2))

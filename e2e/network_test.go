@@ -19,6 +19,7 @@ import (
 )
 
 func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	b := c.joinWith(c.behind(scenario.Link{Loss: 1}, 1, true), must(c.operator.Invite(t.Context(), c.demo)).Token)
 	b.until(`(await inbound("video")).filter((s) => s.framesDecoded > 45).length === 4`)
@@ -35,6 +36,7 @@ func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
 // Two stock browsers talk through links that lose 5% each way, and their own
 // figures are logged. For those in journal/repair.md, set KITELINE_TALK=60s.
 func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
+	t.Parallel()
 	talk := must(time.ParseDuration(cmp.Or(os.Getenv("KITELINE_TALK"), "5s")))
 	settings := scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
 	c := startCell(t)

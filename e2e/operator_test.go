@@ -25,6 +25,7 @@ func (c *cell) verb(line string) (string, error) {
 }
 
 func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	heard := map[room.ID][]room.Op{}
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -80,6 +81,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 }
 
 func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	rotate := func(step string) {
 		if err := mesh.RotateSecret(filepath.Join(c.dir, "secret"), step); err != nil {

@@ -22,6 +22,7 @@ import (
 // room with two synthetic speakers. Each must get the others' sound, and their
 // pictures in a chain that can be decoded.
 func TestPionTakesASeat(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	t.Run("as it comes", func(t *testing.T) { seatPion(t, c) })
 	t.Run("with only the old SRTP", func(t *testing.T) { seatPion(t, c, dtls.SRTP_AES128_CM_HMAC_SHA1_80) })

@@ -72,6 +72,7 @@ func (p player) watchFor(d time.Duration) showing {
 }
 
 func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	if s := c.watch(c.demo).watchFor(10 * time.Second); s.MostBehindMS >= 4000 {
 		t.Errorf("it was %.0f ms behind", s.MostBehindMS)
@@ -79,6 +80,7 @@ func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
 }
 
 func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	p := c.watch(c.demo)
 	p.watchFor(2 * time.Second)
@@ -92,6 +94,7 @@ func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
 }
 
 func TestTheWatchPage(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	b := openBrowser(t, fmt.Sprintf("%s/watch/%s", c.Edges[0], c.demo))
 	b.until(`badge.textContent === "LIVE" && behind.textContent.endsWith("s behind") && feed.getVideoPlaybackQuality().totalVideoFrames > 30`)

@@ -63,6 +63,7 @@ func (c *cell) neighbours(of room.ID) (ids []room.ID) {
 }
 
 func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	others := c.neighbours(c.demo)
 	c.letRun(c.demo, 9) // long enough to have index pages
@@ -85,6 +86,7 @@ func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 }
 
 func TestARetentionDeletesOnlyWhatHasEnded(t *testing.T) {
+	t.Parallel()
 	c := startCell(t, "store=--retention=10s")
 	live := c.neighbours(c.demo)[0]
 	c.checkRecording(c.demo, c.end(c.demo))

@@ -142,6 +142,7 @@ func (c *cell) firstSegmentAfter(id room.ID, at time.Time) int {
 }
 
 func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	host := ann.open(t, c.API[0]+"/studio#token="+c.AdminToken)
 	host.enter(ann.name)
@@ -212,6 +213,7 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 }
 
 func TestTheStudioExplainsWhatIsWrong(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	kicked := must(c.operator.Invite(t.Context(), c.demo))
 	must(c.operator.Change(t.Context(), c.demo, room.Kick, kicked.Speaker))

@@ -19,6 +19,7 @@ import (
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	first, nodes := c.demo, append(c.Nodes[:0:0], c.Nodes...)
 	segment := download(t, c.file(first, "1.m4s"))
@@ -40,6 +41,7 @@ func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T
 }
 
 func TestANodeThatDiesIsRestarted(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	old := c.pid("edge-0")
 	c.kill("edge-0")
@@ -50,6 +52,7 @@ func TestANodeThatDiesIsRestarted(t *testing.T) {
 }
 
 func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	for _, profile := range []feed.Profile{feed.Standard, feed.Thin} {
 		id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: profile})).ID
@@ -60,6 +63,7 @@ func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
 }
 
 func TestBadInputHarmsNothing(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	before := append(c.Nodes[:0:0], c.Nodes...)
 
@@ -115,6 +119,7 @@ func sendGarbage(addr string) {
 }
 
 func TestABadCommandLineGetsAClearError(t *testing.T) {
+	t.Parallel()
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	port, dir := strconv.Itoa(taken.Addr().(*net.TCPAddr).Port), t.TempDir()

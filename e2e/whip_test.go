@@ -5,6 +5,7 @@ import "testing"
 // The encoder is a bare RTCPeerConnection that follows RFC 9725, with its default
 // codecs and none of our client.
 func TestAWHIPEncoderTakesASeatAndGivesItBack(t *testing.T) {
+	t.Parallel()
 	c := startCell(t)
 	guest := must(c.operator.Invite(t.Context(), c.demo))
 	b := openBrowser(t, c.API[0]+"/openapi.json")
