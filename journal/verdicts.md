@@ -21,7 +21,7 @@ mixer, and a plan that loses the race costs only some failed compares.
 In `scenarios/extra/capped.yaml` the rooms had their new mixers 6 ms after the verdict. The
 longest gap between two announcements, which is 0.53 s at best, was 1.12 s after a kill,
 and in `zombies.yaml` 1.08 s after a pause and after a one-way cut. No player stalled. With
-the leader cut off it was 0.89 s, and no mixer or relay was suspected.
+the leader cut off it was 0.89 s.
 
 ## What we got wrong
 
