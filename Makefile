@@ -27,7 +27,7 @@ lint: $(LINT) $(HLS) ## Check format and style
 	cd web && npx tsc -p jsconfig.json
 
 unit: tools ## Test the packages, under the race detector
-	go test -race $$(go list ./cmd/... ./internal/... | grep -v /sim$$)
+	go test -race $$(go list ./audit ./cmd/... ./internal/... | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools ## Test real cells, with real clients and faults

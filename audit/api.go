@@ -1,0 +1,264 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	crand "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+
+type request struct{ method, path, token, key, body string }
+
+// A response has status 0 if none came whole.
+type response struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// decode reads the body as a T, and leaves it zero if the body is something else.
+func decode[T any](r response) (v T) {
+	_ = json.Unmarshal(r.body, &v)
+	return v
+}
+
+type refusal struct{ Code, Reason string }
+
+// definite reports whether the response settles what happened. A refusal with no code breaks a claim, and settles nothing.
+func (c *cell) definite(r response) bool {
+	code := decode[refusal](r).Code
+	if r.status >= 400 && code == "" {
+		c.claim("every refusal has a code", "a code", fmt.Sprintf("%d %q", r.status, r.body))
+		return false
+	}
+	return r.status != 0 && code != "unavailable" && code != "rate_limited"
+}
+
+func (q request) open(ctx context.Context, base string, headers ...string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, q.method, base+q.path, strings.NewReader(q.body))
+	if err != nil {
+		return nil, err
+	}
+	headers = append(headers, "Content-Type", "application/json", "Idempotency-Key", q.key)
+	if q.token != "" {
+		headers = append(headers, "Authorization", "Bearer "+q.token)
+	}
+	for i := 0; i < len(headers); i += 2 {
+		if headers[i+1] != "" {
+			req.Header.Set(headers[i], headers[i+1])
+		}
+	}
+	return client.Do(req)
+}
+
+// send waits longer than a fault lasts, so that what a paused node says on waking is heard too.
+func (q request) send(ctx context.Context, base string) response {
+	ctx, cancel := context.WithTimeout(ctx, faultLength+2*time.Second)
+	defer cancel()
+	resp, err := q.open(ctx, base)
+	if err != nil {
+		return response{}
+	}
+	defer func() { _ = resp.Body.Close() }()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return response{}
+	}
+	return response{resp.StatusCode, resp.Header, body}
+}
+
+func get(ctx context.Context, url string) response { return request{method: "GET"}.send(ctx, url) }
+
+func (c *cell) api(i int) string { return c.url("control", i) + "/v1" }
+
+// ask sends a request under one key to another control node every 400 ms, as docs/control.md says, until one gives a
+// definite answer. It begins with two nodes at once if doubled. Every definite answer, however late, goes to heard.
+func (c *cell) ask(q request, doubled bool, heard func(response)) response {
+	q.key = crand.Text()
+	first := make(chan response, 1)
+	for i, deadline := rand.IntN(3), now()+2*patience; now() < deadline; i++ {
+		go func() {
+			if r := q.send(context.Background(), c.api(i)); c.definite(r) {
+				heard(r)
+				select {
+				case first <- r:
+				default:
+				}
+			}
+		}()
+		if doubled {
+			doubled = false
+			continue
+		}
+		select {
+		case r := <-first:
+			return r
+		case <-time.After(400 * time.Millisecond):
+		}
+	}
+	return response{}
+}
+
+func (c *cell) insist(q request) response { return c.ask(q, false, func(response) {}) }
+
+const host = 1
+
+// A room is the clients' side of one.
+type room struct {
+	*cell
+	log      *roomRecord
+	audience string
+	tokens   sync.Map                // by speaker
+	relays   atomic.Pointer[[2]post] // the primary and the standby, as last signaled
+}
+
+type post struct {
+	Node       string
+	Run, Epoch int
+}
+
+type seats struct {
+	Version int
+	Seats   []struct {
+		Speaker int
+		MutedBy int `json:"muted_by"`
+	}
+}
+
+func (c *cell) openRoom(profile string) (*room, error) {
+	var resp response
+	if !eventually(func() bool {
+		resp = c.insist(request{method: "POST", path: "/rooms", token: c.admin, body: fmt.Sprintf(`{"profile":%q}`, profile)})
+		return resp.status == http.StatusCreated
+	}) {
+		return nil, fmt.Errorf("opening a room: %d %s", resp.status, resp.body)
+	}
+	made := decode[map[string]any](resp)
+	r := &room{cell: c, log: &roomRecord{ID: fmt.Sprint(made["id"])}, audience: fmt.Sprint(made["audience_token"])}
+	r.tokens.Store(host, made["host_token"])
+	return r, nil
+}
+
+func (r *room) request(by int, method, path, body string) request {
+	token, _ := r.tokens.Load(by)
+	return request{method: method, path: "/rooms/" + r.log.ID + path, token: fmt.Sprint(token), body: body}
+}
+
+// change asks for one change or read, records it, and returns the first answer.
+func (r *room) change(by int, op string, speaker int) answer {
+	q := r.request(by, "POST", "/changes", fmt.Sprintf(`{"op":%q,"speaker":%d}`, op, speaker))
+	switch op {
+	case "invite":
+		q = r.request(by, "POST", "/invitations", "")
+	case "read":
+		q = r.request(by, "GET", "", "")
+	case "end":
+		q = r.request(by, "DELETE", "", "")
+	}
+	recording.Lock()
+	at := len(r.log.Changes)
+	r.log.Changes = append(r.log.Changes, change{Op: op, By: by, Speaker: speaker, Call: now()})
+	recording.Unlock()
+	first := r.ask(q, rand.IntN(4) == 0, func(resp response) {
+		recording.Lock()
+		defer recording.Unlock()
+		c := &r.log.Changes[at]
+		if c.Answers == nil {
+			c.Return = now()
+		} else if op == "read" {
+			return // A read has no key, so its tries may differ.
+		}
+		c.Answers = append(c.Answers, answerOf(op, resp))
+	})
+	a := answerOf(op, first)
+	if op == "invite" && a.Refusal == "" {
+		r.tokens.Store(a.Event.Speaker, decode[struct{ Token string }](first).Token)
+	}
+	return a
+}
+
+func answerOf(op string, resp response) (a answer) {
+	switch {
+	case resp.status/100 != 2:
+		a.Refusal = fmt.Sprint(resp.status, " ", decode[refusal](resp).Code)
+	case op == "read":
+		state := decode[struct{ State seats }](resp).State
+		a.Event.Version = state.Version
+		for _, seat := range state.Seats {
+			a.Seated |= 1 << seat.Speaker &^ 1
+		}
+	default:
+		a.Event = decode[event](resp)
+	}
+	return a
+}
+
+// race has the host and the latest guests ask for changes, valid or not, in bursts of three at the same instant.
+func (r *room) race(ctx context.Context, rng *rand.Rand) {
+	const guests = 12 // more than there are seats, so that the room is sometimes full
+	var latest []int
+	for burst := 0; sleep(ctx, time.Duration(rng.IntN(1500))*time.Millisecond); burst++ {
+		for len(latest) < guests || burst%10 == 0 && len(latest) == guests && latest[guests-1] < 60 {
+			latest = append(latest, r.change(host, "invite", 0).Event.Speaker)
+		}
+		if len(latest) > guests {
+			r.change(host, "kick", latest[0])
+			latest = latest[1:]
+		}
+		var group sync.WaitGroup
+		guest := latest[rng.IntN(guests)]
+		for range 3 {
+			ops := []string{"join", "join", "join", "join", "leave", "mute", "unmute", "read"}
+			by, op := guest, ops[rng.IntN(len(ops))]
+			if op == "read" || strings.HasSuffix(op, "mute") && rng.IntN(2) == 0 {
+				by = host
+			} else if rng.IntN(60) == 0 {
+				by, op = host, "kick"
+			}
+			group.Go(func() { r.change(by, op, guest) })
+		}
+		group.Wait()
+	}
+}
+
+// follow notes what signaling tells, and resumes at another node after an error or 2.5 s of silence.
+func (r *room) follow(ctx context.Context, told *[]event) {
+	const silence = 2500 * time.Millisecond
+	last := "0"
+	for i := rand.IntN(3); sleep(ctx, 50*time.Millisecond); i++ {
+		stream, hangUp := context.WithCancel(ctx)
+		watchdog := time.AfterFunc(silence, hangUp)
+		if resp, err := r.request(host, "GET", "/signals", "").open(stream, r.api(i), "Last-Event-ID", last); err == nil {
+			for lines := bufio.NewScanner(resp.Body); lines.Scan(); watchdog.Reset(silence) {
+				signal := decode[struct {
+					Event  *event
+					Seats  *seats
+					Relays *struct{ Primary, Standby post }
+				}](response{body: bytes.TrimPrefix(lines.Bytes(), []byte("data:"))})
+				switch {
+				case signal.Event != nil:
+					note(told, *signal.Event)
+					last = fmt.Sprint(signal.Event.Version)
+				case signal.Seats != nil:
+					note(told, event{Op: "seats", Version: signal.Seats.Version})
+					last = fmt.Sprint(signal.Seats.Version)
+				case signal.Relays != nil:
+					r.relays.Store(&[2]post{signal.Relays.Primary, signal.Relays.Standby})
+				}
+			}
+			_ = resp.Body.Close()
+		}
+		hangUp()
+	}
+}

@@ -1,0 +1,248 @@
+package main
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// A seating is the documents' rules for a room. Each set has a bit for each speaker.
+type seating struct {
+	version, guests int
+	invited, seated uint64
+	silenced        uint64 // muted by the host, which outlasts leaving
+	ended           bool
+}
+
+// step reports whether the change could have got its answer in this state, and returns the state after it.
+func (s seating) step(c change) (bool, seating) {
+	a, who := c.Answers[0], uint64(1)<<c.Speaker
+	next, valid := s, s.seated&who != 0
+	switch c.Op {
+	case "read":
+		return a.Refusal == "" && a.Event.Version == s.version && a.Seated == s.seated, s
+	case "invite":
+		next.guests++
+		c.Speaker, valid = host+next.guests, true
+		next.invited |= 1 << c.Speaker
+	case "join":
+		valid = !valid && s.invited&who != 0 && bits.OnesCount64(s.seated) < 9
+		next.seated |= who
+	case "leave":
+		next.seated &^= who
+	case "kick":
+		valid = s.invited&who != 0
+		next.invited &^= who
+		next.seated &^= who
+	case "mute":
+		if c.By == host {
+			next.silenced |= who
+		}
+	case "unmute":
+		valid = valid && (c.By == host || s.silenced&who == 0)
+		next.silenced &^= who
+	case "end":
+		c.Speaker, valid, next.ended = a.Event.Speaker, true, true
+	}
+	if valid = valid && !s.ended; a.Refusal != "" {
+		return !valid, s
+	}
+	next.version++
+	return valid && a.Event == event{next.version, c.Speaker, c.By, a.Event.Seat, c.Op}, next
+}
+
+func checkLinearizable(_ *record, room *roomRecord, v *verdict) {
+	var history []porcupine.Operation
+	for _, c := range room.Changes {
+		v.require(len(c.Answers) > 0, "no node ever answered %+v", c)
+		if len(c.Answers) > 0 {
+			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
+		}
+	}
+	result := porcupine.CheckOperationsTimeout(porcupine.Model{
+		Init: func() any { return seating{invited: 1 << host} },
+		Step: func(state, input, _ any) (bool, any) { return state.(seating).step(input.(change)) },
+	}, history, patience)
+	v.require(result == porcupine.Ok, "the search for one order of its %d changes and reads says %s", len(history), result)
+}
+
+func checkOneAnswer(_ *record, room *roomRecord, v *verdict) {
+	for _, c := range room.Changes {
+		for i := 1; i < len(c.Answers); i++ {
+			v.require(c.Answers[i] == c.Answers[0], "one key got two answers: %+v", c)
+		}
+	}
+}
+
+// done reports whether the change took place.
+func (c change) done() bool {
+	return c.Op != "read" && len(c.Answers) > 0 && c.Answers[0].Refusal == ""
+}
+
+// checkTold wants each follower told just the acknowledged changes, all of them, in their order.
+func checkTold(_ *record, room *roomRecord, v *verdict) {
+	acknowledged := map[int]event{}
+	for _, c := range room.Changes {
+		if c.done() {
+			acknowledged[c.Answers[0].Event.Version] = c.Answers[0].Event
+		}
+	}
+	for _, told := range room.Told {
+		at := 0
+		for _, e := range told {
+			if e.Op == "seats" {
+				v.require(at == 0 || e.Version > at+64, "a follower at version %d was given the state of %d", at, e.Version)
+			} else {
+				v.require(e.Version == at+1 && e == acknowledged[e.Version],
+					"after version %d came %+v, which was acknowledged as %+v", at, e, acknowledged[e.Version])
+			}
+			at = e.Version
+		}
+		v.require(at == len(acknowledged), "a follower stopped at version %d of %d", at, len(acknowledged))
+	}
+}
+
+func checkChangeDelay(rec *record, v *verdict) {
+	var calm []time.Duration
+	for _, room := range rec.Rooms {
+		for _, c := range room.Changes {
+			if !c.done() || rec.inOutage(c.Call, c.Return) {
+				continue
+			}
+			took := c.Return - c.Call
+			v.require(took <= 5*time.Second, "room %s: a %s at %s took %v", room.ID, c.Op, clock(c.Call), took)
+			v.measure("slowest", took)
+			if _, excused := rec.excuse(c.Call-faultLength, c.Return, "control"); !excused {
+				calm = append(calm, took)
+			}
+		}
+	}
+	v.require(p99(calm) <= time.Second, "changes took %v at p99", p99(calm))
+}
+
+// A stretch is a time for which a speaker was on or off the air beyond doubt: from the acknowledgement of one change
+// to the asking of the next.
+type stretch struct {
+	*voice
+	onAir    bool
+	from, to moment
+}
+
+// stretches relies on a stage's changes being asked one at a time.
+func stretches(room *roomRecord) (all []stretch) {
+	for _, v := range room.Voices {
+		own := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.Speaker != v.Speaker })
+		for i, c := range own {
+			s := stretch{v, c.Op == "join" || c.Op == "unmute", c.Return, v.To}
+			if i+1 < len(own) {
+				s.to = own[i+1].Call
+			} else if !s.onAir {
+				s.to = 1 << 62
+			}
+			all = append(all, s)
+		}
+	}
+	return all
+}
+
+// eachFrame visits each frame of the recording, with its capture time and that of its part's first.
+func eachFrame(room *roomRecord, visit func(opened, at moment, tones uint32)) {
+	for _, s := range room.Segments {
+		for i, tones := range s.Tones {
+			visit(s.Captured+moment(i/secondPart)*partMost, s.Captured+moment(i)*frameLength, tones)
+		}
+	}
+}
+
+// checkAbsent is excused by nothing.
+func checkAbsent(_ *record, room *roomRecord, v *verdict) {
+	for _, s := range stretches(room) {
+		eachFrame(room, func(opened, at moment, tones uint32) {
+			if !s.onAir && opened >= s.from && at+frameLength <= s.to {
+				v.require(tones>>s.Tone&1 == 0, "speaker %d, off the air from %s, is heard at %s", s.Speaker, clock(s.from), clock(at))
+			}
+		})
+	}
+}
+
+// checkPresent wants 95% of each speaker's time on air in the feed, without which absence would prove nothing.
+func checkPresent(rec *record, room *roomRecord, v *verdict) {
+	due, heard := map[*voice]int{}, map[*voice]int{}
+	for _, s := range stretches(room) {
+		eachFrame(room, func(_, at moment, tones uint32) {
+			_, excused := rec.excuse(at-3*time.Second, at+500*time.Millisecond, "relay", "mixer")
+			if !s.onAir || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
+				return
+			}
+			if due[s.voice]++; tones>>s.Tone&1 != 0 || s.Tone == hostTone && tones>>hostTone != 0 {
+				heard[s.voice]++
+			}
+		})
+	}
+	for voice, n := range due {
+		if n >= 60 { // as long as 200 packets, from which the floor applies
+			v.require(100*heard[voice] >= 95*n, "speaker %d is in %d of %d frames", voice.Speaker, heard[voice], n)
+		}
+	}
+}
+
+// checkUnforwarded wants the relays to drop a silenced speaker within 1 s, unless they or the ledger have a fault.
+func checkUnforwarded(rec *record, room *roomRecord, v *verdict) {
+	for _, s := range stretches(room) {
+		_, excused := rec.excuse(s.from-faultPace, s.from+time.Second, "relay", "control")
+		if s.onAir || excused || rec.inOutage(s.from, s.from+time.Second) {
+			continue
+		}
+		for _, listener := range room.Voices {
+			i := slices.IndexFunc(listener.Heard, func(p packet) bool {
+				return p.Tone == s.Tone && p.Sent > s.from+time.Second && p.Got < s.to
+			})
+			v.require(i < 0, "speaker %d, off the air from %s, reached speaker %d", s.Speaker, clock(s.from), listener.Speaker)
+		}
+	}
+}
+
+// checkSpeakers wants the host's sound at each guest within 400 ms, through every outage that spares the relays.
+// A packet that never came is infinitely late.
+func checkSpeakers(rec *record, room *roomRecord, v *verdict) {
+	due, late := 0, 0
+	for _, guest := range room.Voices[min(1, len(room.Voices)):] {
+		delays := map[moment]time.Duration{}
+		for _, p := range guest.Heard {
+			if p.Tone == hostTone {
+				delays[p.Sent/packetLength] = p.Got - p.Sent
+			}
+		}
+		from, to := max(rec.From, guest.From+5*time.Second), min(rec.To, guest.To)
+		if i := slices.IndexFunc(room.Changes, func(c change) bool { return c.Op == "kick" && c.Speaker == guest.Speaker }); i >= 0 {
+			to = min(to, room.Changes[i].Call)
+		}
+		if rec.inOutage(guest.From, guest.From+5*time.Second) && guest.From > rec.From {
+			from += outageGrace // Nobody can connect in an outage.
+		}
+		for at := from; at < to-1500*time.Millisecond; at += packetLength {
+			if rec.relayExcuses(at) {
+				continue
+			}
+			delay, came := delays[at/packetLength]
+			if due++; !came || delay > 400*time.Millisecond {
+				late++
+			}
+			v.measure("slowest packet", delay)
+		}
+	}
+	v.checked += due
+	if 100*late > due {
+		v.require(false, "%d of %d packets were lost or over 400 ms late", late, due)
+	}
+}
+
+// relayExcuses reports whether sound captured at a moment may be lost to a relay's fault.
+func (r *record) relayExcuses(at moment) bool {
+	_, failover := r.excuse(at-3*time.Second, at+500*time.Millisecond, "relay")
+	return failover || slices.ContainsFunc(r.Faults, func(f fault) bool {
+		return f.Outage && at >= f.From && at <= f.To+outageGrace && slices.ContainsFunc(f.Blows, func(b blow) bool { return b.Role == "relay" })
+	})
+}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const second = time.Second
+
+// faultless is the record of half a minute in which a host and a guest join, and the guest is muted after 10 s.
+func faultless() *record {
+	room := &roomRecord{ID: "a", Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
+	for i, e := range []event{{1, 1, 1, 0, "join"}, {2, 2, 1, -1, "invite"}, {3, 2, 2, 1, "join"}, {4, 2, 1, 1, "mute"}} {
+		at := []moment{0, 10, 20, 10000}[i] * time.Millisecond
+		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
+		room.Told[0], room.Told[1] = append(room.Told[0], e), append(room.Told[1], e)
+	}
+	for n := range uint64(30) {
+		s := segment{Number: int(n), Captured: moment(n) * second, Keyframe: true, Joined: true,
+			Video: [2]uint64{n * 90000, (n + 1) * 90000}, Audio: [2]uint64{n * sampleRate, (n + 1) * sampleRate}}
+		for i := range s.Tones {
+			if s.Tones[i] = 1 << clockTone(s.Captured+moment(i)*frameLength); n < 10 {
+				s.Tones[i] |= 1
+			}
+		}
+		room.Segments = append(room.Segments, s)
+	}
+	for i := range 60 {
+		at := moment(i) * second / 2
+		room.ReadBack = append(room.ReadBack, part{i, uint32(i), at, at + second, second / 2})
+	}
+	room.Watched = [2][]part{slices.Clone(room.ReadBack), slices.Clone(room.ReadBack)}
+	room.Newcomers = []newcomer{{20 * second, 17 * second}}
+	for at := moment(0); at < 30*second; at += packetLength {
+		room.Voices[1].Heard = append(room.Voices[1].Heard, packet{hostTone, at, at + packetLength})
+	}
+	return &record{To: 30 * second, Rooms: []*roomRecord{room}, RoomCap: 2, Claims: []claim{{"it is so", "true", "true"}},
+		Openings: []opening{{Status: 201}, {Status: 503, Explained: true}}}
+}
+
+// stall keeps one viewer's parts from the twentieth on back until a moment.
+func stall(room *roomRecord, until moment) {
+	for i := 20; i < 60; i++ {
+		room.Watched[0][i].Got = max(room.Watched[0][i].Got, until)
+	}
+}
+
+func failover(do, role string) []fault {
+	return []fault{{From: 10 * second, To: 13 * second, Blows: []blow{{Do: do, Role: role}}}}
+}
+
+func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
+	type rec = *record
+	type room = *roomRecord
+	plants := map[string]map[string]func(rec, room){
+		"saved": {
+			"changed": func(_ rec, r room) { r.Watched[1][7].Sum++ },
+			"lost":    func(_ rec, r room) { r.ReadBack = r.ReadBack[:58] },
+			"redated": func(_ rec, r room) { r.Watched[0][8].Captured += second },
+			"apart":   func(_ rec, r room) { r.Segments[3].Joined = false },
+		},
+		"numbers": {
+			"gap":         func(_ rec, r room) { r.Segments = slices.Delete(r.Segments, 4, 5) },
+			"short sound": func(_ rec, r room) { r.Segments[4].Audio[1]-- },
+			"backward":    func(_ rec, r room) { r.Segments[4].Captured -= second },
+		},
+		"content": {
+			"undecodable": func(_ rec, r room) { r.Undecoded = "no" },
+			"old sound":   func(_ rec, r room) { r.Segments[5].Tones = r.Segments[4].Tones },
+		},
+		"linearizable": {
+			"stale read": func(_ rec, r room) {
+				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{{Event: event{Version: 3}, Seated: 0b110}}})
+			},
+			"wrong refusal": func(_ rec, r room) { r.Changes[3].Answers[0] = answer{Refusal: "409 not_seated"} },
+			"out of turn":   func(_ rec, r room) { r.Changes[0].Call, r.Changes[0].Return = 20*second, 21*second },
+			"unanswered":    func(_ rec, r room) { r.Changes[3].Answers = nil },
+		},
+		"one_answer": {"twice": func(_ rec, r room) { r.Changes[3].Answers[1].Event.Version++ }},
+		"told": {
+			"swapped":   func(_ rec, r room) { slices.Reverse(r.Told[1][1:3]) },
+			"cut short": func(_ rec, r room) { r.Told[0] = r.Told[0][:3] },
+			"invented":  func(_ rec, r room) { r.Told[0][3].Op = "kick" },
+		},
+		"change_delay": {"slow": func(_ rec, r room) { r.Changes[3].Return += 2 * second }},
+		"absent": {"one frame, in an outage": func(c rec, r room) {
+			c.Faults = []fault{{To: 30 * second, Outage: true}}
+			r.Segments[10].Tones[secondPart] |= 1
+		}},
+		"present":     {"a second missing": func(_ rec, r room) { r.Segments[5].Tones = [frames]uint32{} }},
+		"unforwarded": {"leak": func(_ rec, r room) { r.Voices[0].Heard = []packet{{0, 12 * second, 12 * second}} }},
+		"speakers": {"silent while control is out": func(c rec, r room) {
+			c.Faults = failover("kill", "control")
+			c.Faults[0].Outage = true
+			r.Voices[1].Heard = slices.Delete(r.Voices[1].Heard, 550, 600)
+		}},
+		"live": {
+			"stale edge": func(_ rec, r room) { r.Newcomers[0].StartsAt -= 2 * second },
+			"old part":   func(_ rec, r room) { r.Watched[0][30].Captured -= 2 * second },
+		},
+		"hold": {
+			"no fault":  func(_ rec, r room) { stall(r, 13*second) },
+			"a drain":   func(c rec, r room) { c.Faults = failover("drain", "mixer"); stall(r, 13*second) },
+			"a store":   func(c rec, r room) { c.Faults = failover("kill", "store"); stall(r, 13*second) },
+			"too long":  func(c rec, r room) { c.Faults = failover("kill", "mixer"); stall(r, 16*second) },
+			"skip":      func(_ rec, r room) { r.Watched[0] = slices.Delete(r.Watched[0], 9, 10) },
+			"never end": func(_ rec, r room) { r.Watched[0] = r.Watched[0][:40] },
+		},
+		"capacity": {
+			"overshoot": func(c rec, _ room) { c.Openings[1].Status = 201 },
+			"unclear":   func(c rec, _ room) { c.Openings[1].Explained = false },
+		},
+		"claims": {"untrue": func(c rec, _ room) { c.Claims[0].Got = "false" }},
+	}
+	for _, check := range checks {
+		var v verdict
+		if check.run(faultless(), &v); len(v.broken) > 0 || v.checked == 0 || len(plants[check.name]) == 0 {
+			t.Errorf("%s must pass a faultless record, and have a violation planted: %+v", check.name, v)
+		}
+		for name, plant := range plants[check.name] {
+			rec, v := faultless(), verdict{}
+			plant(rec, rec.Rooms[0])
+			if check.run(rec, &v); len(v.broken) == 0 {
+				t.Errorf("%s misses %q", check.name, name)
+			}
+		}
+	}
+}
+
+// The quietest guest who matters is one who sounds for a single packet, in the middle of a frame.
+func TestOnePacketIsHeardAndNoOtherTone(t *testing.T) {
+	for tone := range guestTones {
+		samples := make([]int16, sampleRate/frames)
+		for i, b := range hum(tone, second) {
+			size := (int16(^b&0xf)<<3+0x84)<<(^b>>4&7) - 0x84
+			samples[190+i] = size * (int16(b>>7)*2 - 1)
+		}
+		if got := tonesIn(samples); got != 1<<tone {
+			t.Errorf("tone %d is heard as %032b", tone, got)
+		}
+	}
+}

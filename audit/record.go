@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A moment is the time since the audit began. All clients share one clock.
+type moment = time.Duration
+
+var began = time.Now()
+
+func now() moment { return time.Since(began) }
+
+// sleep waits for d, and reports whether ctx is still alive.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// A record is all that the clients sent and got. The checks read nothing else.
+type record struct {
+	From, To moment // when the load was whole; safety is judged outside it too
+	Faults   []fault
+	Rooms    []*roomRecord
+	Claims   []claim
+	RoomCap  int
+	Openings []opening
+	Lag      []time.Duration // how late the audit's own timers fired
+}
+
+type roomRecord struct {
+	ID        string
+	Changes   []change
+	Told      [2][]event // for each follower of signaling
+	Watched   [2][]part  // for each viewer
+	Newcomers []newcomer
+	ReadBack  []part
+	Segments  []segment
+	Undecoded string // what ffmpeg had to say about the recording
+	Voices    []*voice
+}
+
+// A fault is what was done to some nodes at once, until they were ready again.
+type fault struct {
+	From, To moment
+	Blows    []blow
+	Outage   bool // more than a cell is built to ride out
+}
+
+type blow struct{ Do, Role, Node string }
+
+// A change is one request under one idempotency key, or a read of the seats.
+type change struct {
+	Op           string
+	By, Speaker  int
+	Call, Return moment
+	Answers      []answer // every definite answer, the first first
+}
+
+type answer struct {
+	Event   event
+	Refusal string
+	Seated  uint64 // of a read: a bit for each speaker
+}
+
+type event struct {
+	Version, Speaker, By, Seat int
+	Op                         string
+}
+
+// A part is one download. Index counts parts from the start of the feed.
+type part struct {
+	Index         int
+	Sum           uint32
+	Captured, Got moment
+	Length        time.Duration
+}
+
+// A newcomer is the first playlist that a new viewer was given.
+type newcomer struct{ Got, StartsAt moment }
+
+type segment struct {
+	Number       int
+	Captured     moment
+	Video, Audio [2]uint64 // the first timestamp, and the one after the last
+	Keyframe     bool
+	Joined       bool           // its bytes are those of its parts
+	Tones        [frames]uint32 // for each frame, a bit for each tone in the sound
+}
+
+// A voice is a speaker with sound. The host is the first of a room's.
+type voice struct {
+	Speaker, Tone int
+	From, To      moment
+	Heard         []packet
+}
+
+type packet struct {
+	Tone      int
+	Sent, Got moment
+}
+
+// A claim is a statement of the documents that one exchange settles.
+type claim struct{ Says, Want, Got string }
+
+// An opening is one of many requests for a room, sent to a cell that is nearly full.
+type opening struct {
+	Status    int
+	Took      time.Duration
+	Explained bool // it came with a reason and Retry-After
+}
+
+var recording sync.Mutex
+
+// note adds to one of the record's lists, from any goroutine.
+func note[T any](list *[]T, item T) {
+	recording.Lock()
+	defer recording.Unlock()
+	*list = append(*list, item)
+}
+
+// outageGrace is how long after an outage only safety is judged.
+const outageGrace = 10 * time.Second
+
+// inOutage reports whether the span touches an outage or its grace, or lies outside the judged time.
+func (r *record) inOutage(from, to moment) bool {
+	return from < r.From || to > r.To || slices.ContainsFunc(r.Faults, func(f fault) bool {
+		return f.Outage && to >= f.From && from <= f.To+outageGrace
+	})
+}
+
+// excuse finds a fault on one of the roles that began in the span. Drains, and rot in a running store, excuse nothing.
+func (r *record) excuse(from, to moment, roles ...string) (fault, bool) {
+	for _, f := range r.Faults {
+		for _, b := range f.Blows {
+			if f.From >= from && f.From <= to && b.Do != "drain" && slices.Contains(roles, b.Role) {
+				return f, true
+			}
+		}
+	}
+	return fault{}, false
+}
+
+// p99 returns the 99th percentile, or zero of nothing.
+func p99(ds []time.Duration) time.Duration {
+	if len(ds) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(ds))[len(ds)*99/100]
+}

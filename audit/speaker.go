@@ -1,0 +1,203 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/logging"
+	"github.com/pion/rtp"
+	"github.com/pion/webrtc/v4"
+)
+
+// direct puts a host and two guests on stage, and then mutes, unmutes, kicks and replaces the guests.
+// None of them obeys: a muted guest hums on, and a kicked one for 5 s more.
+func (r *room) direct(ctx context.Context, rng *rand.Rand) {
+	type guest struct {
+		speaker int
+		muted   bool
+		hangUp  func()
+	}
+	var speakers sync.WaitGroup
+	defer speakers.Wait()
+	seat := func(speaker, tone int) guest {
+		r.change(speaker, "join", speaker)
+		v := &voice{Speaker: speaker, Tone: tone, From: now()}
+		note(&r.log.Voices, v)
+		ctx, hangUp := context.WithCancel(ctx)
+		speakers.Go(func() { r.speak(ctx, v) })
+		return guest{speaker: speaker, hangUp: hangUp}
+	}
+	tones := 0
+	invite := func() guest {
+		tones++
+		return seat(r.change(host, "invite", 0).Event.Speaker, tones-1)
+	}
+	seat(host, hostTone)
+	guests := []guest{invite(), invite()}
+	for sleep(ctx, time.Duration(1000+rng.IntN(2500))*time.Millisecond) {
+		switch g := &guests[rng.IntN(2)]; {
+		case g.muted:
+			r.change(host, "unmute", g.speaker)
+			g.muted = false
+		case rng.IntN(4) == 0 && tones < guestTones:
+			r.change(host, "kick", g.speaker)
+			time.AfterFunc(5*time.Second, g.hangUp)
+			*g = invite()
+		default:
+			r.change(host, "mute", g.speaker)
+			g.muted = true
+		}
+	}
+}
+
+// A line is a stock pion connection to one relay, on a socket that notes when the relay was last heard.
+type line struct {
+	net.PacketConn
+	peer           *webrtc.PeerConnection
+	microphone     *webrtc.TrackLocalStaticRTP
+	sequence       uint16
+	up             atomic.Bool
+	heard, carried atomic.Int64 // the moments of the last datagram, and of the last SRTP or SRTCP
+}
+
+func (l *line) ReadFrom(b []byte) (int, net.Addr, error) {
+	n, from, err := l.PacketConn.ReadFrom(b)
+	if n > 0 {
+		l.heard.Store(int64(now()))
+		if b[0]>>6 == 2 {
+			l.carried.Store(int64(now()))
+		}
+	}
+	return n, from, err
+}
+
+func since(at *atomic.Int64) time.Duration { return now() - moment(at.Load()) }
+
+func (l *line) answers() bool {
+	return l != nil && l.up.Load() && since(&l.heard) < 500*time.Millisecond
+}
+
+// speak hums on one of the room's two relays, and moves between them as docs/speakers.md says.
+func (r *room) speak(ctx context.Context, v *voice) {
+	var lines sync.Map // by post; nil while there is no connection
+	var holders sync.WaitGroup
+	defer holders.Wait()
+	var current *line
+	var moved moment
+	for at := now(); sleep(ctx, at+packetLength-now()); at += packetLength {
+		v.To = at
+		posts := r.relays.Load()
+		if posts == nil {
+			continue
+		}
+		var offered [2]*line
+		for i, p := range posts {
+			l, held := lines.LoadOrStore(p, (*line)(nil))
+			if offered[i] = l.(*line); !held && p.Node != "" {
+				holders.Go(func() { r.hold(ctx, v, p, &lines) })
+			}
+		}
+		lost := current == nil || !slices.Contains(offered[:], current) ||
+			min(since(&current.carried), now()-moved) > 300*time.Millisecond
+		for i, l := range offered {
+			if l != current && l.answers() && (lost || i == 0 && now()-moved > 2*time.Second) {
+				current, moved = l, now()
+				break
+			}
+		}
+		if current != nil {
+			current.sequence++
+			header := rtp.Header{Version: 2, SequenceNumber: current.sequence, Timestamp: uint32(at / (time.Second / sampleRate))}
+			_ = current.microphone.WriteRTP(&rtp.Packet{Header: header, Payload: hum(v.Tone, at)}) // A dead line is silent.
+		}
+	}
+}
+
+// hold keeps a line to a post while signaling names it, and offers again after 12 s of silence.
+func (r *room) hold(ctx context.Context, v *voice, p post, lines *sync.Map) {
+	defer lines.Delete(p)
+	named := func() bool { return slices.Contains(r.relays.Load()[:], p) }
+	for ; ctx.Err() == nil && named(); sleep(ctx, time.Duration(200+rand.IntN(600))*time.Millisecond) {
+		l, err := newLine(v)
+		if err != nil {
+			log.Print("making a connection: ", err)
+			continue
+		}
+		if r.offer(ctx, v.Speaker, p, l.peer) == nil {
+			l.heard.Store(int64(now()))
+			lines.Store(p, l)
+			for ctx.Err() == nil && named() && since(&l.heard) < 12*time.Second {
+				sleep(ctx, 100*time.Millisecond)
+			}
+			sleep(ctx, 500*time.Millisecond) // A planned move loses nothing if the old line is heard out.
+		}
+		_, _ = l.peer.Close(), l.Close()
+	}
+}
+
+func newLine(v *voice) (*line, error) {
+	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	l := &line{PacketConn: socket}
+	quiet := &logging.DefaultLoggerFactory{}
+	settings := webrtc.SettingEngine{LoggerFactory: quiet}
+	settings.SetICEUDPMux(webrtc.NewICEUDPMux(quiet.NewLogger("mux"), l))
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
+	settings.SetICETimeouts(patience, patience, 150*time.Millisecond)
+	if l.peer, err = webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{}); err != nil {
+		return nil, err
+	}
+	l.peer.OnConnectionStateChange(func(s webrtc.PeerConnectionState) { l.up.Store(s == webrtc.PeerConnectionStateConnected) })
+	l.peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
+		for p, _, err := track.ReadRTP(); err == nil; p, _, err = track.ReadRTP() {
+			if len(p.Payload) == packetSize {
+				tone, sent := stampOf(p.Payload)
+				note(&v.Heard, packet{tone, sent, now()})
+			}
+		}
+	})
+	if l.microphone, err = webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypePCMU}, "a", "a"); err != nil {
+		return nil, err
+	}
+	_, err = l.peer.AddTransceiverFromTrack(l.microphone, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
+	for range 2 {
+		for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
+			_, failed := l.peer.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
+			err = errors.Join(err, failed)
+		}
+	}
+	return l, err
+}
+
+func (r *room) offer(ctx context.Context, speaker int, p post, peer *webrtc.PeerConnection) error {
+	offer, err := peer.CreateOffer(nil)
+	if err != nil {
+		return err
+	}
+	if err := peer.SetLocalDescription(offer); err != nil {
+		return err
+	}
+	body, err := json.Marshal(map[string]string{"relay": p.Node, "sdp": offer.SDP})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	resp := r.request(speaker, "POST", "/offers", string(body)).send(ctx, r.api(rand.IntN(3)))
+	if resp.status != 200 {
+		return fmt.Errorf("offering to %s: %d %s", p.Node, resp.status, resp.body)
+	}
+	return peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: decode[struct{ SDP string }](resp).SDP})
+}

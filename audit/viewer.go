@@ -1,0 +1,203 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+)
+
+const (
+	holdBack = 2200 * time.Millisecond // PART-HOLD-BACK, by docs/promises.md
+	overdue  = 750 * time.Millisecond  // then a viewer turns to another edge
+	partMost = secondPart * frameLength
+)
+
+func (r *room) feed(edge int, file string) string {
+	return r.url("edge", edge) + "/live/" + r.log.ID + "/" + file
+}
+
+func getWithin(ctx context.Context, d time.Duration, url string) response {
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	return get(ctx, url)
+}
+
+func partName(index int) string { return fmt.Sprintf("%d.%d.m4s", index/2, index%2) }
+
+// playlistOf parses a playlist. One with no whole segment yet is not one to the parser.
+func playlistOf(resp response) (list playlist.Media, ok bool) {
+	return list, resp.status == 200 && list.Unmarshal(resp.body) == nil
+}
+
+// captures returns when each segment of a playlist was captured, and last when the next will have been.
+func captures(list playlist.Media) (at []moment) {
+	var next moment
+	for _, s := range list.Segments {
+		if s.DateTime != nil {
+			next = s.DateTime.Sub(began)
+		}
+		at = append(at, next)
+		next += s.Duration
+	}
+	return append(at, next)
+}
+
+// announced lists the parts of a live playlist.
+func announced(resp response) (parts []part) {
+	list, ok := playlistOf(resp)
+	if !ok {
+		return nil
+	}
+	at := captures(list)
+	// The parser drops the time of the unfinished segment, which differs from its sum after an outage.
+	const tag = "#EXT-X-PROGRAM-DATE-TIME:"
+	line, _, _ := bytes.Cut(resp.body[bytes.LastIndex(resp.body, []byte(tag))+len(tag):], []byte("\n"))
+	if last, err := time.Parse(time.RFC3339Nano, string(line)); err == nil {
+		at[len(at)-1] = max(at[len(at)-1], last.Sub(began))
+	}
+	for i, s := range append(list.Segments, &playlist.MediaSegment{Parts: list.Parts}) {
+		for j, p := range s.Parts {
+			parts = append(parts, part{Index: 2*(list.MediaSequence+i) + j, Captured: at[i], Length: p.Duration})
+			at[i] += p.Duration
+		}
+	}
+	return parts
+}
+
+// watch downloads each part as it is announced, with blocking reloads. It turns to another edge on an error, when
+// an answer is overdue, and now and then for no reason.
+func (r *room) watch(ctx context.Context, watched *[]part) {
+	next, query := 0, ""
+	for edge := rand.IntN(3); ctx.Err() == nil; {
+		parts := announced(getWithin(ctx, partMost+overdue, r.feed(edge, "index.m3u8"+query)))
+		failed := true
+		for _, p := range parts {
+			if p.Index < next {
+				continue
+			}
+			resp := getWithin(ctx, overdue, r.feed(edge, partName(p.Index)))
+			if failed = resp.status != 200; failed {
+				break
+			}
+			p.Sum, p.Got = crc32.ChecksumIEEE(resp.body), now()
+			note(watched, p)
+			next = p.Index + 1
+			query = fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", next/2, next%2)
+		}
+		if failed || rand.IntN(20) == 0 {
+			edge += 1 + rand.IntN(2)
+			sleep(ctx, 20*time.Millisecond)
+		}
+	}
+}
+
+// dropIn asks any edge for the playlist twice a second, as a new viewer would.
+func (r *room) dropIn(ctx context.Context) {
+	for sleep(ctx, 500*time.Millisecond) {
+		if parts := announced(getWithin(ctx, overdue, r.feed(rand.IntN(3), "index.m3u8"))); len(parts) > 0 {
+			last := parts[len(parts)-1]
+			note(&r.log.Newcomers, newcomer{now(), last.Captured + last.Length - holdBack})
+		}
+	}
+}
+
+// fetch insists on a file of the feed from one edge, which may only just have started.
+func (r *room) fetch(edge int, file string) (resp response, err error) {
+	if !eventually(func() bool { resp = get(context.Background(), r.feed(edge, file)); return resp.status == 200 }) {
+		err = fmt.Errorf("reading back %s: %d %s", r.feed(edge, file), resp.status, resp.body)
+	}
+	return resp, err
+}
+
+// readBack reads the whole recording, each segment from one edge and its parts from the other two, and decodes it.
+func (r *room) readBack() error {
+	var files [2]response
+	for i, file := range []string{"replay.m3u8", "init.mp4"} {
+		var err error
+		if files[i], err = r.fetch(i, file); err != nil {
+			return err
+		}
+	}
+	list, ok := playlistOf(files[0])
+	if !ok {
+		return fmt.Errorf("room %s has no valid replay: %s", r.log.ID, files[0].body)
+	}
+	movie, at := files[1].body, captures(list)
+	for i, s := range list.Segments {
+		n := list.MediaSequence + i
+		var bodies [3][]byte
+		for j, file := range []string{partName(2 * n), partName(2*n + 1), s.URI} {
+			resp, err := r.fetch(n+j, file)
+			if err != nil {
+				return err
+			}
+			bodies[j] = resp.body
+		}
+		for j, body := range bodies[:2] {
+			r.log.ReadBack = append(r.log.ReadBack, part{Index: 2*n + j, Sum: crc32.ChecksumIEEE(body)})
+		}
+		seg := timestamps(bodies[2])
+		seg.Number, seg.Captured, seg.Joined = n, at[i], bytes.Equal(bodies[2], slices.Concat(bodies[0], bodies[1]))
+		r.log.Segments = append(r.log.Segments, seg)
+		movie = append(movie, bodies[2]...)
+	}
+	download, err := r.fetch(2, "recording.mp4")
+	r.claim("recording.mp4 holds the same media as the segments", true, bytes.HasSuffix(download.body, movie[len(files[1].body):]))
+	r.listen(movie)
+	return err
+}
+
+// The feed's tracks, as its init.mp4 numbers them.
+const videoTrack, audioTrack = 1, 2
+
+// timestamps reads a segment's span on each track. A hole inside it shows as an end that the next does not meet.
+func timestamps(body []byte) (s segment) {
+	var fragments fmp4.Parts
+	if fragments.Unmarshal(body) != nil {
+		return s
+	}
+	spans := map[int]*[2]uint64{videoTrack: &s.Video, audioTrack: &s.Audio}
+	for i, fragment := range fragments {
+		for _, track := range fragment.Tracks {
+			span := spans[track.ID]
+			if i == 0 {
+				*span = [2]uint64{track.BaseTime, track.BaseTime}
+				s.Keyframe = s.Keyframe || track.ID == videoTrack && !track.Samples[0].IsNonSyncSample
+			}
+			for _, sample := range track.Samples {
+				if track.BaseTime <= span[1] {
+					span[1] += uint64(sample.Duration)
+					track.BaseTime = span[1]
+				}
+			}
+		}
+	}
+	return s
+}
+
+// listen has ffmpeg decode the recording, and notes the tones in each frame's sound.
+func (r *room) listen(movie []byte) {
+	cmd := exec.Command("ffmpeg", "-v", "error", "-threads", "1", "-i", "-", "-map", "0:v", "-f", "null", "-", "-map", "0:a", "-f", "s16le", "-")
+	var complaints bytes.Buffer
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(movie), &complaints
+	raw, err := cmd.Output()
+	sound := make([]int16, sampleRate*len(r.log.Segments))
+	if err != nil || complaints.Len() > 0 || len(raw) != 2*len(sound) {
+		r.log.Undecoded = fmt.Sprintf("%d of %d samples, %v, %.300s", len(raw)/2, len(sound), err, &complaints)
+	}
+	if _, err := binary.Decode(raw, binary.LittleEndian, sound); err != nil || r.log.Voices == nil {
+		return
+	}
+	for f := range frames * len(r.log.Segments) {
+		r.log.Segments[f/frames].Tones[f%frames] = tonesIn(sound[f*sampleRate/frames : (f+1)*sampleRate/frames])
+	}
+}
