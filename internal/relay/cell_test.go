@@ -132,6 +132,7 @@ type tap struct {
 type tapped struct {
 	stamp
 	capture clock.Time
+	unsure  bool
 }
 
 func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
@@ -139,7 +140,7 @@ func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
-			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead)})
+			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead), p.Unsure})
 		}
 	}
 	r.core.attach(t.subscriber)

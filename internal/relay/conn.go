@@ -29,9 +29,6 @@ const (
 	// keysDoubt is how long we wait for a sign that the speaker has the keys too.
 	// Before that, the opening keyframes would be thrown away.
 	keysDoubt = 500 * time.Millisecond
-	// settleTime gives a new stream three frames in which to show its quickest
-	// packet, and still leaves its first in time for the mix.
-	settleTime = 150 * time.Millisecond
 )
 
 // A handshake agrees on a connection's keys. It is an *rtc.Handshake.
@@ -67,10 +64,7 @@ type conn struct {
 	receivers [rtc.Kinds]*rtc.Receiver
 	arrivals  rtc.Arrivals
 	timeline  timeline
-	timed     bool    // the timeline has its flight
 	stream    *stream // nil before the first packet
-	opened    clock.Time
-	settling  bool // the stream
 
 	path     path
 	reports  reports
@@ -163,6 +157,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
 	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
+	packet.Unsure = !c.timeline.tracks[kind].sure
 
 	seat := &c.stage.seats[c.seat]
 	if !seat.onAir(packet.Capture) {
@@ -170,11 +165,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 		return
 	}
 	if c.stream == nil || c.stream.ended {
-		c.stream, c.opened = c.stage.open(seat, c.core().nextStream(seat.Since), true), now
-		c.stream.timing, c.settling = untimed, true
-		if c.timed {
-			c.stream.timing = rough
-		}
+		c.stream = c.stage.open(seat, c.core().nextStream(seat.Since), true)
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()
@@ -227,26 +218,7 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 }
 
 func (c *conn) measure(now clock.Time, trip time.Duration) {
-	if c.path.measure(trip); !c.timed {
-		c.timeline.setFlight(trip / 2)
-	}
-	c.timed, c.timeline.flight, c.timeline.queue = true, c.path.least/2, c.path.queue()
+	c.path.measure(trip)
+	c.timeline.measure(now, &c.path)
 	c.reviewWidth(now)
-}
-
-// settle lets a new stream go to subscribers once its capture times can be
-// trusted. Its first packets were stamped without a round trip, perhaps, and as if
-// they had met no queue.
-func (c *conn) settle(now clock.Time) {
-	st, age := c.stream, now.Sub(c.opened)
-	// A browser that is alone in a room echoes nothing. Its handshake took at
-	// least a round trip, so that says how long an echo is worth waiting for.
-	if shake := c.secured.Sub(c.greeted); !c.timed && age > 3*(shake+usualTrip) {
-		c.timed = true
-		c.timeline.setFlight(min(shake, usualTrip) / 2)
-	}
-	if c.timed && age >= settleTime {
-		st.restamp(c.timeline.restamp)
-		st.timing, c.settling = settled, false
-	}
 }

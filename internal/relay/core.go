@@ -131,6 +131,8 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	c.close(seat.conn)
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
+	// The handshake took at least a round trip, so it says how long the first echo may take.
+	conn.timeline.flight, conn.timeline.echoDue = usualTrip/2, now.Add(3*(now.Sub(conn.greeted)+usualTrip))
 	conn.stage.hurry()
 	c.pending--
 }
@@ -141,9 +143,6 @@ func (c *core) close(conn *conn) {
 		return
 	}
 	conn.closed = true
-	if conn.settling && conn.timed {
-		conn.stream.timing = settled // nothing more will be learned
-	}
 	if seat := &conn.stage.seats[conn.seat]; seat.pending == conn {
 		seat.pending = nil
 		c.pending--

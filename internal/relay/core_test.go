@@ -235,7 +235,7 @@ func expectTapped(c *cell, got []tapped, since, until clock.Time, tolerance time
 		id := frameID{p.Speaker, p.Video, p.Frame}
 		parts[id] |= 1 << p.Part
 		whole[id] = parts[id] == 1<<p.Parts-1
-		if miss := p.capture.Sub(p.Captured); miss.Abs() > tolerance {
+		if miss := p.capture.Sub(p.Captured); miss.Abs() > tolerance && !p.unsure {
 			c.Fatalf("%+v is stamped %v from its capture", id, miss)
 		}
 	}
@@ -299,31 +299,42 @@ func TestAStalledSubscriberCatchesUp(t *testing.T) {
 	expectTapped(c, mixer.got, since, mixer.upTo.Add(-50*ms), 10*ms, guests...)
 }
 
-func TestCaptureTimesAreRightFromTheFirstPacket(t *testing.T) {
+func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
+	const s = time.Second
+	queue := func(up, down time.Duration) func(*guest) {
+		return func(g *guest) { g.up.delay, g.down.delay = clean.delay+up, clean.delay+down }
+	}
+	moving := func(f func(*guest)) func(*guest) { return func(g *guest) { f(g); g.move(standby) } }
 	for name, test := range map[string]struct {
 		link      wire
+		acts      []func(*guest) // 4 s apart, from the start
 		tolerance time.Duration
-	}{"good": {lossy, 25 * ms}, "long": {wire{delay: 900 * ms, jitter: 200 * ms}, 200 * ms}} {
+		unsure    time.Duration // no frame after this may be
+	}{
+		"a good link":            {link: lossy, tolerance: 30 * ms, unsure: 400 * ms},
+		"a poor link":            {link: wire{delay: 90 * ms, jitter: 80 * ms, loss: 0.15}, tolerance: 100 * ms, unsure: s},
+		"a link of 900 ms":       {link: wire{delay: 900 * ms, jitter: 200 * ms}, unsure: time.Hour},
+		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
+		"a start in one down":    {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
+		"a move into a queue":    {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
+		"a queue that gets deep": {clean, []func(*guest){queue(0, 0), queue(s, 0), queue(3*s, s)}, 10 * ms, 400 * ms},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := start(t, clean)
-			mixer := c.relays[primary].tap(trunk.Local, c.now)
+			taps := []*tap{c.relays[primary].tap(trunk.Local, c.now), c.relays[standby].tap(trunk.Local, c.now)}
 			g, since := c.join(test.link), c.now
-			c.run(8 * time.Second)
-			expectTapped(c, mixer.got, since.Add(2*test.link.delay+test.link.jitter), c.now.Add(-3*time.Second), test.tolerance, g)
+			for _, act := range test.acts {
+				act(g)
+				c.run(4 * s)
+			}
+			c.run(4 * s)
+			got := slices.DeleteFunc(slices.Concat(taps[0].got, taps[1].got), func(p tapped) bool { return p.Speaker != g.id })
+			expectTapped(c, got, 0, 0, test.tolerance)
+			if len(got) < 100 || slices.ContainsFunc(got, func(p tapped) bool { return p.unsure && p.Captured.Sub(since) > test.unsure }) {
+				t.Errorf("of %d packets, some are still unsure after %v", len(got), test.unsure)
+			}
 		})
 	}
-}
-
-func TestALateOpeningIsPutRight(t *testing.T) {
-	c, guests := start(t, clean, clean)
-	mixer, g, since := c.relays[standby].tap(trunk.Local, c.now), guests[1], c.now
-	g.move(standby)
-	for delay := 140 * ms; delay >= clean.delay; delay -= ms { // all is held for 100 ms
-		g.up.delay = delay
-		c.run(ms)
-	}
-	c.run(time.Second)
-	expectTapped(c, mixer.got, since.Add(ms), c.now.Add(-200*ms), 10*ms, g)
 }
 
 func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {

@@ -71,9 +71,6 @@ func (c *conn) tick(now clock.Time) {
 	} else {
 		c.downlink.stop()
 	}
-	if c.settling {
-		c.settle(now)
-	}
 	c.depart(now, c.appendFeedback(now, c.core().feedback[:0]))
 }
 

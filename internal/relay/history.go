@@ -105,18 +105,6 @@ func (h *history) seek(t clock.Time) (at position) {
 	return at
 }
 
-// rewrite has change alter each packet, but not its payload.
-func (h *history) rewrite(change func(*trunk.Packet)) {
-	var p trunk.Packet
-	for _, page := range h.pages {
-		for offset := 0; offset < len(page.records); {
-			p.Read(page.records[offset:])
-			change(&p)
-			offset = len(p.Append(page.records[:offset]))
-		}
-	}
-}
-
 // forget drops the pages in which nothing has arrived since t.
 func (h *history) forget(t clock.Time) {
 	n := 0

@@ -35,7 +35,6 @@ type stream struct {
 	id      trunk.Stream
 	speaker room.Speaker
 	local   bool // it came from the speaker, not from the other relay
-	timing  timing
 	ended   bool
 
 	history   history
@@ -44,15 +43,6 @@ type stream struct {
 	chain     chain
 	requests  keyframeRequests
 }
-
-// A timing is how far a stream's capture times can be trusted.
-type timing uint8
-
-const (
-	settled timing = iota
-	rough          // well enough for listeners at the other relay, but not for a mixer
-	untimed        // they lack the flight, so every subscriber must wait
-)
 
 type keyframe struct {
 	seq              int64
@@ -195,22 +185,6 @@ func (s *stream) replayFrom(t clock.Time) position {
 		}
 	}
 	return s.history.seek(t)
-}
-
-// restamp has correct change the capture time of all that is held.
-func (s *stream) restamp(correct func(*trunk.Packet)) {
-	s.history.rewrite(correct)
-	var p trunk.Packet
-	reread := func(seq int64, capture *clock.Time) {
-		if s.get(rtc.Video, seq, &p) {
-			*capture = p.Capture
-		}
-	}
-	reread(s.chain.end-1, &s.chain.capture)
-	reread(s.chain.key.seq, &s.chain.key.capture)
-	for i := range s.keyframes {
-		reread(s.keyframes[i].seq, &s.keyframes[i].capture)
-	}
 }
 
 // forget drops what no replay can need.

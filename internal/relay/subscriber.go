@@ -186,7 +186,7 @@ func (s *subscription) export(to *subscriber, replay bool) {
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	for i := range s.cursors {
 		c := &s.cursors[i]
-		for st := c.stream; st.timing == settled || st.timing == rough && to.prompt; {
+		for st := c.stream; ; {
 			var records []byte
 			if records, c.at = st.history.after(c.at); records == nil {
 				break

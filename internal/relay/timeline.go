@@ -5,7 +5,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
@@ -25,6 +24,16 @@ const (
 	// maxLag is the most that we believe one of a sender's encoders to be slower
 	// than the other. Reports that say more are lying.
 	maxLag = 150 * time.Millisecond
+
+	// maxTrip is the longest round trip by which we place a track. Half of it may be
+	// error, and the mix allows 300 ms. A poor link's is at most 340 ms.
+	maxTrip = 400 * time.Millisecond
+	// boundLife is how long one such round trip speaks for the path. Echoes come
+	// every second, and after echoPatience without one we stop expecting them.
+	boundLife    = 1500 * time.Millisecond
+	echoPatience = 20 * time.Second
+	// onTime is how late a packet may be, and still vouch for the other track's first.
+	onTime = 100 * time.Millisecond
 )
 
 // A timeline maps one connection's RTP timestamps to the room clock.
@@ -35,10 +44,18 @@ const (
 // Sender reports add only what arrivals cannot show, which is how much longer one
 // kind took to encode than the other. So wrong, stepping or missing reports cost
 // at most maxLag.
+//
+// The quickest packet may still have been slow, and only a round trip can show that
+// it was not. Until one does, a track is unsure; after that, it never moves later
+// without one.
 type timeline struct {
 	// flight is the delay of the uplink when it is empty, and queue how much longer
 	// the round trip has been of late.
 	flight, queue time.Duration
+	bounded       clock.Time    // when the last short round trip ended
+	boundedQueue  time.Duration // how much of it was queue
+	echoDue       clock.Time
+	prompt        clock.Time // when a sure track last had a packet on time
 	tracks        [rtc.Kinds]trackClock
 }
 
@@ -54,6 +71,7 @@ type trackClock struct {
 	filled time.Duration
 
 	offset clock.Time // from a timestamp to the room clock
+	sure   bool
 	report rtc.Reading
 }
 
@@ -75,7 +93,14 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
-		l.steer(t, l.target(now, kind), waited)
+		l.steer(now, t, l.target(now, kind), waited)
+	}
+	if !t.sure && (l.isBounded(now) || now.Sub(l.prompt) < maxGap) {
+		// Whatever queue there is may be on either leg.
+		t.sure, t.offset = true, l.target(now, kind).Add(-l.boundedQueue/2)
+	}
+	if t.sure && now.Sub(media+t.offset) < l.flight+onTime {
+		l.prompt = now
 	}
 	return ticks, min(now, media+t.offset)
 }
@@ -110,11 +135,14 @@ func (l *timeline) senderTransit(now clock.Time, kind rtc.Kind) (clock.Time, boo
 	return transit, t.report.NTP != 0 && now.Sub(t.heard) < 2*floorWindow
 }
 
-func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration) {
+func (l *timeline) steer(now clock.Time, t *trackClock, target clock.Time, waited time.Duration) {
 	miss := target.Sub(t.offset)
 	if miss > 0 {
 		// Packets that are late because of a queue were not captured later.
 		miss = max(0, miss-l.queue)
+		if !l.isBounded(now) {
+			miss = min(miss, waited/driftDivisor)
+		}
 	}
 	// A packet that came sooner than we thought possible proves us wrong, at once.
 	if miss > 0 && miss <= stepAbove {
@@ -123,16 +151,16 @@ func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration)
 	t.offset = t.offset.Add(miss)
 }
 
-// setFlight changes the flight at once instead of by slewing.
-func (l *timeline) setFlight(flight time.Duration) {
-	for kind := range l.tracks {
-		l.tracks[kind].offset += clock.Time(l.flight - flight)
+// measure takes in what an echo that has just come shows of the path.
+func (l *timeline) measure(now clock.Time, p *path) {
+	l.flight, l.queue, l.echoDue = min(p.least, maxTrip)/2, p.queue(), now.Add(echoPatience)
+	if p.latest <= maxTrip {
+		l.bounded, l.boundedQueue = now, max(0, p.latest-p.least-tripJitter)
 	}
-	l.flight = flight
 }
 
-// restamp corrects a packet's capture time by all that we have learned since it came.
-func (l *timeline) restamp(p *trunk.Packet) {
-	t := &l.tracks[kindOf(p)]
-	p.Capture = min(p.Capture, t.codec.Time(p.Time)+t.offset)
+// isBounded reports whether we know that packets are not long on their way just now.
+// A sender that echoes nothing, such as a browser alone in a room, has to be believed.
+func (l *timeline) isBounded(now clock.Time) bool {
+	return now.Sub(l.bounded) < boundLife || now > l.echoDue
 }

@@ -47,7 +47,10 @@ type Packet struct {
 	Seq     int64      // the sequence number, widened so that it never wraps
 	Time    int64      // the RTP timestamp, widened likewise, in the codec's own ticks
 	Capture clock.Time // on the room clock
-	Payload []byte     // without padding; empty if the packet was only padding
+	// Unsure says that Capture may be far out, as the way from the speaker is too
+	// long or too congested to tell. Such a packet is decoded, and not mixed.
+	Unsure  bool
+	Payload []byte // without padding; empty if the packet was only padding
 }
 
 // SoundRate returns the ticks in a second of the Time of a packet of sound.
@@ -68,6 +71,7 @@ const (
 	flagMarker
 	flagKey
 	flagOpus
+	flagUnsure
 )
 
 // Append appends the packet's record to b. A relay keeps its history in this
@@ -79,6 +83,9 @@ func (p *Packet) Append(b []byte) []byte {
 	}
 	if p.Marker {
 		flags |= flagMarker
+	}
+	if p.Unsure {
+		flags |= flagUnsure
 	}
 	if p.Key {
 		flags |= flagKey
@@ -105,6 +112,7 @@ func (p *Packet) Read(b []byte) int {
 	}
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
 	p.Opus = b[2]&flagOpus != 0
+	p.Unsure = b[2]&flagUnsure != 0
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))

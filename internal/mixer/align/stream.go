@@ -73,8 +73,8 @@ func (in *inbox) retime() {
 	for i := range in.packets {
 		p := &in.packets[i]
 		better := newest.Capture.Add(-time.Duration(float64(newest.Time-p.Time) * tick))
-		if better < p.Capture && p.Capture.Sub(better) <= hindsight && len(newest.Payload) > 0 {
-			p.Capture = better
+		if (better < p.Capture || p.Unsure) && p.Capture.Sub(better).Abs() <= hindsight && len(newest.Payload) > 0 && !newest.Unsure {
+			p.Capture, p.Unsure = better, false
 		}
 	}
 }
@@ -130,7 +130,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 	s.audio.retime()
 	due := s.audio.due(g.at.Add(g.length() + soundSlack))
 	for _, p := range s.audio.packets[:due] {
-		if len(p.Payload) == 0 || p.Capture < g.at.Add(-stale) {
+		if len(p.Payload) == 0 || p.Unsure || p.Capture < g.at.Add(-stale) {
 			continue
 		}
 		if decoded, err := s.ear.Decode(p.Payload, p.Opus); err != nil {
@@ -219,10 +219,13 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 		return false
 	}
 	report.Decoded++
-	if packets[0].Capture < g.at.Add(-g.window) {
+	first := &packets[0]
+	if first.Unsure || first.Capture < g.at.Add(-g.window) {
 		report.Late++
 	}
-	to.pictures = insert(to.pictures, picture{place: place{s.id, packets[0].Seq, packets[0].Capture}, image: decoded})
+	if !first.Unsure {
+		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.Capture}, image: decoded})
+	}
 	return true
 }
 
