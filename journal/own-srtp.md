@@ -13,5 +13,8 @@ lines over `crypto/cipher`, and a test holds it to pion's output byte for byte, 
 The older profile, AES-CM with HMAC-SHA1, is there for encoders that have no other. It is not hot, so it is pion's.
 DTLS, STUN and the parsing of SDP are pion's too.
 
+**A bug that this cost.** The two profiles' tags differ by six bytes. The relay's trains reckoned every datagram at GCM's
+size, so the kernel cut an old encoder's in the wrong places. The test in which pion offers only that profile caught it.
+
 **The trap.** With GCM, sealing one SSRC and sequence number twice with different bytes gives away the authentication
 key. So a resend must have the same padding as the original, and speakers keep the sealed datagram itself.

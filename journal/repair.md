@@ -46,17 +46,24 @@ loop, and the rows do not differ by much more than the noise.
 - Speakers send parity only while the relay's reports show loss, so a clean link pays for 3 s.
 
 Nothing here does well in bursts. The twin of a request follows by 4 ms and often shares its fate. No promise of
-400 ms covers such links; on lossy.yaml's poor ones, 98% of video and 99.9% of audio arrived within the second allowed.
+400 ms covers such links; on lossy.yaml's poor ones, 98% of video and 99.8% of audio arrived within the second allowed.
+
+## At full size
+
+lossy.yaml, 300 rooms, seed 6, passed: p99 250 ms for audio and 251 for video in both groups, with an overhead of 0.220
+(0.575 up, 0.153 down). [`bystanders.yaml`](../scenarios/extra/bystanders.yaml) is the same without the bad guests: its
+bystanders had 252 and 253 ms. So the bad guests cost the other rooms nothing that one run of each can show.
 
 ## Stock browsers
 
 Two headless Chromiums, each behind the 5% link, for a minute, by their own `getStats`
-(`KITELINE_TALK=60s go test ./e2e -run Lossy -v`). Neither changed relay in either run.
+(`KITELINE_TALK=60s go test ./e2e -run Lossy -v`). Neither changed relay in any run.
 
 | | frames decoded | freezes, and their seconds | sound concealed | jitter buffer in ms, video / audio |
 |---|---|---|---|---|
 | at first | 891 and 398 | 2 (0.5) and 25 (35.7) | 5.8% and 7.8% | 140 / 112 and 63 / 56 |
 | with RTX and audio NACK | 917 and 933 | 3 (0.8) and 4 (1.0) | 0.8% and 0.7% | 129 / 151 and 119 / 163 |
+| later, with `sps-pps-idr-in-keyframe` | 905 and 912 | 2 (0.5) and 5 (1.4) | 0.9% and 0.6% | 137 / 147 and 128 / 151 |
 
 Both kept their camera at 600 kbit/s, so transport-cc did not take the random loss for congestion. A browser sends no
 parity and asks only once, and that is the second of freezing that remains.
@@ -71,5 +78,5 @@ parity and asks only once, and that is the second of freezing that remains.
 - **"The first packet to come is about the first that was sent."** A slot opens with a keyframe and the frames behind it,
   in a burst that jitter shuffles. The receiver dropped all that lay more than 7 before the first arrival, as
   duplicates, and waited a second to ask for a keyframe. Steady runs never showed it. In
-  [`joins.yaml`](../scenarios/extra/joins.yaml) it broke the 2 s promise for 2% of joins. We first suspected the handshake,
+  [`joins.yaml`](../scenarios/extra/joins.yaml) it broke the 2 s promise for 2% of joins (p99 2.2 s; it is now 1.2 s). We first suspected the handshake,
   and found the cause by printing what each listener held when it gave up.

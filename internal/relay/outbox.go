@@ -107,7 +107,7 @@ func (o *outbox) couple(to netip.AddrPort, cipher *rtc.Cipher) {
 		rest = slices.Delete(rest, tail, tail+1)
 	}
 	o.parcels = rest
-	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to, Data: o.sealed[start:], Segment: size})
+	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to, Data: o.sealed[start:], Segment: size - cipher.Saving()})
 }
 
 // trainSize returns the largest size that the largest free parcel can share with another.

@@ -68,7 +68,7 @@ const (
 	// MaxPadding is the most that RTP can add to a packet.
 	MaxPadding = 255
 	// Overhead is the most that a sealed packet has beside its payload and padding.
-	// It is the same for all the packets of one Cipher.
+	// See Cipher.Saving.
 	Overhead = headerSize + tagSize
 
 	headerSize = 12

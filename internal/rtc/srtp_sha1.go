@@ -8,6 +8,8 @@ import (
 	"github.com/pion/srtp/v3"
 )
 
+const sha1TagSize = 10
+
 // sha1Cipher is AES128_CM_HMAC_SHA1_80, the profile that every WebRTC stack has,
 // for the encoders that have no other. They are few, so it is plain pion/srtp.
 type sha1Cipher struct {
@@ -31,6 +33,14 @@ func newSHA1Cipher(state *dtls.State, active bool) (*Cipher, error) {
 	return &Cipher{sha1: &sha1Cipher{seal: seal, open: open}}, nil
 }
 
+// Saving returns by how much c's datagrams fall short of Overhead and RTCPOverhead.
+func (c *Cipher) Saving() int {
+	if c.sha1 != nil {
+		return tagSize - sha1TagSize
+	}
+	return 0
+}
+
 // sealRTP encrypts the packet at dst[start:]. Our own packets are well formed,
 // so it can fail only once the key has sealed 2^48 of them.
 func (c *sha1Cipher) sealRTP(dst []byte, start int) []byte {
@@ -49,7 +59,6 @@ func (c *sha1Cipher) openRTP(b []byte) ([]byte, bool) {
 }
 
 func (c *sha1Cipher) openRTCP(b []byte) (messages []byte, index uint32, ok bool) {
-	const sha1TagSize = 10
 	if len(b) < rtcpClear+4+sha1TagSize {
 		return nil, 0, false
 	}

@@ -105,13 +105,15 @@ func (l *loop) post(f func()) {
 	}
 }
 
-// call is like post, and waits for f.
-func (l *loop) call(f func()) {
+// call is like post, but waits for f, and reports whether the loop was there to run it.
+func (l *loop) call(f func()) bool {
 	done := make(chan struct{})
 	l.post(func() { f(); close(done) })
 	select {
 	case <-done:
+		return true
 	case <-l.stopped:
+		return false
 	}
 }
 

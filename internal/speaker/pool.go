@@ -76,7 +76,9 @@ func (p *Pool) Speak(ctx context.Context, cfg Config) error {
 	defer p.release(l)
 	s := newSpeaker(running, end, l, cfg)
 
-	l.post(func() { l.add(s) })
+	if !l.call(func() { l.add(s) }) {
+		end(errStopped)
+	}
 	err := s.control.Follow(running, cfg.Room, func(signal api.Signal) { s.post(func() { s.hear(signal) }) })
 	if cfg.Stubborn && (err == nil || api.CodeOf(err) == api.NotInvited) {
 		<-running.Done()

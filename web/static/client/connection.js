@@ -47,7 +47,9 @@ export class Connection {
     for (let failures = 0; !this.#closed; await backOff(failures++)) {
       const peer = this.#open(configuration);
       try {
-        await peer.setLocalDescription();
+        // Without this, a keyframe whose first packet is late passes for whole, and cannot be decoded.
+        const offer = (await peer.createOffer()).sdp?.replaceAll("packetization-mode=1", "sps-pps-idr-in-keyframe=1;$&");
+        await peer.setLocalDescription({ type: "offer", sdp: offer });
         const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
         await peer.setRemoteDescription({ type: "answer", sdp });
         if (await lifetime(peer)) failures = 0;
