@@ -67,7 +67,7 @@ func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	everyoneIsReceived := func() {
 		for _, b := range browsers {
 			b.until(`(await inbound("video")).filter((s) => s.framesDecoded > 45).length === 5`)
-			b.until(`(await inbound("audio")).filter((s) => s.totalAudioEnergy > 0).length >= 2`) // not all talk at once
+			b.until(`(await inbound("audio")).filter((s) => s.totalAudioEnergy > 0).length === 5`) // each talks sooner or later
 		}
 		c.expectSpeakers(c.demo, 6)
 	}

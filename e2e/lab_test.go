@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,11 +50,22 @@ func demandPass(t *testing.T, code int, output, path string) {
 		return
 	}
 	if code == 2 && strings.Contains(output, "scheduling lag") {
-		if r := readReport(path); r.Promises["saved"].OK && r.Promises["numbers"].OK && len(r.Failures) == 0 {
+		if r := readReport(path); keptTimeless(r) {
 			t.Skipf("this machine is too busy to judge any delay:\n%s", output)
 		}
 	}
 	t.Fatalf("exit code %d:\n%s", code, output)
+}
+
+// keptTimeless reports whether a run kept every clause that no delay can break.
+func keptTimeless(r report.Report) bool {
+	timeless := regexp.MustCompile("linearizable|every frame decodes|every input is|repeat or run backward|no part that begins")
+	for _, promise := range r.Promises {
+		if slices.ContainsFunc(promise.Breaches, func(b *report.Breach) bool { return timeless.MatchString(b.Clause) }) {
+			return false
+		}
+	}
+	return r.Promises["saved"].OK && r.Promises["numbers"].OK && len(r.Failures) == 0
 }
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {

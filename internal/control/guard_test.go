@@ -48,7 +48,9 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			credentials["stranger"] = elsewhere[room.Host]
 			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0").Replace(route), credentials[name], "", row.body)
 			res.Body.Close()
-			passed, refused := res.StatusCode/100 == 2, slices.Contains([]int{401, 403, 409}, res.StatusCode)
+			passed, refused := res.StatusCode/100 == 2, res.StatusCode == http.StatusUnauthorized || res.StatusCode == http.StatusForbidden
+			// A conflict comes from behind the guard, where only someone who is waiting for a seat may be told to wait.
+			refused = refused || name == "asker" && res.StatusCode == api.NotSeated.Status()
 			// The room is live, so whoever gets past the guard to its recording is told to wait.
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {

@@ -86,9 +86,11 @@ func (e excuses) failovers(r *roomTally) record.Spans {
 	return record.Union(spans...)
 }
 
-// failed reports whether a node that was visited during span had an excusing fault then.
+// failed reports whether, at some moment of span, the node that was being visited had an excusing fault.
 func (e excuses) failed(visits []record.Visit, span record.Span) bool {
-	return slices.ContainsFunc(e.faults, func(f fault) bool { return f.lasts().Touches(span) && f.strikes(visits, span) })
+	return slices.ContainsFunc(e.faults, func(f fault) bool {
+		return f.lasts().Touches(span) && f.strikes(visits, span.Within(f.lasts()))
+	})
 }
 
 // betweenSpeakers returns the capture times that speaker_delay does not judge in the room. An outage excuses
@@ -107,8 +109,9 @@ func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 	return spans
 }
 
-// inFeed returns the capture times that mix_complete does not judge in the room. The frames that were on their way
-// when an outage began were due in it, so it reaches back as far as the end of a room does.
+// inFeed returns the capture times that mix_complete does not judge in the room. An outage reaches back as far as a
+// fault does. If it takes the room's mixer, the frames in that mixer's hands were due in the outage and nobody is
+// left to save them, so it reaches back as far as the end of a room does.
 func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
 		if f.on(r.Relays) || f.on(r.Mixers) {
@@ -116,7 +119,11 @@ func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 		}
 	}
 	for _, outage := range e.outages {
-		spans = append(spans, record.Span{From: outage.From - beforeLeaving, To: outage.To})
+		before := framesBefore
+		if e.failed(r.Mixers, outage) {
+			before = beforeLeaving
+		}
+		spans = append(spans, record.Span{From: outage.From - before, To: outage.To})
 	}
 	return spans
 }

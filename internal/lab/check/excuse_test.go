@@ -43,10 +43,16 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 			with(unmixed(10, 11), scenario.Kill, "mixer")(s)
 			s.quiet.Mixers = append(s.quiet.Mixers, record.Visit{At: sec(9.9), Node: "mixer-9"})
 		}, mixGroup},
-		{"an outage, and 10 s after, in the feed", with(unmixed(8.5, 24), scenario.Kill, "store-0", "store-1"), nothing},
-		{"an outage, not earlier", with(unmixed(8.1, 24), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"an outage, and 10 s after, in the feed", with(unmixed(9.5, 24), scenario.Kill, "store-0", "store-1"), nothing},
+		{"an outage, not earlier", with(unmixed(9.1, 24), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"an outage that takes the mixer", with(unmixed(8.5, 24), scenario.Kill, "store-0", "store-1", "mixer"), nothing},
+		{"nor that one earlier", with(unmixed(8.1, 24), scenario.Kill, "store-0", "store-1", "mixer"), mixGroup},
 		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "store-0", "store-1"), mixGroup},
 		{"an outage, not where the relay lives", with(unheard(15, 16), scenario.Kill, "control-0", "control-1"), delayGroup},
+		{"nor where it is back before the room comes", func(s *sample) {
+			with(unheard(20, 21), scenario.Kill, "control-0", "control-1", "relay-9")(s)
+			s.quiet.Relays = append(s.quiet.Relays, record.Visit{At: sec(18), Node: "relay-9"})
+		}, delayGroup},
 		{"an outage, where it does not", with(unheard(10, 24), scenario.Kill, "relay-0", "relay-1", "relay-2"), nothing},
 	})
 }
@@ -144,6 +150,16 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 
 		{"a join whose signaling goes through a follower", joining(4.8), nothing},
 		{"not for over 5 s", joining(5), orderReaches},
+		{"not an unmute, which makes no offer", func(s *sample) {
+			who := s.good[1]
+			for i, op := range []room.Op{room.Mute, room.Unmute} {
+				s.request(room.Change{Op: op, Speaker: who.ID, By: room.Host}, record.Done, 0)
+				s.quiet.Changes[len(s.quiet.Changes)-1].Event = room.Event{Version: uint64(100 + i), Op: op, Speaker: who.ID}
+			}
+			delay(who, s.good[0], rtc.Video, during(20, 22.2), record.Never)
+			who.Controls[0].Node = "control-9"
+			s.fault(20, scenario.Degrade, "control-9")
+		}, orderReach},
 
 		{"playing for 5 s without a control node", lingering(4.9, true, true, true), nothing},
 		{"no longer", lingering(5.1, true, true, true), absentPlayed},

@@ -60,12 +60,12 @@ func (j *judgment) live() {
 	j.report.Plots.Behind = []report.Series{peaksSeries("the farthest viewer", j.Behind)}
 }
 
-// running allows a feed that meets a failover in its first seconds the hold that its viewers would have had.
+// running judges a feed's start. A failover excuses viewers a hold, but no feed a late start.
 func (j *judgment) running(r *roomTally, a *record.Audience) {
 	wait := record.Span{From: r.Opening.Answered, To: r.Opening.Answered + runningWithin}
 	switch j.checked(liveRuns, 1); {
 	case a.Running <= wait.To || r.Closed <= wait.To:
-	case j.outages.Touches(wait) || j.failovers(r).Touches(wait) && a.Running <= wait.To+maxHold:
+	case j.outages.Touches(wait):
 		j.excused(liveRuns, 1)
 	default:
 		j.broken(liveRuns, r.Name, wait.From, "the feed took %s to span its hold-back%s",

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -9,10 +10,11 @@ import (
 )
 
 var (
-	mixGroup = clause{"mix_complete", "99% of the frames from good links are in the feed, in each group"}
-	mixFloor = clause{"mix_complete", "no speaker on a good link has under 95% in the feed"}
-	mixPoor  = clause{"mix_complete", "80% of the audio and 50% of the video from a poor link are in the feed"}
-	mixBack  = clause{"mix_complete", "a speaker is back in the feed within 3 s of an outage of its link"}
+	mixGroup  = clause{"mix_complete", "99% of the frames from good links are in the feed, in each group"}
+	mixFloor  = clause{"mix_complete", "no speaker on a good link has under 95% in the feed"}
+	mixPoor   = clause{"mix_complete", "80% of the audio and 50% of the video from a poor link are in the feed"}
+	mixBack   = clause{"mix_complete", "a speaker is back in the feed within 3 s of an outage of its link"}
+	mixJoined = clause{"mix_complete", "a seated speaker gets a connection to send its frames on"}
 )
 
 // findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once half of it is.
@@ -85,6 +87,7 @@ func (j *judgment) mixComplete() {
 		excused, troubles := j.inFeed(r), j.troubles(r)
 		for i := range r.Mixes {
 			f := &r.Mixes[i]
+			j.judgeJoined(r, f, troubles, excused)
 			shares := j.shares(r, f, troubles, excused)
 			j.addToPath(r, f, shares)
 			if r.Speakers[f.From].Class == scenario.Good {
@@ -97,4 +100,17 @@ func (j *judgment) mixComplete() {
 	}
 	j.judgePath(mixGroup, scenario.Good, "feed", groupShare, 1)
 	j.judgePath(mixPoor, scenario.Poor, "feed", poorShare, floorFrames)
+}
+
+// judgeJoined looks at a speaker who sent nothing. A camera starts with the first connection, so one that never got
+// any has no frames to miss, and no share would tell.
+func (j *judgment) judgeJoined(r *roomTally, f *flow, troubles record.Spans, excused []record.Span) {
+	who := &r.Speakers[f.From]
+	if len(who.Sent[rtc.Video]) > 0 {
+		return
+	}
+	due := r.counts(f, j.judged, troubles).Without(excused...)
+	if j.checked(mixJoined, 1); due.Length() >= feed.Profile(j.run.Scenario.Profile).FrameTime(floorFrames) {
+		j.broken(mixJoined, r.Name, due[0].From, "speaker %d had none for %s", who.ID, brief(due.Length()))
+	}
 }

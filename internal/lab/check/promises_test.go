@@ -242,6 +242,11 @@ func TestMixComplete(t *testing.T) {
 		{"over 1% of the audio", func(s *sample) { unmix(s.quiet, rtc.Audio, during(5, 5.7), s.good...) }, mixGroup},
 		{"over 5% of one speaker", func(s *sample) { unmix(s.quiet, rtc.Video, during(5, 7), s.good[0]) }, mixFloor},
 		{"a speaker who never shows", func(s *sample) { unmix(s.quiet, rtc.Video, always, s.good[0]) }, mixFloor},
+		{"a speaker who is never let on the air", func(s *sample) {
+			unmix(s.quiet, rtc.Video, always, s.poor)
+			unmix(s.quiet, rtc.Audio, always, s.poor)
+			s.poor.Captured = record.Tracks{}
+		}, mixJoined},
 		{"the time until a join shows", func(s *sample) { unmix(s.quiet, rtc.Video, during(-1, 4), s.good[0]) }, nothing},
 		{"but for no more than 5 s", func(s *sample) { unmix(s.quiet, rtc.Video, during(-1, 7), s.good[0]) }, mixFloor},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},
@@ -269,6 +274,10 @@ func TestLive(t *testing.T) {
 	expect(t, []planting{
 		{"the feed runs after 5 s", runs(5), nothing},
 		{"the feed runs later", runs(5.001), liveRuns},
+		{"also in a failover", func(s *sample) {
+			runs(5.001)(s)
+			s.fault(s.quiet.Opening.Answered.Seconds()+1, scenario.Kill, "control-0")
+		}, liveRuns},
 		{"a first picture after 2 s", func(s *sample) { s.viewer().FirstPicture = sec(2) }, nothing},
 		{"a later first picture", func(s *sample) { s.viewer().FirstPicture = sec(2.001) }, liveFirst},
 		{"no first picture", func(s *sample) { s.viewer().FirstPicture = record.Never }, liveFirst},

@@ -265,10 +265,13 @@ func (j *judgment) reachTimes() {
 }
 
 // inFlightThroughFailed reports whether the change behind a reach went through a control node that had failed, or
-// else the speaker's signaling did, which a join is not complete without.
+// else is a join whose offer did. An unmute needs no offer.
 func (j *judgment) inFlightThroughFailed(r *roomTally, one reach) bool {
-	flight := record.Span{From: one.Asked, To: one.Asked + one.Took}
-	return j.failed(r.Speakers[one.Speaker].Controls, flight) || slices.ContainsFunc(r.Changes, func(c record.Change) bool {
-		return c.Asked == one.Asked && c.Speaker == r.Speakers[one.Speaker].ID && j.slowChange(r, c.Request)
+	who, flight := &r.Speakers[one.Speaker], record.Span{From: one.Asked, To: one.Asked + one.Took}
+	if one.Asked == who.Seated.From && j.failed(who.Controls, flight) {
+		return true
+	}
+	return slices.ContainsFunc(r.Changes, func(c record.Change) bool {
+		return c.Asked == one.Asked && c.Speaker == who.ID && j.slowChange(r, c.Request)
 	})
 }
