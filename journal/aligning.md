@@ -41,6 +41,12 @@ That was not the end of it. Sound comes in short stretches, and in a run with a 
 just before their move lost up to 560 ms, which put them under the promised 95%. So sound now also takes the picture's word
 for a move: a camera runs all the time, and shows which stream came after which.
 
+And we were wrong to lean on one promise to keep another. With 2,000 rooms on machines whose links saturated, queues grew
+to seconds, speakers flapped between relays, estimates were out by more than 600 ms, and frames ran backward 639 times in
+one run. The order now also needs the word of the sender's own clock, which the relay passes on from sender reports and
+which no queue can move. That clock may step or lie, so it can only veto. `TestNothingRunsBackwardHoweverWrongTheRelaysAre`
+fails within its first second without it.
+
 ## A track's first packets are stamped worst
 
 We first took the relay's capture times as final. In four of six runs on a starved machine `content` then broke, with

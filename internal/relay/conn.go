@@ -157,7 +157,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
 	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
-	packet.Unsure = !c.timeline.tracks[kind].sure
+	packet.Unsure, packet.Spoken = !c.timeline.tracks[kind].sure, c.timeline.tracks[kind].spoken(packet.Time)
 
 	seat := &c.stage.seats[c.seat]
 	if !seat.onAir(packet.Capture) {

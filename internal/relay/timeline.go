@@ -127,6 +127,15 @@ func (l *timeline) target(now clock.Time, kind rtc.Kind) clock.Time {
 	return target
 }
 
+// spoken returns a timestamp as trunk.Packet.Spoken has it.
+func (t *trackClock) spoken(ticks int64) uint32 {
+	if t.report.NTP == 0 {
+		return 0
+	}
+	at := t.report.NTP.Time() + t.codec.Time(ticks) - t.codec.Time(t.widen(t.report.Time))
+	return max(1, uint32(at/clock.Time(time.Millisecond)))
+}
+
 // senderTransit returns a track's floor measured from the sender's own clock,
 // which both tracks share, if there is a report and the track is running.
 func (l *timeline) senderTransit(now clock.Time, kind rtc.Kind) (clock.Time, bool) {

@@ -47,6 +47,9 @@ type Packet struct {
 	Seq     int64      // the sequence number, widened so that it never wraps
 	Time    int64      // the RTP timestamp, widened likewise, in the codec's own ticks
 	Capture clock.Time // on the room clock
+	// Spoken is the time of capture on the sender's own clock, in milliseconds that
+	// wrap, or 0 before their first report. It means the same in all their streams.
+	Spoken uint32
 	// Unsure says that Capture may be far out, as the way from the speaker is too
 	// long or too congested to tell. Such a packet is decoded, and not mixed.
 	Unsure  bool
@@ -62,9 +65,9 @@ func (p *Packet) SoundRate() int {
 }
 
 // RecordHeader is the size of a packet's record without its payload.
-const RecordHeader = captureAt + 8
+const RecordHeader = spokenAt + 4
 
-const captureAt = 19
+const captureAt, spokenAt = 19, 27
 
 const (
 	flagVideo = 1 << iota
@@ -96,7 +99,7 @@ func (p *Packet) Append(b []byte) []byte {
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
 	b = le.AppendUint64(b, uint64(p.Seq))
 	b = le.AppendUint64(b, uint64(p.Time))
-	b = le.AppendUint64(b, uint64(p.Capture))
+	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), p.Spoken)
 	return append(b, p.Payload...)
 }
 
@@ -116,6 +119,7 @@ func (p *Packet) Read(b []byte) int {
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
+	p.Spoken = le.Uint32(b[spokenAt:])
 	p.Payload = b[RecordHeader:size:size]
 	return size
 }

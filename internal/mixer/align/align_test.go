@@ -116,6 +116,18 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 				}
 			}},
 		},
+		{
+			name: "a move by a sender who never reports", worst: inStep,
+			guest: guest{link: func(s *sending, random *rand.Rand) { moves(during, 0)(s, random); s.Spoken = 0 }},
+		},
+		{
+			name: "a sender's clock that steps back an hour at a move", worst: inStep,
+			guest: guest{link: func(s *sending, random *rand.Rand) {
+				if moves(during, 0)(s, random); s.truth.At >= 10*second {
+					s.Spoken -= 3_600_000
+				}
+			}},
+		},
 		{name: "a move to a relay that agrees, and back", guest: guest{link: moves(during, 0)}, worst: inStep},
 		{
 			name: "a move to a relay that guesses early, and back", audio: 20, video: 5, worst: 290*ms + inStep,
@@ -167,6 +179,35 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 					t.Errorf("the bystander lost %d packets and %d frames", audio, video)
 				}
 			})
+		}
+	}
+}
+
+// On saturated links, speakers flap between relays whose estimates are seconds out.
+// Little can be mixed well then, but the rig still fails on a frame out of order.
+func TestNothingRunsBackwardHoweverWrongTheRelaysAre(t *testing.T) {
+	var guests []*guest
+	for range room.MaxSeats {
+		var until, off time.Duration
+		guests = append(guests, &guest{link: func(s *sending, random *rand.Rand) {
+			stint := s.truth.At.Truncate(400 * ms)
+			if s.Video && stint > until {
+				until, off = stint+upTo(random, 2*second), upTo(random, 3*second)-second
+			}
+			away := (stint/(400*ms)*time.Duration(s.who)/3)%2 == 1
+			s.truth.Key, s.Key = s.Video, s.Video && !s.Marker
+			s.Payload = s.truth.encode()
+			moves(func(time.Duration) bool { return away }, off)(s, random)
+		}})
+	}
+	r := newRig(t, feed.Standard, guests...)
+	for end := second; end < time.Minute; end += 1500 * ms {
+		r.runTo(end)
+		r.takeOver()
+	}
+	for seat, g := range guests {
+		if g.lastMixed < 50*second {
+			t.Errorf("seat %d was last mixed at %v", seat, g.lastMixed)
 		}
 	}
 }

@@ -9,11 +9,17 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// Two streams of one speaker share no numbering, so only capture times can order
-// their frames, and two relays' estimates of those differ. But a speaker sends on
-// one stream at a time. So a frame from another stream lies either before or after
-// the whole stretch that we are in, and its capture time need only tell which.
+// Two streams of one speaker share no numbering. A frame from another stream is
+// taken only if two witnesses agree that it is later than the last.
+//
+// One is the sender's own clock, which no queue can mislead, but which may step, or
+// go unreported. The other is the relays' estimates of capture time, which differ.
+// But a speaker sends on one stream at a time, so the frame lies either before or
+// after the whole stretch that we are in, and they need only tell which.
 const (
+	// unreported is how long a stream that came with no sender reports must have
+	// stopped before one that has them is believed. Queues have held frames for 3 s.
+	unreported = 3 * time.Second
 	// disagreement is the most by which two estimates may differ: each is promised
 	// to be within 300 ms.
 	disagreement = 600 * time.Millisecond
@@ -27,6 +33,7 @@ type place struct {
 	stream  trunk.Stream
 	seq     int64
 	capture clock.Time
+	spoken  uint32 // see trunk.Packet
 }
 
 func (p place) is(q place) bool { return p.stream == q.stream && p.seq == q.seq }
@@ -59,7 +66,20 @@ func (c *cursor) admits(last *mark, p place) bool {
 	// Sound comes in short stretches, so it also takes the picture's word for a move.
 	moved := p.capture > last.began.Add(disagreement) || p.stream == c.picture.stream && c.picture.began > last.began
 	later := moved && p.capture > last.capture || last.outOfAge(p)
-	return later && p.stream.Within(c.since) && p.capture >= c.from
+	return later && last.spokenBefore(p) && p.stream.Within(c.since) && p.capture >= c.from
+}
+
+// spokenBefore reports whether the sender's clock allows that p comes after m.
+func (m *mark) spokenBefore(p place) bool {
+	switch {
+	case p.spoken == 0:
+		return true
+	case m.spoken == 0:
+		return p.capture.Sub(m.capture).Abs() > unreported
+	}
+	// No frame is so old. The sender's clock has stepped back.
+	after := time.Duration(int32(p.spoken-m.spoken)) * time.Millisecond
+	return after > 0 || after < -memory
 }
 
 // outOfAge reports whether p seems older than m by more than any replay can
@@ -99,8 +119,8 @@ func (a *Aligner) Cursors() []byte {
 		}
 		for _, v := range [...]int64{
 			millis(c.from), showing, c.soundEnd, c.soundEndRTP,
-			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), millis(c.picture.began),
-			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), millis(c.sound.began),
+			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), int64(c.picture.spoken), millis(c.picture.began),
+			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), int64(c.sound.spoken), millis(c.sound.began),
 		} {
 			b = binary.AppendVarint(b, v)
 		}
@@ -127,8 +147,8 @@ func (a *Aligner) Rewind(cursors []byte) {
 		c := cursor{since: uint64(next())}
 		if c.since != 0 {
 			c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
-			c.picture = mark{place{trunk.Stream(next()), next(), moment()}, moment()}
-			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment()}, moment()}
+			c.picture = mark{place{trunk.Stream(next()), next(), moment(), uint32(next())}, moment()}
+			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment(), uint32(next())}, moment()}
 		}
 		a.cursors[seat] = c
 	}

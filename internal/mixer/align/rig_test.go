@@ -204,7 +204,7 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 	for i := range int(kind) + 1 {
 		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
 		s.Packet = trunk.Packet{
-			Video: video, Key: t.Key && i == 0, Marker: i == 1, Capture: origin.Add(at), Payload: t.encode(),
+			Video: video, Key: t.Key && i == 0, Marker: i == 1, Capture: origin.Add(at), Spoken: uint32((at - 11*second).Milliseconds()) | 1, Payload: t.encode(),
 			Seq: 1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
 		}
 		if g.link != nil {

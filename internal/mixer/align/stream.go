@@ -72,7 +72,11 @@ func (in *inbox) retime() {
 	}
 	for i := range in.packets {
 		p := &in.packets[i]
-		better := newest.Capture.Add(-time.Duration(float64(newest.Time-p.Time) * tick))
+		before := time.Duration(float64(newest.Time-p.Time) * tick)
+		if p.Spoken == 0 && newest.Spoken != 0 {
+			p.Spoken = newest.Spoken - uint32(before.Milliseconds())
+		}
+		better := newest.Capture.Add(-before)
 		if (better < p.Capture || p.Unsure) && p.Capture.Sub(better).Abs() <= hindsight && len(newest.Payload) > 0 && !newest.Unsure {
 			p.Capture, p.Unsure = better, false
 		}
@@ -136,7 +140,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 		if decoded, err := s.ear.Decode(p.Payload, p.Opus); err != nil {
 			report.Undecodable++
 		} else {
-			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
+			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture, p.Spoken}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
 		}
 	}
 	s.audio.drop(due)
@@ -224,7 +228,7 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 		report.Late++
 	}
 	if !first.Unsure {
-		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.Capture}, image: decoded})
+		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.Capture, first.Spoken}, image: decoded})
 	}
 	return true
 }
