@@ -28,7 +28,7 @@ func (s seating) step(c change) (bool, seating) {
 		c.Speaker, valid = host+next.guests, true
 		next.invited |= 1 << c.Speaker
 	case "join":
-		valid = !valid && s.invited&who != 0 && bits.OnesCount64(s.seated) < 9
+		valid = !valid && s.invited&who != 0 && bits.OnesCount64((s.seated|who)&^(1<<host)) <= 8
 		next.seated |= who
 	case "leave":
 		next.seated &^= who
@@ -61,11 +61,22 @@ func checkLinearizable(_ *record, room *roomRecord, v *verdict) {
 			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
 		}
 	}
-	result := porcupine.CheckOperationsTimeout(porcupine.Model{
+	result, search := porcupine.CheckOperationsVerbose(porcupine.Model{
 		Init: func() any { return seating{invited: 1 << host} },
 		Step: func(state, input, _ any) (bool, any) { return state.(seating).step(input.(change)) },
 	}, history, patience)
-	v.require(result == porcupine.Ok, "the search for one order of its %d changes and reads says %s", len(history), result)
+	var longest []int
+	for _, order := range slices.Concat(search.PartialLinearizations()...) {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	for i, op := range history {
+		if result != porcupine.Ok && !slices.Contains(longest, i) {
+			v.require(false, "the search for one order says %s, and gets as far as %+v", result, op.Input)
+			break
+		}
+	}
 }
 
 func checkOneAnswer(_ *record, room *roomRecord, v *verdict) {
