@@ -13,12 +13,13 @@ shows when that picture arrives, and the same file missed none.
 **Frames on their way when an outage begins** (4a60b21). We let an outage reach back 500 ms, as a fault does. A frame
 takes about 1.1 s to be announced, so when the only mixer died for 6 s, the 0.6 s before that counted as missing,
 which was 2% of the little that was judged. Those frames were due in the outage, when only the never-excused are
-judged. An outage now reaches back 1.5 s, which is what the text gives the end of a room.
+judged. An outage that takes the room's mixer now reaches back 1.5 s, which is what the text gives the end of a room.
 
 **"Seat changes in flight through that node"** (c72bd64). A join is not complete until its offer has gone through a
 control node too. One whose signaling goes through a faulted node is now excused from the 2 s, and never from the 5 s.
 
-Two more were in the viewer: see [a-light-viewer.md](a-light-viewer.md).
+Two more were in the viewer: see [a-light-viewer.md](a-light-viewer.md). All had
+[a second reading](corrections-to-the-lab.md), which narrowed two of them.
 
 ## Laxer than the text, and corrected
 

@@ -311,7 +311,7 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 		tolerance time.Duration
 		unsure    time.Duration // no frame after this may be
 	}{
-		"a good link":            {link: lossy, tolerance: 30 * ms, unsure: 400 * ms},
+		"a good link":            {link: lossy, tolerance: 25 * ms, unsure: 400 * ms},
 		"a poor link":            {link: wire{delay: 90 * ms, jitter: 80 * ms, loss: 0.15}, tolerance: 100 * ms, unsure: s},
 		"a link of 900 ms":       {link: wire{delay: 900 * ms, jitter: 200 * ms}, unsure: time.Hour},
 		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
@@ -329,7 +329,8 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 			}
 			c.run(4 * s)
 			got := slices.DeleteFunc(slices.Concat(taps[0].got, taps[1].got), func(p tapped) bool { return p.Speaker != g.id })
-			expectTapped(c, got, 0, 0, test.tolerance)
+			arrived := c.now.Add(-max(3*s, g.up.delay+s))
+			expectTapped(c, got, since.Add(2*test.link.delay+test.link.jitter), arrived, test.tolerance, g)
 			if len(got) < 100 || slices.ContainsFunc(got, func(p tapped) bool { return p.unsure && p.Captured.Sub(since) > test.unsure }) {
 				t.Errorf("of %d packets, some are still unsure after %v", len(got), test.unsure)
 			}

@@ -151,12 +151,13 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 		{"a join whose signaling goes through a follower", joining(4.8), nothing},
 		{"not for over 5 s", joining(5), orderReaches},
 		{"not an unmute, which makes no offer", func(s *sample) {
-			who := s.good[1]
-			for i, op := range []room.Op{room.Mute, room.Unmute} {
+			who := s.good[0]
+			for _, op := range []room.Op{room.Mute, room.Unmute} {
+				// Version 1 puts them just after the host's join, which is all that their spells need.
 				s.request(room.Change{Op: op, Speaker: who.ID, By: room.Host}, record.Done, 0)
-				s.quiet.Changes[len(s.quiet.Changes)-1].Event = room.Event{Version: uint64(100 + i), Op: op, Speaker: who.ID}
+				s.quiet.Changes[len(s.quiet.Changes)-1].Event = room.Event{Version: 1, Op: op, Speaker: who.ID}
 			}
-			delay(who, s.good[0], rtc.Video, during(20, 22.2), record.Never)
+			delay(who, s.good[1], rtc.Video, during(20, 22.2), record.Never)
 			who.Controls[0].Node = "control-9"
 			s.fault(20, scenario.Degrade, "control-9")
 		}, orderReach},

@@ -1,0 +1,59 @@
+# When a test was changed so that a failure passed, was the test really wrong?
+
+Our rule is that a failing fault test is answered by fixing the system. A test that is itself wrong may be replaced,
+but only by one as strict, and someone who did not write the change must check it. This is that second reading. It
+took every commit that altered an existing test or checker, and held it to the words of `docs/scenarios.md`. It was
+made by reading and with unit tests; no scenario was run for it.
+
+## The lab and the simulation
+
+| commit | what the test did | why that was wrong by the text | second reading |
+|---|---|---|---|
+| 7284d09 | Counted a listener's frames from the *capture* of its first picture, which is a replayed keyframe. | "The time until a join shows" does not count, and a picture shows when it arrives. | **Stands.** It left that time without a bound, which 1d5d246 closed at 5 s between good links. |
+| 4a60b21, checker | Judged `mix_complete` until 500 ms before an outage. The change made that 1.5 s, for every room. | In an outage "only the never-excused are judged". A frame takes 1.1 s to be announced, and those in the hands of the only mixer die with it. | **Too wide; narrowed in e667351.** A mixer that lives can save its parts afterwards. Only a room whose mixer fails in the outage gets 1.5 s. |
+| 4a60b21, viewer | Drew each next edge without memory. | With two of three edges dead, some viewers draw three dead ones in a row, and miss the 2 s whatever the system does. | **Stands.** Each draw is still "a random other edge", and the 750 ms are unchanged. |
+| c31f5e2 | A probe that rejoined was not given the parts that it had already downloaded. | A viewer starts the hold-back behind the end. This one had no buffer, and stalled for ever after. | **Stands.** It gets only what it did download. 3d592c6 removed the same fix made twice. |
+| 7535828 | Counted a negative number of frames for a speaker who left in the ramp. | It made runs invalid in which every frame was sent. | **Stands.** It was an error of arithmetic. |
+| c72bd64 | Held a join to 2 s although its offer went through a control node with a fault. | Such a fault excuses "seat changes in flight through that node". | **Too wide; narrowed in e667351.** It also excused unmutes, which make no offer. Its new ceiling of 5 s is stricter than before. |
+| 3d592c6 | A viewer on a link made one request at a time, and began with its first part. | `live` and `hold` are promised on good links, and that viewer stalled with a perfect edge. | **Stands.** It has "connections of its own", and is the hold-back behind the end when it begins to play. Every byte is still downloaded, and every stall counts. The later start applies without a link too, where it amounts to the first downloads. |
+| 5c37c51 | Expected the probe to read 58 parts. | Parts that have left the playlist are read as whole segments. | **Stands.** `numbers` checks every part of a real feed. |
+| fb79fdf | The simulation's model of a relay forwarded everything. | The real relay now tags each stream with its spell, and a model must keep the real contract. | **Stands.** The system was fixed in the same commit. The model still forwards a kicked speaker while its mirror is stale, and the planted lack of a seat compare is still caught. |
+| 8b9585f | Failed the small scenarios when the lab itself lagged. | Such a run is invalid, not failed. It is now skipped, which is no pass. | **Too wide; narrowed in e667351.** The skip also hid a wrong order, a frame that does not decode or runs backward, and a muted speaker in the feed. |
+
+## Other tests
+
+| commit | what the test did | why it was changed | second reading |
+|---|---|---|---|
+| 2e82b1f | Waited for sound in all five of Chromium's slots. The change asked for two. | "Not all talk at once." | **Undone in e667351.** The energy that it reads is cumulative, pauses last 6 s on average, and the test waits a minute. |
+| 2e82b1f, 2269d5d | Expected an ended room's last part and its end at once. | hls.js never loads a part that comes with the end, so the mixer now waits. | **Stands.** It expects the same parts, and now their times too. 8757b7a only followed a signature. |
+| 74ae9d9 | Expected eight parts under way. | The mixer now stops at six, to keep the 20 s of `live`. | **Stands.** The bound is exact, and lower. |
+| ab2ad53 | Wanted a 2xx for the operator's deletion of a recording. | The room is live, so 409 is the right answer behind the guard. | **Stands.** But the table had always taken any 409 as a refusal, which a forged token could have earned only by getting past the guard. Since e667351 only someone who is asking for a seat may get one. |
+| 37163cf | Reordered packets by up to 300 ms, and allowed 15 lost sounds in a move between relays that disagree by 290 ms. Now 250 ms and 20. | The mixer's deadline went from 400 to 300 ms. | **Stands, as a price.** The text fixes no deadline, and 250 ms is over a poor link's 170. The scenarios judge the loss. |
+| d0dae7c | Let a flood's guests fill a cell to 1.08 of its limit. Now 1.14. | Earlier rooms got a margin of their own, so that a flood can't refuse their guests. | **Laxer, by design.** The text fixes no such figure. Only a full cell that loses a node can show that the margin is safe. |
+| 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored.** The relay meets them. The new cases are harder than the old. |
+| fb43007, e2701af, 2dfc0c6, d25b252 | Pinned behaviour that those commits removed on purpose. | | **Stand.** The first two bring harder tests of what replaced it. |
+| 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide.** It waits until 35 s after the last restart of the run, so the half minute after the end can't fail. |
+
+## Laxer than the text from the start
+
+Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
+planted violation.
+
+- A feed that met a failover had 8 s to start running. The text gives it 5, and no fault excuses that.
+- A speaker's camera starts with its first connection. One that never got any had no frames, and so missed none. Alone in
+  its room it broke nothing at all.
+- A node's fault excused a room that came to that node only after the fault was undone, if both fell in one outage.
+
+## Readings that we left, and that favour the system
+
+- For `calm`, a speaker is displaced if it had any connection to the node, or was mixed by it. A lost standby costs an
+  offer too, but it adds to the allowance as a lost primary does.
+- For `capacity`, a node that is degraded, cut in part or drained counts as down.
+- A guest's own join, leave or mute is asked for over a perfect link. That is harder on `absent`, and spares
+  `seat_order` one round trip, which is 80 to 120 ms on a good link. Offers and signals do cross the link.
+
+## No faked gain was found
+
+Cameras send the profile's bytes, and the reader refuses a part that is lighter than the profile. Each frame's work is
+one chain that depends on its inputs. No server reads a stamp's time of capture, except to copy it into the feed. The
+lab's speakers use stamps only to tell what they have played, and repair with standard resends, parity and redundancy.
