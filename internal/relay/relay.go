@@ -97,9 +97,9 @@ func weightOf(state ledger.Room) int {
 
 const (
 	// A loop with few rooms spends its time on waking up. So beyond the first few, loops
-	// are taken into use one for each loopWeight, which is about a third of a core.
+	// are taken into use one for each loopWeight, which is about a quarter of a core.
 	firstLoops = 4
-	loopWeight = 3000
+	loopWeight = 2000
 )
 
 // loopFor returns the loop for one more of a primary's rooms.
