@@ -192,10 +192,17 @@ func checkPresent(rec *record, room *roomRecord, v *verdict) {
 			}
 		})
 	}
+	guestsDue, guestsHeard := 0, 0
 	for voice, n := range due {
+		if voice.Tone != hostTone {
+			guestsDue, guestsHeard = guestsDue+n, guestsHeard+heard[voice]
+		}
 		if n >= 60 { // as long as 200 packets, from which the floor applies
 			v.require(100*heard[voice] >= 95*n, "speaker %d is in %d of %d frames", voice.Speaker, heard[voice], n)
 		}
+	}
+	if guestsDue >= 60 { // Most guests do not stay long enough to be judged alone.
+		v.require(100*guestsHeard >= 95*guestsDue, "the guests are in %d of %d frames", guestsHeard, guestsDue)
 	}
 }
 

@@ -1,0 +1,45 @@
+# Does a checker that knows only the documents agree with the lab?
+
+The lab shares its speaker, its media and its reading of the promises with the system, so it could share a mistake too.
+[The audit](../audit/README.md) was written from the documents alone, with clients and checks of its own. Its README lists
+each promise, and how it is checked or why it is not.
+
+## How it sees
+
+The lab reads who is in a frame from the stamps that the mixer writes. The audit believes nothing that the feed says of
+itself. Each guest hums a tone, the host's tone tells the time, ffmpeg decodes the recording, and a filter listens to each
+frame. The price is that it judges sound only.
+
+It starts the nodes itself, because `kiteline up` would restart one before its disk could be damaged. Its cuts leave clients
+able to reach the node, since that is when a node could answer from the past.
+
+## What it found
+
+| | the documents said | the cell did | now |
+|---|---|---|---|
+| 1 | A guest cannot undo the host's mute. | A muted guest left, joined again, and was on the air. Found by hand, while learning the API. | The mute outlasts leaving. |
+| 2 | A refusal has a code, and only `unavailable` leaves the outcome open. | A control node that was starting answered 503 in plain text. A client that follows the documents takes that for a refusal, though an earlier try may have made the change. | It answers `unavailable` (08f7b02). |
+| 3 | A recording can be deleted from half a minute after its end. | It refused at 31 s. A restart of control begins the half minute again. | The document says so. |
+
+No run lost or changed a part, broke the numbers, let a silenced guest into the feed, or stalled a viewer outside an outage.
+
+## Where the audit was wrong
+
+Both corrections turned a failure into a pass.
+
+- Its model called a room full at nine speakers. A room is a host and eight guests, and the racing rooms' hosts do not sit.
+  The model is now exact at eight guests (acbd73b). The records of seeds 2 to 4 were checked again, not run again.
+- After finding 3 it asks for the deletion every second, where it asked once at 31 s. It must succeed within 35 s of
+  control's last restart.
+
+## Every run
+
+All were on a busy machine, with the disks in memory, and with cuts. The default is 6 stages and 24 racing rooms.
+
+| commit | seed | rooms | rounds | result | furthest behind | own lag, p99 |
+|---|---|---|---|---|---|---|
+| 75f447a | 1 | 2 + 4 | 1 | failed: findings 2 and 3 | 3.38 s | 1.2 ms |
+| 75f447a | 3 | 3 + 3 | 3 | failed: finding 2, and our model | 3.59 s | 3.3 ms |
+| 75f447a | 4 | 3 + 3 | 3 | failed: finding 2, and our model | 3.61 s | 3.0 ms |
+| 75f447a | 2 | 6 + 24 | 3 | failed: finding 2 (545 answers), and our model | 3.70 s | 2.9 ms |
+| acbd73b | 6 | 3 + 3 | 3 | passed | 3.45 s | 1.2 ms |
