@@ -1,20 +1,16 @@
-# Each role in turn has a bad network for longer than a fault excuses.
+# Each role in turn gets a network that still carries its heartbeats, but not its work.
 name: degraded
-seed: 21
-ramp: 5s
-duration: 96s
+ramp: 4s
+duration: 72s
 cluster: {control: 3, relay: 3, mixer: 3, store: 3, edge: 2}
 rooms:
-  - name: talk
-    count: 12
-    speakers: {2: 1, 4: 2, 6: 1}
-    link: {loss: 0.02, delay: 40ms, jitter: 10ms}
-    seat_ops: {join: 4, leave: 2, kick: 2, mute: 3, unmute: 16, racing: 0.2}
-    viewers: {total: 60, zipf: 0.5, stay: 20s, arrive_over: 2s}
+  - count: 15
+    speakers: {4: 1}
+    seat_ops: {join: 4, kick: 4, mute: 2, unmute: 10, racing: 0.5}
+    viewers: {total: 30, arrive_over: 1s}
 faults:
-  - {at: 2s, do: degrade, node: "store:0", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
-  - {at: 18s, do: degrade, node: "mixer:busiest", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
-  - {at: 34s, do: degrade, node: "relay:busiest", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
-  - {at: 50s, do: degrade, node: "edge:0", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
-  - {at: 66s, do: degrade, node: "control:leader", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
-  - {at: 82s, do: degrade, node: "control:1", link: {loss: 0.2, delay: 150ms, jitter: 100ms}, for: 12s}
+  - {at: 3s, do: degrade, node: "control:leader", link: &bad {loss: 0.05, delay: 40ms, jitter: 20ms}, for: 11s}
+  - {at: 17s, do: degrade, node: "mixer:busiest", link: *bad, for: 11s}
+  - {at: 31s, do: degrade, node: "relay:busiest", link: *bad, for: 11s}
+  - {at: 45s, do: degrade, node: "edge:busiest", link: *bad, for: 11s}
+  - {at: 59s, do: degrade, node: "store:any", link: *bad, for: 11s}

@@ -180,7 +180,8 @@ func (s *show) speak(who room.Speaker, p *person) {
 	s.talking.Go(func() {
 		s.counts.speakers.Add(1)
 		defer s.counts.speakers.Add(-1)
-		if err := s.pool.Speak(ctx, cfg); err != nil && ctx.Err() == nil {
+		// A room with a short life may end before its speakers have reached it.
+		if err := s.pool.Speak(ctx, cfg); err != nil && ctx.Err() == nil && api.CodeOf(err) != api.Ended {
 			slog.Warn("a speaker gave up", "room", s.record.Name, "speaker", who, "err", err)
 		}
 	})
