@@ -19,6 +19,8 @@ made by reading and with unit tests; no scenario was run for it.
 | 5c37c51 | Expected the probe to read 58 parts. | Parts that have left the playlist are read as whole segments. | **Stands.** `numbers` checks every part of a real feed. |
 | fb79fdf | The simulation's model of a relay forwarded everything. | The real relay now tags each stream with its spell, and a model must keep the real contract. | **Stands.** The system was fixed in the same commit. The model still forwards a kicked speaker while its mirror is stale, and the planted lack of a seat compare is still caught. |
 | 8b9585f | Failed the small scenarios when the lab itself lagged. | Such a run is invalid, not failed. It is now skipped, which is no pass. | **Too wide; narrowed in e667351.** The skip also hid a wrong order, a frame that does not decode or runs backward, and a muted speaker in the feed. |
+| 3f48560 | `degraded.yaml` gave each role 20% loss and 150 ms. A new scenario of the same name, with 5% and 40 ms, took its place. | It was not wrong. | **Both kept.** The harsher one is back as `degraded-badly.yaml`. |
+| ca1f446 | `kitelab random` drew cells of two stores, which stop while either is down. The change left them out. | It was not wrong: one store down excuses nothing, and a system could go on with one copy. | **Undone.** We choose not to announce a single copy, so those draws fail, and should be seen to. |
 
 ## Other tests
 
@@ -33,6 +35,7 @@ made by reading and with unit tests; no scenario was run for it.
 | 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored.** The relay meets them. The new cases are harder than the old. |
 | fb43007, e2701af, 2dfc0c6, d25b252 | Pinned behaviour that those commits removed on purpose. | | **Stand.** The first two bring harder tests of what replaced it. |
 | 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide.** It waits until 35 s after the last restart of the run, so the half minute after the end can't fail. |
+| acbd73b | The audit's model took a room as full at nine seated. | A room is a host and up to eight guests, with or without the host in its seat. | **Stands.** It is exact both ways. |
 
 ## Laxer than the text from the start
 

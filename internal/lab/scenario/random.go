@@ -10,7 +10,6 @@ import (
 // a few faults of any kind. It is legal, needs about three cores, and is judged for 45 s.
 //
 // It leaves out only what no system could survive, such as wiping the only store or degrading the only relay.
-// Nor does it draw two stores: such a cell stops while either is down, rather than announce a single copy.
 func Random(seed uint64) []byte {
 	d := &drawing{Rand: rand.New(rand.NewPCG(seed, seed))}
 	for {
@@ -49,7 +48,7 @@ func (d *drawing) line(format string, args ...any) { fmt.Fprintf(&d.text, format
 func (d *drawing) cluster() {
 	d.nodes = map[Role]int{
 		Control: pick(d, 1, 3, 3, 3, 3, 5), Relay: pick(d, 1, 2, 2, 3, 3, 4), Mixer: pick(d, 1, 2, 2, 3, 3),
-		Store: pick(d, 1, 3, 3, 3, 3, 4), Edge: pick(d, 1, 2, 2, 3),
+		Store: pick(d, 1, 2, 3, 3, 3, 4), Edge: pick(d, 1, 2, 2, 3),
 	}
 	d.line("cluster: {control: %d, relay: %d, mixer: %d, store: %d, edge: %d}",
 		d.nodes[Control], d.nodes[Relay], d.nodes[Mixer], d.nodes[Store], d.nodes[Edge])
@@ -123,7 +122,8 @@ func (d *drawing) faults() {
 // fault draws the nodes and the settings of an action, and reports whether a system could survive them.
 func (d *drawing) fault(do Action) (keys string, ok bool) {
 	role := pick(d, Roles...)
-	spare := d.nodes[role] > 1 // so the role can do without the node
+	// With a spare, the role can do without the node. Stores need one beside the two that hold each pack.
+	spare := d.nodes[role] >= 3 || d.nodes[role] == 2 && role != Store
 	keys = "node: " + d.selector(role, do == Kill || do == Pause)
 	switch do {
 	case Kill, PowerLoss:
