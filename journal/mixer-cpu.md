@@ -26,7 +26,7 @@ mixer's samples over those in the fixed work.
 | the same run, `perf`, while the heap still grew | | | | 1.24 |
 | later, across network namespaces with the whole machine busy, `perf` with stacks | 210 | 84% | 4.0 | 1.32 |
 
-So the rest of the machine matters more than anything that we changed: what is not fixed work is mostly cache misses, and
+On a quiet machine of another make, `forward.yaml` gave 1.13. So the rest of the machine matters more than anything that we changed: what is not fixed work is mostly cache misses, and
 those get dearer when the neighbours are busy. In the last run, for each 100 of fixed work:
 
 | pictures and names | kernel | aligning | Go's runtime | sound | TLS | copies | trunk | driver | packs | other |
