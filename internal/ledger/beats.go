@@ -21,6 +21,8 @@ type Beat struct {
 	Cores   float64 `json:"cores,omitempty"`
 	Busy    float64 `json:"busy,omitempty"`
 	CoreSet string  `json:"core_set,omitempty"`
+	// Passing is the part of Busy that would not last if the node were full.
+	Passing float64 `json:"passing,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree and DiskSize are a store's space, in bytes.

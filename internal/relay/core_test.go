@@ -317,6 +317,7 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
 		"a start in one down":    {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
 		"a move into a queue":    {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
+		"and one much later":     {clean, append(slices.Repeat([]func(*guest){queue(0, 0)}, 7), moving(queue(s, 0)), queue(0, 0)), 10 * ms, 33 * s},
 		"a queue that gets deep": {clean, []func(*guest){queue(0, 0), queue(s, 0), queue(3*s, s)}, 10 * ms, 400 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {

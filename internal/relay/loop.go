@@ -3,10 +3,12 @@ package relay
 import (
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -55,6 +57,8 @@ type loop struct {
 	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
+
+	luxury atomic.Uint64 // the bits of its load's
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -109,6 +113,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
+		l.luxury.Store(math.Float64bits(busy.luxury()))
 	}
 }
 

@@ -8,13 +8,15 @@ import "time"
 // that the promise leaves. journal/sending.md has the figures.
 const (
 	shortTick = 10 * time.Millisecond
-	longTick  = 80 * time.Millisecond
+	longTick  = idleTick
 
 	// The tick lengthens between these shares of a loop's time.
 	easyLoad = 0.2
-	hardLoad = 0.75
+	hardLoad = 0.55
 	// loadMemory is short enough to meet a failover's load within a second.
 	loadMemory = 500 * time.Millisecond
+	// shortTickShare is the part of a loop's work at the short tick that the long one would save.
+	shortTickShare = 0.28
 )
 
 // A load is the share of its time that a loop has lately spent working.
@@ -24,7 +26,11 @@ func (l *load) observe(worked, elapsed time.Duration) {
 	*l += load(float64(worked)-float64(*l)*float64(elapsed)) / load(loadMemory+elapsed)
 }
 
+func (l load) strain() load { return max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad))) }
+
 func (l load) tick() time.Duration {
-	strain := max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad)))
-	return shortTick + time.Duration(strain*load(longTick-shortTick))
+	return shortTick + time.Duration(l.strain()*load(longTick-shortTick))
 }
+
+// luxury returns the part of the load that a fuller loop would not have.
+func (l load) luxury() float64 { return float64(l * shortTickShare * (1 - l.strain())) }

@@ -20,11 +20,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +50,8 @@ const (
 	// speakers may not have been told yet, and they move before they let go.
 	roomLinger = 2 * time.Second
 	sweepEvery = 250 * time.Millisecond
+	// connectCost is the CPU time of one connection, from the offer to the keys.
+	connectCost = 1700 * time.Microsecond
 )
 
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.
@@ -59,6 +63,7 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
+	offers   atomic.Int64 // admitted since the last beat
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP netip.AddrPort
 
@@ -143,12 +148,28 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
-	err = n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} })
+	err = n.Announce(ctx, r.reporter())
 	r.mu.Unlock()
 	if err != nil {
 		return err
 	}
 	return r.followLedger()
+}
+
+// reporter returns the source of our beats. They say how much of our work is not
+// what rooms cost, since admission would otherwise take a half-empty relay that is
+// connecting speakers for a full one.
+func (r *relay) reporter() func() ledger.Beat {
+	last := time.Now()
+	return func() ledger.Beat {
+		elapsed := max(time.Since(last), ledger.Relay.BeatInterval())
+		last = time.Now()
+		passing := float64(r.offers.Swap(0)) * float64(connectCost) / float64(elapsed)
+		for _, l := range r.loops {
+			passing += math.Float64frombits(l.luxury.Load())
+		}
+		return ledger.Beat{Passing: passing}
+	}
 }
 
 func (r *relay) listen(loops int) error {
@@ -316,5 +337,6 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	r.offers.Add(1)
 	return offer.Answer(credentials, r.identity, l.public, r.publicTCP), nil
 }

@@ -14,9 +14,6 @@ const (
 	// idleTick is how often a room is looked at when nothing arrives. It sets the
 	// pace of the heartbeat by which speakers know that we are alive.
 	idleTick = 50 * time.Millisecond
-	// A room with busyRoom pictures sends every listener several packets in any
-	// tick, so it needs no heartbeat.
-	busyRoom = 4
 	// tidyEvery spaces the work that has no hurry.
 	tidyEvery = 250 * time.Millisecond
 	// peerLinger keeps the other relay's streams coming for a while after the last
@@ -45,7 +42,6 @@ type stage struct {
 	repairs  clock.Time // none of repairAt is sooner
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
-	pictures int // seats with a picture, at the last tick
 	tidied   clock.Time
 
 	core          *core
@@ -106,13 +102,8 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 	return st
 }
 
-// hurry sets the next tick, as there is something to send. In a small room that
-// may be nothing for some listener, who then depends on the heartbeat.
-func (s *stage) hurry() {
-	if s.due = s.ticked.Add(s.core.tick); s.pictures < busyRoom {
-		s.due = min(s.due, s.ticked.Add(idleTick))
-	}
-}
+// hurry brings the next tick forward, as there is something to send.
+func (s *stage) hurry() { s.due = min(s.due, s.ticked.Add(s.core.tick)) }
 
 // receiveRun takes packets from the other relay.
 func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
@@ -149,12 +140,9 @@ func (s *stage) tick(now clock.Time) {
 			}
 		}
 	}
-	s.pictures = 0
 	for i := range s.seats {
 		seat := &s.seats[i]
-		if seat.sounds = seat.sounds[:0]; seat.picture != nil {
-			s.pictures++
-		}
+		seat.sounds = seat.sounds[:0]
 		for _, st := range seat.streams {
 			if !st.local && s.link != nil && st.requests.take(now, &s.core.requestPace) {
 				s.link.RequestKeyframe(st.id)

@@ -54,6 +54,7 @@ type timeline struct {
 	flight, queue time.Duration
 	bounded       clock.Time    // when the last short round trip ended
 	boundedQueue  time.Duration // how much of it was queue
+	echoes        bool          // the sender has, at some time
 	echoDue       clock.Time
 	prompt        clock.Time // when a sure track last had a packet on time
 	tracks        [rtc.Kinds]trackClock
@@ -82,6 +83,9 @@ func (t *trackClock) floor() clock.Time { return min(t.floors[0], t.floors[1]) }
 // stamp returns a packet's widened timestamp and its capture time.
 func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
 	t := &l.tracks[kind]
+	if l.echoes && now.Sub(max(l.tracks[rtc.Audio].heard, l.tracks[rtc.Video].heard)) > boundLife {
+		l.echoDue = now.Add(echoPatience) // an idle connection has had nothing to echo
+	}
 	if t.heard == 0 {
 		transit := now - t.codec.Time(int64(h.Time))
 		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
@@ -163,7 +167,7 @@ func (l *timeline) steer(now clock.Time, t *trackClock, target clock.Time, waite
 // measure takes in what an echo that has just come shows of the path.
 func (l *timeline) measure(now clock.Time, p *path) {
 	l.flight, l.queue, l.echoDue = min(p.least, maxTrip)/2, p.queue(), now.Add(echoPatience)
-	if p.latest <= maxTrip {
+	if l.echoes = true; p.latest <= maxTrip {
 		l.bounded, l.boundedQueue = now, max(0, p.latest-p.least-tripJitter)
 	}
 }
