@@ -20,6 +20,8 @@ type cell struct {
 	nodes       []*node
 	admin       string
 	rec         *record
+
+	controlStarted atomic.Int64 // the moment at which a control node last did
 }
 
 type node struct {
@@ -90,6 +92,9 @@ func (c *cell) start(n *node) error {
 	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", n.name, err)
+	}
+	if n.role == "control" {
+		c.controlStarted.Store(int64(now()))
 	}
 	exited := make(chan struct{})
 	n.process, n.exited = cmd.Process, exited

@@ -105,12 +105,17 @@ func (c *cell) storesWith(trace []byte) (count int) {
 
 // erase deletes the ended room's recording as soon as that is allowed, whatever fault is then in force.
 func (r *room) erase(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	const wait = 34 * time.Second // half a minute, and the time that control takes to start
+	for ended := r.log.Changes[len(r.log.Changes)-1].Return; sleep(ctx, time.Second); {
 		r.served() // The edges should have something to forget.
+		asked := now()
 		if r.insist(request{method: "DELETE", path: "/rooms/" + r.log.ID + "/recording", token: r.admin}).status == 200 {
 			time.Sleep(5 * time.Second)
 			r.claim("edges stop serving a deleted recording within 5 s", 0, r.served())
 			return
+		}
+		if asked > max(ended, moment(r.controlStarted.Load()))+wait {
+			break
 		}
 	}
 	r.claim("a recording can be deleted half a minute after its end, or after control's last restart", true, false)

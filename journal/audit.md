@@ -20,6 +20,7 @@ able to reach the node, since that is when a node could answer from the past.
 | 1 | A guest cannot undo the host's mute. | A muted guest left, joined again, and was on the air. Found by hand, while learning the API. | The mute outlasts leaving. |
 | 2 | A refusal has a code, and only `unavailable` leaves the outcome open. | A control node that was starting answered 503 in plain text. A client that follows the documents takes that for a refusal, though an earlier try may have made the change. | It answers `unavailable` (08f7b02). |
 | 3 | A recording can be deleted from half a minute after its end. | It refused at 31 s. A restart of control begins the half minute again. | The document says so. |
+| 4 | A relay's or a mixer's fault excuses frames from 500 ms before it. | A relay and a mixer were paused, and the leader killed, at one instant. One room's feed lacks 1.2 s of everyone's sound, from 950 ms before. One guest fell to 120 of 127 frames, under the floor of 95%. We think that only those two nodes held what was not yet committed. | Open. The check is unchanged. |
 
 No run lost or changed a part, broke the numbers, let a silenced guest into the feed, or stalled a viewer outside an outage.
 
@@ -29,8 +30,8 @@ Both corrections turned a failure into a pass.
 
 - Its model called a room full at nine speakers. A room is a host and eight guests, and the racing rooms' hosts do not sit.
   The model is now exact at eight guests (acbd73b). The records of seeds 2 to 4 were checked again, not run again.
-- After finding 3 it asks for the deletion every second, where it asked once at 31 s. It must succeed within 35 s of
-  control's last restart.
+- After finding 3 it asks for the deletion every second, where it asked once at 31 s. At first that let any delay
+  pass. Now a refusal fails it 34 s after the end, or after the latest start of a control node.
 
 ## Every run
 
@@ -43,3 +44,5 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | 75f447a | 4 | 3 + 3 | 3 | failed: finding 2, and our model | 3.61 s | 3.0 ms |
 | 75f447a | 2 | 6 + 24 | 3 | failed: finding 2 (545 answers), and our model | 3.70 s | 2.9 ms |
 | acbd73b | 6 | 3 + 3 | 3 | passed | 3.45 s | 1.2 ms |
+| acbd73b | 5 | 6 + 24 | 3 | failed: finding 4 | 3.80 s | 2.9 ms |
+| acbd73b | 1 | 6 + 24 | 3 | passed | 3.72 s | 3.3 ms |
