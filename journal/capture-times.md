@@ -22,10 +22,24 @@ Three details came from thinking through the scenarios:
   and we must not, or old frames would be mixed as new. So a window fills by time in which packets *flow*: a gap counts
   for at most 250 ms, and a burst for nothing. The price is up to two seconds out of the mix after a true stall.
 - **A queue is not a clock.** Lateness that the round trip also shows is never taken up.
-- **The first packet has no round trip.** On a link of 900 ms it would be stamped 900 ms late, and mixed. We send a
-  sender report every 40 ms after the handshake, hold a new stream back from subscribers until one is echoed, and then
-  shift what we hold. The length of the handshake cannot stand in for that: one lost flight adds 200 ms. It only says
-  how long to wait for a browser that echoes nothing.
+- **The quickest packet may still be slow.** On a link of 900 ms, the first is stamped 900 ms late. Only a round trip can
+  show that, so we send a sender report every 40 ms after the handshake, and time its echo.
+
+## What we got wrong
+
+We first held a new stream back until *any* round trip was known, and then corrected what we held (d222b79). On separate
+machines whose links saturated, 69,006 frames were mixed between 455 ms early and 645 ms late: half a round trip that was
+taken in a queue says nothing about which way the queue was.
+
+A round trip T bounds the uplink's delay to between 0 and T, and that is all that it proves. So a track is now *unsure* until
+it has run beside a round trip of at most 400 ms, and never moves later without one. The mixer decodes unsure frames and leaves
+them out, and corrects a track's first packets by its later ones, so nothing is held back. The price is that a speaker whose
+round trip is always longer is heard by the other speakers but is never in the feed.
+
+A sender that echoes nothing, like a browser alone in a room, has to be believed. Our first rule for that was 20 s without an echo,
+which is also true of every idle standby connection; 65 frames got through that way after a relay's death.
+
+Arrival times come from the kernel. When a loop read its own clock, its own queue counted as the link's.
 
 ## What it gives
 
@@ -44,6 +58,6 @@ packet against its true capture time. These are its limits, all met:
 
 ## What it cannot know
 
-Half the round trip is wrong by half of any asymmetry. The time that the quicker of a sender's two encoders takes is
+Half the round trip is wrong by half of any asymmetry, which is at most 200 ms. The time that the quicker of a sender's two encoders takes is
 invisible, so everything from that sender is stamped later by as much; abs-capture-time would not help, as it is on the
 sender's clock too.
