@@ -45,7 +45,8 @@ And we were wrong to lean on one promise to keep another. With 2,000 rooms on ma
 to seconds, speakers flapped between relays, estimates were out by more than 600 ms, and frames ran backward 639 times in
 one run. The order now also needs the word of the sender's own clock, which the relay passes on from sender reports and
 which no queue can move. That clock may step or lie, so it can only veto. `TestNothingRunsBackwardHoweverWrongTheRelaysAre`
-fails within its first second without it.
+fails within its first second without it. In `scenarios/extra/flapping.yaml`, with 720 speakers on such links, nothing then ran
+backward, though 56 frames were still mixed more than 300 ms from their capture. We did not run it before the change.
 
 ## A track's first packets are stamped worst
 
