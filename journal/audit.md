@@ -46,3 +46,4 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | acbd73b | 6 | 3 + 3 | 3 | passed | 3.45 s | 1.2 ms |
 | acbd73b | 5 | 6 + 24 | 3 | failed: finding 4 | 3.80 s | 2.9 ms |
 | acbd73b | 1 | 6 + 24 | 3 | passed | 3.72 s | 3.3 ms |
+| acbd73b | 7 | 3 + 3 | 2 | passed | 3.42 s | 1.6 ms |
