@@ -1,0 +1,82 @@
+# How far does it go on separate machines?
+
+The target is 20,000 rooms. **4,000 passed. 8,000 ran and broke promises. We did not try 20,000.**
+
+## The runs
+
+Each node had a virtual machine of its own, with 2 to 8 cores, and the load had others. The rooms are the group `talk` of
+`peak.yaml`, with its links, seat changes and 2.5 viewers a room. Three things differ from that file. The room with 50,000 viewers
+is left out, because the lab keeps a room's audience on one machine and none could take it. The runs are shorter, 60 to 90 s after
+the ramp. And all four faults (one zone's relays, one zone's mixer, the ledger's leader, a store) are a freeze, so that peers get no
+reset, followed by a kill and a restart. Afterwards every node is killed and restarted, and all is read back.
+
+| rooms | relays | load machines | speakers | packets/s | video p99 | longest hold, stall | verdict |
+|---|---|---|---|---|---|---|---|
+| [200](runs/peak-200.json) | 2 of 8 cores | 1 of 8 | 1,215 | 67,000 | 253 ms | 800, 0 ms | passed |
+| [2,000](runs/peak-2000-failed-a.json) | 5 of 8 | 5 of 8 | 12,226 | 438,000 | over 10 s | 54 s, 11 s | failed: collapsed |
+| [2,000](runs/peak-2000-failed-b.json) | 12 of 3 | 14 of 3 | 12,246 | 684,000 | 264 ms | 800, 0 ms | failed: 111 speakers under their floor, one hold |
+| [4,000](runs/peak-4000.json) | 55 of 3 | 69 of 3 | 24,539 | 1,370,000 | 266 ms | 800, 0 ms | **passed** |
+| [8,000](runs/peak-8000-failed.json) | 55 of 3 | 69 of 3 | 49,018 | 2,736,000 | 320 ms | 3,800, 510 ms | failed: six promises |
+
+Each size was run once on each set of machines, and the processors differed between machines by up to a factor of two. `saved` and
+`numbers` held in every run. The records of the largest came to 14 MB.
+
+## What stopped us
+
+We believe that it was the machines' network, a tunnel that runs on their own cores. We did not measure it on its own.
+
+- The first run of 2,000 collapsed at about 1,400 rooms, near 100,000 packets a second on each machine, while no machine used more
+  than 5.2 of its 8 cores and no socket dropped a packet. The same load on fewer cores, but more machines, nearly passed.
+- In that second run, all the speakers under their floor that the report names were on the load machine with the largest audience.
+  The one hold, 800 ms in one room, has no cause that we know.
+- At 8,000 a relay's process took 0.6 cores, and the rest of its machine 1.3. The worst breaches followed the death of six relays,
+  but there were some before it.
+
+At the 73 rooms a relay that passed, 20,000 rooms would take some 640 machines (calculated).
+
+Not all of it was the network's fault:
+
+- **Frames ran backward** in the collapse, 639 times. With seconds of queue on both relays' paths, estimates of capture time could not
+  order a speaker's two streams. No overload may cause that. The sender's own clock now has a veto.
+- **Frames were mixed up to 600 ms from their capture**, 65 times at 8,000, just after speakers had moved to a standby whose path was
+  queueing. That breaks `content`, which nothing excuses, and we have not shown it fixed.
+- **Four answers to the opening of a room took just over a second** at 8,000, at 133 openings a second through six control nodes. They all
+  compare one key, which is the likely cause.
+
+## What grows faster than the rooms?
+
+![CPU per room against rooms](runs/cpu-per-room.svg)
+
+The target is that a room costs at most 1.2 times as much at the largest size as at 2,000. At 8,000 it is met by control (0.84), the mixers
+(1.10) and the edges (1.18), and missed by the relays (1.35) and the stores (1.52). At 4,000, the largest that passed, it is met only by control.
+
+What grew is the number of machines, and not the cost of a room: on the same 55 relays, going from 4,000 rooms to 8,000 added 1.5 thousandths of
+a core for each new room. A relay with little to do ticks more often, and every mixer keeps a trunk to every relay.
+
+One thing is quadratic by design: every relay and mixer mirrors every room's seats, so the leader sends rooms times nodes events. With 71 mirrors
+and 8,000 rooms, all that the leader sent to clients took 8% of its CPU, so we left it.
+
+## One etcd is not enough
+
+[`e2e/rehearsal`](../e2e/rehearsal) runs three real control nodes against understudies that carry no media, with `peak.yaml`'s counts of nodes and
+rates. On a machine that had other work:
+
+| rooms | cores | parts/s | part to commit, p50 / p99 | seat change, p99 | cores of leader, follower | latest part when a mixer dies, the leader dies |
+|---|---|---|---|---|---|---|
+| 2,000 | 3 | 4,003 | 49 / 112 ms | 42 ms | 0.8, 0.4 | 716, 449 ms |
+| 10,000 | 8 | 20,114 | 37 / 217 ms | 540 ms | 2.3, 1.1 | 1,222, 572 ms |
+| 20,000 | 12 | 24,471 | 1,369 / 6,294 ms | over 1% failed | 2.7, 1.7 | 16, 20 s |
+
+At 20,000 it fell behind from about 12,000 rooms on, with cores to spare. etcd applies transactions on one thread, at about 30 µs for each head,
+of which 40% is the two compares. The real run agrees: that thread was 48% busy at 8,000 rooms. The commits alone, with no seats changing, had
+[kept up at 20,000](commits.md), so this is a matter of a small factor. But the rule is to keep half of etcd's capacity spare, and that makes a cell
+8,000 rooms, and the target three cells.
+
+What did not help:
+
+| tried | result |
+|---|---|
+| Compacting 10,000 keys at a time, and writing the database every 500 ms | At 10,000 rooms, half the time spent writing, but p99 went from 217 to 357 ms. |
+| That, with huge pages and a third as many collections | 2.27 cores against 2.30, nearly twice the memory, and p99 435 ms. |
+| Holding transactions so that they share a round of Raft | At 800 rooms, on quiet machines, three runs: 0.66 cores for all three members became 0.59 with rounds of 10 ms and 0.53 with 20 ms, while a seat change went from 2 ms to 18 and 40. |
+| One thread for each control node | 0.66 cores became 0.53, but a storm of handshakes needs the others. |
