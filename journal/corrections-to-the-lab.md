@@ -19,8 +19,8 @@ made by reading and with unit tests; no scenario was run for it.
 | 5c37c51 | Expected the probe to read 58 parts. | Parts that have left the playlist are read as whole segments. | **Stands.** `numbers` checks every part of a real feed. |
 | fb79fdf | The simulation's model of a relay forwarded everything. | The real relay now tags each stream with its spell, and a model must keep the real contract. | **Stands.** The system was fixed in the same commit. The model still forwards a kicked speaker while its mirror is stale, and the planted lack of a seat compare is still caught. |
 | 8b9585f | Failed the small scenarios when the lab itself lagged. | Such a run is invalid, not failed. It is now skipped, which is no pass. | **Too wide; narrowed in e667351.** The skip also hid a wrong order, a frame that does not decode or runs backward, and a muted speaker in the feed. |
-| 3f48560 | `degraded.yaml` gave each role 20% loss and 150 ms. A new scenario of the same name, with 5% and 40 ms, took its place. | It was not wrong. | **Both kept.** The harsher one is back as `degraded-badly.yaml`. |
-| ca1f446 | `kitelab random` drew cells of two stores, which stop while either is down. The change left them out. | It was not wrong: one store down excuses nothing, and a system could go on with one copy. | **Undone.** We choose not to announce a single copy, so those draws fail, and should be seen to. |
+| 3f48560 | `degraded.yaml` gave each role 20% loss and 150 ms. A new scenario of the same name, with 5% and 40 ms, took its place. | It was not wrong. | **Both kept (a460f71).** The harsher one is back as `degraded-badly.yaml`. |
+| ca1f446 | `kitelab random` drew cells of two stores, which stop while either is down. The change left them out. | It was not wrong: one store down excuses nothing, and a system could go on with one copy. | **Undone in a460f71.** We choose not to announce a single copy, so those draws fail, and should be seen to. |
 
 ## Other tests
 
@@ -32,9 +32,9 @@ made by reading and with unit tests; no scenario was run for it.
 | ab2ad53 | Wanted a 2xx for the operator's deletion of a recording. | The room is live, so 409 is the right answer behind the guard. | **Stands.** But the table had always taken any 409 as a refusal, which a forged token could have earned only by getting past the guard. Since e667351 only someone who is asking for a seat may get one. |
 | 37163cf | Reordered packets by up to 300 ms, and allowed 15 lost sounds in a move between relays that disagree by 290 ms. Now 250 ms and 20. | The mixer's deadline went from 400 to 300 ms. | **Stands, as a price.** The text fixes no deadline, and 250 ms is over a poor link's 170. The scenarios judge the loss. |
 | d0dae7c | Let a flood's guests fill a cell to 1.08 of its limit. Now 1.14. | Earlier rooms got a margin of their own, so that a flood can't refuse their guests. | **Laxer, by design.** The text fixes no such figure. Only a full cell that loses a node can show that the margin is safe. |
-| 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored.** The relay meets them. The new cases are harder than the old. |
+| 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored in 751a7b4.** The relay meets them. The new cases are harder than the old. |
 | fb43007, e2701af, 2dfc0c6, d25b252 | Pinned behaviour that those commits removed on purpose. | | **Stand.** The first two bring harder tests of what replaced it. |
-| 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide.** It waits until 35 s after the last restart of the run, so the half minute after the end can't fail. |
+| 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide; narrowed in 1bb517c.** It waited for the run's last restart, so the half minute after the end could not fail. Now a refusal 34 s after the end, or after control last started, fails. |
 | acbd73b | The audit's model took a room as full at nine seated. | A room is a host and up to eight guests, with or without the host in its seat. | **Stands.** It is exact both ways. |
 
 ## Laxer than the text from the start
