@@ -54,6 +54,21 @@ lossy.yaml, 300 rooms, seed 6, passed: p99 250 ms for audio and 251 for video in
 (0.575 up, 0.153 down). [`bystanders.yaml`](../scenarios/extra/bystanders.yaml) is the same without the bad guests: its
 bystanders had 252 and 253 ms. So the bad guests cost the other rooms nothing that one run of each can show.
 
+Every run of lossy.yaml at full size while we built this, on a shared machine:
+
+| seed | cores | verdict | p99 in ms, audio / video | overhead | the lab's lag at p99 |
+|---|---|---|---|---|---|
+| 6, before the relay's trains | 10 | invalid: the cores were nearly full | | 0.198 | 92 ms |
+| 6 | 14 | passed | 250 / 251 | 0.220 | 5 ms |
+| 1 | 11 | invalid, and promises broke; the cause was not found | | | 442 ms |
+| 2 | 11 | passed | 256 / 258 | 0.223 | 6 ms |
+| 3 | 11 | passed, but over the target of 280 | 277 / 298 | 0.231 | 18 ms |
+| 4 | 11 | passed | 267 / 276 | 0.226 | 12 ms |
+
+Delay follows the lab's lag, which a repaired frame pays several times. In every passing run some speaker got three
+keyframe requests in 3 s, which is the limit, and in the invalid ones some got four: each relay paces its own requests,
+so a speaker who swings between the two can be asked by both.
+
 ## Stock browsers
 
 Two headless Chromiums, each behind the 5% link, for a minute, by their own `getStats`
