@@ -61,3 +61,19 @@ packet against its true capture time. These are its limits, all met:
 Half the round trip is wrong by half of any asymmetry, which is at most 200 ms. The time that the quicker of a sender's two encoders takes is
 invisible, so everything from that sender is stamped later by as much; abs-capture-time would not help, as it is on the
 sender's clock too.
+
+## One short round trip proves nothing
+
+`scenarios/extra/flapping.yaml` has links with 1.2 s of jitter. One round trip in twenty is short there, and one was enough
+to make a track sure while its own few packets had all been slow. Each row is one run.
+
+| a track becomes sure | frames mixed over 300 ms from their capture | of checks |
+|---|---|---|
+| on one short round trip | 56 | 209,843 |
+| when short ones outweigh long ones. Four unit tests failed: after a queue it took 2 s longer to be sure again. | 3 | 41,133 |
+| after four short ones, each asked for as soon as the last has come | 8 | 29,803 |
+| and a sender is taken for one that never echoes only after ten handshakes' time, not three | 0 | 20,677 |
+
+The checks fall because such speakers are now mostly left out of the feed, which is the price. The same runs showed a speaker who
+flaps being asked for four keyframes in 3 s, two by each relay. The standby now waits twice as long. The last run was invalid,
+as the lab lagged on a busy machine; [the final runs](runs/README.md) have another.

@@ -131,8 +131,9 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	c.close(seat.conn)
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
-	// The handshake took at least a round trip, so it says how long the first echo may take.
-	conn.timeline.flight, conn.timeline.echoDue = usualTrip/2, now.Add(3*(now.Sub(conn.greeted)+usualTrip))
+	// The handshake took at least a round trip, so it says how long the first echo may take,
+	// if a run of them is lost.
+	conn.timeline.flight, conn.timeline.echoDue = usualTrip/2, now.Add(10*(now.Sub(conn.greeted)+usualTrip))
 	conn.stage.hurry()
 	c.pending--
 }

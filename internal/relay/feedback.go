@@ -36,6 +36,9 @@ const (
 type path struct {
 	trips                 int
 	least, latest, smooth time.Duration
+	// quickness rises with each round trip under maxTrip, and falls twice as fast
+	// with each other. On a path with a second of jitter, one in twenty is short.
+	quickness int
 }
 
 func (p *path) measure(trip time.Duration) {
@@ -44,6 +47,18 @@ func (p *path) measure(trip time.Duration) {
 	}
 	p.least, p.latest = min(trip, p.least+tripCreep), trip
 	p.smooth += (trip - p.smooth) / 4
+	if trip <= maxTrip {
+		p.quickness = min(p.quickness+1, probeTrips+1)
+	} else {
+		p.quickness = max(p.quickness-2, 0)
+	}
+}
+
+// quick reports whether packets take a short time on a path of this age, as a rule
+// and just now. The first echoes to come are the quickest, so a few prove nothing, unless
+// a slow one would have come by now.
+func (p *path) quick(age time.Duration) bool {
+	return p.latest <= maxTrip && (p.quickness >= probeTrips-1 || p.quickness == p.trips && age > boundLife)
 }
 
 // forget starts afresh, on a new network.
@@ -100,11 +115,20 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
 	}
-	if c.stream != nil && c.stream.requests.take(now, &c.core().requestPace) {
+	if c.stream != nil && c.stream.requests.take(now, c.requestSpacing(), &c.core().requestPace) {
 		c.core().counts[countKeyframeAsked]++
 		b = rtc.AppendKeyframeRequest(b, rtc.RelaySSRC, video)
 	}
 	return b
+}
+
+// requestSpacing allows for a path on which one request may catch up with the last.
+func (c *conn) requestSpacing() time.Duration {
+	spacing := requestSpacing + c.path.queue()
+	if !c.stage.charge.primary {
+		return 2 * spacing
+	}
+	return spacing
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {

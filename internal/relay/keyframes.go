@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// requestSpacing lets a speaker have two requests from us in any three seconds,
-	// which leaves one of the promised three for a relay that they move to.
+	// requestSpacing lets a speaker have two requests from the primary in any three
+	// seconds. The standby waits twice as long, which makes the promised three.
 	requestSpacing = 1550 * time.Millisecond
 	// requestPace and requestBurst hold a loop to 200 requests a second, so that a
 	// storm's keyframes arrive spread out.
@@ -47,8 +47,8 @@ func (r *keyframeRequests) observe(now clock.Time, p *trunk.Packet, showing, gre
 
 // take reports whether to send a request now. Only a stream that is running is
 // asked: the speaker of one that is not has stopped, or is at the other relay.
-func (r *keyframeRequests) take(now clock.Time, pace *allowance) bool {
-	if !r.wanted || now.Sub(r.asked) < requestSpacing || now.Sub(r.heard) > videoPause ||
+func (r *keyframeRequests) take(now clock.Time, spacing time.Duration, pace *allowance) bool {
+	if !r.wanted || now.Sub(r.asked) < spacing || now.Sub(r.heard) > videoPause ||
 		!pace.take(now, requestPace, requestBurst) {
 		return false
 	}

@@ -164,10 +164,10 @@ func (l *timeline) steer(now clock.Time, t *trackClock, target clock.Time, waite
 	t.offset = t.offset.Add(miss)
 }
 
-// measure takes in what an echo that has just come shows of the path.
-func (l *timeline) measure(now clock.Time, p *path) {
+// measure takes in what an echo that has just come shows of a path of some age.
+func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
 	l.flight, l.queue, l.echoDue = min(p.least, maxTrip)/2, p.queue(), now.Add(echoPatience)
-	if l.echoes = true; p.latest <= maxTrip {
+	if l.echoes = true; p.quick(age) {
 		l.bounded, l.boundedQueue = now, max(0, p.latest-p.least-tripJitter)
 	}
 }

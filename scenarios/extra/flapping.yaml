@@ -1,5 +1,5 @@
 # Speakers whose packets are held for up to a second, so that they flap between their relays.
-# It FAILS `content` today: see the limits in docs/mixer.md.
+# It once had their first frames mixed half a second late: see journal/capture-times.md.
 name: flapping
 seed: 12
 profile: thin
