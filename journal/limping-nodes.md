@@ -37,10 +37,15 @@ We weighed three signs, and built only the last.
    limping after its rooms have gone, until its beats are quick again; otherwise it would look healthy at once, be given
    rooms, and fail them outside any excuse.
 
-After that, on the 5% link, the mixer's fault caused no hold (announcements paused for 1.4 s), and the relay's 1.2 s.
-The relay's figure is from a run that was invalid, because the machine was busy.
+After that `scenarios/extra/degraded.yaml` (the 5% link) and `degraded-badly.yaml` each passed, in one run. The mixer's
+fault caused no hold, and the relay's a hold of 1.5 and 1.6 s. Three runs before those were invalid, on a busy machine.
 
 ## What remains
 
 A link that loses packets and adds under 15 ms each way does not slow the quickest of four beats, so it goes unnoticed. At
 20% loss and 5 ms, six rooms did not mind. Hundreds might.
+
+"CPU to spare" is judged by what the node uses of the cores that it may use. It can't see that something else has taken
+them. In a run of `storm.yaml` that overloaded its machine, a starved relay lost all its rooms without ever having gone
+silent, which only this rule explains. The run had failed before that, but a mass failover is no cure for a lack of CPU.
+The kernel's own round trip on the connection to the ledger would be a sign that no scheduler can fake.
