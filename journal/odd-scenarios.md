@@ -36,9 +36,19 @@ test milder, and was undone.
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
 stops instead. Run three.
 
-**A control node with a very bad network** (`degraded-control.yaml`: 20% loss and 150 to 250 ms each way). It still
+## A control node with a very bad network
+
+This failed at first (`degraded-control.yaml`: 20% loss and 150 to 250 ms each way). It still
 hears beats, so it keeps its speakers, and tells them of changes seconds late. An unmute took 5.3 s to show at one of
 them, and another threw away 1.5 s of a speaker who was back on air. We tried to have a node send its speakers away
 when its own beats take over 250 ms and four times another's. In one run they left one such node after 9 s and two
-others not at all, probably because a beat that fails is not timed. We did not keep it, and that run is the only one
-of this file.
+others not at all, probably because a beat that fails is not timed. We did not keep it.
+
+What worked was to time what a node hears, not what it says. Each beat now carries the time at which it was sent. A node that
+has heard nothing promptly for half a second, while another control node says that it has, closes its signaling streams.
+
+| a node is behind when | run |
+|---|---|
+| two windows of 0.7 s in a row hold no prompt beat | failed: the degraded leader kept a speaker for 4.7 s |
+| beats have been stale for 0.7 s, and another node's last report is better | passed; but a ledger that is slow for all would have had every node send its speakers away |
+| another node says that it is prompt, in a beat sent 0.5 s after our last prompt one | passed, and kept |

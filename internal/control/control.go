@@ -59,7 +59,8 @@ const planInterval = 20 * time.Millisecond
 // Run plays the control role until ctx ends or the node is drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
-	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
+	report := func() ledger.Beat { return ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())} }
+	if err := n.Announce(ctx, report); err != nil {
 		return err
 	}
 	// The work outlives ctx, for the requests in flight.
@@ -118,6 +119,7 @@ func (s *server) work(ctx context.Context) {
 	ledger.WatchBeats(ctx, s.ledger, func(name string, beat ledger.Beat, rev int64) {
 		s.cell.Hear(s.clock.Now(), name, beat, rev)
 		s.signals.hear(name, beat.Late)
+		s.signals.freshness.hear(s.clock.Now(), beat)
 	})
 	wg.Wait()
 }

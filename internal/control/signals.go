@@ -34,11 +34,12 @@ const (
 // woken it sends the difference between that and the mirror. So a slow client
 // costs no memory and holds up only its own goroutine.
 type signals struct {
-	mirror  *ledger.Mirror
-	clock   *clock.Clock
-	metrics *metrics
-	closed  chan struct{}
-	heard   atomic.Int64 // The clock.Time of the last beat.
+	freshness freshness
+	mirror    *ledger.Mirror
+	clock     *clock.Clock
+	metrics   *metrics
+	closed    chan struct{}
+	heard     atomic.Int64 // The clock.Time of the last beat.
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
@@ -138,7 +139,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	w.Header().Set("X-Accel-Buffering", "no")
 	ping := time.NewTimer(0)
 	defer ping.Stop()
-	for {
+	for !s.freshness.behind.Load() {
 		var text []byte
 		var last bool
 		select {

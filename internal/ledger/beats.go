@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -16,6 +17,10 @@ import (
 type Beat struct {
 	// Run is the life of the process that sent the beat.
 	Run uint64 `json:"run"`
+	// At is when it was sent.
+	At clock.Time `json:"at,omitempty"`
+	// Prompt says that a control node hears other beats without delay.
+	Prompt bool `json:"prompt,omitempty"`
 	// Cores is how many cores the node may use, and Busy how many it has kept
 	// busy lately. Nodes with the same CoreSet have those cores between them.
 	Cores   float64 `json:"cores,omitempty"`

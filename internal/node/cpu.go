@@ -22,6 +22,7 @@ func (n *Node) withCPU(report func() ledger.Beat) func() ledger.Beat {
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		beat := report()
+		beat.At = n.Clock.Now()
 		// GOMAXPROCS follows a cgroup's quota, but may also be set above the cores that there are.
 		beat.Cores = float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 		beat.Busy, beat.CoreSet = busy, set

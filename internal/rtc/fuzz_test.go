@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"bytes"
 	"net/netip"
 	"slices"
 	"testing"
@@ -78,6 +79,24 @@ func FuzzOffer(f *testing.F) {
 		_, _ = ParseAnswer(text)
 		if offer, err := ParseOffer(text, Opus); err == nil {
 			offer.Answer(credentials, id, netip.AddrPort{}, netip.AddrPort{})
+		}
+	})
+}
+
+// FuzzFrames is anyone's garbage on the port for ICE over TCP.
+func FuzzFrames(f *testing.F) {
+	f.Add([]byte{0, 2, 'h', 'i', 0, 0, 0xFF, 0xFF})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		var again []byte
+		for r, buffer := bytes.NewReader(stream), make([]byte, MaxDatagram); ; {
+			frame, err := readFrame(r, buffer)
+			if err != nil {
+				break
+			}
+			again = append(be.AppendUint16(again, uint16(len(frame))), frame...)
+		}
+		if !bytes.HasPrefix(stream, again) {
+			t.Errorf("the frames of %x make %x", stream, again)
 		}
 	})
 }

@@ -1,5 +1,4 @@
 # Each control node in turn has a bad network, while seats change often. One that follows excuses next to nothing.
-# It fails: see journal/odd-scenarios.md.
 name: degraded-control
 seed: 25
 ramp: 4s
