@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,11 +13,15 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A room remembers an answer for answerLife, unless it has more than maxAnswers.
-// Our own client stops trying after a quarter of that time.
 const (
-	answerLife = 2 * time.Minute
-	maxAnswers = 64
+	// A room remembers every answer for answerLife. Our own client stops trying after
+	// half of that time.
+	answerLife = time.Minute
+	// To forget one sooner could make a change happen twice, so whoever asks more than
+	// this in that time must wait. The guests together get as much as the host.
+	hostAnswers, guestAnswers = 384, 64
+	// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
+	roundAnswers = 4000
 )
 
 // A Request is a change to a room, or its opening, on its way through a desk.
@@ -87,7 +90,11 @@ func answer(requests []*Request) {
 func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, seen int64) {
 	d.cell.open()
 	defer d.cell.close()
+	remembered := 0
 	for _, file := range files {
+		if remembered += len(file.Answers); remembered > roundAnswers {
+			break // The rest wait for the next round.
+		}
 		draft := draft{Amendment: ledger.Amendment{File: file}, cell: d.cell, now: now}
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
@@ -146,6 +153,9 @@ func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
+	if !d.hasRoomFor(c.By) {
+		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", d.ID)
+	}
 	if refusal == nil {
 		var takes bool
 		takes, refusal = d.cell.admitGuest(d.Room, next)
@@ -156,7 +166,7 @@ func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
-	d.remember(a)
+	d.Answers, d.altered = append(d.Answers, a), true
 	return repeat(a, c)
 }
 
@@ -182,20 +192,16 @@ func repeat(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
 	return a.Event, nil
 }
 
-// remember adds an answer. If that makes too many, whoever has asked most loses
-// their oldest, so that no guest can make the host's change happen twice.
-func (d *draft) remember(a ledger.Answer) {
-	d.altered = true
+// hasRoomFor forgets the answers that are old, and reports whether one more of an
+// asker's can be remembered.
+func (d *draft) hasRoomFor(asker room.Speaker) bool {
 	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return d.now.Sub(old.At) > answerLife })
-	d.Answers = append(d.Answers, a)
-	if len(d.Answers) <= maxAnswers {
-		return
-	}
 	asked := map[room.Speaker]int{}
 	for _, a := range d.Answers {
 		asked[a.Event.By]++
 	}
-	oldest := slices.MaxFunc(d.Answers, func(a, b ledger.Answer) int { return cmp.Compare(asked[a.Event.By], asked[b.Event.By]) })
-	i := slices.Index(d.Answers, oldest)
-	d.Answers = slices.Delete(d.Answers, i, i+1)
+	if asker == room.Host {
+		return asked[asker] < hostAnswers
+	}
+	return asked[asker] < guestAnswers && len(d.Answers)-asked[room.Host] < hostAnswers
 }

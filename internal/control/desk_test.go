@@ -89,19 +89,28 @@ func TestARefusalDoesNotTouchTheSeats(t *testing.T) {
 	}
 }
 
-func TestAGuestCannotPushOutTheHostsAnswers(t *testing.T) {
+func TestNoCrowdOfRequestsPushesOutAnAnswer(t *testing.T) {
 	w := newWorld(t, Config{}, 1, 1)
 	id := w.open(1, pairs)[0]
 	first := w.changing(id, room.Invite, 0)
 	again := *first
 	w.ask(first)
-	for i := range 2 * maxAnswers {
-		w.ask(&Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: 2}})
+	for _, asker := range []struct {
+		by    room.Speaker
+		limit int
+	}{{2, guestAnswers}, {room.Host, hostAnswers}} {
+		var last *Request
+		for i := range asker.limit + 1 {
+			last = &Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: asker.by}}
+			if w.ask(last); i == 0 && last.Refusal != nil && last.Refusal.Code == api.RateLimited {
+				t.Errorf("speaker %d must wait because of another", asker.by)
+			}
+		}
+		if last.Refusal == nil || last.Refusal.Code != api.RateLimited {
+			t.Errorf("speaker %d asked once too often, and got %v", asker.by, last.Refusal)
+		}
 	}
 	if w.ask(&again); again.Event != first.Event {
 		t.Errorf("the invitation was %+v, and then %+v", first.Event, again.Event)
-	}
-	if files, _ := ledger.ReadFiles(t.Context(), w.kv, []room.ID{id}); len(files[0].Answers) != maxAnswers {
-		t.Errorf("the room holds %d answers", len(files[0].Answers))
 	}
 }

@@ -29,7 +29,7 @@ type InRoom struct {
 
 // Keyed is the part of a request that makes it safe to repeat.
 type Keyed struct {
-	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Any text that is new to this change, such as a UUID. It is remembered for two minutes, and for a room's opening for good."`
+	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Any text that is new to this change, such as a UUID. It is remembered for a minute, and for a room's opening for good."`
 }
 
 func (k Keyed) key() string {
