@@ -32,7 +32,7 @@ We believe that it was the machines' network, a tunnel that runs on their own co
 - At 8,000 a relay's process took 0.6 cores, and the rest of its machine 1.3. The worst breaches followed the death of six relays,
   but there were some before it.
 
-At the 73 rooms a relay that passed, 20,000 rooms would take some 640 machines (calculated).
+At the 73 rooms a relay that passed, 20,000 rooms would take some 700 machines (calculated).
 
 Not all of it was the network's fault:
 
@@ -42,6 +42,16 @@ Not all of it was the network's fault:
   queueing. That breaks `content`, which nothing excuses, and we have not shown it fixed.
 - **Four answers to the opening of a room took just over a second** at 8,000, at 133 openings a second through six control nodes. They all
   compare one key, which is the likely cause.
+
+## Faults that one machine can only imitate
+
+Small cells, each node on its own machine, with packets of 1,500 bytes. Each was run once.
+
+| run | what was done | verdict |
+|---|---|---|
+| [Real faults](runs/peak-real-faults.json), 60 thin rooms | Wall clocks set 45 s ahead on a mixer and 45 s back on a relay. One-way cuts of the leader, a mixer and a relay, 6 s each. Loss of power, with unsynced writes, on all stores and control nodes at once, for 4 s. A control machine destroyed, and replaced by an empty one. | **Passed.** Nothing held a picture but the loss of power, after which announcements were back within 2.2 s of the restart. The empty member voted within a second of its start. |
+| [Two sites](runs/peak-two-sites-failed.json), 60 thin rooms | 80 ms between the sites, with two members and two stores in one, and the clients near both. A relay, a mixer, a store and twice the leader die. | **Failed** `live`: three of the first 16 rooms took 5.6 to 6.8 s to start their feed, where 5 s are allowed. We have not found why. All else held, with no hold and no needless election. A seat change took 167 ms at the median and 910 ms at p99. |
+| [`main.yaml`'s workload](runs/peak-main-1500.json), standard profile | A quarter of its size: 100 rooms and 750 viewers on 6 relays and 3 mixers, of which one each dies. We could not get machines for the whole. | **Passed**, with video at 251 ms at p99 and no hold. |
 
 ## What grows faster than the rooms?
 
@@ -54,7 +64,7 @@ What grew is the number of machines, and not the cost of a room: on the same 55 
 a core for each new room. A relay with little to do ticks more often, and every mixer keeps a trunk to every relay.
 
 One thing is quadratic by design: every relay and mixer mirrors every room's seats, so the leader sends rooms times nodes events. With 71 mirrors
-and 8,000 rooms, all that the leader sent to clients took 8% of its CPU, so we left it.
+and 8,000 rooms, writing to all of its clients took 8% of the leader's CPU, so we left it.
 
 ## One etcd is not enough
 

@@ -72,4 +72,5 @@ ran 100 rounds each: 107,576 writes were acknowledged, and each was on all three
 
     go test ./internal/ledger/member -run RandomFaults -rounds 100 -seed 2
 
-Real loss of power has not been tested here: a killed process keeps what it had written and not synced.
+A killed process keeps what it had written and not synced. Real loss of power on all three members, and a destroyed machine, were
+tried once each, [on separate machines](many-machines.md), and lost nothing.

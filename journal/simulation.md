@@ -53,5 +53,6 @@ room clock steps when two halves of a cell have started from different times.
 After those fixes, seeds 0 to 19,999 were run once, and none broke a promise. They took 5 minutes on five threads, and held
 159,532 faults, 2.4 million parts, 1.4 million seat changes, 30,683 takeovers, 99,002 refused commits, 1.5 million
 transactions whose answer never came, 10,230 jumps over an outage and 470,905 copies of packs collected.
+The same seeds passed again an hour later, on commit `032ab41`.
 
     go test ./internal/sim -run Seeds -seeds 20000 -timeout 1h
