@@ -1,7 +1,7 @@
 # What did five minutes of fuzzing each parser find?
 
-Nothing. `scripts/fuzz 5m` ran each of the twenty targets for five minutes with one worker, at commit 86fab2d, at low
-priority on a busy machine. No input crashed a parser or broke a target's check.
+Nothing. `scripts/fuzz 5m` ran each of twenty targets for five minutes with one worker, at commit 86fab2d, at low
+priority on a busy machine. A twenty-first, FuzzFrames, was written and run later. No input crashed a parser or broke a target's check.
 
 That is weaker than it sounds where a target is slow: those that drive a whole relay or decode a whole part got through few
 inputs. OpenH264 itself is not fuzzed here. We assume that it can be crashed, and test that a crash costs one tile.
@@ -21,6 +21,7 @@ inputs. OpenH264 itself is not fuzzed here. We assume that it can be crashed, an
 | `mixer/align` | FuzzReceive | 2,001,050 |
 | `relay` | FuzzSpeaker | 102,178 |
 | `rtc` | FuzzDatagram | 1,936,506 |
+| `rtc` | FuzzFrames | 3,000,433 |
 | `rtc` | FuzzMessages | 2,170,041 |
 | `rtc` | FuzzOffer | 894,072 |
 | `rtc` | FuzzPackets | 1,724,129 |

@@ -49,3 +49,13 @@ Under the cell's lock, with 20,000 rooms on 30 relays and 10 mixers (`BenchmarkT
 | a beat | an admission | a sweep of all rooms, four times a second | planning a mixer's 2,000 rooms |
 |---|---|---|---|
 | 0.2 us | 13 us | 2.6 ms | 12 ms |
+
+## What we got wrong
+
+At first a room kept at most 64 answers, and whoever had asked most lost their oldest, so that no guest could push out the
+host's. [The audit](audit.md) showed what that does in a room with many past guests: their stale answers filled the record, and an
+active speaker's were forgotten within seconds. A try that had waited 3 s in a paused or cut-off node was then decided afresh, and
+one key got two answers, 7 times in 6,687. Neither the lab nor the simulation had found it.
+
+A bound that forgets was the mistake. Since 2d5cced no answer is forgotten within its life, which is now a minute, and whoever
+would overflow the record is told to wait.

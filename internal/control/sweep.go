@@ -12,6 +12,9 @@ const (
 	// settling is how long a room stays as it is between moves that can wait. It
 	// lets the speakers connect to a new standby, or leave an old primary.
 	settling = 2 * time.Second
+	// outliving is how long a relay that was primary stays on for the sake of balance. The
+	// speakers may take 4 s to leave it, and a mixer that dies may need what only it holds.
+	outliving = 8 * time.Second
 	// mourning is how long a room goes without a standby after a death, so that the
 	// handshakes do not come on top of the keyframes.
 	mourning = time.Second
@@ -163,7 +166,7 @@ func (s *sweep) rebalance(t *tenant) bool {
 		evens(mixer, 0, to, 0, c.weigh(t.booked, ledger.Mixer)) && s.moveMixer(t, to, rebalanceCost) {
 		return true
 	}
-	if primary == nil || standby == nil {
+	if primary == nil || standby == nil || !t.settled(s.now, outliving) {
 		return false
 	}
 	weight := c.weigh(t.booked, ledger.Relay)

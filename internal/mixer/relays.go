@@ -55,6 +55,7 @@ type tap struct {
 	relay *relay
 	sub   *trunk.Subscription
 	scope trunk.Scope
+	asked time.Time   // when it was subscribed
 	used  atomic.Bool // a speaker has sent through it
 }
 
@@ -97,7 +98,7 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	if tp.sub != nil {
 		tp.sub.Close()
 	}
-	tp.scope = scope
+	tp.scope, tp.asked = scope, time.Now()
 	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
 		tp.used.Store(true)
@@ -130,8 +131,10 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	heard, behind := false, false
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {
-			// A slow standby that nobody uses is worth no more waiting than a silent one.
-			idle := tp == t.standby && !tp.used.Load() && tp.scope == trunk.Local && now.Sub(due) > silence
+			// A slow standby that nobody uses is worth no more waiting than a silent one. But
+			// after a takeover every part is overdue, and only its replay can show who uses it.
+			idle := tp == t.standby && !tp.used.Load() && tp.scope == trunk.Local &&
+				now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
 			heard, behind = true, behind || tp.sub.UpTo() < due && !idle
 		}
 	}
