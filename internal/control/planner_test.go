@@ -176,6 +176,18 @@ func TestANodeThatReturnsTakesLoadAgainAndThenAllIsStill(t *testing.T) {
 	}
 }
 
+func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 1)
+	w.open(60, pairs)
+	w.start(ledger.Relay, 2, "z2")
+	for _, shelters := range []bool{true, false} {
+		w.node("relay-0").beat.Shelters, w.node("relay-1").beat.Shelters = shelters, shelters
+		if w.pass(2 * outliving); (w.deeds[Rebalanced] == 0) != shelters {
+			t.Errorf("with shelter %v, the planner did %v", shelters, w.deeds)
+		}
+	}
+}
+
 func TestAWishOutweighsBalanceButNotDeath(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 2)
 	w.open(30, api.NewRoom{Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})

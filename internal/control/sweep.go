@@ -173,8 +173,9 @@ func (s *sweep) rebalance(t *tenant) bool {
 	if primary.Name != p.Booking.Relay && evens(primary, 0, standby, 0, weight) {
 		return s.swapRelays(t, standby, rebalanceCost)
 	}
+	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
 	to := c.bestStandby(t)
-	return to != nil && to.Zone != primary.Zone &&
+	return to != nil && to.Zone != primary.Zone && !standby.beat.Shelters &&
 		evens(standby, standby.backs[primary.Name], to, to.backs[primary.Name], weight) && s.moveStandby(t, to, rebalanceCost)
 }
 

@@ -28,6 +28,8 @@ type Beat struct {
 	CoreSet string  `json:"core_set,omitempty"`
 	// Passing is the part of Busy that would not last if the node were full.
 	Passing float64 `json:"passing,omitempty"`
+	// Shelters says that some room's speakers are using this relay, its standby.
+	Shelters bool `json:"shelters,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree and DiskSize are a store's space, in bytes.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,7 +59,8 @@ type loop struct {
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
-	luxury atomic.Uint64 // the bits of its load's
+	luxury   atomic.Uint64 // the bits of its load's
+	shelters atomic.Bool   // see stage.shelters
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -98,6 +100,7 @@ func (l *loop) run(ctx context.Context) {
 		l.step(began)
 		if began.Sub(counted) >= countEvery {
 			l.relay.counters.absorb(&l.core.counts)
+			l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
 			counted = began
 		}
 		worked := now().Sub(began)

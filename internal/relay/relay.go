@@ -165,10 +165,12 @@ func (r *relay) reporter() func() ledger.Beat {
 		elapsed := max(time.Since(last), ledger.Relay.BeatInterval())
 		last = time.Now()
 		passing := float64(r.offers.Swap(0)) * float64(connectCost) / float64(elapsed)
+		shelters := false
 		for _, l := range r.loops {
 			passing += math.Float64frombits(l.luxury.Load())
+			shelters = shelters || l.shelters.Load()
 		}
-		return ledger.Beat{Passing: passing}
+		return ledger.Beat{Passing: passing, Shelters: shelters}
 	}
 }
 

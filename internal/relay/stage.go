@@ -105,6 +105,19 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 // hurry brings the next tick forward, as there is something to send.
 func (s *stage) hurry() { s.due = min(s.due, s.ticked.Add(s.core.tick)) }
 
+// shelters reports whether we are the standby, and most of the speakers have come to us.
+func (s *stage) shelters() bool {
+	here := 0
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && c.listening {
+			here++
+		} else if c != nil {
+			here--
+		}
+	}
+	return !s.charge.primary && here > 0
+}
+
 // receiveRun takes packets from the other relay.
 func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
