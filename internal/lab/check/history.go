@@ -75,8 +75,7 @@ func (h *history) version(version uint64) (record.Change, bool) {
 // ends it.
 type spell struct {
 	record.Span
-	// Clear is when the change that ended the spell before was acknowledged. When a mute and an unmute race, only
-	// what was captured after both shows that the unmute has taken effect.
+	// Clear is the time after which a picture must be captured to show that the spell has begun. See history.clear.
 	Clear record.Time
 	// Announced is the capture time up to which the feed had been announced when the spell ended.
 	Announced record.Time
@@ -95,7 +94,7 @@ func (h *history) spells(who room.Speaker, feed []record.Part) (seated record.Sp
 			seated.From = min(seated.From, c.Asked)
 			if !onAir {
 				spells = append(spells,
-					spell{record.Span{From: c.Asked, To: record.Never}, max(c.Asked, cleared), record.Never})
+					spell{record.Span{From: c.Asked, To: record.Never}, h.clear(c, cleared), record.Never})
 			}
 			onAir = true
 		case room.Mute, room.Kick, room.Leave, room.End:
@@ -119,6 +118,20 @@ func (h *history) spells(who room.Speaker, feed []record.Part) (seated record.Sp
 		}
 	}
 	return seated, spells
+}
+
+// clear returns from when a picture shows that a join or an unmute has taken effect, given when the change that ended
+// the spell before was acknowledged. Pictures may outlive a mute by a second, so an unmute that was asked for sooner
+// than that is shown only by one captured after someone had heard of it.
+func (h *history) clear(c record.Change, ended record.Time) record.Time {
+	if c.Asked >= ended+stopWithin {
+		return c.Asked
+	}
+	known := c.Answered
+	if told, ok := h.told[c.Event.Version]; ok {
+		known = min(known, told.At)
+	}
+	return max(c.Asked, ended, known)
 }
 
 // announcedBy returns the capture time up to which the feed was announced at t.
