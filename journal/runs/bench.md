@@ -1,0 +1,60 @@
+# Runs on a quiet machine
+
+All ran on a 32-core AMD EPYC virtual machine that did nothing else, with the lab on the same machine. Every run of these
+commits there is listed.
+
+## `main.yaml`, with admission on
+
+**It passes three times out of three at 480 rooms, 30 for each allotted core.** At 580 it passed twice and failed once. The target
+was 400 and the goal 800. No viewer stalled in any of these runs.
+
+| commit | rooms | seed | verdict | video p99, ms | speaker gap | hold | behind live | relay cores | mixer | lab |
+|---|---|---|---|---|---|---|---|---|---|---|
+| c179ff5 | 480 | 7 | passed | 296 | 931 | 534 | 3,460 | 3.38 | 1.95 | 8.60 |
+| c179ff5 | 480 | 8 | passed | 297 | 958 | 534 | 3,692 | 3.36 | 1.96 | 8.46 |
+| c179ff5 | 480 | 9 | passed | 293 | 1,823 | 0 | 3,597 | 3.28 | 1.94 | 8.11 |
+| c179ff5 | 580 | 7 | **failed** | 314 | 969 | 600 | 3,781 | 4.12 | 2.30 | 10.46 |
+| c179ff5 | 580 | 8 | passed | 304 | 1,753 | 534 | 3,459 | 3.87 | 2.23 | 9.83 |
+| c179ff5 | 580 | 9 | passed | 304 | 1,001 | 534 | 3,528 | 3.88 | 2.24 | 9.82 |
+| 403d0d2 | 650 | 7 | **failed** | 362 | 1,039 | 534 | 3,826 | 4.55 | 2.51 | 11.45 |
+
+At 580, one guest on a poor link got 43% of 230 video frames within a second, where 50% is promised. We have not found why. The
+relay's limit on resends is not the likely cause: in 36 virtual-time runs of such a link at the longest tick, the worst share was 96%.
+It need not be a matter of load, so it could happen at 480 too.
+
+At 650, admission refused 45 times from room 609 on, for the mixers' sake; seven feeds took over 5 s to start at the end of the ramp; and four
+speakers' floors broke, the first just after the mixer's death.
+
+More fixes came after c179ff5, up to bbbbd61. `main.yaml` was not run here with them, nor at a quarter of its size.
+
+## `forward.yaml` and `steady.yaml`, against the baseline
+
+The two commits ran alternately. The two scenarios ran at the same time, on 22 and 10 cores, and the bare loop after each pair.
+
+| commit | `forward.yaml` | relay cores | µs a packet | the bare loop | ratio | video p99, ms | MB a speaker | mixer cores |
+|---|---|---|---|---|---|---|---|---|
+| baseline | **failed** | 3.36 | 8.29 | 5.80 | 1.43 | 183 | 0.36 | 1.17 |
+| bbbbd61 | passed | 1.35 | 3.33 | 5.80 | 0.57 | 121 | 0.38 | 1.09 |
+| baseline | **failed** | 3.40 | 8.88 | 5.41 | 1.64 | over 10,000 | 0.41 | 1.15 |
+| bbbbd61 | passed | 1.33 | 3.28 | 5.41 | 0.61 | 121 | 0.37 | 1.10 |
+| baseline | **failed** | 3.31 | 8.15 | 5.61 | 1.45 | 208 | 0.38 | 1.14 |
+| bbbbd61 | passed | 1.39 | 3.43 | 5.61 | 0.61 | 122 | 0.37 | 1.09 |
+
+The baseline's relay was 84% busy, and broke `content` each time and `speaker_delay` twice. Each commit was judged by its own lab.
+
+`steady.yaml` passed all six times:
+
+| commit | video p99, ms | control cores | relay | mixer | store | edge |
+|---|---|---|---|---|---|---|
+| baseline | 106, 115, 105 | 1.05, 1.13, 1.04 | 1.74, 1.83, 1.71 | 0.69, 0.70, 0.67 | 0.36, 0.42, 0.40 | 0.71, 0.73, 0.68 |
+| bbbbd61 | 97, 97, 98 | 1.02, 1.01, 1.03 | 1.10, 1.09, 1.12 | 0.61, 0.61, 0.62 | 0.37, 0.37, 0.38 | 0.45, 0.45, 0.46 |
+
+## `crowd.yaml`, at bbbbd61
+
+| seed | verdict | viewers | hold, ms | behind live | edge cores | mixer | store | lab's lag, ms |
+|---|---|---|---|---|---|---|---|---|
+| 9 | passed | 48,496 | 0 | 3,408 | 7.39 | 0.40 | 0.44 | 14 |
+| 10 | passed | 48,497 | 0 | 3,470 | 7.33 | 0.40 | 0.45 | 13 |
+| 11 | passed | 48,489 | 0 | 3,624 | 7.24 | 0.40 | 0.44 | 13 |
+
+`storm.yaml` was not run on these commits.
