@@ -47,3 +47,10 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | acbd73b | 5 | 6 + 24 | 3 | failed: finding 4 | 3.80 s | 2.9 ms |
 | acbd73b | 1 | 6 + 24 | 3 | passed | 3.72 s | 3.3 ms |
 | acbd73b | 7 | 3 + 3 | 2 | passed | 3.42 s | 1.6 ms |
+| c179ff5 | 5 | 6 + 24 | 3 | failed: finding 5, once | 3.98 s | 4.0 ms |
+| c179ff5 | 11 | 6 + 24 | 3 | failed: finding 5, six times | 3.72 s | 3.9 ms |
+| 2d5cced | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.90 s | 10.7 ms |
+| bbbbd61 | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.92 s | 7.1 ms |
+
+Finding 5: one idempotency key got two answers, since [a room forgot answers too soon](one-answer.md). It is fixed in 2d5cced.
+The last row is the system as it is now. Finding 4 is still true of it: whether a seed shows it depends on where its rooms happen to be.

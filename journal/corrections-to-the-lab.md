@@ -21,6 +21,7 @@ made by reading and with unit tests; no scenario was run for it.
 | 8b9585f | Failed the small scenarios when the lab itself lagged. | Such a run is invalid, not failed. It is now skipped, which is no pass. | **Too wide; narrowed in e667351.** The skip also hid a wrong order, a frame that does not decode or runs backward, and a muted speaker in the feed. |
 | 3f48560 | `degraded.yaml` gave each role 20% loss and 150 ms. A new scenario of the same name, with 5% and 40 ms, took its place. | It was not wrong. | **Both kept (a460f71).** The harsher one is back as `degraded-badly.yaml`. |
 | ca1f446 | `kitelab random` drew cells of two stores, which stop while either is down. The change left them out. | It was not wrong: one store down excuses nothing, and a system could go on with one copy. | **Undone in a460f71.** We choose not to announce a single copy, so those draws fail, and should be seen to. |
+| 10991cf | Took any picture captured after a mute's acknowledgement as showing a racing unmute, then counted the muted time as missed. | Pictures may outlive a mute by 1 s; time muted, and until an unmute shows, does not count. | **Stands**, usually about one transit time wider than the text. That it caused zombies seed 402's failure is inferred, and one of the five breaches, at a listener, is unexplained. |
 
 ## Other tests
 

@@ -36,3 +36,14 @@ We did not run the reconnect with a storm of 12,000 speakers: it had already los
 - **The wait includes a round trip after a move**, or a speaker on a 900 ms link never stays anywhere.
 - **Pacing must yield to need.** New standbys are offered to over 1.5 s. We saw gaps of 3.6 s when the primary died
   soon after a change of standby, and put them down to that. A speaker with nowhere to send now waits a fifth as long.
+
+## A standby is not spare while speakers are on it
+
+Speakers move without telling anyone, so the rest of the cell can be wrong about where they are. Two of the last runs failed on that,
+both while rooms were being rebalanced. We found the causes by reading the logs and the code, not by reproducing them.
+
+- **failover.yaml, seed 302.** A room lost a second of its feed when its mixer died. The successor did not wait for the standby's replay,
+  since every part was overdue and the standby had delivered nothing yet; but its speakers had not left it. It now waits (06ae4e5). And a
+  relay that was primary is kept for 8 s, not 2, since only it holds those seconds.
+- **zombies.yaml, seed 402.** With the primary cut from the speakers, control replaced the standby for the sake of balance, and they had
+  nowhere to go. A relay's beat now says when it shelters a room, and it is then left alone (bbbbd61).

@@ -1,0 +1,68 @@
+# The journal
+
+One file for each decision: the problem, what we tried, the figures, and what we got wrong. [runs/](runs/README.md) has the
+results of the scenarios.
+
+## The baseline
+
+Commit **`7ce7194`**, tagged `baseline`, is the first that passed `steady.yaml`. It already had failover and repair, and sent
+each datagram on its own.
+
+| three runs each | the baseline | now |
+|---|---|---|
+| `steady.yaml` | passes; video p99 105 to 115 ms; servers take 4.5 to 4.8 cores | passes; 97 to 98 ms; 3.6 cores |
+| `forward.yaml` | fails, with its relay 84% busy; 8.2 to 8.9 µs a packet | passes; 3.3 to 3.4 µs |
+
+[runs/bench.md](runs/bench.md) has each run.
+
+## The five trade-offs
+
+| | kept | against | the loser is in |
+|---|---|---|---|
+| 1 [Relay failover](warm-standby.md) | a warm standby: a gap of 0.8 s | a paced reconnect: 2.8 to 4.0 s | `d767ec4` |
+| 2 [Mixer failover](mixer-takeover.md) | replay from the relay: no hold | fresh keyframes: a hold of 1.7 s. A hot mixer: 130 ms sooner for 30% more CPU | `62ab2ae` |
+| 3 [Repair](repair.md) | parity up, resends down: p99 256 ms for 21% more bytes | resends alone: 338 ms for 22%. Parity both ways: 236 ms for 58% | `115fd28` |
+| 4 [Sending](sending.md) | padded trains, a tick of 10 to 50 ms: 3.7 µs a packet | single datagrams: 7.7 µs. A tick of 80 ms: p99 512 ms | `7ce7194`, `a973769` |
+| 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
+
+## Order and ownership
+
+- [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
+- [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
+- [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
+- [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
+- [Verdicts](verdicts.md): silence is counted only while the ledger moves.
+- [Limping nodes](limping-nodes.md) give up their work, although they still beat.
+- [Admission](admission.md) scales a list price by what the nodes measure.
+- [One room clock](one-room-clock.md) for the whole cell.
+
+## Media
+
+- [Capture times](capture-times.md) rest on arrivals, not on what senders report.
+- [One history](one-history.md) for each stream serves listeners, resends and replays.
+- [Our own SRTP](own-srtp.md), and what it really gained.
+- [Aligning](aligning.md) free-running cameras to a fixed grid.
+- [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
+- [The real engine](real-engine.md) runs its codec in a process for each room.
+- [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
+
+## Saving and serving
+
+- [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
+- [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
+- [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
+- [An edge polls](edge-polls.md) when a part is due, and does not watch.
+- [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
+
+## Knowing that it works
+
+- [Faults come from outside](faults-from-outside.md) the nodes.
+- [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
+- [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.
+- [Reading the promises](reading-the-promises.md), where the definitions leave a choice.
+- [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.
+- [The simulation](simulation.md), and what 20,000 seeds found.
+- [Odd and random scenarios](odd-scenarios.md).
+- [The independent audit](audit.md).
+- [Fuzzing](fuzzing.md).
+- [How far one machine goes](one-machine.md), and [how far many do](many-machines.md).
