@@ -18,7 +18,7 @@ func TestASyntheticSpeakerIsSeenAndHeardInARealRoom(t *testing.T) {
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Real}))
 	must(c.operator.Change(t.Context(), r.ID, room.Join, room.Host))
-	pool := must(speaker.NewPool(1))
+	pool := must(speaker.NewPool(feed.Standard, 1))
 	defer pool.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
