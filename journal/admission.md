@@ -44,6 +44,18 @@ The number admitted varies from run to run, because it is extrapolated from 50 r
 because small rooms slip through where large ones are refused. We have not yet found what the
 same cell carries with admission off.
 
+## It still admits too much
+
+**The full `overload.yaml` fails.** At 10991cf, seed 10 admitted 268 rooms with 2,074 speakers, the relays ran at 86% after the kill, and
+`speaker_delay` broke. We guessed that the limit was simply too high, and 1ee515c lowered the relays' from 85% to 72%.
+
+That guess was wrong, or not enough. Seeds 10, 1001 and 1002 [all failed](runs/README.md), the last two badly, with speakers' gaps of over 5 s
+after the relay's death. The mean number of rooms did not even fall: 242 to 252, against 233. The test suite ran on the same machine, which may have
+made these runs worse, but the lab's own lag was within its limit, so they count. We kept 72%, with which `main.yaml` still passes at 480 rooms.
+
+The next things to look at, neither yet tested: whether the meter still reads rooms as too cheap during a flood, since the limit moved the count so
+little; and whether the dead relay's rooms fall evenly on the others, since admission counts only the sum.
+
 ## Guests, and a flood
 
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need

@@ -51,6 +51,7 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | c179ff5 | 11 | 6 + 24 | 3 | failed: finding 5, six times | 3.72 s | 3.9 ms |
 | 2d5cced | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.90 s | 10.7 ms |
 | bbbbd61 | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.92 s | 7.1 ms |
+| 1ee515c | 13 | 6 + 24 | 3 | passed | 3.61 s | 2.7 ms |
 
 Finding 5: one idempotency key got two answers, since [a room forgot answers too soon](one-answer.md). It is fixed in 2d5cced.
 The last row is the system as it is now. Finding 4 is still true of it: whether a seed shows it depends on where its rooms happen to be.

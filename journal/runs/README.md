@@ -36,9 +36,13 @@ Times are in ms.
 | lossy | 10991cf | 603 | passed | 300 | 251 / 252 | 551 | 3,188 | 0 | 0 | 0.22 |
 | lossy | 10991cf | 604 | passed | 300 | 252 / 253 | 503 | 3,186 | 0 | 0 | 0.22 |
 | overload | 10991cf | 10 | **failed** `speaker_delay` | 233 | 304 / 599 | 1,266 | 3,186 | 0 | 0 | 0.22 |
+| overload | 1ee515c | 10 | **failed** `speaker_delay` | 246 | 296 / 365 | 978 | 3,180 | 534 | 0 | 0.22 |
+| overload | 1ee515c | 1001 | **failed** `speaker_delay`, `mix_complete`, `hold`, `seat_order` | 252 | 949 / over 10,000 | 5,447 | 3,142 | 2,267 | 0 | 0.26 |
+| overload | 1ee515c | 1002 | **failed** `speaker_delay`, `mix_complete`, `hold` | 242 | 738 / over 10,000 | 5,395 | 3,168 | 1,612 | 0 | 0.25 |
 
 The long holds of `zombies.yaml` are its six seconds without a majority, and those of `disks.yaml` its power loss on every store.
 
+- **`overload.yaml` does not pass.** [Admission lets in more than the relays carry after one dies](../admission.md#it-still-admits-too-much).
 - **The two failures at 2d5cced** were both [a standby taken for spare](../warm-standby.md), and are fixed. The invalid run shared its cores with a build.
 - **The failure at bbbbd61 is not fully explained.** Five speakers lost about a second each, just as the ledger came back. Four fit
   [a mistake of the checker's](../corrections-to-the-lab.md), which needs a relay to learn of a mute late. The fifth does not. The run of that seed

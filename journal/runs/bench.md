@@ -25,7 +25,13 @@ It need not be a matter of load, so it could happen at 480 too.
 At 650, admission refused 45 times from room 609 on, for the mixers' sake; seven feeds took over 5 s to start at the end of the ramp; and four
 speakers' floors broke, the first just after the mixer's death.
 
-More fixes came after c179ff5, up to bbbbd61. `main.yaml` was not run here with them, nor at a quarter of its size.
+More fixes came after c179ff5. These are single runs, before and after all the work on speed. `main.yaml` was not run at a quarter of its size.
+
+| commit | rooms | verdict | video p99, ms | relay cores | mixer | edge |
+|---|---|---|---|---|---|---|
+| baseline, which has no admission | 300 | **invalid** (the lab lagged 43 ms), and most promises broke | | 4.95 | 1.44 | 1.48 |
+| 1ee515c | 300 | passed | 275 | 2.40 | 1.35 | 0.84 |
+| 1ee515c | 480 | passed | 304 | 3.57 | 1.99 | |
 
 ## `forward.yaml` and `steady.yaml`, against the baseline
 
