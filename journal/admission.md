@@ -51,7 +51,7 @@ same cell carries with admission off.
 
 That guess was wrong, or not enough. Seeds 10, 1001 and 1002 [all failed](runs/README.md), the last two badly, with speakers' gaps of over 5 s
 after the relay's death. The mean number of rooms did not even fall: 242 to 252, against 233. The test suite ran on the same machine, which may have
-made these runs worse, but the lab's own lag was within its limit, so they count. We kept 72%, with which `main.yaml` still passes at 480 rooms.
+made these runs worse, but the lab's own lag was within its limit, so they count. Since it bought nothing that we could show, the limit is 85% again; 1ee515c holds the other.
 
 The next things to look at, neither yet tested: whether the meter still reads rooms as too cheap during a flood, since the limit moved the count so
 little; and whether the dead relay's rooms fall evenly on the others, since admission counts only the sum.

@@ -54,4 +54,4 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | 1ee515c | 13 | 6 + 24 | 3 | passed | 3.61 s | 2.7 ms |
 
 Finding 5: one idempotency key got two answers, since [a room forgot answers too soon](one-answer.md). It is fixed in 2d5cced.
-The last row is the system as it is now. Finding 4 is still true of it: whether a seed shows it depends on where its rooms happen to be.
+bbbbd61 is the system as it is now; 1ee515c differs by an admission limit, since undone. Finding 4 is still true of it: whether a seed shows it depends on where its rooms happen to be.

@@ -59,7 +59,7 @@ seats changing and about 300 viewers, admission off. Both runs were valid and ke
 | 240, 121 | 85% | 1,374 ms | 0 | 3,917 ms | 400 ms |
 | 264, 66 | 95% | 1,357 ms | 0 | 3,599 ms | 300 ms |
 
-So admission lets mixers fill to 92% after a death, where a relay got 85% (now 72%). We also saw the other side, by mistake: on a
+So admission lets mixers fill to 92% after a death, where a relay gets 85%. We also saw the other side, by mistake: on a
 machine with every core busy, 255 rooms needed more than the one core. The displaced rooms fell 2 to 3 s behind and broke
 `live` and `mix_complete`, while about half of all parts were still cut within half a second.
 

@@ -13,9 +13,6 @@ import (
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
 	fullLoad = 0.85
-	// A relay is held lower. Guests may fill it further than rooms do, its share of a
-	// dead one's rooms is never quite even, and it has no buffer to hide behind.
-	fullRelayLoad = 0.72
 	// A mixer can be fuller, since a viewer's buffer hides its lag. One at 95% has taken
 	// over a dead one's rooms with no stall.
 	fullMixerLoad = 0.92
@@ -118,11 +115,8 @@ func (c *Cell) carrierGauge(role ledger.Role) gauge {
 }
 
 func fullLoadOf(role ledger.Role) float64 {
-	switch role {
-	case ledger.Mixer:
+	if role == ledger.Mixer {
 		return fullMixerLoad
-	case ledger.Relay:
-		return fullRelayLoad
 	}
 	return fullLoad
 }
