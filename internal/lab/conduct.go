@@ -96,7 +96,8 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	}
 	defer c.Stop()
 
-	crew, err := hire(ctx, assignment{Job: load.Job{Scenario: s, Access: c.Access, Raw: b.Raw}, Profile: b.Profile, ProfileAt: b.ProfileAt})
+	job := load.Job{Scenario: s, Access: c.Access, Spare: net.Spare, Raw: b.Raw}
+	crew, err := hire(ctx, assignment{Job: job, Profile: b.Profile, ProfileAt: b.ProfileAt})
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,9 @@ const (
 // A Datagram is what is read from, or written to, one address.
 type Datagram struct {
 	Addr netip.AddrPort
-	Data []byte
+	// Local is our own end, on a socket from ListenEverywhere.
+	Local netip.Addr
+	Data  []byte
 	// Segment, if not 0, makes Data a train of datagrams of this size, of which
 	// only the last may be shorter. A train takes one trip through the kernel.
 	Segment int

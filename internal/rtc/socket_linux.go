@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -23,15 +24,29 @@ type mmsghdr struct {
 // An envelope is the memory that one mmsghdr points at, apart from the data.
 type envelope struct {
 	iovec   unix.Iovec
-	control [2]control // on reading, the time of arrival comes first, if it was asked for
+	control [2]control // a size of segment, and either a time or an address
 	name    [unix.SizeofSockaddrInet6]byte
 }
 
-// A control is a control message: a time, or in its first bytes a size of segment.
+// A control has room for any one of our control messages.
 type control struct {
 	unix.Cmsghdr
-	value unix.Timespec
+	value [2]uint64
 }
+
+// controlAt returns the control message that begins so many bytes into the envelope's.
+func (e *envelope) controlAt(offset int) *control {
+	return (*control)(unsafe.Add(unsafe.Pointer(&e.control), offset))
+}
+
+// put makes c a control message, and returns the space that it takes.
+func put[T any](c *control, level, kind int32, value T) int {
+	c.Level, c.Type, *valueOf[T](c) = level, kind, value
+	c.SetLen(unix.CmsgLen(int(unsafe.Sizeof(value))))
+	return unix.CmsgSpace(int(unsafe.Sizeof(value)))
+}
+
+func valueOf[T any](c *control) *T { return (*T)(unsafe.Pointer(&c.value)) }
 
 // messages is the argument of a recvmmsg or a sendmmsg.
 type messages struct {
@@ -75,6 +90,23 @@ func (s *Socket) tune() {
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
 }
 
+// ListenEverywhere returns a socket that has one port on all of this host's IPv4
+// addresses. Each of its datagrams names one of those as Local.
+func ListenEverywhere() (*Socket, error) {
+	s, err := Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
+	if err != nil {
+		return nil, err
+	}
+	// It stands for many sockets, so it must not lose what their buffers would have held.
+	if size, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); size < socketBuffer/2 {
+		return nil, errors.Join(fmt.Errorf("a UDP socket may hold only %d bytes; raise net.core.rmem_max", size), s.Close())
+	}
+	if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1); err != nil {
+		return nil, errors.Join(fmt.Errorf("asking for the addresses of datagrams: %w", err), s.Close())
+	}
+	return s, nil
+}
+
 // TimeArrivals has Read say how long each datagram waited, where the system can tell.
 func (s *Socket) TimeArrivals() {
 	s.timed = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil
@@ -85,7 +117,11 @@ type Batch struct {
 	in        messages
 	buffers   []byte
 	datagrams []Datagram
+	filled    int
 }
+
+// Full reports whether the last Read may have left more waiting.
+func (b *Batch) Full() bool { return b.filled == len(b.in.headers) }
 
 // NewBatch returns a Batch for size datagrams or trains.
 func NewBatch(size int) *Batch {
@@ -102,23 +138,28 @@ func (b *Batch) buffer(i int) []byte { return b.buffers[i*bufferStride:][:buffer
 // Trains come apart. The datagrams are valid until b is used again.
 func (s *Socket) Read(b *Batch) []Datagram {
 	b.datagrams = b.datagrams[:0]
-	n, wall := b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers)), int64(0)
+	b.filled = b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers))
+	var wall int64
 	if s.timed {
 		wall = time.Now().UnixNano()
 	}
-	for i := range n {
+	for i := range b.filled {
 		h, e := &b.in.headers[i], &b.in.envelopes[i]
-		from, data, segment := e.address(), b.buffer(i)[:h.length], bufferStride
-		var waited time.Duration
-		for j := 0; j*int(unsafe.Sizeof(control{})) < int(h.Controllen); j++ {
-			if c := &e.control[j]; c.Level == unix.SOL_SOCKET {
-				waited = max(0, time.Duration(wall-c.value.Nano()))
-			} else {
-				segment = max(1, int(*(*int32)(unsafe.Pointer(&c.value))))
+		d, segment := Datagram{Addr: e.address()}, bufferStride
+		for offset := 0; offset < int(h.Controllen); {
+			c := e.controlAt(offset)
+			switch c.Level {
+			case unix.SOL_SOCKET:
+				d.Waited = max(0, time.Duration(wall-valueOf[unix.Timespec](c).Nano()))
+			case unix.IPPROTO_IP:
+				d.Local = netip.AddrFrom4(valueOf[unix.Inet4Pktinfo](c).Addr)
+			case unix.IPPROTO_UDP:
+				segment = max(1, int(*valueOf[int32](c)))
 			}
+			offset += unix.CmsgSpace(int(c.Len) - unix.CmsgLen(0))
 		}
-		for datagram := range slices.Chunk(data, segment) {
-			b.datagrams = append(b.datagrams, Datagram{Addr: from, Data: datagram, Waited: waited})
+		for d.Data = range slices.Chunk(b.buffer(i)[:h.length], segment) {
+			b.datagrams = append(b.datagrams, d)
 		}
 		b.in.point(i, b.buffer(i))
 	}
@@ -136,19 +177,22 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 		for i, d := range datagrams[:n] {
 			h, e := s.out.point(i, d.Data)
 			h.Namelen = e.setAddress(d.Addr, s.addr.Addr().Is4())
-			if d.Segment == 0 || d.Segment >= len(d.Data) {
-				h.SetControllen(0)
-				continue
+			size := 0
+			if d.Segment > 0 && d.Segment < len(d.Data) {
+				size += put(e.controlAt(size), unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(d.Segment))
 			}
-			c := &e.control[0]
-			c.Level, c.Type, *(*uint16)(unsafe.Pointer(&c.value)) = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(d.Segment)
-			c.SetLen(unix.CmsgLen(2))
-			h.SetControllen(unix.CmsgSpace(2))
+			if d.Local.IsValid() {
+				size += put(e.controlAt(size), unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: d.Local.As4()})
+			}
+			h.SetControllen(size)
 		}
 		sent := s.out.transfer(unix.SYS_SENDMMSG, s.fd, n)
 		if sent < n {
-			// The route may be one that can't take a train.
-			dropped += s.writeApart(datagrams[sent])
+			if refused := datagrams[sent]; refused.Local.IsValid() {
+				dropped++ // rather than let it leave from another address
+			} else {
+				dropped += s.writeApart(refused) // the route may be one that can't take a train
+			}
 			sent++
 		}
 		datagrams = datagrams[sent:]
@@ -215,7 +259,9 @@ func (p *Poller) Remove(s *Socket) {
 
 // Ready returns the ids of the sockets that are worth a Read. It does not wait.
 func (p *Poller) Ready() []int {
-	p.ready = p.ready[:0]
+	if p.ready = p.ready[:0]; len(p.events) == 0 {
+		return nil
+	}
 	n, _ := unix.EpollWait(p.fd, p.events, 0) // a call that fails finds nothing
 	for _, e := range p.events[:max(0, n)] {
 		p.ready = append(p.ready, int(e.Fd))

@@ -3,6 +3,7 @@
 package rtc
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -15,6 +16,9 @@ type offload struct{}
 
 func (offload) tune() {}
 
+// ListenEverywhere is not to be had on this system.
+func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }
+
 // TimeArrivals has Read say how long each datagram waited, where the system can tell.
 func (*Socket) TimeArrivals() {}
 
@@ -26,6 +30,9 @@ type Batch struct {
 
 // NewBatch returns a Batch for size datagrams.
 func NewBatch(size int) *Batch { return &Batch{buffers: make([]byte, size*bufferStride)} }
+
+// Full reports whether the last Read may have left more waiting.
+func (b *Batch) Full() bool { return len(b.datagrams)*bufferStride == len(b.buffers) }
 
 // Read returns some of the datagrams that are waiting, or none if none is. They
 // are valid until b is used again.

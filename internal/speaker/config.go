@@ -2,8 +2,8 @@
 // synthetic media over the same encrypted WebRTC as a browser, and moves between
 // a room's two relays on its own. docs/speakers.md describes that wire.
 //
-// Thousands of speakers share a loop. Each connection has a socket of its own,
-// but no track has a goroutine or a timer.
+// Thousands of speakers share a loop. Each connection has an address and port
+// of its own, but no track has a goroutine or a timer.
 package speaker
 
 import (

@@ -42,8 +42,8 @@ type connection struct {
 
 	ours      rtc.Credentials
 	relay     rtc.Answer
-	socket    *rtc.Socket // nil until the relay has answered the offer
-	id        int         // the socket's, at the loop's poller
+	bound     bool // once the relay has answered the offer
+	port      int  // among the loop's
 	handshake *rtc.Handshake
 	cipher    *rtc.Cipher // nil until the handshake is done
 
@@ -95,11 +95,11 @@ func (c *connection) fail(now clock.Time, err error) {
 
 func (c *connection) step(now clock.Time) (next clock.Time) {
 	switch {
-	case c.socket == nil && c.offerAt <= now:
+	case !c.bound && c.offerAt <= now:
 		c.offerAt = never
 		c.offer()
 		return never
-	case c.socket == nil:
+	case !c.bound:
 		return c.offerAt
 	case now.Sub(c.heard) > abandonAfter:
 		c.fail(now, errors.New("it has stopped answering"))

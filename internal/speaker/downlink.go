@@ -89,7 +89,7 @@ func (c *connection) receiveMedia(now clock.Time, p *packet) {
 	}
 	s.down.Padding += int(p.padding)
 	c.downlink.dues[t.index] = t.receiver.Due()
-	s.loop.wakes[s.index] = s.due()
+	s.loop.repairs[c.port] = c.downlink.due()
 }
 
 func (c *connection) noteReport(now clock.Time, m rtc.Message) {
@@ -145,6 +145,7 @@ func (c *connection) askForRepair(now clock.Time) {
 			d.dues[i] = t.receiver.Due()
 		}
 	}
+	l.repairs[c.port] = d.due()
 	if len(l.plain) > 0 {
 		c.sendRTCP(l.plain)
 	}

@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -18,8 +19,6 @@ const (
 	// inboxSize is how many signals, answers and handshake flights may wait for the
 	// loop. Their goroutines wait for room.
 	inboxSize = 1024
-	// readBatch is more than a relay sends one listener in a tick.
-	readBatch = 8
 	// clockEvery is how many datagrams are handled between readings of the clock,
 	// so that a busy tick does not stamp its last as early as its first.
 	clockEvery = 32
@@ -43,10 +42,8 @@ type loop struct {
 	speakers []*speaker
 	wakes    []clock.Time // when each speaker is next to be stepped
 
-	poller  *rtc.Poller
-	batch   *rtc.Batch
-	watched []*connection // by the id that the poller knows
-	freeIDs []int
+	ports   *ports
+	repairs []clock.Time // when the connection at each port next has something to ask for
 
 	wheel   [wheelSize][]passage
 	turned  int64 // the last tick whose passages have been delivered
@@ -76,14 +73,14 @@ const (
 	inboundMedia
 )
 
-func newLoop(identity *rtc.Identity, stop <-chan struct{}) (*loop, error) {
-	poller, err := rtc.NewPoller()
+func newLoop(identity *rtc.Identity, spare netip.Prefix, stop <-chan struct{}) (*loop, error) {
+	ports, err := newPorts(spare)
 	if err != nil {
 		return nil, err
 	}
 	l := &loop{
 		identity: identity, inbox: make(chan func(), inboxSize), stop: stop, stopped: make(chan struct{}),
-		born: time.Now(), poller: poller, batch: rtc.NewBatch(readBatch),
+		born: time.Now(), ports: ports,
 	}
 	l.readClock()
 	l.turned = int64(l.now) / int64(tick)
@@ -135,7 +132,7 @@ func (l *loop) close() {
 	for len(l.speakers) > 0 {
 		l.remove(l.speakers[0])
 	}
-	_ = l.poller.Close()
+	l.ports.close()
 	close(l.stopped)
 }
 
@@ -144,24 +141,25 @@ func (l *loop) turn() {
 	for range len(l.inbox) {
 		(<-l.inbox)()
 	}
-	for _, id := range l.poller.Ready() {
-		c := l.watched[id]
-		datagrams := c.socket.Read(l.batch)
+	l.ports.read(func(arrivals []arrival) {
 		l.readClock()
-		for _, d := range datagrams {
-			l.take(c, d.Data)
+		for _, a := range arrivals {
+			l.take(a.conn, a.data)
 		}
-	}
+	})
 	for last := int64(l.now) / int64(tick); l.turned < last; {
 		l.turned++
 		l.deliver()
 	}
+	for n, due := range l.repairs {
+		if due <= l.now {
+			l.ports.all[n].conn.askForRepair(l.now)
+		}
+	}
 	for i, wake := range l.wakes {
 		if wake <= l.now {
 			l.readClock()
-			s := l.speakers[i]
-			s.step(l.now)
-			l.wakes[i] = s.due()
+			l.wakes[i] = l.speakers[i].step(l.now)
 		}
 	}
 }
@@ -217,16 +215,19 @@ func (l *loop) deliver() {
 		switch {
 		case p.tick > l.turned:
 			l.queue(*p)
-			continue
-		case p.conn.socket == nil:
+			p.data = nil
+		case !p.conn.bound:
 		case p.way == outbound:
-			p.conn.socket.Send(p.data)
+			l.ports.send(p.conn.port, p.data)
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		default:
 			p.conn.receiveMedia(l.now, &p.packet)
 		}
-		l.buffers.give(p.data)
+	}
+	l.ports.flush()
+	for i := range passages {
+		l.buffers.give(passages[i].data)
 	}
 	clear(passages)
 	l.slots.give(passages)
@@ -264,29 +265,28 @@ func (l *loop) remove(s *speaker) {
 }
 
 // wake has s look at its chores in this tick.
-func (l *loop) wake(s *speaker) { s.choresAt, l.wakes[s.index] = l.now, l.now }
+func (l *loop) wake(s *speaker) { l.wakes[s.index] = l.now }
 
-// open gives a connection a socket on a fresh port.
+// open gives a connection a fresh port. One whose link rebinds has a socket to itself,
+// as it is then the UDP port that must change.
 func (l *loop) open(c *connection) error {
-	socket, err := rtc.Dial(c.relay.Addr)
+	_, rebinds := c.speaker.Link.NextRebind(l.wall)
+	n, err := l.ports.open(c, c.relay.Addr, rebinds)
+	for len(l.repairs) <= n {
+		l.repairs = append(l.repairs, never)
+	}
 	if err != nil {
 		return err
 	}
 	l.shut(c)
-	if len(l.freeIDs) == 0 {
-		l.freeIDs, l.watched = append(l.freeIDs, len(l.watched)), append(l.watched, nil)
-	}
-	last := len(l.freeIDs) - 1
-	c.socket, c.id, l.freeIDs = socket, l.freeIDs[last], l.freeIDs[:last]
-	l.watched[c.id] = c
-	return l.poller.Add(socket, c.id)
+	c.bound, c.port, l.repairs[n] = true, n, c.downlink.due()
+	return nil
 }
 
-// shut closes a connection's socket, if it has one.
+// shut gives up a connection's port, if it has one.
 func (l *loop) shut(c *connection) {
-	if c.socket != nil {
-		l.poller.Remove(c.socket)
-		_ = c.socket.Close()
-		c.socket, l.watched[c.id], l.freeIDs = nil, nil, append(l.freeIDs, c.id)
+	if c.bound {
+		l.ports.shut(c.port)
+		c.bound, l.repairs[c.port] = false, never
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -38,6 +39,12 @@ var paces = map[feed.Profile]pace{feed.Standard: {200, tick}, feed.Thin: {400, 4
 
 // NewPool starts the loops for about so many speakers of a profile.
 func NewPool(profile feed.Profile, speakers int) (*Pool, error) {
+	return NewPoolAt(netip.Prefix{}, profile, speakers)
+}
+
+// NewPoolAt is like NewPool, on a host that has a whole IPv4 network of addresses to
+// spare, all of which the relays can reach. Speakers who may use those cost less.
+func NewPoolAt(spare netip.Prefix, profile feed.Profile, speakers int) (*Pool, error) {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return nil, err
@@ -45,7 +52,7 @@ func NewPool(profile feed.Profile, speakers int) (*Pool, error) {
 	p := &Pool{stop: make(chan struct{})}
 	pace := paces[profile]
 	for range min(1+speakers/pace.speakers, runtime.GOMAXPROCS(0)) {
-		l, err := newLoop(identity, p.stop)
+		l, err := newLoop(identity, spare, p.stop)
 		if err != nil {
 			p.Close()
 			return nil, err

@@ -22,15 +22,14 @@ func Source(id room.ID, who room.Speaker) uint32 {
 // A speaker is one client's state. It belongs to its loop.
 type speaker struct {
 	Config
-	ctx      context.Context
-	end      context.CancelCauseFunc
-	loop     *loop
-	index    int // in the loop's lists
-	closed   bool
-	choresAt clock.Time
-	control  *api.Client
-	random   *rand.Rand
-	sources  uint32 // the room's Source of Nobody
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	loop    *loop
+	index   int // in the loop's lists
+	closed  bool
+	control *api.Client
+	random  *rand.Rand
+	sources uint32 // the room's Source of Nobody
 
 	seats room.Seats
 	gone  []room.Speaker // the last few who left or were kicked
@@ -81,28 +80,8 @@ func (s *speaker) close() {
 	s.closed = true
 }
 
-// step does whatever is due.
-func (s *speaker) step(now clock.Time) {
-	for _, c := range s.conns {
-		c.askForRepair(now)
-	}
-	if s.choresAt <= now {
-		s.choresAt = s.doChores(now)
-	}
-}
-
-// due returns when step next has something to do. Each packet that arrives may
-// put that off, as it ends the suspicion that it was lost.
-func (s *speaker) due() clock.Time {
-	due := s.choresAt
-	for _, c := range s.conns {
-		due = min(due, c.downlink.due())
-	}
-	return due
-}
-
-// doChores does all that is due but repair, and returns when something next is.
-func (s *speaker) doChores(now clock.Time) (next clock.Time) {
+// step does all that is due but repair, and returns when something next is.
+func (s *speaker) step(now clock.Time) (next clock.Time) {
 	if s.rebindAt <= now {
 		s.rebind(now)
 	}
@@ -136,7 +115,7 @@ func (s *speaker) planRebind(now clock.Time) {
 // has changed, so each is checked at once, which tells the relay.
 func (s *speaker) rebind(now clock.Time) {
 	for _, c := range s.conns {
-		if c.socket != nil {
+		if c.bound {
 			c.bind(now)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/netip"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -30,9 +31,10 @@ import (
 type Job struct {
 	Scenario *scenario.Scenario
 	Access   cluster.Access
-	Shard    Share  // of the scenario's rooms, for this machine
-	Worker   Share  // of the shard's
-	Raw      string // the folder for the worker's whole record, if that is to be kept
+	Shard    Share        // of the scenario's rooms, for this machine
+	Worker   Share        // of the shard's
+	Spare    netip.Prefix // addresses that its speakers may have, if there are any
+	Raw      string       // the folder for the worker's whole record, if that is to be kept
 }
 
 // A Worker does a Job: first Drive, then ReadBack, then Save.
@@ -81,7 +83,7 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 		speakers += v.speakers
 	}
 	var err error
-	if w.pool, err = speaker.NewPool(feed.Profile(job.Scenario.Profile), speakers); err != nil {
+	if w.pool, err = speaker.NewPoolAt(job.Spare, feed.Profile(job.Scenario.Profile), speakers); err != nil {
 		return nil, fmt.Errorf("starting the speakers' loops: %w", err)
 	}
 	return w, nil

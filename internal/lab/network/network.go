@@ -22,6 +22,8 @@ import (
 type Network struct {
 	// Clients is the host of the calling process, and so of all speakers and viewers.
 	Clients *Host
+	// Spare is more addresses of that host, which share the fate of its paths. Loopback has none.
+	Spare netip.Prefix
 
 	hosts   []*Host
 	segment *segment // nil on loopback
@@ -65,14 +67,17 @@ func Breakable() (*Network, error) {
 	if n.segment, err = newSegment(); err != nil {
 		return nil, err
 	}
-	n.Clients, err = n.join(netip.AddrFrom4([4]byte{10, 0, 0, 1}), ownStack)
-	return n, err
+	if n.Clients, err = n.join(netip.AddrFrom4([4]byte{10, 0, 0, 1}), ownStack); err != nil {
+		return nil, err
+	}
+	n.Spare = netip.MustParsePrefix("10.0.128.0/20")
+	return n, n.Clients.stack.adopt(n.Spare)
 }
 
 // Private returns a network whose hosts are addresses on the loopback of a new network namespace, in which the calling
 // process must be alone. Its paths are always healthy.
 func Private() (*Network, error) {
-	return &Network{Clients: &Host{Addr: loopback}, private: true}, moveIn()
+	return &Network{Clients: &Host{Addr: loopback}, Spare: netip.MustParsePrefix("127.0.128.0/20"), private: true}, moveIn()
 }
 
 // Loopback returns a network whose hosts are ranges of ports on 127.0.0.1, and whose paths are always healthy.
@@ -83,10 +88,14 @@ var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 // Breakable reports whether the network's paths can fail.
 func (n *Network) Breakable() bool { return n.segment != nil }
 
-// Add makes a host. In a namespace its address is 10.0.group.index or 127.0.group.index, and no group may be 0.
+// Add makes a host. In a namespace its address is 10.0.group.index or 127.0.group.index, for a group from 1 to 127.
 func (n *Network) Add(group, index byte) (*Host, error) {
 	if n.Breakable() {
-		return n.join(netip.AddrFrom4([4]byte{10, 0, group, index}), newStack)
+		host, err := n.join(netip.AddrFrom4([4]byte{10, 0, group, index}), newStack)
+		if err != nil {
+			return nil, err
+		}
+		return host, host.stack.route(n.Spare, n.Clients)
 	}
 	if n.private {
 		return &Host{Addr: netip.AddrFrom4([4]byte{127, 0, group, index}), Port: firstPort}, nil

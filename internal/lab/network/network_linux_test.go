@@ -117,6 +117,17 @@ func TestACutLosesOnlyItsOwnPaths(t *testing.T) {
 	}
 }
 
+func TestASpareAddressSharesTheFateOfTheClients(t *testing.T) {
+	spare := &Host{Addr: shared.Spare.Addr().Next(), stack: shared.Clients.stack}
+	set(t, map[Path]Condition{{a, shared.Clients}: {Lost: true}, {shared.Clients, b}: {Lost: true}})
+	if carries(t, a, spare, brief) || carries(t, spare, b, brief) {
+		t.Error("a datagram crossed a cut")
+	}
+	if !carries(t, spare, a, ample) || !carries(t, b, spare, ample) {
+		t.Error("a healthy path lost a datagram")
+	}
+}
+
 func TestNoResetCrossesACut(t *testing.T) {
 	client, server := connect(t, a, b)
 	set(t, map[Path]Condition{{a, b}: {Lost: true}, {b, a}: {Lost: true}})

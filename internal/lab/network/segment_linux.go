@@ -41,6 +41,10 @@ func hardwareAddr(h *Host) net.HardwareAddr {
 
 func single(addr netip.Addr) *net.IPNet { return netlink.NewIPNet(addr.AsSlice()) }
 
+func ipNet(p netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
+}
+
 // A segment is the device that the hosts' devices hang on. What is sent to nobody leaves through it, into a void.
 type segment struct {
 	parent  int
@@ -119,6 +123,26 @@ func newStack() (s *stack, err error) {
 
 func (s *stack) enter() error { return netns.Set(s.namespace) }
 
+// adopt makes every address of a network the stack's own, as any on a loopback device is.
+func (s *stack) adopt(network netip.Prefix) error {
+	lo, err := s.netlink.LinkByName("lo")
+	if err == nil {
+		err = s.netlink.AddrAdd(lo, &netlink.Addr{IPNet: ipNet(network)})
+	}
+	if err != nil {
+		return fmt.Errorf("taking the addresses %v: %w", network, err)
+	}
+	return nil
+}
+
+// route sends all that is for a network along the path to a host.
+func (s *stack) route(network netip.Prefix, via *Host) error {
+	if err := s.netlink.RouteAdd(&netlink.Route{LinkIndex: s.device, Dst: ipNet(network), Gw: via.Addr.AsSlice()}); err != nil {
+		return fmt.Errorf("routing %v through %v: %w", network, via.Addr, err)
+	}
+	return nil
+}
+
 // plug gives a host its device and its address.
 func (s *segment) plug(h *Host) error {
 	device := &netlink.Macvlan{LinkAttrs: attrs("h" + strings.ReplaceAll(h.Addr.String(), ".", "-")), Mode: netlink.MACVLAN_MODE_BRIDGE}
@@ -133,7 +157,7 @@ func (s *segment) plug(h *Host) error {
 	}
 	h.stack.device = plugged.Attrs().Index
 	return errors.Join(
-		inside.AddrAdd(plugged, &netlink.Addr{IPNet: &net.IPNet{IP: h.Addr.AsSlice(), Mask: net.CIDRMask(16, 32)}}),
+		inside.AddrAdd(plugged, &netlink.Addr{IPNet: ipNet(netip.PrefixFrom(h.Addr, 16))}),
 		inside.LinkSetUp(plugged),
 	)
 }

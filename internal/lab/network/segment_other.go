@@ -2,7 +2,10 @@
 
 package network
 
-import "syscall"
+import (
+	"net/netip"
+	"syscall"
+)
 
 // Ways lists the ways to start a process in a network namespace of its own. This system has none.
 func Ways() []*syscall.SysProcAttr { return nil }
@@ -12,10 +15,12 @@ type (
 	stack   struct{}
 )
 
-func moveIn() error                          { return ErrLoopback }
-func newSegment() (*segment, error)          { return nil, ErrLoopback }
-func (*segment) plug(*Host) error            { return ErrLoopback }
-func (*segment) steer(Path, Condition) error { return ErrLoopback }
-func ownStack() (*stack, error)              { return nil, ErrLoopback }
-func newStack() (*stack, error)              { return nil, ErrLoopback }
-func (*stack) enter() error                  { return ErrLoopback }
+func moveIn() error                            { return ErrLoopback }
+func newSegment() (*segment, error)            { return nil, ErrLoopback }
+func (*segment) plug(*Host) error              { return ErrLoopback }
+func (*segment) steer(Path, Condition) error   { return ErrLoopback }
+func ownStack() (*stack, error)                { return nil, ErrLoopback }
+func newStack() (*stack, error)                { return nil, ErrLoopback }
+func (*stack) adopt(netip.Prefix) error        { return ErrLoopback }
+func (*stack) route(netip.Prefix, *Host) error { return ErrLoopback }
+func (*stack) enter() error                    { return ErrLoopback }
