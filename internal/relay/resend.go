@@ -9,19 +9,19 @@ import (
 )
 
 const (
-	// copies is how many times a packet is resent for one request, since to learn
-	// that a resend was lost takes another round trip. The copies make one train.
+	// copies is how many times a lost packet is resent, since to learn that a resend
+	// was lost takes another round trip. Listeners ask twice, too. On a short path the
+	// first request to come gets both copies, in one train. On a long one the two
+	// requests are far apart, and get one each.
 	copies = 2
 	// sameRequest is how long after we answered a request its twin is ignored.
-	// Listeners ask twice, and jitter parts the two. On a longer link we allow half
-	// the round trip.
+	// Jitter parts the two, so on a slower link we allow a share of the round trip.
 	sameRequest = 30 * time.Millisecond
 
-	// A listener earns an answer for every answerCost packets, and may be maxDebt
-	// ahead. At 15% loss they need one for every six. Pictures get none of the last
-	// quarter.
-	answerCost     = 4
-	maxDebt        = 64 * answerCost
+	// A listener earns a copy for every copyCost packets, and may be maxDebt ahead.
+	// At 15% loss they need one for every three. Pictures get none of the last quarter.
+	copyCost       = 2
+	maxDebt        = 128 * copyCost
 	maxPictureDebt = maxDebt * 3 / 4
 )
 
@@ -50,11 +50,20 @@ func (r *resends) answeredSince(t clock.Time, q request) bool {
 	return false
 }
 
+// copies returns how many answer one request.
+func (p *path) copies() int {
+	if p.roundTrip() > rtc.LongTrip {
+		return 1
+	}
+	return copies
+}
+
 func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	d, core, q := &c.downlink, c.core(), request{now, ssrc, seq}
 	r := &d.resends
 	slot, kind, ok := rtc.SlotOf(ssrc)
-	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-max(sameRequest, c.path.least/2)), q) {
+	n := c.path.copies()
+	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-max(sameRequest, c.path.least/4*time.Duration(n))), q) {
 		return
 	}
 	// A hole in a speaker's sound is the fault of that speaker's link. To charge for
@@ -64,7 +73,7 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	}
 	r.turn++
 	r.answered[int(r.turn)%len(r.answered)] = q
-	d.width.lost++
+	d.width.resent += n
 	// Resending pictures into a full queue would only push out something newer.
 	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
 		core.counts[countResendRefused]++
@@ -73,7 +82,7 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	if len(r.waiting) == 0 {
 		core.asking = append(core.asking, c)
 	}
-	r.debt += answerCost
+	r.debt += n * copyCost
 	r.waiting = append(r.waiting, q)
 }
 
@@ -111,9 +120,9 @@ func (c *conn) resendOne(q request) {
 	if !ok {
 		return
 	}
-	c.core().counts[countResent] += copies
 	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
-	for range copies {
+	for range c.path.copies() {
+		c.core().counts[countResent]++
 		c.core().outbox.add(again)
 	}
 }

@@ -41,10 +41,10 @@ type width struct {
 	signs     int
 	congested bool
 
-	sent, lost int // packets since the last review without a sign
-	reviewed   clock.Time
-	changed    clock.Time
-	calm       time.Duration
+	sent, resent int // packets since the last review without a sign
+	reviewed     clock.Time
+	changed      clock.Time
+	calm         time.Duration
 }
 
 func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
@@ -61,10 +61,10 @@ func (w *width) reportEvery() time.Duration {
 // twice as many more each time, so that a mistake is soon undone. The listener
 // could be shown offered of them.
 func (w *width) review(now clock.Time, queue time.Duration, offered int) {
-	if queue > deepQueue || queue > fullQueue && w.lost*lostShare > w.sent {
+	if queue > deepQueue || queue > fullQueue && w.resent*lostShare > w.sent*copies {
 		w.signs++
 	} else {
-		w.signs, w.sent, w.lost = 0, 0, 0
+		w.signs, w.sent, w.resent = 0, 0, 0
 	}
 	w.reviewed, w.congested = now, w.signs >= signsNeeded || w.signs > 0 && w.tried > 0
 
@@ -87,7 +87,7 @@ func (w *width) review(now clock.Time, queue time.Duration, offered int) {
 
 func (w *width) set(now clock.Time, pictures, tried int) {
 	w.pictures, w.tried, w.changed = pictures, tried, now
-	w.signs, w.sent, w.lost = 0, 0, 0
+	w.signs, w.sent, w.resent = 0, 0, 0
 }
 
 // reviewWidth fits the pictures to the link, keeping those who talked last.

@@ -17,6 +17,10 @@ const (
 	// fails, going or coming, and to wait a round trip to learn that breaks the
 	// promise of delay. Of two, both fail once in a hundred.
 	repeatAfter = 4 * time.Millisecond
+	// LongTrip is the round trip past which only two or three rounds of repair fit in
+	// Patience. Such links lose packets in bursts, which would take both copies, so
+	// there the second follows half a round trip after the first.
+	LongTrip = 180 * time.Millisecond
 
 	// maxHoles bounds the record of missing packets; the oldest are forgotten.
 	maxHoles = 128
@@ -243,14 +247,21 @@ func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
 		}
 		switch {
 		case h.asks%2 == 1:
-			h.due = now.Add(repeatAfter)
+			h.due = now.Add(l.withinPair())
 		case h.guess || now.Sub(h.noticed) > Patience:
 			h.due = never
 		default:
-			h.due = now.Add(l.roundTrip + l.reorderWait)
+			h.due = now.Add(l.roundTrip + l.reorderWait - l.withinPair())
 		}
 	}
 	return dst
+}
+
+func (l *losses) withinPair() time.Duration {
+	if l.roundTrip > LongTrip {
+		return l.roundTrip / 2
+	}
+	return repeatAfter
 }
 
 // cadence predicts when a stream's next frame will arrive, much as TCP predicts

@@ -29,6 +29,10 @@ type arrival struct {
 // requests plays arrivals to a Receiver with a round trip of 100 ms, and returns
 // what it asks for until the end, as "ms:[seqs]".
 func requests(end time.Duration, arrivals ...arrival) string {
+	return requestsOver(100*ms, end, arrivals...)
+}
+
+func requestsOver(roundTrip, end time.Duration, arrivals ...arrival) string {
 	var asked []string
 	r := NewReceiver(Video, SpeakerFormats)
 	for t := time.Duration(0); t < end; t += ms {
@@ -36,7 +40,7 @@ func requests(end time.Duration, arrivals ...arrival) string {
 			a := arrivals[0]
 			r.Receive(epoch.Add(t), clearPacket(Header{Seq: a.seq, Time: 9000 * a.frame, Marker: a.last, SSRC: 1}, nil), func(Packet) {})
 		}
-		if missing := r.Missing(epoch.Add(t), 100*ms, nil); len(missing) > 0 {
+		if missing := r.Missing(epoch.Add(t), roundTrip, nil); len(missing) > 0 {
 			asked = append(asked, fmt.Sprintf("%d:%v", t/ms, missing))
 		}
 	}
@@ -51,7 +55,10 @@ func TestWhatIsAskedForAndWhen(t *testing.T) {
 			requests(100*ms, arrival{0, 0, 0, false}, arrival{1 * ms, 2, 0, true}, arrival{15 * ms, 1, 0, false}), ""},
 		{"a gap is asked for in pairs, until it is filled",
 			requests(500*ms, arrival{0, 0, 0, false}, arrival{0, 2, 0, true}, arrival{200 * ms, 1, 0, false}),
-			"18:[1] 22:[1] 140:[1] 144:[1]"},
+			"18:[1] 22:[1] 136:[1] 140:[1]"},
+		{"on a long path, a pair is spread over the round trip",
+			requestsOver(240*ms, 450*ms, arrival{0, 0, 0, false}, arrival{0, 2, 0, true}),
+			"18:[1] 138:[1] 276:[1] 396:[1]"},
 		{"a frame with no end shows its lost tail",
 			requests(100*ms, arrival{0, 0, 0, false}), "18:[1] 22:[1]"},
 		{"an overdue frame gets one pair of requests",
