@@ -24,9 +24,9 @@ const (
 	// own ceiling, never reach that of the rooms that were there before: up to
 	// earlyMargin for having opened in an emptier cell, and up to seniorMargin for
 	// having opened before the newest room, half of it for seniorAge.
-	churnMargin  = 0.05
-	earlyMargin  = 0.03
-	seniorMargin = 0.12
+	churnMargin  = 0.04
+	earlyMargin  = 0.02
+	seniorMargin = 0.10
 	seniorAge    = 10 * time.Second
 )
 

@@ -14,7 +14,7 @@ var (
 	sixes = api.NewRoom{Speakers: 6}
 	six   = priceOf(&room.Placement{}, 6)
 	// sixesPerCore is how many such rooms fill a relay's core, at the list price.
-	sixesPerCore = fullLoad * 1e6 / float64(six[relayTime])
+	sixesPerCore = fullRelayLoad * 1e6 / float64(six[relayTime])
 )
 
 func TestWhatLimitsAdmission(t *testing.T) {

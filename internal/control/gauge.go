@@ -13,6 +13,9 @@ import (
 const (
 	// fullLoad is the share of its cores that a node can keep busy and still be on time.
 	fullLoad = 0.85
+	// A relay has nothing to hide its lag behind. It is late from about 90%, the guests
+	// may add a tenth, and what a room costs wanders by as much again.
+	fullRelayLoad = 0.7
 	// A mixer can be fuller, since a viewer's buffer hides its lag. One at 95% has taken
 	// over a dead one's rooms with no stall.
 	fullMixerLoad = 0.92
@@ -115,10 +118,14 @@ func (c *Cell) carrierGauge(role ledger.Role) gauge {
 }
 
 func fullLoadOf(role ledger.Role) float64 {
-	if role == ledger.Mixer {
+	switch role {
+	case ledger.Relay:
+		return fullRelayLoad
+	case ledger.Mixer:
 		return fullMixerLoad
+	default:
+		return fullLoad
 	}
-	return fullLoad
 }
 
 func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }

@@ -96,7 +96,7 @@ func (c *Cell) measure() {
 			if m.State == ledger.Down {
 				smooth(&m.busy, 0)
 			} else {
-				smooth(&m.busy, m.beat.Busy-min(m.beat.Passing, m.beat.Busy/2))
+				smooth(&m.busy, max(0, m.beat.Busy-m.beat.Passing))
 			}
 		}
 	}

@@ -51,6 +51,7 @@ type core struct {
 
 	lastStream  trunk.Stream
 	requestPace allowance
+	shedding    shedding
 	counts      [counts]uint64
 
 	// Memory that all the rooms take turns with.

@@ -470,3 +470,39 @@ func FuzzSpeaker(f *testing.F) {
 		}
 	})
 }
+
+func TestALoopThatFallsBehindShedsItsNewestRooms(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	core := c.relays[primary].core
+	ours := core.stagesByRoom[testRoom]
+	for i := range shedShare - 1 {
+		newer := &stage{core: core, due: never, repairs: never, charge: charge{opened: c.now.Add(time.Duration(i))}}
+		newer.seats[0].conn = &conn{listening: true}
+		core.stages = append(core.stages, newer)
+	}
+	fallBehind := func(steps int) {
+		for range steps {
+			core.cope(c.now, false, 1)
+		}
+	}
+	fallBehind(shedAfter - 1)
+	core.cope(c.now, true, 1)
+	if fallBehind(shedAfter); core.counts[countShed] != 1 || !core.stages[shedShare-1].shed {
+		t.Fatalf("%d rooms were shed, want only the newest", core.counts[countShed])
+	}
+
+	fallBehind(shedAfter * shedShare)
+	since := c.now
+	c.run(2 * time.Second)
+	until := since.Add(time.Second)
+	sound, picture := guests[0].share(guests[1], false, since, until, 125*ms), guests[0].share(guests[1], true, since, until, time.Second)
+	if sound < 1 || picture > 0 {
+		t.Errorf("a shed room got %.0f%% of its sound and %.0f%% of its pictures", 100*sound, 100*picture)
+	}
+
+	if core.cope(c.now, true, restoreLoad/2); ours.shed || !core.stages[1].shed {
+		t.Fatal("the oldest room was not restored first, and alone")
+	}
+	c.run(2 * time.Second)
+	c.expectAll(c.now.Add(-time.Second), 125*ms, guests...)
+}

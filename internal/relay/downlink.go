@@ -39,7 +39,7 @@ func (c *conn) deliver(now clock.Time) {
 		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
 			sent += c.deliverSound(now, slot, source)
 		}
-		if picture := &d.pictures[slot]; d.width.hides(slot) {
+		if picture := &d.pictures[slot]; d.width.hides(slot) || c.stage.shed {
 			picture.from, picture.notBefore = nil, now
 		} else if slot < d.slots[rtc.Video] && picture.follow(source.picture) {
 			sent += c.deliverPicture(now, slot, quota)

@@ -59,7 +59,7 @@ type loop struct {
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
-	luxury   atomic.Uint64 // the bits of its load's
+	load     atomic.Uint64 // the bits of one
 	shelters atomic.Bool   // see stage.shelters
 
 	mu           sync.Mutex
@@ -97,7 +97,7 @@ func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
 	for began, counted := now(), now(); ctx.Err() == nil; {
-		l.step(began)
+		caughtUp := l.step(began)
 		if began.Sub(counted) >= countEvery {
 			l.relay.counters.absorb(&l.core.counts)
 			l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
@@ -105,7 +105,9 @@ func (l *loop) run(ctx context.Context) {
 		}
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
-		time.Sleep(stepEvery - worked)
+		// A loop that never sleeps must still let trunks, handshakes and beats run.
+		runtime.Gosched()
+		time.Sleep(stepEvery - now().Sub(began))
 		if len(l.core.stages) == 0 {
 			time.Sleep(doze)
 		}
@@ -116,11 +118,13 @@ func (l *loop) run(ctx context.Context) {
 		}
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
-		l.luxury.Store(math.Float64bits(busy.luxury()))
+		l.core.cope(began, caughtUp, busy)
+		l.load.Store(math.Float64bits(float64(busy)))
 	}
 }
 
-func (l *loop) step(began clock.Time) {
+// step reports whether it read all that was waiting.
+func (l *loop) step(began clock.Time) bool {
 	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < promptReading {
 		l.core.lead = lead
 	}
@@ -130,8 +134,7 @@ func (l *loop) step(began clock.Time) {
 	l.takeInbox(began)
 	l.read(began)
 	l.core.step(l.clock.Now())
-	// A loop that never sleeps must still let trunks, handshakes and beats run.
-	runtime.Gosched()
+	return l.emptied >= began
 }
 
 func (l *loop) read(began clock.Time) {

@@ -19,6 +19,7 @@ const (
 	countRepairAsked
 	countKeyframeAsked
 	countNarrowed
+	countShed
 	countReplayed
 	countTrunkStalled
 	countPeerDropped
@@ -41,6 +42,7 @@ var countNames = [counts]struct{ name, help string }{
 	countRepairAsked:     {"repair_requests", "Packets that speakers were asked to resend."},
 	countKeyframeAsked:   {"keyframe_requests", "Keyframe requests sent to speakers."},
 	countNarrowed:        {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
+	countShed:            {"shed_rooms", "Times that a room's speakers were sent no more pictures, because their loop could not keep up."},
 	countReplayed:        {"replays", "Subscriptions started with a replay."},
 	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
 	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},

@@ -50,8 +50,6 @@ const (
 	// speakers may not have been told yet, and they move before they let go.
 	roomLinger = 2 * time.Second
 	sweepEvery = 250 * time.Millisecond
-	// connectCost is the CPU time of one connection, from the offer to the keys.
-	connectCost = 1700 * time.Microsecond
 )
 
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.
@@ -156,21 +154,21 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	return r.followLedger()
 }
 
-// reporter returns the source of our beats. They say how much of our work is not
-// what rooms cost, since admission would otherwise take a half-empty relay that is
-// connecting speakers for a full one.
+// reporter returns the source of our beats.
 func (r *relay) reporter() func() ledger.Beat {
+	var connecting load
 	last := time.Now()
 	return func() ledger.Beat {
-		elapsed := max(time.Since(last), ledger.Relay.BeatInterval())
-		last = time.Now()
-		passing := float64(r.offers.Swap(0)) * float64(connectCost) / float64(elapsed)
+		elapsed := time.Since(last)
+		last = last.Add(elapsed)
+		connecting.observe(time.Duration(r.offers.Swap(0))*dearestHandshake, elapsed)
+		var forwarding, luxury load
 		shelters := false
 		for _, l := range r.loops {
-			passing += math.Float64frombits(l.luxury.Load())
-			shelters = shelters || l.shelters.Load()
+			busy := load(math.Float64frombits(l.load.Load()))
+			forwarding, luxury, shelters = forwarding+busy, luxury+busy.luxury(), shelters || l.shelters.Load()
 		}
-		return ledger.Beat{Passing: passing, Shelters: shelters}
+		return ledger.Beat{Passing: passing(load(r.node.Busy()), forwarding, connecting) + float64(luxury), Shelters: shelters}
 	}
 }
 
@@ -268,7 +266,7 @@ func (r *relay) update(id room.ID) *loop {
 
 func (r *relay) chargeOf(id room.ID, state ledger.Room) (ch charge, ours bool) {
 	n, placement := r.node, state.Placement
-	ch = charge{room: id, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch = charge{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	other := placement.Relay
 	if ch.primary {
 		other = placement.Standby

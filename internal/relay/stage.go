@@ -24,6 +24,7 @@ const (
 // A charge is what the ledger says of a room, as far as it concerns this relay.
 type charge struct {
 	room    room.ID
+	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
 	primary bool
 	peer    string // the mesh address of the room's other relay, if it has one
@@ -43,6 +44,7 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
+	shed     bool // its listeners get no pictures
 
 	core          *core
 	charge        charge
@@ -105,17 +107,22 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 // hurry brings the next tick forward, as there is something to send.
 func (s *stage) hurry() { s.due = min(s.due, s.ticked.Add(s.core.tick)) }
 
-// shelters reports whether we are the standby, and most of the speakers have come to us.
-func (s *stage) shelters() bool {
-	here := 0
+// attendance counts the speakers who are connected, and those of them who listen here.
+func (s *stage) attendance() (connected, listening int) {
 	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil && c.listening {
-			here++
-		} else if c != nil {
-			here--
+		if c := s.seats[i].conn; c != nil {
+			if connected++; c.listening {
+				listening++
+			}
 		}
 	}
-	return !s.charge.primary && here > 0
+	return connected, listening
+}
+
+// shelters reports whether we are the standby, and most of the speakers have come to us.
+func (s *stage) shelters() bool {
+	connected, listening := s.attendance()
+	return !s.charge.primary && 2*listening > connected
 }
 
 // receiveRun takes packets from the other relay.
