@@ -37,6 +37,7 @@ type cell struct {
 	now    clock.Time
 	random *rand.Rand
 	events map[clock.Time][]func()
+	thin   bool
 	seats  room.Seats
 	relays [2]*testRelay
 	guests []*guest
@@ -82,21 +83,23 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 	}
 	c.seats = seats
 	for i, r := range c.relays {
-		r.core.carry(c.now, charge{room: testRoom, seats: seats.Seat, primary: i == primary, peer: relayNames[1-i]})
+		r.core.carry(c.now, charge{room: testRoom, seats: seats.Seat, primary: i == primary, thin: c.thin, peer: relayNames[1-i]})
 	}
 	return event
 }
 
 // A testRelay is a driver.
 type testRelay struct {
-	cell *cell
-	core *core
-	ends map[netip.AddrPort]*end
-	dead bool
-	spy  func(*end, []byte) // sees what arrives
+	cell   *cell
+	core   *core
+	writes int
+	ends   map[netip.AddrPort]*end
+	dead   bool
+	spy    func(*end, []byte) // sees what arrives
 }
 
 func (r *testRelay) write(datagrams []rtc.Datagram) {
+	r.writes++
 	for _, d := range datagrams {
 		size := d.Segment
 		if size == 0 {

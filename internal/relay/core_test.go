@@ -41,6 +41,19 @@ func TestEveryoneGetsEveryoneElse(t *testing.T) {
 	}
 }
 
+func TestAThinRoomKeepsTheLongTick(t *testing.T) {
+	c := newCell(t)
+	c.thin = true
+	guests := []*guest{c.join(clean), c.join(clean), c.join(clean)}
+	c.run(2 * time.Second)
+	since, before := c.now, c.relays[primary].writes
+	c.run(10 * time.Second)
+	c.expectAll(since, 125*ms+longTick-shortTick, guests...)
+	if n := c.relays[primary].writes - before; n > 250 {
+		t.Errorf("the relay wrote %d times in 200 long ticks", n)
+	}
+}
+
 func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	c.change(room.Kick, guests[1].id)

@@ -61,6 +61,7 @@ type loop struct {
 
 	load     atomic.Uint64 // the bits of one
 	shelters atomic.Bool   // see stage.shelters
+	thin     atomic.Bool   // some of its rooms are, and have no luxury
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -101,6 +102,7 @@ func (l *loop) run(ctx context.Context) {
 		if began.Sub(counted) >= countEvery {
 			l.relay.counters.absorb(&l.core.counts)
 			l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
+			l.thin.Store(slices.ContainsFunc(l.core.stages, (*stage).thin))
 			counted = began
 		}
 		worked := now().Sub(began)

@@ -166,7 +166,10 @@ func (r *relay) reporter() func() ledger.Beat {
 		shelters := false
 		for _, l := range r.loops {
 			busy := load(math.Float64frombits(l.load.Load()))
-			forwarding, luxury, shelters = forwarding+busy, luxury+busy.luxury(), shelters || l.shelters.Load()
+			forwarding, shelters = forwarding+busy, shelters || l.shelters.Load()
+			if !l.thin.Load() {
+				luxury += busy.luxury()
+			}
 		}
 		return ledger.Beat{Passing: passing(load(r.node.Busy()), forwarding, connecting) + float64(luxury), Shelters: shelters}
 	}
@@ -267,6 +270,7 @@ func (r *relay) update(id room.ID) *loop {
 func (r *relay) chargeOf(id room.ID, state ledger.Room) (ch charge, ours bool) {
 	n, placement := r.node, state.Placement
 	ch = charge{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch.thin = placement.Profile == feed.Thin
 	other := placement.Relay
 	if ch.primary {
 		other = placement.Standby

@@ -27,6 +27,7 @@ type charge struct {
 	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
 	primary bool
+	thin    bool   // its profile is
 	peer    string // the mesh address of the room's other relay, if it has one
 }
 
@@ -104,8 +105,15 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 	return st
 }
 
-// hurry brings the next tick forward, as there is something to send.
-func (s *stage) hurry() { s.due = min(s.due, s.ticked.Add(s.core.tick)) }
+// hurry brings the next tick forward, as there is something to send. A thin room
+// keeps the long tick, since a short one would send each of its few packets alone.
+func (s *stage) hurry() {
+	if !s.thin() {
+		s.due = min(s.due, s.ticked.Add(s.core.tick))
+	}
+}
+
+func (s *stage) thin() bool { return s.charge.thin }
 
 // attendance counts the speakers who are connected, and those of them who listen here.
 func (s *stage) attendance() (connected, listening int) {

@@ -265,7 +265,8 @@ func parseSession(text string) (*session, error) {
 	if n := len(d.MediaDescriptions); n == 0 || n > maxSections {
 		return nil, fmt.Errorf("the SDP has %d media sections, and must have 1 to %d", n, maxSections)
 	}
-	d.credentials = Credentials{Ufrag: d.attribute("ice-ufrag"), Password: d.attribute("ice-pwd")}
+	// These outlive the text, and must not keep all of it in memory.
+	d.credentials = Credentials{Ufrag: strings.Clone(d.attribute("ice-ufrag")), Password: strings.Clone(d.attribute("ice-pwd"))}
 	if d.credentials.Ufrag == "" || d.credentials.Password == "" || len(d.credentials.Ufrag) > 256 {
 		return nil, errors.New("the SDP needs an a=ice-ufrag and an a=ice-pwd")
 	}
@@ -286,6 +287,9 @@ func (d *session) attribute(key string) string {
 	return value
 }
 
+// sectionSize is more than most media sections take.
+const sectionSize = 400
+
 // A writer builds an offer or an answer.
 type writer struct{ strings.Builder }
 
@@ -293,6 +297,7 @@ func (w *writer) line(format string, args ...any) { _, _ = fmt.Fprintf(w, format
 
 func beginSession(mids []string, id *Identity) *writer {
 	w := new(writer)
+	w.Grow(sectionSize * len(mids))
 	w.line("v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0")
 	w.line("a=group:BUNDLE %s", strings.Join(mids, " "))
 	w.line("a=fingerprint:sha-256 %s", strings.ReplaceAll(fmt.Sprintf("% X", id.Fingerprint[:]), " ", ":"))

@@ -33,9 +33,11 @@ type pace struct {
 	// A loop wakes this often. With the few packets of the thin profile, waking every
 	// tick would cost more than they do. A packet waits half of it at each passage.
 	period time.Duration
+	// history is how many packets of each kind can be resent: more than rtc.Patience of either.
+	history int
 }
 
-var paces = map[feed.Profile]pace{feed.Standard: {200, tick}, feed.Thin: {400, 4 * tick}}
+var paces = map[feed.Profile]pace{feed.Standard: {200, tick, 64}, feed.Thin: {400, 4 * tick, 20}}
 
 // NewPool starts the loops for about so many speakers of a profile.
 func NewPool(profile feed.Profile, speakers int) (*Pool, error) {

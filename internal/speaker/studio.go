@@ -104,11 +104,14 @@ func (s *speaker) captureSound(now clock.Time) clock.Time {
 	for st := &s.studio; ; st.packets++ {
 		age := st.packets * st.packetTime
 		captured := st.trueTime(age)
+		for st.turnAt <= age && captured <= now {
+			st.turn()
+		}
+		if captured > now && !st.talking {
+			return max(captured, st.trueTime(st.turnAt)) // a pause needs no waking
+		}
 		if captured > now {
 			return captured
-		}
-		for st.turnAt <= age {
-			st.turn()
 		}
 		if st.talking && (s.Stubborn || s.live()) {
 			st.sound = st.microphone.Capture(st.sound[:0], uint32(st.packets), int64(captured))

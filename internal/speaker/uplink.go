@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// historySize holds more than rtc.Patience of either kind.
-	historySize = 64
 	// parityGroup is how many packets one parity packet covers: a delta frame of
 	// the standard profile. A group never spans frames, so it waits for nothing.
 	parityGroup = 2
@@ -120,10 +118,10 @@ func (c *connection) sendSound(rtpTime uint32, sound []byte) {
 func (c *connection) sendMedia(kind rtc.Kind, h rtc.Header, payload []byte) rtc.Header {
 	st := &c.uplink.streams[kind]
 	if st.history == nil {
-		st.history = make([][]byte, historySize)
+		st.history = make([][]byte, paces[c.speaker.Profile].history)
 	}
 	h.SSRC, h.Seq = rtc.AudioSSRC+uint32(kind), st.next
-	kept := &st.history[h.Seq%historySize]
+	kept := &st.history[int(h.Seq)%len(st.history)]
 	*kept = c.cipher.SealRTP((*kept)[:0], h, payload, 0)
 	c.send(*kept)
 	st.next, st.packets, st.bytes = st.next+1, st.packets+1, st.bytes+uint32(len(payload))
@@ -138,8 +136,8 @@ func (c *connection) resend(nack rtc.Message) {
 	}
 	st := &c.uplink.streams[kind]
 	seq := st.next.Widen(nack.Seq)
-	if seq < st.next && seq >= st.next-rtc.Seq(min(st.packets, historySize)) {
-		datagram := st.history[seq%historySize]
+	if seq < st.next && seq >= st.next-rtc.Seq(min(int(st.packets), len(st.history))) {
+		datagram := st.history[int(seq)%len(st.history)]
 		c.send(datagram)
 		c.speaker.up.Repair += len(datagram) - rtc.Overhead
 	}
