@@ -68,12 +68,12 @@ type conn struct {
 
 	path     path
 	reports  reports
-	downlink downlink
+	downlink *downlink
 }
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
-	c.downlink.slots, c.downlink.width.pictures = offer.Slots, room.Slots
+	c.downlink = &downlink{slots: offer.Slots, width: width{pictures: room.Slots}}
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
 		c.timeline.tracks[kind].codec = offer.Formats.Codec(rtc.Kind(kind))

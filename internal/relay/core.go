@@ -59,6 +59,7 @@ type core struct {
 	outbox   outbox
 	feedback []byte
 	missing  []rtc.Seq
+	senders  []sender
 }
 
 // newCore returns a core that numbers its streams from seed on, which must be far

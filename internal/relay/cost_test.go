@@ -164,6 +164,7 @@ func threadTime() time.Duration {
 func (n *bench) step(now clock.Time, batch *rtc.Batch) {
 	for more := true; more; {
 		datagrams := n.socket.Read(batch)
+		n.core.warm(datagrams)
 		for _, d := range datagrams {
 			n.core.receive(now, d)
 		}

@@ -145,6 +145,7 @@ func (l *loop) read(began clock.Time) {
 		if now.Sub(began) > longPause {
 			return
 		}
+		l.core.warm(datagrams)
 		for _, d := range datagrams {
 			// Capture times and round trips must not depend on how busy we are. The
 			// bound is for a wall clock that steps.

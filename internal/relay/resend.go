@@ -59,7 +59,7 @@ func (p *path) copies() int {
 }
 
 func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
-	d, core, q := &c.downlink, c.core(), request{now, ssrc, seq}
+	d, core, q := c.downlink, c.core(), request{now, ssrc, seq}
 	r := &d.resends
 	slot, kind, ok := rtc.SlotOf(ssrc)
 	n := c.path.copies()

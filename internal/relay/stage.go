@@ -157,6 +157,7 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 // tick gives each speaker all that has gathered for them.
 func (s *stage) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
+	s.warm()
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
 	}

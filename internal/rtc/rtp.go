@@ -54,6 +54,9 @@ func Classify(b []byte) Protocol {
 	return RTP
 }
 
+// TypeOf returns the payload type of an RTP datagram that is still sealed, and so may be forged.
+func TypeOf(datagram []byte) uint8 { return datagram[1] & 0x7f }
+
 // Seq is an RTP sequence number that does not wrap. It is widened once, on entry.
 type Seq int64
 

@@ -4,6 +4,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"slices"
+
+	"kiteline.dev/kiteline/internal/prefetch"
 )
 
 const (
@@ -41,7 +43,8 @@ type Cipher struct {
 
 type key struct {
 	cipher.AEAD
-	salt [saltSize]byte
+	salt   [saltSize]byte
+	memory prefetch.Opaque
 }
 
 // A source is what is known of one of the peer's SSRCs.
@@ -86,6 +89,7 @@ func derive(masterKey, masterSalt []byte, label byte) (k key) {
 	}
 	session, _ := aes.NewCipher(draw(label))
 	k.AEAD, _ = cipher.NewGCM(session)
+	k.memory = prefetch.Behind(k.AEAD)
 	copy(k.salt[:], draw(label+2))
 	return k
 }

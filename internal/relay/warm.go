@@ -1,0 +1,104 @@
+package relay
+
+import (
+	"kiteline.dev/kiteline/internal/prefetch"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A busy loop comes back to a speaker every few milliseconds, and by then has pushed
+// them out of the cache. So before it serves many, it walks down the pointers of them
+// all, one level at a time, and prefetches. Nothing in this file changes any result.
+
+// A sender is where a datagram seems to come from.
+type sender struct {
+	*conn
+	protocol rtc.Protocol
+	datagram []byte
+}
+
+func (s sender) kind() rtc.Kind {
+	kind, _ := s.formats.KindOf(rtc.TypeOf(s.datagram))
+	return kind
+}
+
+// warm prepares to receive datagrams.
+func (c *core) warm(datagrams []rtc.Datagram) {
+	senders := c.senders[:0]
+	for _, d := range datagrams {
+		if conn := c.byAddr[d.Addr]; conn != nil {
+			prefetch.Of(conn)
+			senders = append(senders, sender{conn, rtc.Classify(d.Data), d.Data})
+		}
+	}
+	for _, s := range senders {
+		if prefetch.Of(s.cipher); s.protocol != rtc.RTP {
+			prefetch.Of(s.downlink)
+			continue
+		}
+		prefetch.Of(s.receivers[s.kind()])
+		prefetch.Of(s.stream)
+		prefetch.Of(&s.stage.due)
+		prefetch.Of(&s.stage.repairAt[s.seat])
+		prefetch.Of(&s.stage.seats[s.seat])
+	}
+	for _, s := range senders {
+		switch {
+		case s.cipher == nil:
+		case s.protocol == rtc.RTP:
+			s.cipher.WarmToOpen(rtc.RTP)
+			s.receivers[s.kind()].Warm()
+			s.stream.warm(s.kind())
+		case s.protocol == rtc.RTCP: // most likely a request for a resend
+			s.cipher.WarmToOpen(rtc.RTCP)
+			s.cipher.WarmToSeal()
+		}
+	}
+	clear(senders) // they would keep closed connections in memory
+	c.senders = senders
+}
+
+// warm prepares for a tick.
+func (s *stage) warm() {
+	for i := range s.seats {
+		prefetch.Of(s.seats[i].conn)
+		prefetch.Of(s.seats[i].picture)
+	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && c.listening {
+			prefetch.Of(c.cipher)
+			prefetch.Of(c.downlink)
+			s.seats[i].picture.warm(rtc.Video)
+		}
+	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && c.listening {
+			c.cipher.WarmToSeal()
+			c.downlink.warm()
+			s.seats[i].picture.warmLastFrame()
+		}
+	}
+}
+
+// warm prefetches where the newest packet of a kind is noted, if there is a stream.
+func (s *stream) warm(kind rtc.Kind) {
+	if s != nil && len(s.history.pages) > 0 {
+		prefetch.Of(&s.history.pages[len(s.history.pages)-1])
+		prefetch.Of(s.tracks[kind].entry(s.tracks[kind].newest))
+	}
+}
+
+func (s *stream) warmLastFrame() {
+	const frame = 2200 // of the standard profile, with its sound
+	if s != nil && len(s.history.pages) > 0 {
+		records := s.history.pages[len(s.history.pages)-1].records
+		prefetch.Slice(records[max(0, len(records)-frame):])
+	}
+}
+
+func (d *downlink) warm() {
+	for i := range d.pictures {
+		if p := &d.pictures[i]; p.from != nil {
+			prefetch.Of(&p.sent[(p.newest+1)%sentSize])
+		}
+	}
+}
