@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,11 @@ const (
 	// probeTimeout is the silence after which a member is passed over. It leaves
 	// room for the round trip between two distant sites.
 	probeTimeout = 200 * time.Millisecond
-	// redialAfter is the silence after which a connection is replaced. TCP backs
-	// off for seconds on a cut link, and would be slow to notice that it healed.
+	// knockAfter is how many probes in a row must fail before we ask whether the member's
+	// machine answers at all. Until then TCP tries again soon enough by itself.
+	knockAfter = 2
+	// redialAfter is the silence after which a connection is replaced although the
+	// machine answers. It may have restarted, or only this connection may be lost.
 	redialAfter = time.Second
 )
 
@@ -97,6 +101,21 @@ func (e *endpoint) probe(ctx context.Context) (view, error) {
 	defer cancel()
 	s, err := pb.NewMaintenanceClient(e.conn.Load()).Status(ctx, &pb.StatusRequest{})
 	return view{term: s.GetRaftTerm(), self: s.GetHeader().GetMemberId(), leader: s.GetLeader()}, err
+}
+
+// awaitMachine returns once the member's port takes a connection, and reports
+// whether it did not at first. TCP waits a second to try again, and then ever
+// longer, so each knock is a new connection.
+func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
+	for dialer := (net.Dialer{Timeout: probeTimeout}); ctx.Err() == nil; wasAway = true {
+		began := time.Now()
+		if conn, err := dialer.DialContext(ctx, "tcp", e.addr); err == nil {
+			conn.Close()
+			break
+		}
+		sleep(ctx, probeInUse-time.Since(began))
+	}
+	return wasAway
 }
 
 // A route is the choice of one member under one leader. What was sent along it
@@ -182,7 +201,7 @@ func (r *router) probeAll() {
 }
 
 func (r *router) keepProbing(e *endpoint) {
-	heard, inUse := time.Now(), false
+	heard, failures, inUse := time.Now(), 0, false
 	for r.ctx.Err() == nil {
 		answered := func() {}
 		if inUse {
@@ -190,16 +209,20 @@ func (r *router) keepProbing(e *endpoint) {
 		}
 		v, err := e.probe(r.ctx)
 		answered()
-		if err == nil {
-			heard = time.Now()
-		} else if time.Since(heard) > redialAfter {
-			r.trouble.Store(&err)
-			heard = time.Now()
-			_ = e.redial() // The same address was dialled before.
-		}
-
 		var sound bool
 		inUse, sound = r.update(e, v)
+
+		if failures++; err == nil {
+			heard, failures = time.Now(), 0
+		} else if failures >= knockAfter {
+			r.trouble.Store(&err)
+			if failures == knockAfter && e.awaitMachine(r.ctx) || time.Since(heard) > redialAfter {
+				heard, failures = time.Now(), 0
+				_ = e.redial() // The same address was dialled before.
+				continue
+			}
+		}
+
 		pause := probeSpare
 		if !sound || r.late.Load() > 0 {
 			pause = probeInDoubt
