@@ -101,7 +101,9 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	tp.scope, tp.asked = scope, time.Now()
 	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
-		tp.used.Store(true)
+		if !run.Spare {
+			tp.used.Store(true)
+		}
 		t.deliver(run)
 	})
 }

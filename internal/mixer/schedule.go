@@ -34,7 +34,7 @@ func byUrgency(now clock.Time) func(a, b *post) int {
 // first. It stops after a round, so that news is heard and the order renewed.
 func (m *mixer) cutDue() {
 	now := m.node.Clock.Now()
-	m.due = m.due[:0]
+	m.due = slices.Delete(m.due, 0, len(m.due)) // a pointer left behind would keep a whole room
 	for _, p := range m.posts {
 		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
 			p.due, _ = p.room.Due(now)

@@ -115,8 +115,8 @@ func (r *testRelay) write(datagrams []rtc.Datagram) {
 
 func (r *testRelay) accept(*conn) handshake { panic("test guests are given their keys") }
 
-func (r *testRelay) follow(peer string, id room.ID, since clock.Time) link {
-	t := r.cell.relays[slices.Index(relayNames, peer)].tap(trunk.Peer, since.Add(-r.core.lead))
+func (r *testRelay) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {
+	t := r.cell.relays[slices.Index(relayNames, peer)].tap(scope, since.Add(-r.core.lead))
 	t.deliver = func(run trunk.Run) { r.core.receiveRun(r.cell.now, id, run) }
 	return t
 }

@@ -27,7 +27,7 @@ type driver interface {
 	// accept starts a handshake, whose outcome is to be given to core.secure.
 	accept(*conn) handshake
 	// follow subscribes at another relay, whose packets are for core.receiveRun.
-	follow(peer string, id room.ID, since clock.Time) link
+	follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link
 }
 
 // A core is the rooms of one loop. It has no socket, goroutine or clock: its
@@ -58,6 +58,7 @@ type core struct {
 	spare    sparePages
 	outbox   outbox
 	feedback []byte
+	sound    []byte
 	missing  []rtc.Seq
 	senders  []sender
 }
@@ -242,7 +243,7 @@ func (c *core) step(now clock.Time) {
 	for _, conn := range c.asking {
 		conn.resend(now)
 	}
-	c.asking = c.asking[:0]
+	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
 	for _, s := range c.stages {
 		if now >= s.repairs {
 			s.askForRepairs(now)

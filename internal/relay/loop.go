@@ -42,6 +42,9 @@ const (
 	promptReading = 100 * time.Microsecond
 
 	countEvery = 500 * time.Millisecond
+	// trimEvery is how often memory that is kept for reuse is given up, or it would stay
+	// for good as large as the worst burst has made it.
+	trimEvery = 30 * time.Second
 )
 
 // A loop drives one core: it owns a UDP port and a goroutine, and is the only
@@ -97,13 +100,16 @@ func (l *loop) post(f func(now clock.Time)) {
 func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
-	for began, counted := now(), now(); ctx.Err() == nil; {
+	for began, counted, trimmed := now(), now(), now(); ctx.Err() == nil; {
 		caughtUp := l.step(began)
 		if began.Sub(counted) >= countEvery {
 			l.relay.counters.absorb(&l.core.counts)
 			l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
 			l.thin.Store(slices.ContainsFunc(l.core.stages, (*stage).thin))
 			counted = began
+		}
+		if began.Sub(trimmed) >= trimEvery {
+			l.core.spare, l.spare, trimmed = nil, inbox{}, began
 		}
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
@@ -192,8 +198,8 @@ func (l *loop) accept(c *conn) handshake {
 	return l.relay.identity.Accept(c.fingerprint, send, done)
 }
 
-func (l *loop) follow(peer string, id room.ID, since clock.Time) link {
-	return l.relay.peers.client(peer).Subscribe(id, trunk.Peer, since, func(run trunk.Run) {
+func (l *loop) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {
+	return l.relay.peers.client(peer).Subscribe(id, scope, since, func(run trunk.Run) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		start := len(l.inbox.records)

@@ -55,13 +55,17 @@ type stage struct {
 
 	link       link
 	linkNeeded clock.Time
+	// spare takes the link's place on a standby that needs none. What the feed has not
+	// committed is otherwise only on the primary and the mixer, and both may die at once.
+	spare link
 }
 
 // update applies the ledger's word. All that is held of a speaker ends with
 // their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
-		s.unlink()
+		unlink(&s.link)
+		unlink(&s.spare)
 	}
 	s.charge = to
 	for i := range s.seats {
@@ -145,6 +149,10 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 		from = s.open(seat, run.Stream, false)
 	}
 	for p := range run.Packets() {
+		if run.Spare {
+			from.add(now, &p)
+			continue
+		}
 		if seat.accept(now, from, &p, run.Replay) {
 			s.hurry()
 		}
@@ -222,7 +230,12 @@ func (s *stage) tidy(now clock.Time) {
 		}
 	}
 	if now.Sub(s.linkNeeded) > peerLinger {
-		s.unlink()
+		unlink(&s.link)
+	}
+	if s.link != nil || s.charge.primary {
+		unlink(&s.spare)
+	} else {
+		s.follow(&s.spare, trunk.Sound, now.Add(-time.Second))
 	}
 }
 
@@ -230,14 +243,19 @@ func (s *stage) tidy(now clock.Time) {
 // did not before.
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
-	if s.link == nil && s.charge.peer != "" {
-		s.link = s.core.driver.follow(s.charge.peer, s.charge.room, since.Add(s.core.lead))
+	unlink(&s.spare)
+	s.follow(&s.link, trunk.Peer, since)
+}
+
+func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
+	if *l == nil && s.charge.peer != "" {
+		*l = s.core.driver.follow(s.charge.peer, s.charge.room, scope, since.Add(s.core.lead))
 	}
 }
 
-func (s *stage) unlink() {
-	if s.link != nil {
-		s.link.Close()
-		s.link = nil
+func unlink(l *link) {
+	if *l != nil {
+		(*l).Close()
+		*l = nil
 	}
 }

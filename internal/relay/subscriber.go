@@ -12,6 +12,9 @@ const (
 	// exportEvery is how often a mixer gets a batch and every subscriber a tick.
 	// A mixer works 300 ms behind, and pays for each batch.
 	exportEvery = 50 * time.Millisecond
+	// spareEvery is the same for a relay, whose batches are spare sound. It must have
+	// all that was said 500 ms before our death, and repair may have taken half of that.
+	spareEvery = 200 * time.Millisecond
 
 	// A subscriber with maxBacklog unwritten gets nothing more, and so no ticks,
 	// until it has caught up. What it misses waits in the histories.
@@ -41,8 +44,9 @@ type subscriber struct {
 
 	byID    map[uint32]*subscription
 	waiting []*subscription // for their replay, in order of asking
-	live    []*subscription
-	prompt  bool // it is a relay
+	prompt  []*subscription // of the scope Peer, which are served at every step
+	batched []*subscription // all others
+	relay   bool
 }
 
 // A subscription is a cursor in each of a room's streams, so a replay and the
@@ -68,8 +72,10 @@ func newSubscriber(p pipe) *subscriber {
 
 func (s *subscriber) say(m trunk.Message) { s.batch = m.Append(s.batch) }
 
+func (s *subscription) covers(st *stream) bool { return st.local || s.scope == trunk.Everything }
+
 func (s *subscription) follow(st *stream, from position) {
-	if st.local || s.scope == trunk.Everything {
+	if s.covers(st) {
 		s.cursors = append(s.cursors, cursor{st, from})
 	}
 }
@@ -102,9 +108,12 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
-			if st == seat.picture || st.chain.capture >= r.Since {
+			switch {
+			case !st.local && r.Scope == trunk.Local: // for the replay alone: ours may be the last copy
+				sub.cursors = append(sub.cursors, cursor{st, st.history.seek(r.Since)})
+			case st == seat.picture || st.chain.capture >= r.Since:
 				sub.follow(st, st.replayFrom(r.Since))
-			} else { // another stream had taken over by then
+			default: // another stream had taken over by then
 				sub.follow(st, st.history.seek(r.Since))
 			}
 		}
@@ -113,7 +122,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		stage.needLink(now, r.Since)
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
-	s.byID[r.ID], s.waiting, s.prompt = sub, append(s.waiting, sub), r.Scope == trunk.Peer
+	s.byID[r.ID], s.waiting, s.relay = sub, append(s.waiting, sub), r.Scope == trunk.Peer || r.Scope == trunk.Sound
 }
 
 func (s *subscriber) end(sub *subscription) {
@@ -133,15 +142,18 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		return
 	}
 	replaying := len(s.waiting) > 0 && backlog < replayBacklog
-	if due || s.prompt {
-		s.live = slices.DeleteFunc(s.live, func(sub *subscription) bool { return !s.exportLive(sub) })
+	over := func(sub *subscription) bool { return !s.exportLive(sub) }
+	if s.prompt = slices.DeleteFunc(s.prompt, over); due {
+		s.batched = slices.DeleteFunc(s.batched, over)
 	}
 	if replaying {
 		c.replay(now, s)
 	}
 	if due {
 		s.say(trunk.Message{Kind: trunk.Tick, Lane: c.lane, UpTo: now.Add(c.lead)})
-		s.due = now.Add(exportEvery)
+		if s.due = now.Add(exportEvery); s.relay {
+			s.due = now.Add(spareEvery)
+		}
 	}
 	if len(s.batch) > 0 {
 		s.batch = s.pipe.send(s.batch)
@@ -176,13 +188,19 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		}
 		sub.export(s, true)
 		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Lane: c.lane})
-		s.live = append(s.live, sub)
+		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
+		if sub.scope == trunk.Peer {
+			s.prompt = append(s.prompt, sub)
+		} else {
+			s.batched = append(s.batched, sub)
+		}
 		c.counts[countReplayed]++
 		return true
 	})
 }
 
 func (s *subscription) export(to *subscriber, replay bool) {
+	core := s.stage.core
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	for i := range s.cursors {
 		c := &s.cursors[i]
@@ -191,9 +209,16 @@ func (s *subscription) export(to *subscriber, replay bool) {
 			if records, c.at = st.history.after(c.at); records == nil {
 				break
 			}
-			run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Records: records}
-			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
-			trunk.Shift(to.batch[len(to.batch)-len(records):], s.stage.core.lead)
+			spare := s.scope == trunk.Sound || !s.covers(st)
+			if spare {
+				core.sound = trunk.AppendSound(core.sound[:0], records)
+				records = core.sound
+			}
+			if len(records) > 0 {
+				run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Spare: spare, Records: records}
+				to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+				trunk.Shift(to.batch[len(to.batch)-len(records):], core.lead)
+			}
 		}
 	}
 }

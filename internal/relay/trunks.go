@@ -43,8 +43,13 @@ func (p *trunkPipe) backlog() int {
 func (p *trunkPipe) send(b []byte) []byte {
 	p.bytes.Add(int64(len(b)))
 	p.full <- b // has room for one from each loop beyond maxBatches
+	return p.spare()
+}
+
+// spare returns an empty batch, which is nil if none is kept.
+func (p *trunkPipe) spare() []byte {
 	select {
-	case b = <-p.empty:
+	case b := <-p.empty:
 		return b
 	default:
 		return nil
@@ -53,10 +58,15 @@ func (p *trunkPipe) send(b []byte) []byte {
 
 func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	for {
+	for trim := time.Tick(trimEvery); ; {
 		var b []byte
 		select {
 		case b = <-p.full:
+		case <-trim:
+			for range len(p.empty) {
+				p.spare()
+			}
+			continue
 		case <-ctx.Done():
 			return
 		}

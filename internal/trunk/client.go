@@ -76,7 +76,7 @@ func Connect(ctx context.Context, dialer Dialer, addr string) *Client {
 func (c *Client) Close() { c.stop() }
 
 // Heard returns the time of the relay's newest tick, or 0 before the first. A
-// healthy relay ticks at least every 100 ms, with or without subscriptions.
+// healthy relay ticks to a mixer at least every 100 ms, with or without subscriptions.
 func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
 
 // Subscribe has deliver called with the packets of a room, from since on. All of

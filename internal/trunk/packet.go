@@ -131,11 +131,24 @@ func Shift(records []byte, by time.Duration) {
 	}
 }
 
+// AppendSound appends to b those of some whole records that are sound.
+func AppendSound(b, records []byte) []byte {
+	for len(records) > 0 {
+		size := RecordHeader + int(le.Uint16(records))
+		if records[2]&flagVideo == 0 {
+			b = append(b, records[:size]...)
+		}
+		records = records[size:]
+	}
+	return b
+}
+
 // A Run is some packets of one stream.
 type Run struct {
 	Speaker room.Speaker
 	Stream  Stream
 	Replay  bool   // from the relay's history, rather than just arrived
+	Spare   bool   // a second copy, in case the speaker's relay dies together with the mixer
 	Records []byte // see Packet.Append
 }
 

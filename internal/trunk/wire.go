@@ -22,6 +22,8 @@ const (
 	// Peer is Local for the other relay, whose speakers are waiting: packets are
 	// sent as they come, where a mixer gets them in larger and cheaper batches.
 	Peer
+	// Sound is the sound of Local, in rare batches, for the standby to keep.
+	Sound
 )
 
 // A Verb is what a subscriber asks for.
@@ -69,7 +71,7 @@ func ReadRequest(r io.Reader) (Request, error) {
 		Verb: Verb(h[0]), Scope: Scope(h[1]), ID: le.Uint32(h[2:]),
 		Since: clock.Time(le.Uint64(h[6:])), Stream: Stream(le.Uint64(h[14:])), Room: room.ID(name),
 	}
-	if req.Verb < Subscribe || req.Verb > Keyframe || req.Scope > Peer {
+	if req.Verb < Subscribe || req.Verb > Keyframe || req.Scope > Sound {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil
@@ -99,6 +101,7 @@ const (
 
 	messageHeader = 20
 	replayBit     = 0x80
+	spareBit      = 0x40
 )
 
 // A Message goes from a relay to a subscriber.
@@ -119,6 +122,9 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.Replay {
 		kind |= replayBit
 	}
+	if m.Run.Spare {
+		kind |= spareBit
+	}
 	if m.Kind == Tick {
 		value = uint64(m.UpTo)
 	}
@@ -137,10 +143,10 @@ func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = Message{Kind: Kind(b[0] &^ replayBit), Lane: b[1], ID: le.Uint32(b[4:])}
+	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit)), Lane: b[1], ID: le.Uint32(b[4:])}
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
-		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[messageHeader:size]}
+		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[messageHeader:size]}
 	case Tick:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:
