@@ -104,6 +104,8 @@ func ListenEverywhere() (*Socket, error) {
 	if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1); err != nil {
 		return nil, errors.Join(fmt.Errorf("asking for the addresses of datagrams: %w", err), s.Close())
 	}
+	// Datagrams that are never to be fragmented spare the kernel the drawing of an id for each.
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	return s, nil
 }
 

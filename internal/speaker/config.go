@@ -38,13 +38,18 @@ type Config struct {
 
 // A Link is an emulated network, and the clock of the device behind it.
 type Link interface {
-	// Send and Receive decide a datagram's fate: it arrives n times, after these delays.
-	Send(now time.Time, size int) (delays [2]time.Duration, n int)
-	Receive(now time.Time, size int) (delays [2]time.Duration, n int)
+	// Paths returns the ways from the speaker and to it.
+	Paths() (up, down Path)
 	// NextRebind returns when, after t, the speaker's source ports change.
 	NextRebind(t time.Time) (at time.Time, ok bool)
 	Clock() (offset time.Duration, ppm float64)
 	DialSignaling(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Path is one direction of a Link.
+type Path interface {
+	// Pass decides a datagram's fate: it arrives n times, after these delays.
+	Pass(now time.Time, size int) (delays [2]time.Duration, n int)
 }
 
 // A Frame names one picture, or one packet of sound, by the Index of its stamp.
@@ -80,7 +85,7 @@ type Observer interface {
 	Moved(relay string, at time.Time)
 	// Rebound is called when the speaker's source ports have changed.
 	Rebound(at time.Time)
-	// Counted is called every second with the traffic since the last call.
+	// Counted is called every second, and last of all, with the traffic since the last call.
 	Counted(up, down Traffic, at time.Time)
 }
 
@@ -97,10 +102,10 @@ type Traffic struct {
 // perfect is the Link that adds nothing.
 type perfect struct{}
 
-func (perfect) Send(time.Time, int) (d [2]time.Duration, n int)    { return d, 1 }
-func (perfect) Receive(time.Time, int) (d [2]time.Duration, n int) { return d, 1 }
-func (perfect) NextRebind(t time.Time) (time.Time, bool)           { return t, false }
-func (perfect) Clock() (time.Duration, float64)                    { return 0, 0 }
+func (p perfect) Paths() (up, down Path)                        { return p, p }
+func (perfect) Pass(time.Time, int) (d [2]time.Duration, n int) { return d, 1 }
+func (perfect) NextRebind(t time.Time) (time.Time, bool)        { return t, false }
+func (perfect) Clock() (time.Duration, float64)                 { return 0, 0 }
 
 func (perfect) DialSignaling(ctx context.Context, network, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, network, address)

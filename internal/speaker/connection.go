@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -32,33 +33,52 @@ const (
 // A connection is one attempt to reach one relay: an offer, a check, a handshake,
 // then media. When it fails, a new one takes its place.
 type connection struct {
-	speaker *speaker
-	post    room.Post
-	closed  bool
-
-	// The offer goes at offerAt, or at urgentAt if the speaker is stranded.
-	offerAt, urgentAt clock.Time
-	backoff           time.Duration
-
-	ours      rtc.Credentials
-	relay     rtc.Answer
-	bound     bool // once the relay has answered the offer
-	port      int  // among the loop's
-	handshake *rtc.Handshake
-	cipher    *rtc.Cipher // nil until the handshake is done
-
-	checkAt   clock.Time
-	roundTrip time.Duration
-	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
-	heard, fed                      clock.Time
-	steadySince, promotedAt, leftAt clock.Time
-
+	ends
+	standing
 	uplink   uplink
 	downlink downlink
+
+	closed    bool
+	backoff   time.Duration
+	ours      rtc.Credentials
+	relay     rtc.Answer
+	handshake *rtc.Handshake
+}
+
+// ends is the part of a connection that every datagram needs.
+type ends struct {
+	speaker  *speaker
+	up, down lane
+	bound    bool        // once the relay has answered the offer
+	port     int         // among the loop's
+	cipher   *rtc.Cipher // nil until the handshake is done
+	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
+	heard, fed clock.Time
+}
+
+// A lane is a Path, and where its state lies.
+type lane struct {
+	Path
+	memory prefetch.Opaque
+}
+
+// standing is the part that the choice of relay needs.
+type standing struct {
+	post room.Post
+	// The offer goes at offerAt, or at urgentAt if the speaker is stranded.
+	offerAt, urgentAt               clock.Time
+	checkAt                         clock.Time
+	roundTrip                       time.Duration
+	steadySince, promotedAt, leftAt clock.Time
 }
 
 func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
-	return &connection{speaker: s, post: post, offerAt: offerAt, urgentAt: offerAt, backoff: minBackoff, uplink: newUplink(s.random)}
+	up, down := s.Link.Paths()
+	return &connection{
+		ends:     ends{speaker: s, up: lane{up, prefetch.Behind(up)}, down: lane{down, prefetch.Behind(down)}},
+		standing: standing{post: post, offerAt: offerAt, urgentAt: offerAt},
+		backoff:  minBackoff, uplink: newUplink(s.random),
+	}
 }
 
 // later is speaker.post for work that dies with the connection.

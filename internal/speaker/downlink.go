@@ -15,32 +15,38 @@ const promptEchoes = 8
 type downlink struct {
 	bySlot [room.Slots][rtc.Kinds]*track
 	tracks []*track
-	dues   []clock.Time // when each of those has something to ask for
+	dues   dues
 	echoes int
 }
 
-// due returns when any track next has something to ask for.
-func (d *downlink) due() clock.Time {
-	due := never
-	for _, t := range d.dues {
-		due = min(due, t)
+// dues says when each of a downlink's tracks has something to ask for.
+type dues struct {
+	tracks int
+	at     [room.Slots * rtc.Kinds]clock.Time
+}
+
+func (d *dues) first() clock.Time {
+	first := never
+	for _, at := range d.at[:d.tracks] {
+		first = min(first, at)
 	}
-	return due
+	return first
 }
 
 // A track is one kind of one slot.
 type track struct {
 	index, slot int
 	kind        rtc.Kind
-	receiver    *rtc.Receiver
+	receiver    rtc.Receiver
 	decoder     decoder
 }
 
 func (c *connection) track(slot int, kind rtc.Kind) *track {
 	d := &c.downlink
 	if d.bySlot[slot][kind] == nil {
-		t := &track{index: len(d.tracks), slot: slot, kind: kind, receiver: rtc.NewReceiver(kind, rtc.Formats{Media: rtc.SpeakerFormats.Media})}
-		d.bySlot[slot][kind], d.tracks, d.dues = t, append(d.tracks, t), append(d.dues, never)
+		t := &track{index: len(d.tracks), slot: slot, kind: kind, receiver: *rtc.NewReceiver(kind, rtc.Formats{Media: rtc.SpeakerFormats.Media})}
+		d.bySlot[slot][kind], d.tracks = t, append(d.tracks, t)
+		d.dues.tracks, d.dues.at[t.index] = len(d.tracks), never
 	}
 	return d.bySlot[slot][kind]
 }
@@ -67,18 +73,21 @@ func readPacket(kind rtc.Kind, p rtc.Packet) packet {
 	return packet{p.Header, uint16(len(p.Payload)), uint16(p.Padding), shot}
 }
 
-func (c *connection) openMedia(datagram []byte) (packet, bool) {
+// openMedia returns no track for a datagram that is not authentic.
+func (c *connection) openMedia(datagram []byte) (*track, packet) {
 	if c.cipher == nil {
-		return packet{}, false
+		return nil, packet{}
 	}
 	p, authentic := c.cipher.OpenRTP(datagram)
-	_, kind, ok := rtc.SlotOf(p.SSRC)
-	return readPacket(kind, p), authentic && ok
+	slot, kind, ok := rtc.SlotOf(p.SSRC)
+	if !authentic || !ok {
+		return nil, packet{}
+	}
+	return c.track(slot, kind), readPacket(kind, p)
 }
 
-func (c *connection) receiveMedia(now clock.Time, p *packet) {
-	slot, kind, _ := rtc.SlotOf(p.SSRC)
-	s, t := c.speaker, c.track(slot, kind)
+func (c *connection) receiveMedia(now clock.Time, t *track, p *packet) {
+	s := c.speaker
 	c.heard, c.fed = now, now
 	// Slots have no parity or redundancy, so the receiver needs no payload, and can hand up only p.
 	if t.receiver.Receive(now, rtc.Packet{Header: p.Header}, func(rtc.Packet) { c.decode(now, t, p) }) {
@@ -88,8 +97,8 @@ func (c *connection) receiveMedia(now clock.Time, p *packet) {
 		s.down.Media += int(p.size)
 	}
 	s.down.Padding += int(p.padding)
-	c.downlink.dues[t.index] = t.receiver.Due()
-	s.loop.repairs[c.port] = c.downlink.due()
+	c.downlink.dues.at[t.index] = t.receiver.Due()
+	s.loop.repairs[c.port] = c.downlink.dues.first()
 }
 
 func (c *connection) noteReport(now clock.Time, m rtc.Message) {
@@ -97,7 +106,7 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	if !ok {
 		return
 	}
-	l, receiver := c.speaker.loop, c.track(slot, kind).receiver
+	l, receiver := c.speaker.loop, &c.track(slot, kind).receiver
 	receiver.NoteReport(now, m)
 	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && c.downlink.echoes < promptEchoes {
 		c.downlink.echoes++
@@ -128,9 +137,9 @@ func (s *speaker) play(t *track, stamp synthetic.Stamp) {
 	}
 	f := Frame{room.Speaker(stamp.Source - s.sources), t.kind, stamp.Index}
 	if s.dismissed(f.Speaker) {
-		s.Observer.Discarded(f, s.loop.wall)
+		s.observer.Discarded(f, s.loop.wall)
 	} else {
-		s.Observer.Played(f, s.loop.wall)
+		s.observer.Played(f, s.loop.wall)
 	}
 }
 
@@ -138,14 +147,14 @@ func (s *speaker) play(t *track, stamp synthetic.Stamp) {
 func (c *connection) askForRepair(now clock.Time) {
 	d, l := &c.downlink, c.speaker.loop
 	l.plain = l.plain[:0]
-	for i, due := range d.dues {
+	for i, due := range d.dues.at[:d.dues.tracks] {
 		if t := d.tracks[i]; due <= now {
 			l.missing = t.receiver.Missing(now, c.roundTrip, l.missing[:0])
 			l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
-			d.dues[i] = t.receiver.Due()
+			d.dues.at[i] = t.receiver.Due()
 		}
 	}
-	l.repairs[c.port] = d.due()
+	l.repairs[c.port] = d.dues.first()
 	if len(l.plain) > 0 {
 		c.sendRTCP(l.plain)
 	}

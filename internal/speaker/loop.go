@@ -22,6 +22,8 @@ const (
 	// clockEvery is how many datagrams are handled between readings of the clock,
 	// so that a busy tick does not stamp its last as early as its first.
 	clockEvery = 32
+	// warmEvery speakers at a time fit in the cache.
+	warmEvery = 8
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -51,6 +53,7 @@ type loop struct {
 	buffers spares[byte]
 
 	// These are scratch space.
+	woken         []*speaker
 	sealed, plain []byte
 	missing       []rtc.Seq
 	receptions    []rtc.Reception
@@ -58,11 +61,13 @@ type loop struct {
 
 // A passage is a datagram on its way through a link.
 type passage struct {
-	conn   *connection
-	tick   int64
-	way    way
-	data   []byte
-	packet packet // in place of data, if the way is inboundMedia
+	conn *connection
+	tick int64
+	way  way
+	data []byte
+	// These stand in for data if the way is inboundMedia.
+	track  *track
+	packet packet
 }
 
 type way uint8
@@ -142,6 +147,7 @@ func (l *loop) turn() {
 		(<-l.inbox)()
 	}
 	l.ports.read(func(arrivals []arrival) {
+		warmArrivals(arrivals)
 		l.readClock()
 		for _, a := range arrivals {
 			l.take(a.conn, a.data)
@@ -156,10 +162,17 @@ func (l *loop) turn() {
 			l.ports.all[n].conn.askForRepair(l.now)
 		}
 	}
+	l.woken = l.woken[:0]
 	for i, wake := range l.wakes {
 		if wake <= l.now {
+			l.woken = append(l.woken, l.speakers[i])
+		}
+	}
+	for speakers := range slices.Chunk(l.woken, warmEvery) {
+		warmSpeakers(speakers)
+		for _, s := range speakers {
 			l.readClock()
-			l.wakes[i] = l.speakers[i].step(l.now)
+			l.wakes[s.index] = s.step(l.now)
 		}
 	}
 }
@@ -167,21 +180,21 @@ func (l *loop) turn() {
 // take puts a datagram from the relay on the connection's link. Media is opened
 // now, while it and the keys are in the cache, and only what it says travels on.
 func (l *loop) take(c *connection, datagram []byte) {
-	delays, n := c.speaker.Link.Receive(l.wall, len(datagram))
+	delays, n := c.down.Pass(l.wall, len(datagram))
 	if rtc.Classify(datagram) != rtc.RTP {
 		for _, delay := range delays[:n] {
 			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
 		}
-	} else if p, ok := c.openMedia(datagram); ok {
+	} else if t, p := c.openMedia(datagram); t != nil {
 		for _, delay := range delays[:n] {
-			l.launch(passage{conn: c, way: inboundMedia, packet: p}, delay)
+			l.launch(passage{conn: c, way: inboundMedia, track: t, packet: p}, delay)
 		}
 	}
 }
 
 // send puts a datagram for the relay on the connection's link.
 func (l *loop) send(c *connection, datagram []byte) {
-	delays, n := c.speaker.Link.Send(l.wall, len(datagram))
+	delays, n := c.up.Pass(l.wall, len(datagram))
 	for _, delay := range delays[:n] {
 		l.launch(passage{conn: c, way: outbound, data: l.keep(datagram)}, delay)
 	}
@@ -209,6 +222,7 @@ func (l *loop) deliver() {
 	l.wheel[l.turned%wheelSize] = nil
 	for i := range passages {
 		if i%clockEvery == 0 {
+			warmPassages(passages[i:min(i+clockEvery, len(passages))])
 			l.readClock()
 		}
 		p := &passages[i]
@@ -222,7 +236,7 @@ func (l *loop) deliver() {
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		default:
-			p.conn.receiveMedia(l.now, &p.packet)
+			p.conn.receiveMedia(l.now, p.track, &p.packet)
 		}
 	}
 	l.ports.flush()
@@ -279,7 +293,7 @@ func (l *loop) open(c *connection) error {
 		return err
 	}
 	l.shut(c)
-	c.bound, c.port, l.repairs[n] = true, n, c.downlink.due()
+	c.bound, c.port, l.repairs[n] = true, n, c.downlink.dues.first()
 	return nil
 }
 

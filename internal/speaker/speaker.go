@@ -22,33 +22,45 @@ func Source(id room.ID, who room.Speaker) uint32 {
 // A speaker is one client's state. It belongs to its loop.
 type speaker struct {
 	Config
+	listener
+	sender
+	played [room.Slots][rtc.Kinds]window
+
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	loop    *loop
-	index   int // in the loop's lists
 	closed  bool
 	control *api.Client
 	random  *rand.Rand
-	sources uint32 // the room's Source of Nobody
 
 	seats room.Seats
 	gone  []room.Speaker // the last few who left or were kicked
 
+}
+
+// A listener is the part of a speaker that each packet from a relay needs.
+type listener struct {
+	loop     *loop
+	observer Observer
+	active   *connection                 // where media goes; nil until one is ready
+	sources  uint32                      // the room's Source of Nobody
+	onAir    [room.MaxSeats]room.Speaker // by seat, those whom seats shows as live
+	down     Traffic
+}
+
+// A sender is the part that each step needs.
+type sender struct {
+	index  int // in the loop's lists
 	relays api.Relays
 	conns  []*connection
-	active *connection // where media goes; nil until one is ready
 	// movedAt is when active was chosen.
-	movedAt, rebindAt clock.Time
-
-	studio   studio
-	played   [room.Slots][rtc.Kinds]window
-	up, down Traffic
-	countAt  clock.Time
+	movedAt, rebindAt, countAt clock.Time
+	studio                     studio
+	up                         Traffic
 }
 
 func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg Config) *speaker {
 	s := &speaker{
-		Config: cfg, ctx: ctx, end: end, loop: l, sources: Source(cfg.Room, room.Nobody),
+		Config: cfg, ctx: ctx, end: end, listener: listener{loop: l, observer: cfg.Observer, sources: Source(cfg.Room, room.Nobody)},
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Speaker))),
 	}
 	s.control = api.NewClient(cfg.Control, cfg.Token, newSignaling(s)).Via(s.random.IntN(len(cfg.Control)))
@@ -134,6 +146,11 @@ func (s *speaker) hear(signal api.Signal) {
 	case signal.Relays != nil:
 		s.place(s.loop.now, *signal.Relays)
 	}
+	for i, seat := range s.seats.Seat {
+		if s.onAir[i] = room.Nobody; seat.Live() {
+			s.onAir[i] = seat.Speaker
+		}
+	}
 	if s.live() && !wasLive {
 		s.studio.camera.RequestKeyframe()
 	}
@@ -148,18 +165,15 @@ func (s *speaker) apply(e room.Event) {
 }
 
 // live reports whether, as far as we have been told, we are seated and unmuted.
-func (s *speaker) live() bool {
-	seat := s.seats.Find(s.Speaker)
-	return seat >= 0 && s.seats.Seat[seat].Live()
-}
+func (s *speaker) live() bool { return slices.Contains(s.onAir[:], s.Speaker) }
 
 // dismissed reports whether we have been told not to play who. Media may well
 // come before the news of a join, and is played.
 func (s *speaker) dismissed(who room.Speaker) bool {
-	if seat := s.seats.Find(who); seat >= 0 {
-		return !s.seats.Seat[seat].Live()
+	if slices.Contains(s.onAir[:], who) {
+		return false
 	}
-	return s.seats.Ended || slices.Contains(s.gone, who)
+	return s.seats.Find(who) >= 0 || s.seats.Ended || slices.Contains(s.gone, who)
 }
 
 // within draws a wait of up to d.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -157,7 +158,12 @@ func (c *connection) report(now clock.Time) clock.Time {
 	}
 	l.receptions = l.receptions[:0]
 	for _, t := range c.downlink.tracks {
-		l.receptions = append(l.receptions, t.receiver.Report(now))
+		prefetch.Of(&t.receiver)
+	}
+	for _, t := range c.downlink.tracks {
+		if t.receiver.SSRC() != 0 {
+			l.receptions = append(l.receptions, t.receiver.Report(now))
+		}
 	}
 	l.plain = rtc.AppendReceiverReport(l.plain, rtc.AudioSSRC, l.receptions...)
 	c.sendRTCP(l.plain)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/speaker"
 )
 
 // A Link is one client's network. Its directions lose and delay on their own,
@@ -51,13 +52,8 @@ func New(settings scenario.Link, seed uint64, start time.Time) *Link {
 	return l
 }
 
-// Send is Up.Pass.
-func (l *Link) Send(now time.Time, size int) ([2]time.Duration, int) { return l.Up.Pass(now, size) }
-
-// Receive is Down.Pass.
-func (l *Link) Receive(now time.Time, size int) ([2]time.Duration, int) {
-	return l.Down.Pass(now, size)
-}
+// Paths returns Up and Down, as a speaker needs them.
+func (l *Link) Paths() (up, down speaker.Path) { return l.Up, l.Down }
 
 // Clock returns how wrong the client's clock is, and how fast it runs.
 func (l *Link) Clock() (offset time.Duration, ppm float64) { return l.offset, l.ppm }

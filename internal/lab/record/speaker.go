@@ -38,11 +38,13 @@ type Speaker struct {
 
 	room  *Room
 	clock Clock
-	// recent stands in front of Heard, since a map costs each frame three misses of the cache.
-	recent [16]struct {
-		who    room.Speaker
-		tracks *Tracks
-	}
+	// unfiled frames go into Heard a second's worth at a time. One by one, each would miss the cache five times.
+	unfiled []playing
+}
+
+type playing struct {
+	frame speaker.Frame
+	at    Time
 }
 
 // Tracks holds a timeline for each kind of media.
@@ -87,14 +89,19 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 
 // Played records when a frame was whole and decodable.
 func (s *Speaker) Played(f speaker.Frame, at time.Time) {
-	recent := &s.recent[int(f.Speaker)%len(s.recent)]
-	if recent.who != f.Speaker || recent.tracks == nil {
-		if s.Heard[f.Speaker] == nil {
-			s.Heard[f.Speaker] = new(Tracks)
+	s.unfiled = append(s.unfiled, playing{f, s.clock.Of(at)})
+}
+
+func (s *Speaker) file() {
+	for _, p := range s.unfiled {
+		tracks := s.Heard[p.frame.Speaker]
+		if tracks == nil {
+			tracks = new(Tracks)
+			s.Heard[p.frame.Speaker] = tracks
 		}
-		recent.who, recent.tracks = f.Speaker, s.Heard[f.Speaker]
+		tracks[p.frame.Kind].Set(p.frame.Number, p.at)
 	}
-	recent.tracks[f.Kind].Set(f.Number, s.clock.Of(at))
+	s.unfiled = s.unfiled[:0]
 }
 
 // ignoredGap is the longest pause within one span of discarded frames. It is longer than any frame.
@@ -139,8 +146,9 @@ func (s *Speaker) Moved(relay string, at time.Time) {
 // Rebound records a change of source port.
 func (s *Speaker) Rebound(at time.Time) { s.Rebinds = append(s.Rebinds, s.clock.Of(at)) }
 
-// Counted records a second's traffic.
+// Counted records a second's traffic, and files its frames.
 func (s *Speaker) Counted(up, down speaker.Traffic, at time.Time) {
+	s.file()
 	if s.clock.Judged().Has(s.clock.Of(at)) {
 		s.Received += int64(down.Packets)
 		s.Media += int64(up.Media + down.Media)
