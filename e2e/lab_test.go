@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,8 +11,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/lab/report"
 )
@@ -171,5 +174,35 @@ func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
 	demandPass(t, code, output, path)
 	if r := readReport(path); r.RoomsPeak != 4 {
 		t.Errorf("the shards had %d rooms in all, want 4", r.RoomsPeak)
+	}
+}
+
+func TestShardsShareAnAudienceAndGoToAnotherCellWhenOneIsFull(t *testing.T) {
+	// The small cell has space for one room, and its demo takes that.
+	small, large := startCell(t, "control=--node-rooms=1"), startCell(t)
+	file := writeScenario(t, tiny+"rooms: [{count: 3, speakers: {2: 1}, viewers: {total: 510, zipf: 8, arrive_over: 1s}}]")
+	cells := []string{"--cluster", filepath.Join(small.dir, "cluster.json"), "--cluster", filepath.Join(large.dir, "cluster.json")}
+	records, path := []string{t.TempDir(), t.TempDir()}, filepath.Join(t.TempDir(), "report.json")
+	hub, start := fmt.Sprint("127.0.0.1:", freePorts(t)), time.Now().Add(3*time.Second).Format(time.RFC3339)
+	var driving sync.WaitGroup
+	for i, share := range []string{"0/2", "1/2"} {
+		driving.Go(func() {
+			args := []string{"run", file, "--shard", share, "--record", records[i], "--hub", hub, "--start", start}
+			if code, output := runLab(t, append(args, cells...)...); code != 0 {
+				t.Errorf("exit code %d:\n%s", code, output)
+			}
+		})
+	}
+	driving.Wait()
+	code, output := runLab(t, "check", records[0], records[1], "--report", path)
+	if r := readReport(path); r.Cells != 2 || r.RoomsPeak != 3 || r.RoomsRefused != 0 || r.Viewers < 300 {
+		t.Errorf("%d cells had %d rooms and %.0f viewers, and refused %d rooms", r.Cells, r.RoomsPeak, r.Viewers, r.RoomsRefused)
+	}
+	demandPass(t, code, output, path)
+
+	room := must(small.operator.Rooms(t.Context()))[0].ID
+	shown := must(exec.Command(kiteline, "room", "show", string(room), cells[2], cells[3], cells[0], cells[1]).CombinedOutput())
+	if !strings.Contains(string(shown), cells[1]) {
+		t.Errorf("the operator was not told which cell has the room:\n%s", shown)
 	}
 }

@@ -121,7 +121,7 @@ type runCmd struct {
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	if c.Cluster != "" {
+	if len(c.Cluster) > 0 {
 		return c.runShard(ctx)
 	}
 	opts, err := c.options()

@@ -10,13 +10,15 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab"
+	"kiteline.dev/kiteline/internal/lab/cluster"
 )
 
 // shardFlags turn a run into one machine's share of the load on a cluster that is running already.
 type shardFlags struct {
-	Cluster string        `type:"path" and:"shard" placeholder:"FILE" help:"Drive the cluster that this cluster.json describes. Its faults are yours to apply."`
+	Cluster []string      `type:"path" and:"shard" placeholder:"FILE" help:"Drive the cell that this cluster.json describes; repeat it for more cells. Their faults are yours to apply."`
 	Record  string        `type:"path" and:"shard" placeholder:"DIR" help:"Where to write the record, for 'kitelab check'."`
 	Shard   string        `default:"0/1" placeholder:"I/N" help:"Drive share I of N of the rooms, counting from 0."`
+	Hub     string        `placeholder:"HOST:PORT" help:"Spread large audiences over all shards, which meet at this address of shard 0's machine."`
 	Start   time.Time     `placeholder:"TIME" help:"When the ramp begins, as in 2027-01-04T16:00:00Z. By default, at the next multiple of 5 s."`
 	Pause   time.Duration `placeholder:"TIME" help:"Wait this long before reading back, while you restart every node."`
 }
@@ -25,7 +27,7 @@ type shardFlags struct {
 const startGrid = 5 * time.Second
 
 func (c *runCmd) runShard(ctx context.Context) (err error) {
-	shard := lab.Shard{Start: c.Start, Pause: c.Pause, Dir: c.Record}
+	shard := lab.Shard{Start: c.Start, Pause: c.Pause, Hub: c.Hub, Dir: c.Record}
 	if shard.Start.IsZero() {
 		shard.Start = time.Now().Add(startGrid + time.Second).Truncate(startGrid)
 	}
@@ -36,17 +38,25 @@ func (c *runCmd) runShard(ctx context.Context) (err error) {
 	if shard.Scenario, err = c.scenario(); err != nil {
 		return err
 	}
-	text, err := os.ReadFile(c.Cluster)
-	if err == nil {
-		err = json.Unmarshal(text, &shard.Access)
-	}
-	if err == nil && (len(shard.Access.API) == 0 || len(shard.Access.Edges) == 0) {
-		err = errors.New(`it must list "api" and "edges"`)
-	}
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", c.Cluster, err)
+	for _, path := range c.Cluster {
+		cell, err := readAccess(path)
+		if err != nil {
+			return fmt.Errorf("reading %s: %w", path, err)
+		}
+		shard.Cells = append(shard.Cells, cell)
 	}
 	return shard.Drive(ctx)
+}
+
+func readAccess(path string) (cell cluster.Access, _ error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &cell)
+	}
+	if err == nil && (len(cell.API) == 0 || len(cell.Edges) == 0) {
+		err = errors.New(`it must list "api" and "edges"`)
+	}
+	return cell, err
 }
 
 type checkCmd struct {

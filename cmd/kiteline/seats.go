@@ -52,7 +52,7 @@ type seatListCmd struct {
 }
 
 func (c *seatListCmd) Run(ctx context.Context) error {
-	return operate(&c.operator, func(cell *api.Client) (room.Seats, error) {
+	return operateAcross(&c.operator, func(cell *api.Client) (room.Seats, error) {
 		r, err := cell.Room(ctx, c.Room)
 		return r.State, err
 	}, printSeats)
@@ -64,7 +64,7 @@ type seatInviteCmd struct {
 }
 
 func (c *seatInviteCmd) Run(ctx context.Context) error {
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (api.Invitation, error) { return cell.Invite(ctx, c.Room) },
 		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })
 }
@@ -80,7 +80,7 @@ func (c *seatChangeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if c.Speaker == room.Nobody && op != room.Spotlight {
 		return errors.New("speakers are numbered from 1, which is the host")
 	}
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (room.Event, error) { return cell.Change(ctx, c.Room, op, c.Speaker) },
 		func(w io.Writer, e room.Event) { fmt.Fprintf(w, "Done, as change %d of room %s.\n", e.Version, c.Room) })
 }
@@ -124,7 +124,7 @@ type roomTokenCmd struct {
 }
 
 func (c *roomTokenCmd) Run(ctx context.Context) error {
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (api.Token, error) { return cell.Token(ctx, c.Room, c.Speaker) },
 		func(w io.Writer, t api.Token) { fmt.Fprintln(w, t.Token) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -17,24 +18,28 @@ import (
 
 // operator holds the flags that all the operator's verbs share.
 type operator struct {
-	Cluster string   `default:"data/cluster.json" type:"path" placeholder:"FILE" help:"Take the API's URLs and the token from this file of 'kiteline up' (${default})."`
+	Cluster []string `default:"data/cluster.json" type:"path" placeholder:"FILE" help:"Take the API's URLs and the token from this file of 'kiteline up' (${default}). Repeat it for more cells."`
 	API     []string `placeholder:"URL" help:"The control nodes, such as http://10.0.0.1:7001, in place of those in the file."`
 	Token   string   `help:"The operator's token, from 'kiteline token', in place of that in the file."`
 	JSON    bool     `help:"Print JSON, not a table."`
 }
 
-func (o *operator) connect() (*api.Client, error) {
-	cell, err := o.find()
-	if err != nil {
-		return nil, err
+// connect returns a client of each cell.
+func (o *operator) connect() (cells []*api.Client, _ error) {
+	for _, file := range o.Cluster {
+		cell, err := o.find(file)
+		if err != nil {
+			return nil, err
+		}
+		cells = append(cells, api.NewClient(cell.API, cell.AdminToken, nil))
 	}
-	return api.NewClient(cell.API, cell.AdminToken, nil), nil
+	return cells, nil
 }
 
-// find returns the cell's API and token, from the flags or else from the file.
-func (o *operator) find() (cell up.Cluster, _ error) {
+// find returns a cell's API and token, from the flags or else from the file.
+func (o *operator) find(file string) (cell up.Cluster, _ error) {
 	if len(o.API) == 0 || o.Token == "" {
-		text, err := os.ReadFile(o.Cluster)
+		text, err := os.ReadFile(file)
 		if err == nil {
 			err = json.Unmarshal(text, &cell)
 		}
@@ -46,7 +51,7 @@ func (o *operator) find() (cell up.Cluster, _ error) {
 		cell.API = o.API
 	}
 	if len(cell.API) == 0 {
-		return cell, fmt.Errorf("%s names no control node; give --api", o.Cluster)
+		return cell, fmt.Errorf("%s names no control node; give --api", file)
 	}
 	cell.AdminToken = cmp.Or(o.Token, cell.AdminToken)
 	return cell, nil
@@ -56,7 +61,7 @@ type pagesCmd struct{ operator }
 
 func (c *pagesCmd) Run() error {
 	links := func(*api.Client) (map[string]string, error) {
-		cell, err := c.find()
+		cell, err := c.find(c.Cluster[0])
 		link := func(page string) string { return fmt.Sprintf("%s/%s#token=%s", cell.API[0], page, cell.AdminToken) }
 		return map[string]string{"studio": link("studio"), "status": link("status")}, err
 	}
@@ -65,16 +70,27 @@ func (c *pagesCmd) Run() error {
 	})
 }
 
-// operate asks the cell for something, and prints it as JSON or by table, whose
-// cells are separated by tabs.
+// operate asks one cell for something, and prints it.
 func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {
-	client, err := o.connect()
+	if len(o.Cluster) > 1 {
+		return errors.New("this is asked of one cell; give --cluster once")
+	}
+	return operateAcross(o, ask, table)
+}
+
+// operateAcross asks the first cell that has the room, or has space for it. It
+// prints the answer as JSON or by table, whose columns are separated by tabs.
+func operateAcross[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {
+	cells, err := o.connect()
 	if err != nil {
 		return err
 	}
-	answer, err := ask(client)
+	answer, cell, err := api.Across(cells, 0, ask)
 	if err != nil {
 		return err
+	}
+	if len(cells) > 1 {
+		fmt.Fprintln(os.Stderr, "In the cell of", o.Cluster[cell])
 	}
 	if o.JSON {
 		out := json.NewEncoder(os.Stdout)
@@ -113,7 +129,7 @@ type roomShowCmd struct {
 }
 
 func (c *roomShowCmd) Run(ctx context.Context) error {
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (api.RoomDetail, error) { return cell.Room(ctx, c.Room) },
 		func(w io.Writer, r api.RoomDetail) {
 			printRooms(w, []api.Room{r.Room})
@@ -154,7 +170,7 @@ type roomCreateCmd struct {
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Relay: c.Relay, Mixer: c.Mixer}
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {
 			printRooms(w, []api.Room{r.Room})
@@ -168,7 +184,7 @@ type roomEndCmd struct {
 }
 
 func (c *roomEndCmd) Run(ctx context.Context) error {
-	return operate(&c.operator,
+	return operateAcross(&c.operator,
 		func(cell *api.Client) (room.Event, error) { return cell.EndRoom(ctx, c.Room) },
 		func(w io.Writer, _ room.Event) { fmt.Fprintf(w, "Room %s has ended.\n", c.Room) })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -42,19 +43,22 @@ func Assist() {
 	os.Exit(0)
 }
 
-// A line carries messages between a process and its child. Any goroutine may send, and one may receive.
+// A line carries messages between a process and its child, or between two shards. Any goroutine may send, and one may receive.
 type line struct {
-	in, out *os.File
+	in, out io.Closer
+	encoder *json.Encoder
 	decoder *json.Decoder
 	sending sync.Mutex
 }
 
-func newLine(in, out *os.File) *line { return &line{in: in, out: out, decoder: json.NewDecoder(in)} }
+func newLine(in io.ReadCloser, out io.WriteCloser) *line {
+	return &line{in: in, out: out, encoder: json.NewEncoder(out), decoder: json.NewDecoder(in)}
+}
 
 func (l *line) send(message any) error {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	return json.NewEncoder(l.out).Encode(message)
+	return l.encoder.Encode(message)
 }
 
 func (l *line) receive(message any) error { return l.decoder.Decode(message) }

@@ -96,8 +96,8 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	}
 	defer c.Stop()
 
-	job := load.Job{Scenario: s, Access: c.Access, Spare: net.Spare, Raw: b.Raw}
-	crew, err := hire(ctx, assignment{Job: job, Profile: b.Profile, ProfileAt: b.ProfileAt})
+	job := load.Job{Scenario: s, Cells: []cluster.Access{c.Access}, Spare: net.Spare, Raw: b.Raw}
+	crew, err := hire(ctx, assignment{Job: job, Profile: b.Profile, ProfileAt: b.ProfileAt}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -115,12 +115,12 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 		slog.Error("the cluster did not survive its restart", "err", err)
 		limit = time.Second
 	}
-	tally, err := crew.readBack(limit)
+	tallies, err := crew.readBack(limit)
 	if err != nil {
 		return nil, err
 	}
 	run.Crashes = c.Crashes()
-	return tally.Judge(run), nil
+	return tallies[0].Judge(run), nil
 }
 
 // readBackLimit, and as long as it took to write them, is how long we try to read the feeds back.

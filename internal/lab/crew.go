@@ -23,7 +23,8 @@ type crew struct {
 	fail    context.CancelCauseFunc
 	clock   record.Clock
 	workers []*hand
-	tally   *check.Tally
+	shards  []*line // to those that share its audiences
+	tallies check.Tallies
 }
 
 // A hand is one worker.
@@ -41,13 +42,13 @@ const (
 )
 
 // hire starts as many workers as a job needs. If the assignment has no Zero, the ramp begins at once.
-func hire(ctx context.Context, a assignment) (*crew, error) {
+func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 	var files syscall.Rlimit // which Go has raised as far as it may
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
 	}
-	count := load.Workers(a.Scenario, a.Shard, int(min(files.Cur, maxFiles)))
-	c := &crew{tally: check.NewTally(a.Scenario)}
+	count := a.Workers(int(min(files.Cur, maxFiles)))
+	c := &crew{shards: shards, tallies: check.NewTallies(a.Scenario, len(a.Cells))}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 
 	// Each worker may use twice its share of the cores. With all of them, idle threads would mostly look for work.
@@ -82,7 +83,34 @@ func hire(ctx context.Context, a assignment) (*crew, error) {
 			}
 		}()
 	}
+	for _, shard := range shards {
+		go c.overhear(shard)
+	}
 	return c, nil
+}
+
+// overhear passes on another shard's news. Without it, a part of the audience would be missing.
+func (c *crew) overhear(shard *line) {
+	for {
+		var o order
+		if err := shard.receive(&o); err != nil {
+			if c.clock.Now() < c.clock.Duration {
+				c.fail(fmt.Errorf("lost touch with another shard: %w", err))
+			}
+			return
+		}
+		c.spread(o.News, shard)
+	}
+}
+
+// spread tells news to every worker and shard but the one that it came from.
+func (c *crew) spread(news *load.News, from *line) {
+	c.order(order{News: news}, from)
+	for _, shard := range c.shards {
+		if shard != from {
+			_ = shard.send(order{News: news}) // overhear notices a shard that is gone
+		}
+	}
 }
 
 // listen deals with all that a worker says, up to its tally.
@@ -95,11 +123,11 @@ func (c *crew) listen(h *hand) error {
 		case w.Progress != nil:
 			h.progress.Store(w.Progress)
 		case w.News != nil:
-			c.order(order{News: w.News}, h)
+			c.spread(w.News, h.line)
 		case w.Stopped:
 			close(h.stopped)
 		default:
-			if err := c.tally.Merge(bytes.NewReader(w.Tally)); err != nil {
+			if err := c.tallies.Merge(bytes.NewReader(w.Tally)); err != nil {
 				return err
 			}
 			close(h.finished)
@@ -109,9 +137,9 @@ func (c *crew) listen(h *hand) error {
 }
 
 // order tells every worker but one.
-func (c *crew) order(o order, but *hand) {
+func (c *crew) order(o order, but *line) {
 	for _, h := range c.workers {
-		if h != but {
+		if h.line != but {
 			_ = h.send(o) // listen notices a worker that is gone
 		}
 	}
@@ -131,10 +159,10 @@ func (c *crew) await(event func(*hand) <-chan struct{}) error {
 // awaitLoad returns once every room has ended and every client has stopped.
 func (c *crew) awaitLoad() error { return c.await(func(h *hand) <-chan struct{} { return h.stopped }) }
 
-// readBack has every feed read back, and returns the tally of the whole crew.
-func (c *crew) readBack(limit time.Duration) (*check.Tally, error) {
+// readBack has every feed read back, and returns the tallies of the whole crew.
+func (c *crew) readBack(limit time.Duration) (check.Tallies, error) {
 	c.order(order{ReadBack: limit}, nil)
-	return c.tally, c.await(func(h *hand) <-chan struct{} { return h.finished })
+	return c.tallies, c.await(func(h *hand) <-chan struct{} { return h.finished })
 }
 
 func (c *crew) progress() (sum load.Progress) {

@@ -26,6 +26,7 @@ type Shard struct {
 	load.Job
 	Start time.Time     // of the ramp, which all shards should agree on
 	Pause time.Duration // between the load and the read-back, for every node to be restarted
+	Hub   string        // where the shards meet to share large audiences; without one, each stays on its room's shard
 	Dir   string        // for the record
 }
 
@@ -39,6 +40,7 @@ const (
 type manifest struct {
 	Scenario *scenario.Scenario
 	Shard    load.Share
+	Cells    int
 	Zero     time.Time
 	Usage    record.Usage
 }
@@ -51,7 +53,12 @@ func (s Shard) Drive(ctx context.Context) error {
 	if err := os.MkdirAll(s.Dir, 0o755); err != nil {
 		return err
 	}
-	crew, err := hire(ctx, assignment{Job: s.Job, Zero: s.Start.Add(s.Scenario.Ramp)})
+	shards, err := s.meet(ctx)
+	if err != nil {
+		return err
+	}
+	s.Spread = len(shards) > 0
+	crew, err := hire(ctx, assignment{Job: s.Job, Zero: s.Start.Add(s.Scenario.Ramp)}, shards)
 	if err != nil {
 		return err
 	}
@@ -63,13 +70,13 @@ func (s Shard) Drive(ctx context.Context) error {
 		return err
 	}
 	crew.clock.Reach(ctx, crew.clock.Now()+s.Pause)
-	tally, err := crew.readBack(readBackLimit + s.Scenario.Ramp + s.Scenario.Duration)
+	tallies, err := crew.readBack(readBackLimit + s.Scenario.Ramp + s.Scenario.Duration)
 	if err != nil {
 		return err
 	}
 	var saved bytes.Buffer
-	text, err := json.MarshalIndent(manifest{s.Scenario, s.Shard, crew.clock.Zero, usage["lab"]}, "", "  ")
-	if err = errors.Join(err, tally.Save(&saved)); err != nil {
+	text, err := json.MarshalIndent(manifest{s.Scenario, s.Shard, len(s.Cells), crew.clock.Zero, usage["lab"]}, "", "  ")
+	if err = errors.Join(err, tallies.Save(&saved)); err != nil {
 		return err
 	}
 	return errors.Join(
@@ -80,6 +87,7 @@ func (s Shard) Drive(ctx context.Context) error {
 
 // An OutsideFault is one that was done to a cluster while shards drove it.
 type OutsideFault struct {
+	Cell   int             `json:"cell,omitempty"`
 	At     time.Time       `json:"at"`
 	Undone time.Time       `json:"undone,omitzero"`
 	Do     scenario.Action `json:"do"`
@@ -99,13 +107,13 @@ func Check(dirs []string, faults []OutsideFault, clockError time.Duration) (*rep
 		return nil, err
 	}
 	first := manifests[0]
-	run, tally := record.Run{Scenario: first.Scenario}, check.NewTally(first.Scenario)
+	run, tallies := record.Run{Scenario: first.Scenario}, check.NewTallies(first.Scenario, first.Cells)
 	var lab record.Usage
 	var stagger time.Duration
 	for i, m := range manifests {
 		saved, err := os.ReadFile(filepath.Join(dirs[i], tallyFile))
 		if err == nil {
-			err = tally.Merge(bytes.NewReader(saved))
+			err = tallies.Merge(bytes.NewReader(saved))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("reading the record in %s: %w", dirs[i], err)
@@ -118,14 +126,22 @@ func Check(dirs []string, faults []OutsideFault, clockError time.Duration) (*rep
 		run.Invalid = append(run.Invalid, fmt.Sprintf("the shards began %v apart; give them all one --start", stagger))
 	}
 
+	runs := slices.Repeat([]record.Run{run}, first.Cells)
 	for _, f := range faults {
+		if f.Cell < 0 || f.Cell >= first.Cells {
+			return nil, fmt.Errorf("a fault is in cell %d, but the shards drove %d, counting from 0", f.Cell, first.Cells)
+		}
 		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
 		if !f.Undone.IsZero() {
 			applied.Undone = f.Undone.Sub(first.Zero)
 		}
-		run.Faults = append(run.Faults, applied)
+		runs[f.Cell].Faults = append(runs[f.Cell].Faults, applied)
 	}
-	return tally.Judge(run), nil
+	var verdicts []*report.Report
+	for cell, tally := range tallies {
+		verdicts = append(verdicts, tally.Judge(runs[cell]))
+	}
+	return check.Together(verdicts), nil
 }
 
 // readManifests makes sure that dirs hold every shard of one scenario, once.
@@ -140,7 +156,7 @@ func readManifests(dirs []string) ([]manifest, error) {
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s holds no record of a shard: %w", dir, err)
-		case m.Scenario == nil || !reflect.DeepEqual(m.Scenario, manifests[0].Scenario):
+		case m.Scenario == nil || m.Cells < 1 || !reflect.DeepEqual(m.Scenario, manifests[0].Scenario):
 			return nil, fmt.Errorf("%s and %s are not records of one scenario, seed and size", dirs[0], dir)
 		case m.Shard.Of != len(dirs):
 			return nil, fmt.Errorf("%s is one of %d shards, but %d were given", dir, m.Shard.Of, len(dirs))

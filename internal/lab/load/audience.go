@@ -17,6 +17,7 @@ type News struct {
 	Venue int
 	Name  string
 	ID    room.ID     // when it opens
+	Cell  int         // when it opens
 	At    record.Time // when it opens
 	Ended bool
 }
@@ -24,6 +25,7 @@ type News struct {
 // An audience is this worker's viewers of one room.
 type audience struct {
 	*viewer.Audience
+	cell int
 	home bool // this worker has the room itself
 
 	doors    context.Context // ends when no more viewers are to arrive
@@ -33,7 +35,7 @@ type audience struct {
 
 // attract starts the room's audience, and returns where its probe will report.
 func (s *show) attract(ctx context.Context) <-chan []record.Part {
-	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, At: s.clock.Now()})
+	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, Cell: s.cell, At: s.clock.Now()})
 	probed := make(chan []record.Part, 1)
 	go func() { probed <- a.Probe(a.watching) }()
 	return probed
@@ -47,7 +49,17 @@ func (w *Worker) announce(ctx context.Context, news News) *audience {
 	return w.hear(ctx, news)
 }
 
-func (w *Worker) shares(v venue) bool { return v.viewers > crowd && w.job.Worker.Of > 1 }
+func (w *Worker) shares(v venue) bool {
+	return v.viewers > crowd && (w.job.Spread || w.job.Worker.Of > 1)
+}
+
+// seats reports whether viewer n of a shared audience is ours.
+func (j Job) seats(n int) bool {
+	if j.Spread {
+		return j.holds(n)
+	}
+	return j.Worker.has(n)
+}
 
 // hear starts or ends this worker's part of a room's audience.
 func (w *Worker) hear(ctx context.Context, news News) *audience {
@@ -62,7 +74,7 @@ func (w *Worker) hear(ctx context.Context, news News) *audience {
 	a := w.newAudience(ctx, news)
 	w.audiences[news.Name] = a
 	for n := range v.viewers {
-		if !w.shares(v) || w.job.Worker.has(n) {
+		if !w.shares(v) || w.job.seats(n) {
 			arrives := news.At + time.Duration(float64(v.group.Viewers.ArriveOver)*float64(n)/float64(v.viewers))
 			w.clients.Go(func() { w.watch(a, fmt.Sprint(news.Name, " viewer ", n), arrives, v.group.Viewers.Stay) })
 		}
@@ -74,15 +86,15 @@ func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	v := w.venues[news.Venue]
 	cfg := viewer.Config{
 		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v),
-		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index)).Uint64(),
+		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
 	}
-	for i, url := range w.job.Access.Edges {
+	for i, url := range w.job.Cells[news.Cell].Edges {
 		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
 	}
 	doors, shut := w.until(ctx, w.clock.Duration)
 	watching, dismiss := context.WithCancel(ctx)
 	return &audience{
-		Audience: viewer.NewAudience(cfg), home: w.job.Worker.has(news.Venue), doors: doors, watching: watching,
+		Audience: viewer.NewAudience(cfg), cell: news.Cell, home: w.job.holds(news.Venue), doors: doors, watching: watching,
 		close: func() {
 			shut()
 			time.AfterFunc(endLimit, dismiss)

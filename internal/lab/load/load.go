@@ -30,24 +30,30 @@ import (
 // A Job is what one worker is to do.
 type Job struct {
 	Scenario *scenario.Scenario
-	Access   cluster.Access
-	Shard    Share        // of the scenario's rooms, for this machine
-	Worker   Share        // of the shard's
-	Spare    netip.Prefix // addresses that its speakers may have, if there are any
-	Raw      string       // the folder for the worker's whole record, if that is to be kept
+	Cells    []cluster.Access // a shard asks one of them first, so that each gets a like share
+	Shard    Share            // of the scenario's rooms, for this machine
+	Worker   Share            // of the shard's
+	Spread   bool             // large audiences are spread over all shards, and not only over the workers of one
+	Spare    netip.Prefix     // addresses that its speakers may have, if there are any
+	Raw      string           // the folder for the worker's whole record, if that is to be kept
 }
+
+func (j Job) firstCell() int { return j.Shard.Index % len(j.Cells) }
+
+// holds reports whether the i-th of some things that are dealt to the shards, and then to their workers, is ours.
+func (j Job) holds(i int) bool { return j.Shard.has(i) && j.Worker.has(i/max(1, j.Shard.Of)) }
 
 // A Worker does a Job: first Drive, then ReadBack, then Save.
 type Worker struct {
-	job      Job
-	clock    record.Clock
-	venues   []venue // of the whole shard
-	operator *api.Client
-	pool     *speaker.Pool
-	tally    *check.Tally
-	tell     func(News)
-	hosts    map[string]string // the control node at each host and port
-	records  sync.Map          // of the open rooms, by ID
+	job       Job
+	clock     record.Clock
+	venues    []venue       // of the whole scenario
+	operators []*api.Client // of each cell
+	pool      *speaker.Pool
+	tallies   check.Tallies
+	tell      func(News)
+	hosts     map[string]string // the control node at each host and port
+	records   []sync.Map        // of each cell's open rooms, by ID
 
 	clients sync.WaitGroup // everything that Drive waits for
 	counts  struct{ rooms, refused, speakers, viewers, changes atomic.Int64 }
@@ -68,19 +74,24 @@ func (p Progress) Add(q Progress) Progress {
 // tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
 const tail = 2 * time.Second
 
-// NewWorker prepares a job. tell must pass News on to every other worker of the shard.
+// NewWorker prepares a job. tell must pass News on to every other worker that shares an audience.
 func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	w := &Worker{
-		job: job, clock: clock, venues: job.Shard.of(plan(job.Scenario)), tell: tell,
-		operator: newOperator(job.Access), tally: check.NewTally(job.Scenario), audiences: map[string]*audience{},
+		job: job, clock: clock, venues: plan(job.Scenario), tell: tell,
+		tallies: check.NewTallies(job.Scenario, len(job.Cells)), audiences: map[string]*audience{},
 	}
-	w.hosts = map[string]string{}
-	for i, url := range job.Access.API {
-		w.hosts[strings.TrimPrefix(url, "http://")] = scenario.Control.Node(i)
+	w.hosts, w.records = map[string]string{}, make([]sync.Map, len(job.Cells))
+	for _, cell := range job.Cells {
+		w.operators = append(w.operators, newOperator(cell))
+		for i, url := range cell.API {
+			w.hosts[strings.TrimPrefix(url, "http://")] = scenario.Control.Node(i)
+		}
 	}
 	speakers := 0
-	for _, v := range job.Worker.of(w.venues) {
-		speakers += v.speakers
+	for i, v := range w.venues {
+		if job.holds(i) {
+			speakers += v.speakers
+		}
 	}
 	var err error
 	if w.pool, err = speaker.NewPoolAt(job.Spare, feed.Profile(job.Scenario.Profile), speakers); err != nil {
@@ -93,10 +104,12 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 // stopped. Meanwhile it seats its share of the audiences that it hears of.
 func (w *Worker) Drive(ctx context.Context, heard <-chan News) {
 	defer w.pool.Close()
-	w.clients.Go(func() { w.tally.AddLag(record.MeasureLag(ctx, w.clock)) })
-	w.clients.Go(func() { w.trackMixers(ctx) })
+	w.clients.Go(func() { w.tallies[w.job.firstCell()].AddLag(record.MeasureLag(ctx, w.clock)) })
+	for cell := range w.operators {
+		w.clients.Go(func() { w.trackMixers(ctx, cell) })
+	}
 	for i := range w.venues {
-		if w.job.Worker.has(i) {
+		if w.job.holds(i) {
 			w.clients.Go(func() { w.hold(ctx, i) })
 		}
 	}
@@ -135,7 +148,7 @@ func (w *Worker) ReadBack(ctx context.Context) {
 			if a.home {
 				a.ReadBack(ctx)
 			}
-			w.tally.AddAudience(a.Record())
+			w.tallies[a.cell].AddAudience(a.Record())
 			return nil
 		})
 	}
@@ -143,8 +156,8 @@ func (w *Worker) ReadBack(ctx context.Context) {
 }
 
 // judge takes the record of a room whose clients have stopped.
-func (w *Worker) judge(r *record.Room) {
-	w.tally.AddRoom(r)
+func (w *Worker) judge(cell int, r *record.Room) {
+	w.tallies[cell].AddRoom(r)
 	if w.job.Raw != "" {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -152,7 +165,7 @@ func (w *Worker) judge(r *record.Room) {
 	}
 }
 
-// Save writes the worker's tally, for check.Tally.Merge.
+// Save writes the worker's tallies, for check.Tallies.Merge.
 func (w *Worker) Save(to io.Writer) error {
 	if w.job.Raw != "" {
 		for _, a := range w.audiences {
@@ -162,5 +175,5 @@ func (w *Worker) Save(to io.Writer) error {
 			return err
 		}
 	}
-	return w.tally.Save(to)
+	return w.tallies.Save(to)
 }

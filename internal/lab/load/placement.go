@@ -17,12 +17,14 @@ const (
 
 // trackMixers keeps the records of the rooms told of their mixers, which signaling does not name. A mixer's fault
 // excuses only the rooms that were on it.
-func (w *Worker) trackMixers(ctx context.Context) {
+func (w *Worker) trackMixers(ctx context.Context, cell int) {
 	var looks []record.Time
 	for _, f := range w.job.Scenario.Faults {
 		looks = append(looks, f.At-lookAhead)
 	}
-	for at := -lookAhead; at < w.clock.Duration; at += lookEvery {
+	// Were all shards to ask at one moment, the lists would hold up the cell's other answers.
+	turn := lookEvery * time.Duration(w.job.Shard.Index) / time.Duration(max(1, w.job.Shard.Of))
+	for at := -lookAhead - turn; at < w.clock.Duration; at += lookEvery {
 		looks = append(looks, at)
 	}
 	slices.Sort(looks)
@@ -30,13 +32,23 @@ func (w *Worker) trackMixers(ctx context.Context) {
 		if !w.clock.Reach(ctx, at) {
 			return
 		}
+		if !w.hasRoomsIn(cell) {
+			continue
+		}
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		rooms, _ := w.operator.Rooms(asking) // While control can't answer, it moves no room either.
+		rooms, _ := w.operators[cell].Rooms(asking) // While control can't answer, it moves no room either.
 		cancel()
 		for _, placed := range rooms {
-			if r, ok := w.records.Load(placed.ID); ok {
+			if r, ok := w.records[cell].Load(placed.ID); ok {
 				r.(*record.Room).Placed(w.clock.Now(), placed)
 			}
 		}
 	}
+}
+
+func (w *Worker) hasRoomsIn(cell int) bool {
+	for range w.records[cell].Range {
+		return true
+	}
+	return false
 }

@@ -114,15 +114,6 @@ type Share struct{ Index, Of int }
 
 func (s Share) has(i int) bool { return i%cmp.Or(s.Of, 1) == s.Index }
 
-func (s Share) of(venues []venue) (mine []venue) {
-	for i, v := range venues {
-		if s.has(i) {
-			mine = append(mine, v)
-		}
-	}
-	return mine
-}
-
 // mostSpeakers is what the venue is likely to grow to in the given time, at most.
 func (v venue) mostSpeakers(within time.Duration) int {
 	ops := v.group.SeatOps
@@ -138,11 +129,16 @@ const (
 	crowd = 500
 )
 
-// Workers returns how many processes a shard of a scenario needs, if each may open so many files.
-func Workers(s *scenario.Scenario, shard Share, files int) int {
-	needed := 0
-	for _, v := range shard.of(plan(s)) {
-		needed += filesPerSpeaker*v.mostSpeakers(s.Ramp+s.Duration) + filesPerViewer*(v.viewers+1)
+// Workers returns how many processes the job's shard needs, if each may open so many files.
+func (j Job) Workers(files int) int {
+	s, needed := j.Scenario, 0
+	for i, v := range plan(s) {
+		if j.Spread && v.viewers > crowd {
+			needed, v.viewers = needed+filesPerViewer*v.viewers/j.Shard.Of, 0
+		}
+		if j.Shard.has(i) {
+			needed += filesPerSpeaker*v.mostSpeakers(s.Ramp+s.Duration) + filesPerViewer*(v.viewers+1)
+		}
 	}
 	// A fifth is left for rooms that overlap their successors, and for audiences that fall unevenly.
 	return 1 + needed/(files*4/5)

@@ -61,6 +61,7 @@ type show struct {
 	*Worker
 	venue  venue
 	index  int // of the venue
+	cell   int // that has the room, or that refused it
 	record *record.Room
 	draw   *rand.Rand
 
@@ -91,14 +92,19 @@ func (s *show) open(ctx context.Context) bool {
 	}
 
 	var created api.CreatedRoom
-	s.control = s.operator.Via(s.draw.IntN(len(s.job.Access.API)))
+	var cells []*api.Client
+	for i, operator := range s.operators {
+		cells = append(cells, operator.Via(s.draw.IntN(len(s.job.Cells[i].API))))
+	}
 	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
-		created, err = s.control.CreateRoom(ctx, wish)
+		create := func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, wish) }
+		created, s.cell, err = api.Across(cells, s.job.firstCell(), create)
 		return err
 	})
+	s.control = cells[s.cell]
 	if s.record.Opening.Outcome != record.Done {
 		s.counts.refused.Add(1)
-		s.judge(s.record)
+		s.judge(s.cell, s.record)
 		return false
 	}
 	s.record.ID = created.ID
@@ -112,8 +118,8 @@ func (s *show) open(ctx context.Context) bool {
 func (s *show) run(ctx context.Context, ends record.Time) {
 	s.counts.rooms.Add(1)
 	defer s.counts.rooms.Add(-1)
-	s.records.Store(s.record.ID, s.record)
-	defer s.records.Delete(s.record.ID)
+	s.records[s.cell].Store(s.record.ID, s.record)
+	defer s.records[s.cell].Delete(s.record.ID)
 	var silence context.CancelFunc
 	s.offAir, silence = context.WithCancel(ctx)
 	probed := s.attract(ctx)
@@ -138,7 +144,7 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 	s.clients.Go(func() {
 		s.record.Feed = <-probed
 		s.talking.Wait()
-		s.judge(s.record)
+		s.judge(s.cell, s.record)
 	})
 }
 
@@ -171,7 +177,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	observer := s.record.Speaker(s.clock, who, settings)
 	observer.Suffers(network)
 	cfg := speaker.Config{
-		Control: s.job.Access.API, Token: p.token, Room: s.record.ID, Speaker: who,
+		Control: s.job.Cells[s.cell].API, Token: p.token, Room: s.record.ID, Speaker: who,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
 		Link: network, Observer: observer,
 	}

@@ -17,8 +17,9 @@ var Roles = []string{"control", "relay", "mixer", "store", "edge", "lab"}
 
 // A Report is the verdict on a run. docs/scenarios.md defines each figure. Times are in milliseconds.
 type Report struct {
-	Name string `json:"name"`
-	Seed uint64 `json:"seed"`
+	Name  string `json:"name"`
+	Seed  uint64 `json:"seed"`
+	Cells int    `json:"cells,omitempty"` // if there were several
 
 	Valid    bool                `json:"valid"`
 	Invalid  []string            `json:"invalid,omitempty"`  // why not
