@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -82,6 +83,16 @@ func (c *Cell) fullest(p price) (g gauge, fill float64) {
 		}
 	}
 	return g, fill
+}
+
+// roomy reports whether what has been booked since before would fit however other
+// desks race it: it is within a lane's share, and leaves as much for every lane.
+func (c *Cell) roomy(before price) bool {
+	const share = 0.25 / ledger.Lanes
+	return !slices.ContainsFunc(c.gauges, func(g gauge) bool {
+		fill := g.fill(c.booked)
+		return fill-g.fill(before) > share || fill+share*ledger.Lanes > 1
+	})
 }
 
 // admitGuest decides whether a room may go from its seats to next, and if so

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,6 +107,38 @@ func TestDesksThatRaceCannotOvershoot(t *testing.T) {
 	stale.Apply(w.kv.Since(ledger.StatePrefix, stale.Rev()))
 	if err := other.Round(t.Context(), w.kv, w.now, []*Request{late}); err != nil || !late.Answered || codeOf(late) != api.AtCapacity {
 		t.Fatalf("having caught up, it answered %q (%v)", codeOf(late), err)
+	}
+}
+
+func TestDesksRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
+	const desks, space = 6, 400
+	w := newWorld(t, Config{NodeRooms: space}, 2, 2)
+	mirrors, racers := make([]*ledger.Mirror, desks), make([]*Desk, desks)
+	for i := range racers {
+		mirrors[i] = ledger.NewMirror()
+		racers[i] = NewDesk(NewCell(mirrors[i], w.cell.config))
+	}
+	admitted := 0
+	for round := range 200 {
+		// All decide by the same view, but for one that hears very seldom.
+		for i, m := range mirrors {
+			if i > 0 || round%25 == 0 {
+				m.Apply(w.kv.Since(ledger.StatePrefix, m.Rev()))
+			}
+		}
+		for _, desk := range racers {
+			requests := []*Request{w.opening(pairs), w.opening(pairs), w.opening(pairs)}
+			if err := desk.Round(t.Context(), w.kv, w.now, requests); err != nil {
+				t.Fatal(err)
+			}
+			admitted += len(slices.DeleteFunc(requests, func(r *Request) bool { return !r.Answered || r.Refusal != nil }))
+		}
+		if round == 9 && admitted < 10*3*desks/2 {
+			t.Errorf("in an empty cell, %d desks opened %d rooms in ten rounds; one alone opens 30", desks, admitted)
+		}
+	}
+	if admitted != space {
+		t.Errorf("%d rooms were admitted, and there is space for %d", admitted, space)
 	}
 }
 

@@ -66,11 +66,11 @@ func (d *Desk) Round(ctx context.Context, kv ledger.KV, now clock.Time, requests
 	if err != nil {
 		return err
 	}
-	amendments, seen := d.decide(now, files, byRoom)
+	amendments, warrant := d.decide(now, files, byRoom)
 	if len(amendments) == 0 {
 		return nil
 	}
-	written, err := ledger.Amend(ctx, kv, seen, amendments)
+	written, err := ledger.Amend(ctx, kv, warrant, amendments)
 	for i, ok := range written {
 		if ok {
 			answer(byRoom[amendments[i].ID])
@@ -86,11 +86,11 @@ func answer(requests []*Request) {
 }
 
 // decide gives every request an outcome, and returns what must be written for
-// those to be final, with the revision from which capacity was judged.
-func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, seen int64) {
+// those to be final, with the view by which capacity was judged.
+func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, _ ledger.Warrant) {
 	d.cell.open()
 	defer d.cell.close()
-	remembered := 0
+	before, wishes, remembered := d.cell.booked, false, 0
 	for _, file := range files {
 		if remembered += len(file.Answers); remembered > roundAnswers {
 			break // The rest wait for the next round.
@@ -105,11 +105,14 @@ func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]
 		}
 		if draft.altered {
 			amendments = append(amendments, draft.Amendment)
+			wishes = wishes || draft.Admits && draft.Placement.Booking.Relay+draft.Placement.Booking.Mixer != ""
 		} else {
 			answer(byRoom[file.ID])
 		}
 	}
-	return amendments, d.cell.rev
+	// Rounds that meet are unlikely to draw the same lane. Wishes may all be for one node.
+	lane := (xxhash.Sum64String(string(files[0].ID)) + uint64(now)/1000) % ledger.Lanes
+	return amendments, ledger.Warrant{Seen: d.cell.rev, Roomy: !wishes && d.cell.roomy(before), Lane: int(lane)}
 }
 
 // A draft is one room's file as a round's requests alter it.
@@ -162,6 +165,7 @@ func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
 		d.Admits = d.Admits || takes
 	}
 	if refusal == nil {
+		d.Exits = d.Exits || next.Ended || next.Silences(&d.Seats)
 		d.Seats, d.Reseated, a.Event = next, true, event
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason

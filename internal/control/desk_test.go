@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -85,7 +86,34 @@ func TestARefusalDoesNotTouchTheSeats(t *testing.T) {
 	before, _ := w.mirror.Room(id)
 	w.ask(w.changing(id, room.Mute, 7))
 	if after, _ := w.mirror.Room(id); after.SeatsRev != before.SeatsRev {
-		t.Error("a refusal would fail the mixer's next commit")
+		t.Error("a refusal would wake every mirror")
+	}
+}
+
+func TestOnlyAnExitRefusesWhatWasMixedBeforeIt(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	id := w.open(1, pairs)[0]
+	for seq, step := range []struct {
+		op      room.Op
+		who     room.Speaker
+		refuses bool
+	}{
+		{room.Invite, 0, false}, {room.Join, 3, false}, {room.Spotlight, 3, false}, {room.Mute, 3, true},
+		{room.Unmute, 3, false}, {room.Leave, 3, true}, {room.Kick, 2, true}, {room.End, 0, true},
+	} {
+		mixed, _ := w.mirror.Room(id)
+		change := w.changing(id, step.op, step.who)
+		w.ask(change)
+		heads, err := ledger.Heads(t.Context(), w.kv, []room.ID{id})
+		if err != nil || change.Refusal != nil {
+			t.Fatal(step.op, err, change.Refusal)
+		}
+		advance := ledger.Advance{Room: id, From: heads[0].Rev, SeatsRev: mixed.SeatsRev, Head: heads[0].Head}
+		advance.Head.Epoch++
+		verdicts, err := ledger.Commit(t.Context(), w.kv, feed.PackID{Writer: 1, Seq: uint64(seq)}, []ledger.Advance{advance})
+		if err != nil || verdicts[0].Committed == step.refuses {
+			t.Errorf("after a %s, the verdict is %+v (%v)", step.op, verdicts, err)
+		}
 	}
 }
 

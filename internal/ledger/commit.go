@@ -124,6 +124,8 @@ type Advance struct {
 	// changes it, so it stands for both the epoch and the last number.
 	From int64
 	// SeatsRev is the revision of the seats under which the new parts were mixed.
+	// They are refused if anyone has gone off the air since. Other changes do not
+	// count, or seats that changed faster than a commit takes would stop the feed.
 	SeatsRev int64
 	Head     feed.Head
 }
@@ -155,7 +157,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 		head, seats := HeadKey(a.Room), SeatsKey(a.Room)
 		values[i] = a.Head.Encode()
 		ops[i] = Nest(Txn{
-			If:   []Compare{Unchanged(head, a.From), Unchanged(seats, a.SeatsRev)},
+			If:   []Compare{Unchanged(head, a.From), NotSince(ExitKey(a.Room), a.SeatsRev)},
 			Then: []Op{Put(head, values[i])},
 			Else: []Op{Get(head), Get(seats)},
 		})

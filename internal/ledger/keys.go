@@ -17,6 +17,7 @@ const (
 	PlacePrefix = StatePrefix + "place/"
 	BeatsPrefix = "beats/"
 	HeadsPrefix = "heads/"
+	ExitsPrefix = "exits/"
 )
 
 // NodeKey holds a [Node].
@@ -33,6 +34,10 @@ func BeatKey(name string) string { return BeatsPrefix + name }
 
 // HeadKey holds the head of a room's feed.
 func HeadKey(id room.ID) string { return HeadsPrefix + string(id) }
+
+// ExitKey is written by each change that takes someone off the air in a room, or
+// ends it. It has no value: its revision fences the commits of the room's feed.
+func ExitKey(id room.ID) string { return ExitsPrefix + string(id) }
 
 // PutJSON writes v under key as JSON, the form of all state and of beats, so
 // that an operator can read them with etcd's own tools.

@@ -14,12 +14,35 @@ import (
 // leaves room within [MaxOps] for what is nested in each.
 const RoomsPerTxn = 100
 
-// admissionsKey is written by everything that takes capacity. It has no value:
-// its revision tells whether a mirror has seen all that was ever admitted.
-const admissionsKey = StatePrefix + "admissions"
+// Lanes is how many keys fence admission. They have no values: their revisions
+// tell whether a mirror has seen all that was ever admitted.
+const Lanes = 8
 
-// answersKey lies outside the state, so that recording a refusal wakes no mirror
-// and fails no mixer's commit.
+func laneKey(lane int) string { return StatePrefix + "admissions/" + strconv.Itoa(lane) }
+
+// A Warrant is the view of the cell by which capacity was judged.
+//
+// What is admitted in one lane has seen all that went before in that lane, and may
+// have missed the others. So the newest view that anything was admitted by misses
+// at most one write in each lane, however stale the other views are.
+type Warrant struct {
+	Seen int64 // the revision of the view
+	// Roomy says that the view leaves space for such a write in every lane, so that
+	// only Lane must be as it was seen. Otherwise all must, and all are written.
+	Roomy bool
+	Lane  int
+}
+
+func (w Warrant) txn() (t Txn) {
+	for lane := range Lanes {
+		if !w.Roomy || lane == w.Lane {
+			t.If, t.Then = append(t.If, NotSince(laneKey(lane), w.Seen)), append(t.Then, Put(laneKey(lane), nil))
+		}
+	}
+	return t
+}
+
+// answersKey lies outside the state, so that recording a refusal wakes no mirror.
 func answersKey(id room.ID) string { return "answers/" + string(id) }
 
 // An Answer is how a change was decided, kept for whoever asks again.
@@ -81,29 +104,31 @@ type Amendment struct {
 	File
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
+	// Exits says that someone has gone off the air, or that the room has ended.
+	Exits bool
 	// Admits says that the change takes capacity.
 	Admits bool
 }
 
 // Amend writes up to [RoomsPerTxn] files, and reports which of them it wrote.
 // Each is written only if it is still as it was read. One that takes capacity is
-// written only if nothing else has taken any since revision seen.
+// written only if the warrant still holds.
 //
 // After an error, read the files again: their answers show what was written, and
 // a try that lands late excludes any other made from the same read.
-func Amend(ctx context.Context, kv KV, seen int64, amendments []Amendment) ([]bool, error) {
-	alone := Compare{Key: admissionsKey, Is: Less, Rev: seen + 1}
+func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) ([]bool, error) {
+	fence := warrant.txn()
 	var txns []Txn
 	var admits bool
 	for _, a := range amendments {
 		t := a.txn()
 		if a.Admits {
-			t.If, admits = append(t.If, alone), true
+			t.If, admits = append(t.If, fence.If...), true
 		}
 		txns = append(txns, t)
 	}
 	if admits {
-		txns = append(txns, Txn{If: []Compare{alone}, Then: []Op{Put(admissionsKey, nil)}})
+		txns = append(txns, fence)
 	}
 	written, _, err := DoEach(ctx, kv, txns)
 	if err != nil {
@@ -127,17 +152,24 @@ func (a *Amendment) txn() Txn {
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
 	}
+	if a.Exits {
+		t.Then = append(t.Then, Put(ExitKey(a.ID), nil))
+	}
 	return t
 }
 
 // LastAdmission returns a revision at which a mirror shows every room that was
 // opened before the call.
 func LastAdmission(ctx context.Context, kv KV) (int64, error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(admissionsKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(laneKey(0), laneKey(Lanes), 0)}})
 	if err != nil {
 		return 0, fmt.Errorf("read the last admission: %w", err)
 	}
-	return res.Ops[0].Entry().Rev, nil
+	var last int64
+	for _, lane := range res.Ops[0].Entries {
+		last = max(last, lane.Rev)
+	}
+	return last, nil
 }
 
 // Place is the transaction that replaces the placement written at revision from.
@@ -148,7 +180,7 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 // Retire is the transaction that removes all of a room but its feed, which must
 // have ended.
 func Retire(id room.ID, only ...Compare) Txn {
-	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(answersKey(id)), Delete(toldKey(id))}}
+	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(answersKey(id)), Delete(toldKey(id))}}
 }
 
 // toldKey holds the version of a room's seats that the webhook has accepted.

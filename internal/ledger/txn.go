@@ -69,6 +69,9 @@ const (
 // Unchanged holds if key was last written at rev, or is absent and rev is 0.
 func Unchanged(key string, rev int64) Compare { return Compare{Key: key, Rev: rev} }
 
+// NotSince holds if key is absent, or was last written at rev or before.
+func NotSince(key string, rev int64) Compare { return Compare{Key: key, Is: Less, Rev: rev + 1} }
+
 // Absent holds if key does not exist.
 func Absent(key string) Compare { return Unchanged(key, 0) }
 

@@ -107,6 +107,16 @@ type Seats struct {
 	History   History        `json:"history,omitempty" hidden:"true"`
 }
 
+// Silences reports whether a spell on air in earlier is over in s.
+func (s *Seats) Silences(earlier *Seats) bool {
+	for i, was := range earlier.Seat {
+		if was.Live() && (!s.Seat[i].Live() || s.Seat[i].Since != was.Since) {
+			return true
+		}
+	}
+	return false
+}
+
 // Find returns the seat of who, or -1.
 func (s *Seats) Find(who Speaker) int {
 	return slices.IndexFunc(s.Seat[:], func(seat Seat) bool { return who != Nobody && seat.Speaker == who })

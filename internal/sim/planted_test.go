@@ -80,7 +80,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		breaks Promise
 	}{
 		{"no epoch compare", withoutCompare(isCommit, ledger.HeadsPrefix), Ownership},
-		{"no seat compare", withoutCompare(isCommit, ledger.SeatsPrefix), Absent},
+		{"no seat compare", withoutCompare(isCommit, ledger.ExitsPrefix), Absent},
 		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{disks{t, c}} } }, Saved},
 		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved},
 		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity},

@@ -70,8 +70,8 @@ func (w *world) must(err error) {
 	}
 }
 
-func (w *world) changeSeats(id room.ID) {
-	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil)}})
+func (w *world) kick(id room.ID) {
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.ExitKey(id), nil)}})
 	w.must(err)
 }
 
@@ -206,7 +206,7 @@ func TestASeatChangeRefusesOneRoomAndAllBehindIt(t *testing.T) {
 	m.add("blue", "y")
 	second := m.poll()
 	m.add("red", "c")
-	w.changeSeats("red")
+	w.kick("red")
 	m.run(append(first, second...)...)
 	m.want("red resume 0, blue committed 1, blue committed 2")
 	m.add("red", "AB")
@@ -243,7 +243,7 @@ func TestACommitThatTimedOutIsReadBack(t *testing.T) {
 	m.run(m.poll()...)
 	w.loseAnswer = true
 	m.run(m.poll()...)
-	w.changeSeats("red")
+	w.kick("red")
 	m.want("red committed 1")
 	w.wantFeed("red", "^a")
 }
