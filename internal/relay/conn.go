@@ -187,7 +187,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 		case rtc.SenderReport:
 			c.receiveReport(now, m)
 		case rtc.ReceiverReport:
-			if trip, ok := m.Reception.RoundTrip(now); ok && !measured {
+			if trip, ok := m.Reception.RoundTrip(now); ok && !measured && m.Reception.Held() <= maxHeld {
 				measured = true // the other reports of a datagram say the same
 				c.measure(now, trip)
 			}
@@ -204,13 +204,13 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 	for kind, receiver := range c.receivers {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
 			receiver.NoteReport(now, m)
-			c.timeline.tracks[kind].report = m.Reading
+			c.timeline.tracks[kind].note(now, m.Reading)
 		}
 	}
 	if m.SSRC != c.receivers[rtc.Video].SSRC() && c.receivers[rtc.Audio].SSRC() == 0 {
 		// The speaker has not talked yet. Without this report, a first packet that
 		// came late would misplace the whole first second of their sound.
-		c.timeline.tracks[rtc.Audio].report = m.Reading
+		c.timeline.tracks[rtc.Audio].note(now, m.Reading)
 	}
 	if !c.stage.seats[c.seat].Live() {
 		c.mediaAt = now // a muted speaker has no other way to show where they listen

@@ -28,12 +28,22 @@ const (
 	// maxTrip is the longest round trip by which we place a track. Half of it may be
 	// error, and the mix allows 300 ms. A poor link's is at most 340 ms.
 	maxTrip = 400 * time.Millisecond
-	// boundLife is how long one such round trip speaks for the path. Echoes come
-	// every second, and after echoPatience without one we stop expecting them.
+	// Echoes come every second, so one that is slower than boundLife has been
+	// overtaken. After echoPatience without one we stop expecting them.
 	boundLife    = 1500 * time.Millisecond
 	echoPatience = 20 * time.Second
-	// onTime is how late a packet may be, and still vouch for the other track's first.
-	onTime = 100 * time.Millisecond
+	// maxHeld is the longest that a sender may hold our report before they echo it.
+	// They time that by their own clock, so each second adds half a millisecond of error.
+	maxHeld = 10 * time.Second
+
+	// maxDoubt is how late a track may possibly be stamped, and still be mixed. For
+	// its first doubtTime a track is held to what a path without a queue would show,
+	// give or take leeway, so that it is also in step with the other speakers.
+	maxDoubt  = 280 * time.Millisecond
+	doubtTime = 4 * time.Second
+	leeway    = 25 * time.Millisecond
+	// unknown is the doubt of that which no echo has bounded.
+	unknown = time.Hour
 )
 
 // A timeline maps one connection's RTP timestamps to the room clock.
@@ -41,23 +51,21 @@ const (
 // It rests on arrival times, which a sender cannot get wrong. The packet whose
 // arrival is least late against its timestamp met no queue, so it was captured one
 // flight before it arrived, and the timestamps place the others around it.
-// Sender reports add only what arrivals cannot show, which is how much longer one
+// Sender reports add what arrivals cannot show, which is how much longer one
 // kind took to encode than the other. So wrong, stepping or missing reports cost
 // at most maxLag.
 //
-// The quickest packet may still have been slow, and only a round trip can show that
-// it was not. Until one does, a track is unsure; after that, it never moves later
-// without one.
+// The quickest packet may still have been slow. Only an echo can show that it was
+// not: an echo left the sender after our report left us, and so did a sender report
+// that came with it, and every packet that came behind it. That gives each track an
+// earliest time. A track is unsure while that is far from its stamp, and a stamp
+// never moves further from it.
 type timeline struct {
-	// flight is the delay of the uplink when it is empty, and queue how much longer
-	// the round trip has been of late.
-	flight, queue time.Duration
-	bounded       clock.Time    // when the last short round trip ended
-	boundedQueue  time.Duration // how much of it was queue
-	echoes        bool          // the sender has, at some time
-	echoDue       clock.Time
-	prompt        clock.Time // when a sure track last had a packet on time
-	tracks        [rtc.Kinds]trackClock
+	flight  time.Duration // the delay of the uplink when it is empty
+	left    clock.Time    // all that arrives from now on left the sender after this
+	echoes  bool          // the sender has, at some time
+	echoDue clock.Time
+	tracks  [rtc.Kinds]trackClock
 }
 
 type trackClock struct {
@@ -71,9 +79,23 @@ type trackClock struct {
 	floors [2]clock.Time
 	filled time.Duration
 
-	offset clock.Time // from a timestamp to the room clock
-	sure   bool
-	report rtc.Reading
+	offset   clock.Time // from a timestamp to the room clock
+	earliest clock.Time // the least that the true offset can be
+	began    clock.Time
+	sure     bool
+
+	report   rtc.Reading
+	reported clock.Time // when that came
+	skew     clock.Time // the least that the room clock was then ahead of the reports'
+}
+
+// note takes in a sender report.
+func (t *trackClock) note(now clock.Time, report rtc.Reading) {
+	t.skew = t.skew.Add(-now.Sub(t.reported) / driftDivisor)
+	if most := now - report.NTP.Time(); t.reported == 0 || t.skew > most {
+		t.skew = most.Add(-unknown) // their clock is new to us, or has stepped
+	}
+	t.report, t.reported = report, now
 }
 
 func (t *trackClock) widen(wire uint32) int64 { return t.ticks + int64(int32(wire-uint32(t.ticks))) }
@@ -89,7 +111,8 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 	if t.heard == 0 {
 		transit := now - t.codec.Time(int64(h.Time))
 		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
-		t.offset = l.target(now, kind)
+		t.began, t.earliest = now, transit.Add(-unknown)
+		l.place(now, kind, 0)
 	}
 	ticks := t.widen(h.Time)
 	media := t.codec.Time(ticks)
@@ -97,16 +120,48 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
-		l.steer(now, t, l.target(now, kind), waited)
-	}
-	if !t.sure && (l.isBounded(now) || now.Sub(l.prompt) < maxGap) {
-		// Whatever queue there is may be on either leg.
-		t.sure, t.offset = true, l.target(now, kind).Add(-l.boundedQueue/2)
-	}
-	if t.sure && now.Sub(media+t.offset) < l.flight+onTime {
-		l.prompt = now
+		l.place(now, kind, waited)
 	}
 	return ticks, min(now, media+t.offset)
+}
+
+// place moves a track's offset as its newest packet calls for, and decides whether it is sure.
+func (l *timeline) place(now clock.Time, kind rtc.Kind, waited time.Duration) {
+	t := &l.tracks[kind]
+	l.bound(now, t, waited)
+	allowed := maxDoubt
+	if t.sure {
+		l.steer(t, l.target(now, kind), waited)
+	} else if t.offset = l.target(now, kind); now.Sub(t.began) < t.patience() {
+		allowed = min(allowed, l.flight+max(l.flight/2, leeway))
+	}
+	t.sure = t.offset.Sub(t.earliest) <= allowed
+}
+
+// patience returns how long to wait for a close bound, which as a rule takes a report.
+func (t *trackClock) patience() time.Duration {
+	if t.reported == 0 {
+		return maxGap
+	}
+	return doubtTime
+}
+
+// bound brings a track's earliest offset up to date.
+func (l *timeline) bound(now clock.Time, t *trackClock, waited time.Duration) {
+	floor := t.floor()
+	t.earliest = max(t.earliest.Add(-waited/driftDivisor), floor.Add(-now.Sub(l.left)))
+	if t.reported != 0 {
+		skew := t.skew.Add(-now.Sub(t.reported) / driftDivisor)
+		// A report by which packets came before they were captured is lying.
+		if byReport := skew + t.report.NTP.Time() - t.codec.Time(t.widen(t.report.Time)); byReport <= floor {
+			t.earliest = max(t.earliest, byReport)
+		}
+	}
+	// No echo can prove more than one on an empty path. A sender that echoes nothing,
+	// such as a browser alone in a room, has to be believed.
+	if best := floor.Add(-2 * l.flight); t.earliest > best || now > l.echoDue {
+		t.earliest = best
+	}
 }
 
 func (t *trackClock) observe(transit clock.Time, waited time.Duration) {
@@ -148,15 +203,10 @@ func (l *timeline) senderTransit(now clock.Time, kind rtc.Kind) (clock.Time, boo
 	return transit, t.report.NTP != 0 && now.Sub(t.heard) < 2*floorWindow
 }
 
-func (l *timeline) steer(now clock.Time, t *trackClock, target clock.Time, waited time.Duration) {
+func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration) {
+	// Packets that are late because of a queue were not captured later.
+	target = min(target, max(t.offset, t.earliest.Add(l.flight)))
 	miss := target.Sub(t.offset)
-	if miss > 0 {
-		// Packets that are late because of a queue were not captured later.
-		miss = max(0, miss-l.queue)
-		if !l.isBounded(now) {
-			miss = min(miss, waited/driftDivisor)
-		}
-	}
 	// A packet that came sooner than we thought possible proves us wrong, at once.
 	if miss > 0 && miss <= stepAbove {
 		miss = miss * min(waited, slewTime) / slewTime
@@ -166,14 +216,14 @@ func (l *timeline) steer(now clock.Time, t *trackClock, target clock.Time, waite
 
 // measure takes in what an echo that has just come shows of a path of some age.
 func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
-	l.flight, l.queue, l.echoDue = min(p.least, maxTrip)/2, p.queue(), now.Add(echoPatience)
-	if l.echoes = true; p.quick(age) {
-		l.bounded, l.boundedQueue = now, max(0, p.latest-p.least-tripJitter)
+	l.flight, l.echoes, l.echoDue = min(p.least, maxTrip)/2, true, now.Add(echoPatience)
+	left := now.Add(-p.latest)
+	if p.quick(age) { // or else packets may overtake each other by any amount
+		l.left = max(l.left, left)
 	}
-}
-
-// isBounded reports whether we know that packets are not long on their way just now.
-// A sender that echoes nothing, such as a browser alone in a room, has to be believed.
-func (l *timeline) isBounded(now clock.Time) bool {
-	return now.Sub(l.bounded) < boundLife || now > l.echoDue
+	for kind := range l.tracks {
+		if t := &l.tracks[kind]; t.reported == now {
+			t.skew = max(t.skew, left-t.report.NTP.Time())
+		}
+	}
 }

@@ -17,7 +17,7 @@ type moment struct {
 	media    time.Duration // what the RTP clock reads
 	reported time.Duration // what a sender report gives for that
 	delay    time.Duration // from capture to arrival, before jitter
-	queue    time.Duration // as the round trip shows it
+	queue    time.Duration // the part of the delay that the round trip shows too
 	silent   bool
 	noReport bool
 }
@@ -70,11 +70,12 @@ func TestCaptureTimesSurvive(t *testing.T) {
 		"sound in rare spurts":     {length: 5 * time.Minute, trouble: func(m *moment) { m.silent = m.kind == rtc.Audio && m.age%(40*s) > s }},
 		"a track that starts late": {within: jitter, trouble: func(m *moment) { m.silent = m.kind == rtc.Audio && !m.from(20) }},
 		"a link that holds everything for 3 s": {trouble: func(m *moment) {
-			m.delay += when(m.during(10, 13), 13*s-m.age)
+			m.queue = when(m.during(10, 13), 13*s-m.age)
+			m.delay += m.queue
 		}},
-		"a standing queue (obs-studio#3863)": {within: tripJitter + jitter, trouble: func(m *moment) {
-			m.delay += when(m.from(10), 700*ms)
-			m.queue = when(m.from(11), 700*ms-tripJitter)
+		"a standing queue (obs-studio#3863)": {within: jitter, trouble: func(m *moment) {
+			m.queue = when(m.from(10), 700*ms)
+			m.delay += m.queue
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,6 +83,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 			line.tracks[rtc.Video].codec = rtc.H264
 			var seq [rtc.Kinds]rtc.Seq
 			var now clock.Time
+			var way path
 			for age := time.Duration(0); age < max(test.length, 30*s); age += 20 * ms {
 				for kind, every := range [rtc.Kinds]time.Duration{20 * ms, 60 * ms} {
 					m := moment{age: age, kind: rtc.Kind(kind), media: time.Hour + age, reported: age, delay: flight}
@@ -90,11 +92,15 @@ func TestCaptureTimesSurvive(t *testing.T) {
 					}
 					seq[kind]++
 					h := rtc.Header{Seq: seq[kind], Time: uint32(rtc.SpeakerFormats.Codec(m.kind).Ticks(clock.Time(m.media)))}
-					if !m.noReport && age%(6*s/5) == 0 {
-						line.tracks[kind].report = rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time}
+					now = max(epoch.Add(age+m.delay+time.Duration(random.Int64N(int64(jitter)))), line.tracks[kind].heard)
+					if age%(6*s/5) == 0 {
+						echoed := epoch.Add(age + flight + m.queue)
+						if !m.noReport {
+							line.tracks[kind].note(echoed, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time})
+						}
+						way.measure(2*flight + m.queue)
+						line.measure(echoed, &way, age)
 					}
-					now, line.queue = epoch.Add(age+m.delay+time.Duration(random.Int64N(int64(jitter)))), m.queue
-					now = max(now, line.tracks[kind].heard)
 					_, capture := line.stamp(now, m.kind, h)
 
 					miss, limit := capture.Sub(epoch.Add(age)), max(test.within, jitter/2, when(age < 2*s, jitter))
@@ -119,6 +125,93 @@ func TestALatePacketKeepsItsPlaceAndMovesNothing(t *testing.T) {
 	}{{0, 40 * ms}, {2, 80 * ms}, {1, 900 * ms}, {1, 901 * ms}, {44, 920 * ms}} {
 		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
 			t.Errorf("packet %d is stamped %v, want %v", p.seq, got, want)
+		}
+	}
+}
+
+// A move is a speaker's first seconds on a standby connection, which was probed when it was made and has been idle since.
+type move struct {
+	up, down func(age time.Duration) time.Duration // the queue on each leg, for what is sent at that age
+	talks    time.Duration                         // from when
+	noReport bool
+}
+
+// play sends thin media over a good link, and calls stamped with the error of each packet that is sure.
+func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, miss time.Duration)) {
+	const flight, idle, length = 40 * ms, time.Minute, 13 * time.Second
+	random := rand.New(rand.NewPCG(seed, 1))
+	leg := func() time.Duration { return flight + time.Duration(random.Int64N(int64(20*ms))) }
+	line, way := timeline{}, path{}
+	line.tracks[rtc.Video].codec = rtc.H264
+	for range probeTrips {
+		way.measure(leg() + leg())
+		line.measure(epoch.Add(-idle), &way, time.Second)
+	}
+	var now clock.Time
+	var seq [rtc.Kinds]rtc.Seq
+	for age, report, gap := time.Duration(0), time.Duration(0), 60*ms; age < length; age += 20 * ms {
+		ticks := func(kind int) uint32 { return uint32(line.tracks[kind].codec.Ticks(clock.Time(time.Hour + age))) }
+		arrive := func() { now = max(now, epoch.Add(age+leg()+m.up(age))) }
+		for kind, every := range [rtc.Kinds]time.Duration{60 * ms, 200 * ms} {
+			if age%every == 0 && (kind == int(rtc.Video) || age >= m.talks) {
+				arrive()
+				seq[kind]++
+				if _, capture := line.stamp(now, rtc.Kind(kind), rtc.Header{Seq: seq[kind], Time: ticks(kind)}); line.tracks[kind].sure {
+					stamped(age, rtc.Kind(kind), capture.Sub(epoch.Add(age)))
+				}
+			}
+		}
+		if age == report {
+			report, gap = report+gap, min(2*gap, time.Second)
+			arrive()
+			for kind := range line.tracks {
+				if !m.noReport {
+					line.tracks[kind].note(now, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(age - 90*time.Second)), Time: ticks(kind)})
+				}
+			}
+			way.measure(now.Sub(epoch.Add(age)) + leg() + m.down(age))
+			line.measure(now, &way, idle+age)
+		}
+	}
+}
+
+func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
+	const s, drained = time.Second, 8 * time.Second
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		draw := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+		queue := func() func(time.Duration) time.Duration {
+			from, length, depth := draw(4*s)-s, draw(3*s), when(random.IntN(3) > 0, draw(s))
+			return func(age time.Duration) time.Duration { return when(age >= from && age < from+length, depth) }
+		}
+		m := move{up: queue(), down: queue(), talks: draw(4 * s), noReport: seed%4 == 0}
+		var placed [rtc.Kinds]bool
+		m.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+			placed[kind] = placed[kind] || age >= drained
+			// Two speakers must stay within 80 ms of each other. Only a sender's reports can show
+			// that much, and a track does not wait for it for ever.
+			waited := age - when(kind == rtc.Audio, m.talks)
+			if late := max(45*ms, when(m.noReport || waited >= doubtTime, maxDoubt)); miss > late || miss < -25*ms {
+				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
+			}
+		})
+		if placed != [rtc.Kinds]bool{true, true} {
+			t.Fatalf("seed %d: after the queue has drained, the tracks that are placed are %v", seed, placed)
+		}
+	}
+}
+
+func TestOnAnEmptyPathAMoveCostsNoSound(t *testing.T) {
+	empty := func(time.Duration) time.Duration { return 0 }
+	for seed := range uint64(100) {
+		m, first := move{up: empty, down: empty, talks: time.Duration(seed) * 60 * ms}, time.Hour
+		m.play(seed, func(age time.Duration, kind rtc.Kind, _ time.Duration) {
+			if kind == rtc.Audio {
+				first = min(first, age)
+			}
+		})
+		if first > m.talks+120*ms {
+			t.Errorf("seed %d: sound that began at %v was not placed until %v", seed, m.talks, first)
 		}
 	}
 }

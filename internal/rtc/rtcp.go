@@ -68,6 +68,9 @@ func (r Reception) RoundTrip(now clock.Time) (time.Duration, bool) {
 	return time.Duration(trip) * time.Second >> 16, r.LastReport != 0 && trip >= 0
 }
 
+// Held returns how long the sender of r had had our report when they answered it.
+func (r Reception) Held() time.Duration { return time.Duration(r.SinceReport) * time.Second >> 16 }
+
 // MessageType says which fields of a Message are set.
 type MessageType uint8
 
