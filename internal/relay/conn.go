@@ -212,6 +212,9 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 		// came late would misplace the whole first second of their sound.
 		c.timeline.tracks[rtc.Audio].note(now, m.Reading)
 	}
+	if !c.listening {
+		c.stage.hurry() // they may be moving here, and need a report to echo
+	}
 	if !c.stage.seats[c.seat].Live() {
 		c.mediaAt = now // a muted speaker has no other way to show where they listen
 	}

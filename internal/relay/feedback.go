@@ -23,6 +23,8 @@ const (
 	probeEvery = 40 * time.Millisecond
 	probeTrips = 5
 	probeTime  = 3 * time.Second
+	// One whose capture times are in doubt gets them at doubtEvery, unless its path is choked.
+	doubtEvery = 150 * time.Millisecond
 
 	// usualTrip stands in for a round trip that has not been measured.
 	usualTrip = 100 * time.Millisecond
@@ -99,7 +101,9 @@ func (c *conn) depart(now clock.Time, feedback []byte) {
 func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
 	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
-	if since := now.Sub(r.sender); probing && since >= probeEvery || c.listening && since >= c.downlink.width.reportEvery() {
+	since := now.Sub(r.sender)
+	doubting := since >= doubtEvery && c.path.latest <= maxTrip && c.timeline.wantsEcho(now)
+	if probing && since >= probeEvery || doubting || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 	}
 	if !c.listening {

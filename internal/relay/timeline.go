@@ -214,6 +214,18 @@ func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration)
 	t.offset = t.offset.Add(miss)
 }
 
+// wantsEcho reports whether a speaker is sending what we cannot place, or is about to:
+// after a move, their first report comes before their first picture.
+func (l *timeline) wantsEcho(now clock.Time) bool {
+	for kind := range l.tracks {
+		t := &l.tracks[kind]
+		if !t.sure && now.Sub(t.heard) < maxGap || now.Sub(t.reported) < maxGap && now.Sub(l.left) > maxHeld {
+			return true
+		}
+	}
+	return false
+}
+
 // measure takes in what an echo that has just come shows of a path of some age.
 func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
 	l.flight, l.echoes, l.echoDue = min(p.least, maxTrip)/2, true, now.Add(echoPatience)
