@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -27,6 +28,8 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/token"
 )
 
@@ -58,7 +61,12 @@ const planInterval = 20 * time.Millisecond
 
 // Run plays the control role until ctx ends or the node is drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
+	saved, err := bucket.Open(n)
+	if err != nil {
+		return err
+	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
+	s.catalog = catalog.New(saved.Read)
 	report := func() ledger.Beat { return ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())} }
 	if err := n.Announce(ctx, report); err != nil {
 		return err
@@ -91,6 +99,9 @@ type server struct {
 	roomKey []byte // Turns an idempotency key into a room's id.
 	metrics *metrics
 
+	catalog     *catalog.Catalog
+	lastCatalog atomic.Pointer[ledger.Catalog] // that the desk has seen
+
 	cell     *Cell
 	queue    *queue
 	signals  *signals
@@ -100,11 +111,13 @@ type server struct {
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
 	cell := NewCell(mirror, config)
 	metrics := newMetrics(registry, cell)
-	return &server{
+	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: clock, peers: peers,
 		tokens: token.NewKey(secret), roomKey: secret.Key("room ids"), metrics: metrics,
 		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
 	}
+	s.lastCatalog.Store(new(ledger.Catalog))
+	return s
 }
 
 // work runs all that no request drives, until ctx ends.

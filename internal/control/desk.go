@@ -29,6 +29,9 @@ type Request struct {
 	Room room.ID
 	// Open asks for the room to be opened. Its id serves as the idempotency key.
 	Open *api.NewRoom
+	// Catalog is one that does not list the room to be opened. If it is not the latest,
+	// it is replaced by that, and the refusal is errNewCatalog.
+	Catalog ledger.Catalog
 	// Change is asked for otherwise, at most once for each Key of each asker.
 	Change room.Change
 	Key    string
@@ -98,7 +101,7 @@ func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]
 		draft := draft{Amendment: ledger.Amendment{File: file}, cell: d.cell, now: now}
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
-				r.Placement, r.Refusal = draft.open(*r.Open)
+				r.Placement, r.Refusal = draft.open(*r.Open, &r.Catalog)
 			} else {
 				r.Event, r.Refusal = draft.change(r.Key, r.Change)
 			}
@@ -123,15 +126,26 @@ type draft struct {
 	altered bool
 }
 
-func (d *draft) open(ask api.NewRoom) (room.Placement, *api.Error) {
+// errNewCatalog reaches no client.
+var errNewCatalog = &api.Error{Code: "new_catalog"}
+
+func usedUp(id room.ID) *api.Error {
+	return refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", id)
+}
+
+func (d *draft) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	if d.Retired {
-		return room.Placement{}, refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", d.ID)
+		return room.Placement{}, usedUp(d.ID)
 	}
 	if p := d.Placement; p.Version > 0 {
 		if asked := terms(ask); asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking.Speakers != p.Booking.Speakers {
 			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", d.ID)
 		}
 		return p, nil
+	}
+	if *searched != d.Catalog {
+		*searched = d.Catalog
+		return room.Placement{}, errNewCatalog
 	}
 	p, refusal := d.cell.admitRoom(d.now, d.ID, ask)
 	if refusal == nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"slices"
 	"time"
 
@@ -73,7 +72,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	mac := hmac.New(sha256.New, s.roomKey)
 	mac.Write([]byte(in.key()))
 	r := &Request{Room: room.IDFrom(mac.Sum(nil)), Open: cmp.Or(in.Body, &api.NewRoom{})}
-	if refusal := s.queue.submit(ctx, r); refusal != nil {
+	if refusal := s.open(ctx, r); refusal != nil {
 		return nil, reply(refusal)
 	}
 	opened := describe(ledger.Room{ID: r.Room, Placement: r.Placement})
@@ -128,7 +127,7 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 	r := files[0].Room
 	switch refusal := missing(files[0]); {
 	case refusal != nil:
-		return r, refusal
+		return r, s.recall(ctx, id, refusal)
 	case r.Seats.Ended:
 		return r, refusalOf(id, room.ErrEnded)
 	case !r.Seats.Knows(who):
@@ -165,24 +164,13 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 	}
 	r := &Request{Room: id, Key: k.key(), Change: c}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
-		return room.Event{}, refusal
+		return room.Event{}, s.recall(ctx, id, refusal)
 	}
 	return r.Event, nil
 }
 
 func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Event], error) {
 	return respond(s.change(ctx, in.Room, in.Keyed, room.Change{Op: room.End}))
-}
-
-// deleteRecording succeeds for a recording that is not there, so that it can be asked again.
-func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
-	err := ledger.DeleteRecording(ctx, s.ledger, in.Room)
-	if errors.Is(err, ledger.ErrNoRecording) {
-		return respond(api.Deletion{}, nil)
-	}
-	return respond(api.Deletion{Deleted: true}, refusalOf(in.Room, err))
 }
 
 func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {

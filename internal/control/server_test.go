@@ -18,10 +18,13 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -36,6 +39,11 @@ type front struct {
 	servers  []*server
 	urls     []string
 	operator *api.Client
+	pack     []byte // the catalog's
+}
+
+func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
+	return pack.Slice(f.pack, ref), nil
 }
 
 func newFront(t testing.TB, config Config) *front {
@@ -53,6 +61,7 @@ func newFront(t testing.TB, config Config) *front {
 	}
 	for range 2 {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
+		s.catalog = catalog.New(f.read)
 		go s.mirror.Follow(t.Context(), f.kv)
 		go s.queue.serve(t.Context(), NewDesk(s.cell), f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
@@ -187,6 +196,35 @@ func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
 	res, body := f.raw("POST /v1/rooms", operator, "", "{}")
 	if res.StatusCode != http.StatusServiceUnavailable || res.Header.Get("Retry-After") != "5" || !strings.Contains(body, "at capacity (relay)") {
 		t.Errorf("got %d %v %s", res.StatusCode, res.Header, body)
+	}
+}
+
+func TestARoomInTheCatalogIsStillKnown(t *testing.T) {
+	f := newFront(t, Config{})
+	operator, ctx := token.ForOperator(secret, time.Hour), t.Context()
+	f.raw("POST /v1/rooms", operator, "key", "")
+	id := must(f.operator.Rooms(ctx))[0].ID
+	must(f.kv.Do(ctx, ledger.Retire(id)))
+	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), (&feed.Head{Ended: true}).Encode())}}))
+	ended, b := must(ledger.EndedFeeds(ctx, f.kv)), pack.NewBuilder(feed.PackID{})
+	root := must(catalog.New(f.read).Amend(ctx, feed.Ref{}, ended, b))
+	f.pack = bytes.Join(b.Finish().Chunks, nil)
+	if err := ledger.MoveToCatalog(ctx, f.kv, ended, ledger.Catalog{}, root, feed.PackID{}); err != nil {
+		t.Fatal(err)
+	}
+
+	for _, step := range []struct{ request, key, want string }{
+		{"POST /v1/rooms", "key", string(api.KeyReused)},
+		{"POST /v1/rooms", "another key", "host_token"},
+		{"GET /v1/rooms/" + string(id), "", string(api.Ended)},
+		{"DELETE /v1/rooms/" + string(id), "", string(api.Ended)},
+		{"DELETE /v1/rooms/" + string(id) + "/recording", "", `"deleted":true`},
+		{"DELETE /v1/rooms/" + string(id) + "/recording", "", `"deleted":false`},
+		{"GET /v1/rooms/unknown", "", string(api.NotFound)},
+	} {
+		if _, body := f.raw(step.request, operator, step.key, ""); !strings.Contains(body, step.want) {
+			t.Errorf("%s: got %s, want %s", step.request, body, step.want)
+		}
 	}
 }
 

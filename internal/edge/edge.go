@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/web"
 )
 
@@ -30,10 +31,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	feeds := &hls{
-		heads: newHeads(n.Ledger, n.Clock.Now),
-		cache: newCache(config.CacheMB<<20, saved.Read),
-	}
+	parts := newCache(config.CacheMB<<20, saved.Read)
+	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts}
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 

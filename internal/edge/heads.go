@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 const (
@@ -61,9 +62,10 @@ func newView(head feed.Head) *view {
 // a feed is regular, so it knows when to look. That keeps no state in etcd, any
 // member can answer, and every answer proves that this edge is current.
 type heads struct {
-	kv   ledger.KV
-	now  func() clock.Time
-	kick chan struct{}
+	kv      ledger.KV
+	catalog *catalog.Catalog
+	now     func() clock.Time
+	kick    chan struct{}
 	// delays is how long after its last frame each part that was waited for came.
 	delays prometheus.Histogram
 
@@ -75,6 +77,7 @@ type heads struct {
 
 type watched struct {
 	view     *view
+	catalog  feed.Ref      // where to look, if the last read found no head
 	changed  chan struct{} // closed, and replaced, when the waiters should look again
 	waiters  int
 	wanted   bool // someone waits for the next read, due or not
@@ -85,12 +88,12 @@ type watched struct {
 	advanced clock.Time
 }
 
-func newHeads(kv ledger.KV, now func() clock.Time) *heads {
+func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 	delays := prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "kiteline_edge_announce_delay_seconds", Help: "How long after its last frame was captured each awaited part was announced.",
 		Buckets: []float64{.5, .6, .7, .8, 1, 1.5, 2, 3, 4}, // past 2 s, players stall
 	})
-	return &heads{delays: delays, kv: kv, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
+	return &heads{delays: delays, kv: kv, catalog: c, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
 }
 
 // known returns the last view of a room, which may be a little old, or nil.
@@ -124,8 +127,24 @@ func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
 	case err != nil:
 		return nil, err
 	case w.view == nil:
+		return h.recall(ctx, id, w.catalog, w.read)
+	}
+	return w.view, nil
+}
+
+// recall returns the view of a room that ended long ago. It lets go of the lock meanwhile.
+func (h *heads) recall(ctx context.Context, id room.ID, root feed.Ref, read clock.Time) (*view, error) {
+	h.mu.Unlock()
+	head, listed, err := h.catalog.Head(ctx, root, id)
+	h.mu.Lock()
+	switch {
+	case err != nil:
+		return nil, err
+	case !listed:
 		return nil, errNoRoom
 	}
+	w := h.watch(id)
+	w.view, w.read = newView(head), read
 	return w.view, nil
 }
 
@@ -202,7 +221,7 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	found, err := ledger.Heads(ctx, h.kv, ids)
+	found, current, err := ledger.FindHeads(ctx, h.kv, ids)
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -219,16 +238,28 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 		return
 	}
 	for i, id := range ids {
-		if w := h.rooms[id]; found[i].Rev != 0 {
-			w.read = h.now()
-			if w.waiters > 0 && w.view != nil && found[i].Next > w.view.Next {
-				h.delays.Observe(w.read.Sub(found[i].CapturedAt(w.view.Next + 1)).Seconds())
-			}
-			w.advance(found[i].Head, w.read)
-		} else if w.view = nil; !w.wanted {
-			delete(h.rooms, id)
-			w.wake()
+		h.take(id, found[i], current.Root)
+	}
+}
+
+// take gives a room what the ledger has just said of it.
+func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
+	w := h.rooms[id]
+	w.read = h.now()
+	switch {
+	case found.Deleted:
+		w.view, w.catalog = nil, feed.Ref{}
+	case found.Rev == 0:
+		w.view, w.catalog = nil, root
+	default:
+		if w.waiters > 0 && w.view != nil && found.Next > w.view.Next {
+			h.delays.Observe(w.read.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
 		}
+		w.advance(found.Head, w.read)
+	}
+	if w.view == nil && !w.wanted {
+		delete(h.rooms, id)
+		w.wake()
 	}
 }
 

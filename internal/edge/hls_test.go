@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,9 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // An origin is the ledger and the stores of one room, "r", in virtual time.
@@ -98,7 +102,8 @@ type reply struct {
 
 // routes starts an edge.
 func (o *origin) routes() http.Handler {
-	s := &hls{heads: newHeads(o, func() clock.Time { return clock.At(time.Now()) }), cache: newCache(1<<20, o.fetch)}
+	parts := newCache(1<<20, o.fetch)
+	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
 	return s.routes(ledger.NewMirror())
@@ -315,5 +320,42 @@ func TestARecordingIsOneFileUntilItIsDeleted(t *testing.T) {
 		for _, file := range []string{"0.m4s", initName, replayName, recordingName} {
 			o.expect(get("r/"+file), http.StatusNotFound, "no such room")
 		}
+	})
+}
+
+// archive moves the room's head to the catalog, as a store does.
+func (o *origin) archive() {
+	ctx, b := o.t.Context(), pack.NewBuilder(feed.PackID{Writer: 2})
+	ended, _ := ledger.EndedFeeds(ctx, o.ledger)
+	root, _ := catalog.New(o.fetch).Amend(ctx, feed.Ref{}, ended, b)
+	p := b.Finish()
+	entries, _ := pack.Contents(p.ID, slices.Concat(p.Chunks...))
+	for i, e := range entries {
+		o.saved.Store(e.Ref, p.Chunks[i])
+	}
+	_ = ledger.MoveToCatalog(ctx, o.ledger, ended, ledger.Catalog{}, root, p.ID)
+	if heads, _ := ledger.Heads(ctx, o.ledger, []room.ID{"r"}); heads[0].Rev != 0 {
+		o.t.Fatal("the head is still in the ledger")
+	}
+}
+
+func TestARecordingIsServedFromTheCatalog(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(4)
+		o.head.Ended = true
+		o.commit()
+		o.archive()
+
+		get := o.edge()
+		o.storesCut.Store(true)
+		o.expect(get("r/"+replayName), http.StatusServiceUnavailable, "stores")
+		o.storesCut.Store(false)
+		o.expect(get("r/"+replayName), http.StatusOK, "#EXT-X-ENDLIST")
+		o.expect(get("r/1.m4s"), http.StatusOK, "<2><3>")
+		o.expect(get("other/"+replayName), http.StatusNotFound, "no such room")
+
+		_ = ledger.DeleteRecording(t.Context(), o.ledger, "r")
+		time.Sleep(trustFor)
+		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such room")
 	})
 }

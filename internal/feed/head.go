@@ -58,6 +58,14 @@ type Head struct {
 	Cursors []byte
 }
 
+// End returns when the saved parts end on the room clock, or 0 if there are none.
+func (h *Head) End() clock.Time {
+	if h.Next == 0 {
+		return 0
+	}
+	return h.CapturedAt(h.Next)
+}
+
 // CapturedAt returns the time on the room clock of a part's first frame. The
 // head must have an anchor.
 func (h *Head) CapturedAt(part Part) clock.Time {

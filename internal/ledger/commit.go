@@ -15,11 +15,13 @@ import (
 // within [MaxOps] for what is nested in each, and for the pack's own keys.
 const HeadsPerTxn = 100
 
-// Head is a feed's head as the ledger holds it. Rev is 0 if there is no such
-// room.
+// Head is a feed's head as the ledger holds it. Rev is 0 if it has none for
+// the room.
 type Head struct {
 	feed.Head
 	Rev int64
+	// Deleted says that the recording has been. The head has ended, and is otherwise empty.
+	Deleted bool
 }
 
 // NewFeed is the step that gives a new room its empty feed.
@@ -31,11 +33,14 @@ func decodeHead(e Entry) (Head, error) {
 	if e.Rev == 0 {
 		return Head{}, nil
 	}
+	if len(e.Value) == 0 {
+		return Head{Head: feed.Head{Ended: true}, Rev: e.Rev, Deleted: true}, nil
+	}
 	h, err := feed.DecodeHead(e.Value)
 	if err != nil {
 		return Head{}, fmt.Errorf("decode ledger key %s: %w", e.Key, err)
 	}
-	return Head{h, e.Rev}, nil
+	return Head{Head: h, Rev: e.Rev}, nil
 }
 
 // Heads returns the heads of any number of rooms, in the order of ids. Each
@@ -176,7 +181,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	verdicts := make([]Verdict, len(advances))
 	for i, a := range advances {
 		if res.Ops[i].OK {
-			verdicts[i] = Verdict{true, Head{a.Head, res.Rev}, a.SeatsRev}
+			verdicts[i] = Verdict{true, Head{Head: a.Head, Rev: res.Rev}, a.SeatsRev}
 			continue
 		}
 		found, seats := res.Ops[i].Ops[0].Entry(), res.Ops[i].Ops[1].Entry()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 
@@ -38,6 +39,14 @@ func HeadKey(id room.ID) string { return HeadsPrefix + string(id) }
 // ExitKey is written by each change that takes someone off the air in a room, or
 // ends it. It has no value: its revision fences the commits of the room's feed.
 func ExitKey(id room.ID) string { return ExitsPrefix + string(id) }
+
+func read(ctx context.Context, kv KV, key string) (Entry, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(key)}})
+	if err != nil {
+		return Entry{}, fmt.Errorf("read ledger key %s: %w", key, err)
+	}
+	return res.Ops[0].Entry(), nil
+}
 
 // PutJSON writes v under key as JSON, the form of all state and of beats, so
 // that an operator can read them with etcd's own tools.

@@ -4,70 +4,120 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A recording is deleted by deleting its head, which leaves no tombstone. A head
-// is made with its room, before any of its parts, so saved bytes whose room has
-// no head are those of a deleted recording. The stores erase them, and learn
-// from the revision of deletionsKey when to look.
-const deletionsKey = "deletions"
-
-// The refusals of DeleteRecording.
-var (
-	ErrNoRecording = errors.New("there is no such recording")
-	ErrRecording   = errors.New("the room is live, or is still saving its last segment")
+// A head is made with its room, before any of its parts. Some time after the room
+// has been retired it moves to the catalog, which is in packs, and whose root is under
+// catalogKey. A recording is deleted by putting an empty head in the ledger, which
+// takes the room out of the catalog when it moves in its turn.
+//
+// So saved bytes whose room has a head in neither place are those of a deleted
+// recording. The stores erase them, and learn from the revision of deletionsKey when
+// to look.
+const (
+	catalogKey   = "catalog"
+	deletionsKey = "deletions"
 )
 
-// DeleteRecording deletes the feed of a room that has been retired.
-func DeleteRecording(ctx context.Context, kv KV, id room.ID) error {
-	res, err := kv.Do(ctx, Txn{
-		If:   []Compare{Present(HeadKey(id)), Absent(SeatsKey(id))},
-		Then: []Op{Delete(HeadKey(id)), Put(deletionsKey, nil)},
-		Else: []Op{Get(SeatsKey(id))},
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("delete the recording of room %s: %w", id, err)
-	case res.OK:
-		return nil
-	case res.Ops[0].Entry().Rev != 0:
-		return ErrRecording
-	}
-	return ErrNoRecording
+// Catalog is one state of the catalog. It is zero until a head has moved there.
+type Catalog struct {
+	Root feed.Ref
+	Rev  int64
 }
 
-// LastDeletion returns the revision at which a recording was last deleted, or 0.
-func LastDeletion(ctx context.Context, kv KV) (int64, error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(deletionsKey)}})
+func decodeCatalog(e Entry) (c Catalog, err error) {
+	c.Root, c.Rev, err = decodeWithRev[feed.Ref](e)
+	return c, err
+}
+
+// ReadCatalog returns the state of the catalog.
+func ReadCatalog(ctx context.Context, kv KV) (Catalog, error) {
+	e, err := read(ctx, kv, catalogKey)
 	if err != nil {
-		return 0, fmt.Errorf("look for deleted recordings: %w", err)
+		return Catalog{}, err
 	}
-	return res.Ops[0].Entry().Rev, nil
+	return decodeCatalog(e)
 }
 
-// EachHead calls visit with every feed, live or ended, until it returns an error.
-func EachHead(ctx context.Context, kv KV, visit func(room.ID, Head) error) error {
+// FindHeads is [Heads] for rooms that may have ended long ago. If any is not in the
+// ledger, it also returns the catalog in which to look for them. That is read second,
+// so a head that moves meanwhile is not missed.
+func FindHeads(ctx context.Context, kv KV, ids []room.ID) (heads []Head, c Catalog, err error) {
+	heads, err = Heads(ctx, kv, ids)
+	if slices.ContainsFunc(heads, func(h Head) bool { return h.Rev == 0 }) {
+		c, err = ReadCatalog(ctx, kv)
+	}
+	return heads, c, err
+}
+
+// A Feed is a room's head, with its name.
+type Feed struct {
+	Room room.ID
+	Head
+}
+
+// EndedFeeds returns the feeds in the ledger that have ended, the deleted ones too.
+func EndedFeeds(ctx context.Context, kv KV) (feeds []Feed, err error) {
 	const page = 1000 // about 400 KB
 	for from := HeadsPrefix; ; {
 		res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(from, PrefixEnd(HeadsPrefix), page)}})
 		if err != nil {
-			return fmt.Errorf("list the feeds: %w", err)
+			return nil, fmt.Errorf("list the feeds: %w", err)
 		}
 		for _, e := range res.Ops[0].Entries {
 			h, err := decodeHead(e)
-			if err == nil {
-				err = visit(room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h)
-			}
 			if err != nil {
-				return err
+				return nil, err
 			}
-			from = e.Key + "\x00"
+			if from = e.Key + "\x00"; h.Ended {
+				feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
+			}
 		}
 		if len(res.Ops[0].Entries) < page {
-			return nil
+			return feeds, nil
 		}
 	}
+}
+
+// MoveToCatalog replaces the heads of up to [HeadsPerTxn] retired rooms by a catalog
+// that has been amended for them, in a pack that must be durable. It does nothing
+// if a head or the catalog is not as it was read, or if the pack is void.
+func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root feed.Ref, pack feed.PackID) error {
+	t := Txn{
+		If:   []Compare{Unchanged(catalogKey, from.Rev), Absent(packKey(voidPrefix, pack))},
+		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil), enrol(pack.Writer)},
+	}
+	for _, f := range feeds {
+		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)))
+	}
+	if _, err := kv.Do(ctx, t); err != nil {
+		return fmt.Errorf("move %d heads to the catalog: %w", len(feeds), err)
+	}
+	return nil
+}
+
+// ErrRecording is the refusal of DeleteRecording.
+var ErrRecording = errors.New("the room is live, or is still saving its last segment")
+
+// DeleteRecording deletes the feed of a room that has been retired, wherever its head is.
+func DeleteRecording(ctx context.Context, kv KV, id room.ID) error {
+	res, err := kv.Do(ctx, Txn{If: []Compare{Absent(SeatsKey(id))}, Then: []Op{Put(HeadKey(id), nil), Put(deletionsKey, nil)}})
+	switch {
+	case err != nil:
+		return fmt.Errorf("delete the recording of room %s: %w", id, err)
+	case !res.OK:
+		return ErrRecording
+	}
+	return nil
+}
+
+// LastDeletion returns the revision at which a recording was last deleted, or 0.
+func LastDeletion(ctx context.Context, kv KV) (int64, error) {
+	e, err := read(ctx, kv, deletionsKey)
+	return e.Rev, err
 }

@@ -62,6 +62,8 @@ type File struct {
 	AnswersRev int64
 	// Retired says that the room has ended and only its feed is left.
 	Retired bool
+	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
+	Catalog Catalog
 }
 
 // ReadFiles returns the files of up to [RoomsPerTxn] rooms, in the order of ids,
@@ -72,7 +74,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 		ops[i] = Nest(Txn{
 			If:   []Compare{Present(SeatsKey(id))},
 			Then: []Op{Get(SeatsKey(id)), Get(PlaceKey(id)), Get(answersKey(id))},
-			Else: []Op{Get(HeadKey(id))},
+			Else: []Op{Get(HeadKey(id)), Get(catalogKey)},
 		})
 	}
 	res, err := kv.Do(ctx, Txn{Then: ops})
@@ -85,6 +87,9 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 		f.ID = ids[i]
 		if !got.OK {
 			f.Retired = got.Ops[0].Entry().Rev != 0
+			if f.Catalog, err = decodeCatalog(got.Ops[1].Entry()); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		var errs [3]error
@@ -99,7 +104,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 }
 
 // An Amendment is a file with new contents, and the revisions at which it was
-// read. If it has no SeatsRev, it opens the room.
+// read. If it has no SeatsRev, it opens the room, which must not be in its Catalog.
 type Amendment struct {
 	File
 	// Reseated says that the seats have changed, and not only the answers.
@@ -139,9 +144,9 @@ func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) 
 
 func (a *Amendment) txn() Txn {
 	if a.SeatsRev == 0 {
-		// The head outlives the state, so an ended room's id is never used again.
+		// The head outlives the state, here or in the catalog, so a recording's id is never used again.
 		return Txn{
-			If:   []Compare{Absent(HeadKey(a.ID))},
+			If:   []Compare{Absent(HeadKey(a.ID)), Unchanged(catalogKey, a.Catalog.Rev)},
 			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
 		}
 	}

@@ -27,7 +27,7 @@ type Flags struct {
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
 
-	S3       string `name:"s3" env:"KITELINE_S3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every mixer, edge and store, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
+	S3       string `name:"s3" env:"KITELINE_S3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every node but the relays, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
 	S3Region string `name:"s3-region" env:"KITELINE_S3_REGION" group:"S3 in place of disks" default:"us-east-1" help:"The bucket's region (${default})."`
 
 	EtcdFlags `group:"An etcd of your own"`

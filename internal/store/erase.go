@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -37,6 +38,7 @@ type shelving interface {
 // refused, and those on a disk that has come back old.
 type eraser struct {
 	kv       ledger.KV
+	catalog  *catalog.Catalog
 	shelving shelving
 	log      *slog.Logger
 	pace     *rate.Limiter
@@ -51,8 +53,8 @@ type digest struct {
 	checked int64 // the last deletion that has been carried out here
 }
 
-func newEraser(kv ledger.KV, s shelving, log *slog.Logger) *eraser {
-	return &eraser{kv: kv, shelving: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
+func newEraser(kv ledger.KV, c *catalog.Catalog, s shelving, log *slog.Logger) *eraser {
+	return &eraser{kv: kv, catalog: c, shelving: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
 }
 
 // lookAgain notes that a shelf has got a pack from elsewhere, which may not be erased yet.
@@ -135,7 +137,7 @@ func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error)
 	entries, err := pack.Table(id, tail)
 	var rooms []room.ID
 	for _, entry := range entries {
-		if entry.Kind != pack.Erased {
+		if entry.Room != "" {
 			rooms = append(rooms, entry.Room)
 		}
 	}
@@ -144,13 +146,13 @@ func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error)
 
 // sift parts the rooms that have no head from those that have.
 func (e *eraser) sift(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
-	heads, err := ledger.Heads(ctx, e.kv, rooms)
+	recorded, err := e.catalog.Recorded(ctx, e.kv, rooms)
 	gone = map[room.ID]bool{}
-	for i, h := range heads {
-		if h.Rev == 0 {
-			gone[rooms[i]] = true
-		} else {
+	for i := range recorded {
+		if recorded[i] {
 			kept = append(kept, rooms[i])
+		} else {
+			gone[rooms[i]] = true
 		}
 	}
 	return gone, kept, err

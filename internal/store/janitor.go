@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -40,12 +41,13 @@ func janitorDuties(n *node.Node) (duties, error) {
 	if err != nil {
 		return duties{}, err
 	}
-	j := &janitor{kv: n.Ledger, s3: s3}
+	j, recordings := &janitor{kv: n.Ledger, s3: s3}, catalog.New(s3.Read)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
 	return duties{
-		chores: []chore{tidy, newEraser(n.Ledger, j, n.Log).erase},
+		chores: []chore{tidy, newEraser(n.Ledger, recordings, j, n.Log).erase},
+		bucket: s3, catalog: recordings,
 		report: func() ledger.Beat { return ledger.Beat{} },
 		drain:  func(context.Context) {},
 	}, nil

@@ -5,35 +5,56 @@ import (
 	"errors"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // retain deletes the recordings that have outlived the retention, until ctx ends.
 // It goes round seldom, and at the same moments on every store, so that the rooms
 // that share a pack mostly go together and it is rewritten once.
-func retain(ctx context.Context, n *node.Node, retention time.Duration) {
+func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, retention time.Duration) {
 	period := min(max(retention/10, time.Second), time.Hour)
 	for {
 		now := n.Clock.Now().UTC()
 		if !sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
 			return
 		}
-		err := ledger.EachHead(ctx, n.Ledger, func(id room.ID, h ledger.Head) error {
-			if !h.Ended || h.Next > 0 && n.Clock.Now().Sub(h.CapturedAt(h.Next)) < retention {
-				return nil
-			}
-			switch err := ledger.DeleteRecording(ctx, n.Ledger, id); {
-			case err == nil:
+		ids, err := endedBefore(ctx, n.Ledger, c, n.Clock.Now().Add(-retention))
+		for _, id := range ids {
+			if failure := ledger.DeleteRecording(ctx, n.Ledger, id); failure == nil {
 				n.Log.Info("deleted a recording that had outlived the retention", "room", id)
-			case !errors.Is(err, ledger.ErrNoRecording) && !errors.Is(err, ledger.ErrRecording):
-				return err
+			} else if !errors.Is(failure, ledger.ErrRecording) {
+				err = failure
+				break
 			}
-			return nil
-		})
+		}
 		if err != nil && ctx.Err() == nil {
 			n.Log.Warn("cannot apply the retention, and will try again", "in", period, "err", err)
 		}
 	}
+}
+
+// endedBefore returns the recordings that ended before t: all, or some and an error.
+func endedBefore(ctx context.Context, kv ledger.KV, c *catalog.Catalog, t clock.Time) ([]room.ID, error) {
+	ended, err := ledger.EndedFeeds(ctx, kv)
+	if err != nil {
+		return nil, err
+	}
+	var recent, deleted []room.ID
+	for _, f := range ended {
+		if f.Deleted {
+			deleted = append(deleted, f.Room)
+		} else if f.End() < t {
+			recent = append(recent, f.Room)
+		}
+	}
+	current, err := ledger.ReadCatalog(ctx, kv)
+	if err != nil {
+		return recent, err
+	}
+	listed, err := c.EndedBefore(ctx, current.Root, t, deleted)
+	return append(recent, listed...), err
 }

@@ -5,7 +5,8 @@
 // ledger has promised, so a disk that comes back old, empty or rotten can delay
 // an answer but not change it. In the background it settles the fate of packs
 // in the ledger, deletes the void, copies from its peers the kept ones that it
-// lacks, reads its disk for rot, and erases deleted recordings.
+// lacks, reads its disk for rot, moves the heads of ended rooms to the catalog, and
+// erases deleted recordings.
 //
 // In a cell on S3 a store has no disk, and does only the chores.
 package store
@@ -22,6 +23,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // Config holds the store's own flags.
@@ -48,9 +51,11 @@ const round = time.Second
 
 // duties are all that differs between a store on a disk and one on S3.
 type duties struct {
-	chores []chore
-	report func() ledger.Beat
-	drain  func(context.Context)
+	chores  []chore
+	bucket  bucket.Bucket
+	catalog *catalog.Catalog
+	report  func() ledger.Beat
+	drain   func(context.Context)
 }
 
 // Run plays the store until ctx ends or it has been drained.
@@ -73,11 +78,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}
-	for _, c := range d.chores {
+	for _, c := range append(d.chores, newArchivist(n.Ledger, d.bucket, d.catalog).onDuty(n.Name, n.Mirror)) {
 		chores.Go(func() { c.repeat(ctx, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(ctx, n, cfg.Retention) })
+		chores.Go(func() { retain(ctx, n, d.catalog, cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():
@@ -96,7 +101,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
 	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase}
-	return duties{chores, s.report, s.drain}, nil
+	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain}, nil
 }
 
 func (c chore) repeat(ctx context.Context, n *node.Node) {

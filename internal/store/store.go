@@ -18,6 +18,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
@@ -59,7 +60,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: warningGap},
 	}
-	s.eraser = newEraser(kv, onDisk{s}, n.Log)
+	s.eraser = newEraser(kv, catalog.New(s.peers.Read), onDisk{s}, n.Log)
 	if err := s.stock.take(d); err != nil {
 		return nil, err
 	}

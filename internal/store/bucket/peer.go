@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -25,6 +27,9 @@ const (
 	// exist. Otherwise the burst that greets a restarted store is spent on
 	// handshakes. dialTimeout keeps a lost packet from holding up that line.
 	dialTimeout = time.Second
+	// Those that a burst has left over, beyond keptStreams, are closed one each trimEvery.
+	keptStreams = 4
+	trimEvery   = time.Second
 	// A store that was late is passed over for doubtFor at least, and pinged meanwhile.
 	doubtFor     = time.Second
 	pingInterval = 250 * time.Millisecond
@@ -41,6 +46,7 @@ type peer struct {
 	places     chan struct{}
 	dialing    chan struct{}
 	idle       chan net.Conn
+	trims      *rate.Limiter
 	// retired ends with the store's run, and every call with it.
 	retired context.Context
 	retire  context.CancelFunc
@@ -53,7 +59,7 @@ type peer struct {
 
 func newPeer(m *mesh.Mesh, store ledger.Node) *peer {
 	p := &peer{
-		name: store.Name, addr: store.Addr, run: store.Run, mesh: m,
+		name: store.Name, addr: store.Addr, run: store.Run, mesh: m, trims: rate.NewLimiter(rate.Every(trimEvery), 1),
 		places: make(chan struct{}, maxCalls), dialing: make(chan struct{}, 1), idle: make(chan net.Conn, maxCalls),
 	}
 	p.retired, p.retire = context.WithCancel(context.Background())
@@ -92,7 +98,7 @@ func (p *peer) exchange(ctx context.Context, exchange func(net.Conn) error) erro
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
 	err = exchange(conn)
-	if !stop() || err != nil && !refused(err) {
+	if !stop() || err != nil && !refused(err) || len(p.idle) >= keptStreams && p.trims.Allow() {
 		go conn.Close() // TLS says goodbye, which a silent peer can hold up
 		return err
 	}

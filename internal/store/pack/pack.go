@@ -37,7 +37,9 @@ const (
 	Part Kind = iota + 1
 	Init
 	IndexPage
-	Erased // zeros, where a deleted recording was
+	Erased      // zeros, where a deleted recording was
+	Head        // of a room in the catalog
+	CatalogPage // which is no room's
 )
 
 // A Label says whose an entry is.

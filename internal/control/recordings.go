@@ -1,0 +1,64 @@
+package control
+
+import (
+	"context"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// The ledger forgets a room soon after its end, and only the catalog knows of it then.
+// That is read from the stores, so it is left to the requests that need it, and the desk
+// never waits for it.
+
+// open has the desk open a room, unless the catalog shows that it was opened long ago.
+func (s *server) open(ctx context.Context, r *Request) *api.Error {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	for r.Catalog = *s.lastCatalog.Load(); ; s.lastCatalog.Store(new(r.Catalog)) {
+		switch listed, err := s.catalog.Lists(ctx, r.Catalog.Root, r.Room); {
+		case err != nil:
+			return refusalOf(r.Room, err)
+		case listed:
+			return usedUp(r.Room)
+		}
+		r.Answered = false
+		if refusal := s.queue.submit(ctx, r); refusal != errNewCatalog {
+			return refusal
+		}
+	}
+}
+
+// recall corrects a refusal that says that there is no such room, if it has only ended.
+func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *api.Error {
+	if refusal.Code != api.NotFound {
+		return refusal
+	}
+	recorded, err := s.recorded(ctx, id)
+	switch {
+	case err != nil:
+		return refusalOf(id, err)
+	case recorded:
+		return refusalOf(id, room.ErrEnded)
+	}
+	return refusal
+}
+
+func (s *server) recorded(ctx context.Context, id room.ID) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	recorded, err := s.catalog.Recorded(ctx, s.ledger, []room.ID{id})
+	return err == nil && recorded[0], err
+}
+
+// deleteRecording succeeds for a recording that is not there, so that it can be asked again.
+func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	recorded, err := s.recorded(ctx, in.Room)
+	if recorded {
+		err = ledger.DeleteRecording(ctx, s.ledger, in.Room)
+	}
+	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// archiveEvery lets a few rooms share the pages that must be written anew, and the
+// reading of every head in the ledger.
+const archiveEvery = 30 * time.Second
+
+// An archivist moves the heads of retired rooms from the ledger to the catalog. It
+// writes packs as a mixer does, and they are settled, copied and repaired as a mixer's are.
+type archivist struct {
+	kv      ledger.KV
+	bucket  bucket.Bucket
+	catalog *catalog.Catalog
+	next    feed.PackID
+}
+
+func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog) *archivist {
+	return &archivist{kv, b, c, feed.PackID{Writer: rand.Uint64()}}
+}
+
+// onDuty returns the chore that archives when it is time, on the first of the stores
+// that are up. Two at once would do no harm, but waste one's pack.
+func (a *archivist) onDuty(name string, cell *ledger.Mirror) chore {
+	last := time.Now()
+	return func(ctx context.Context) error {
+		up := slices.DeleteFunc(cell.Nodes(ledger.Store), func(s ledger.Node) bool { return s.State != ledger.Up })
+		if len(up) == 0 || up[0].Name != name || time.Since(last) < archiveEvery {
+			return nil
+		}
+		last = time.Now()
+		return a.archive(ctx)
+	}
+}
+
+func (a *archivist) archive(ctx context.Context) error {
+	ended, err := ledger.EndedFeeds(ctx, a.kv)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(ended, ledger.HeadsPerTxn) {
+		retired, err := a.retired(ctx, batch)
+		if err == nil && len(retired) > 0 {
+			err = a.move(ctx, retired)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retired leaves out the feeds whose rooms control has yet to retire. It needs their heads for that.
+func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired []ledger.Feed, err error) {
+	ids := make([]room.ID, len(feeds))
+	for i, f := range feeds {
+		ids[i] = f.Room
+	}
+	files, err := ledger.ReadFiles(ctx, a.kv, ids)
+	for i, file := range files {
+		if file.Retired {
+			retired = append(retired, feeds[i])
+		}
+	}
+	return retired, err
+}
+
+func (a *archivist) move(ctx context.Context, feeds []ledger.Feed) error {
+	current, err := ledger.ReadCatalog(ctx, a.kv)
+	if err != nil {
+		return err
+	}
+	b := pack.NewBuilder(a.next)
+	root, err := a.catalog.Amend(ctx, current.Root, feeds, b)
+	if err != nil {
+		return err
+	}
+	p := b.Finish()
+	a.next.Seq++
+	if err := a.bucket.Write(ctx, p); err != nil {
+		return err
+	}
+	return ledger.MoveToCatalog(ctx, a.kv, feeds, current, root, p.ID)
+}

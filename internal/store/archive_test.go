@@ -1,0 +1,133 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+)
+
+// end leaves a room as control does when it has retired it.
+func (c *cell) end(id room.ID, began clock.Time) feed.Head {
+	h := feed.Head{Profile: feed.Standard, Next: 2, Ended: true, Anchors: []feed.Anchor{{At: began}}, Recent: make([]feed.Ref, 2)}
+	_, err := c.kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), h.Encode())}})
+	c.must(err)
+	return h
+}
+
+func (c *cell) archivist(kv ledger.KV) *archivist {
+	return newArchivist(kv, c.client, catalog.New(c.client.Read))
+}
+
+// expectCatalog checks that the catalog holds just these heads, and the ledger none that has ended.
+func (c *cell) expectCatalog(want map[room.ID]feed.Head) {
+	c.t.Helper()
+	ctx, cold := c.t.Context(), catalog.New(c.client.Read)
+	if left, _ := ledger.EndedFeeds(ctx, c.kv); len(left) > 0 {
+		c.t.Fatalf("the ledger still has %d heads that have ended", len(left))
+	}
+	current, _ := ledger.ReadCatalog(ctx, c.kv)
+	ids, err := cold.EndedBefore(ctx, current.Root, 1<<62, nil)
+	c.must(err)
+	got := map[room.ID]feed.Head{}
+	for _, id := range ids {
+		got[id], _, err = cold.Head(ctx, current.Root, id)
+		c.must(err)
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		c.t.Fatal(diff)
+	}
+}
+
+func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
+	c := newCell(t, 3)
+	a, random, kept := c.archivist(c.kv), rand.New(rand.NewPCG(1, 2)), map[room.ID]feed.Head{}
+	const hour = clock.Time(3600e9)
+	for round, rooms := range []int{1, 1, 30, 250, 0, 5} {
+		for _, id := range slices.Sorted(maps.Keys(kept)) {
+			if random.IntN(3) == 0 {
+				c.must(ledger.DeleteRecording(t.Context(), c.kv, id))
+				delete(kept, id)
+			}
+		}
+		for i := range rooms {
+			id := room.ID(fmt.Sprint("room-", round, "-", i))
+			kept[id] = c.end(id, hour*clock.Time(1+round))
+		}
+		c.must(a.archive(t.Context()))
+		c.expectCatalog(kept)
+	}
+
+	old, err := endedBefore(t.Context(), c.kv, a.catalog, 4*hour)
+	c.must(err)
+	for id, h := range kept {
+		if slices.Contains(old, id) != (h.End() < 4*hour) {
+			t.Errorf("the retention is wrong about %s", id)
+		}
+	}
+}
+
+func TestTheCatalogIsRepairedAndItsRecordingsAreNotErased(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	last := c.end("last", 1)
+	a := c.archivist(c.kv)
+	c.must(a.archive(t.Context()))
+	c.must(ledger.DeleteRecording(t.Context(), c.kv, "first"))
+	c.must(a.archive(t.Context()))
+	for i := range c.stores {
+		c.start(i, t.TempDir(), Config{})
+		for c.converge(three); c.holders(feed.PackID{Writer: a.next.Writer}) < 3; {
+			c.converge(three)
+		}
+		c.must(c.stores[i].eraser.erase(t.Context()))
+	}
+	c.readAll()
+	c.expectCatalog(map[room.ID]feed.Head{"last": last})
+}
+
+// meddled is a ledger in which something happens just before the next write.
+type meddled struct {
+	ledger.KV
+	meddle func()
+}
+
+func (m *meddled) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
+	if meddle := m.meddle; t.Writes() && meddle != nil {
+		m.meddle = nil
+		meddle()
+	}
+	return m.KV.Do(ctx, t)
+}
+
+func TestAnArchivistThatIsOvertakenLosesNothing(t *testing.T) {
+	c := newCell(t, 3)
+	kv, kept := &meddled{KV: c.kv}, map[room.ID]feed.Head{}
+	slow, other := c.archivist(kv), c.archivist(c.kv)
+	for name, meddle := range map[room.ID]func(room.ID){
+		"deleted": func(id room.ID) {
+			c.must(ledger.DeleteRecording(t.Context(), c.kv, id))
+			delete(kept, id)
+		},
+		"joined": func(room.ID) {
+			kept["another"] = c.end("another", 1)
+			ended, _ := ledger.EndedFeeds(t.Context(), c.kv)
+			c.must(other.move(t.Context(), ended[:1]))
+		},
+	} {
+		kept[name], kv.meddle = c.end(name, 1), func() { meddle(name) }
+		c.must(slow.archive(t.Context()))
+		c.must(slow.archive(t.Context()))
+		c.expectCatalog(kept)
+	}
+}

@@ -1,0 +1,159 @@
+// Package catalog holds the heads of rooms that have ended, so that the ledger's
+// size follows the number of live rooms.
+//
+// The catalog is a tree of pages, saved in packs like the parts themselves, and the
+// ledger holds only its root. Pages never change: an amendment writes new ones, from
+// the changed heads up to a new root, and takes effect in the transaction that takes
+// those heads out of the ledger. So a head is always in one place or the other.
+//
+// What the ledger says of a room overrules the catalog, and must be read first.
+package catalog
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/maypok86/otter/v2"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// With sixteen slots a page is under a kilobyte, and a million rooms are five pages deep.
+	pageSlots = 16
+	// The pages near the root are on the way to every room, and worth keeping.
+	cachedPages = 1024
+)
+
+// A key leads to a room, by one hex digit for each page on the way. It is a hash,
+// so that pages that have been replaced do not name a recording that was deleted.
+type key [16]byte
+
+func keyOf(id room.ID) key {
+	sum := sha256.Sum256([]byte(id))
+	return key(sum[:len(key{})])
+}
+
+func (k key) digit(depth int) int { return int(k[depth/2]>>(4*(depth%2))) % pageSlots }
+
+// A slot is empty, or leads to a room's entry, or to a page. It is saved as it is laid out here.
+type slot struct {
+	Key key // of the room; zero for a page
+	Ref feed.Ref
+	// Ended is when the room ended, or the earliest of those behind the page.
+	Ended clock.Time
+}
+
+func (s slot) empty() bool { return s.Ref == feed.Ref{} }
+
+func (s slot) isPage() bool { return !s.empty() && s.Key == key{} }
+
+type page [pageSlots]slot
+
+var order = binary.BigEndian
+
+// A Catalog reads and amends the tree under any root. It is safe for concurrent use.
+// As with a bucket, an error means "not now", never "no such room".
+type Catalog struct {
+	read  func(context.Context, feed.Ref) ([]byte, error)
+	pages *otter.Cache[feed.Ref, *page]
+}
+
+// New returns a catalog that gets saved bytes from read.
+func New(read func(context.Context, feed.Ref) ([]byte, error)) *Catalog {
+	return &Catalog{read, otter.Must(&otter.Options[feed.Ref, *page]{MaximumSize: cachedPages})}
+}
+
+func (c *Catalog) page(ctx context.Context, ref feed.Ref) (*page, error) {
+	if p, ok := c.pages.GetIfPresent(ref); ok {
+		return p, nil
+	}
+	p := new(page)
+	data, err := c.read(ctx, ref)
+	if err == nil {
+		_, err = binary.Decode(data, order, p)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read a page of the catalog of recordings: %w", err)
+	}
+	c.pages.Set(ref, p)
+	return p, nil
+}
+
+// An entry is a room's id, after its length, and then its head.
+func encodeEntry(id room.ID, h *feed.Head) []byte {
+	return append(append([]byte{byte(len(id))}, id...), h.Encode()...)
+}
+
+func (c *Catalog) entry(ctx context.Context, ref feed.Ref) (room.ID, feed.Head, error) {
+	data, err := c.read(ctx, ref)
+	if err != nil {
+		return "", feed.Head{}, fmt.Errorf("read an entry of the catalog of recordings: %w", err)
+	}
+	end := min(1+int(data[0]), len(data))
+	h, err := feed.DecodeHead(data[end:])
+	return room.ID(data[1:end]), h, err
+}
+
+// find returns a room's slot, which is empty if the room is not listed.
+func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, error) {
+	s, k := slot{Ref: root}, keyOf(id)
+	for depth := 0; s.isPage(); depth++ {
+		p, err := c.page(ctx, s.Ref)
+		if err != nil {
+			return slot{}, err
+		}
+		s = p[k.digit(depth)]
+	}
+	if s.Key != k {
+		return slot{}, nil
+	}
+	return s, nil
+}
+
+// Lists reports whether a room is in the catalog.
+func (c *Catalog) Lists(ctx context.Context, root feed.Ref, id room.ID) (bool, error) {
+	s, err := c.find(ctx, root, id)
+	return !s.empty(), err
+}
+
+// Head returns a room's head, and whether the room is in the catalog.
+func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Head, bool, error) {
+	s, err := c.find(ctx, root, id)
+	if s.empty() {
+		return feed.Head{}, false, err
+	}
+	_, h, err := c.entry(ctx, s.Ref)
+	return h, true, err
+}
+
+// EndedBefore returns the rooms that ended before t, but for some whose entries may
+// have been erased. It reads no page that leads to none of them.
+func (c *Catalog) EndedBefore(ctx context.Context, root feed.Ref, t clock.Time, except []room.ID) (ids []room.ID, err error) {
+	passed := map[key]bool{}
+	for _, id := range except {
+		passed[keyOf(id)] = true
+	}
+	for todo := []slot{{Ref: root}}; len(todo) > 0; todo = todo[1:] {
+		switch s := todo[0]; {
+		case s.empty() || s.Ended >= t || passed[s.Key]:
+		case s.isPage():
+			p, err := c.page(ctx, s.Ref)
+			if err != nil {
+				return ids, err
+			}
+			todo = append(todo, p[:]...)
+		default:
+			id, _, err := c.entry(ctx, s.Ref)
+			if err != nil {
+				return ids, err
+			}
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
+}
