@@ -39,13 +39,10 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	return play(ctx, ledger.Relay, c.Flags, c.Config, relay.Run)
 }
 
-type mixerCmd struct {
-	node.Flags
-	mixer.Config
-}
+type mixerCmd struct{ node.Flags }
 
 func (c *mixerCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Mixer, c.Flags, c.Config, mixer.Run)
+	return node.Run(ctx, ledger.Mixer, c.Flags, mixer.Run)
 }
 
 type storeCmd struct {

@@ -46,10 +46,7 @@ func printSeats(w io.Writer, seats room.Seats) {
 	}
 }
 
-type seatListCmd struct {
-	operator
-	Room room.ID `arg:""`
-}
+type seatListCmd struct{ inRoom }
 
 func (c *seatListCmd) Run(ctx context.Context) error {
 	return operateAcross(&c.operator, func(cell *api.Client) (room.Seats, error) {
@@ -58,10 +55,7 @@ func (c *seatListCmd) Run(ctx context.Context) error {
 	}, printSeats)
 }
 
-type seatInviteCmd struct {
-	operator
-	Room room.ID `arg:""`
-}
+type seatInviteCmd struct{ inRoom }
 
 func (c *seatInviteCmd) Run(ctx context.Context) error {
 	return operateAcross(&c.operator,
@@ -70,8 +64,7 @@ func (c *seatInviteCmd) Run(ctx context.Context) error {
 }
 
 type seatChangeCmd struct {
-	operator
-	Room    room.ID      `arg:""`
+	inRoom
 	Speaker room.Speaker `arg:"" help:"The speaker's number, from 'kiteline seat list'."`
 }
 
@@ -118,8 +111,7 @@ type webhookSecretCmd struct{ secretFlag }
 func (c *webhookSecretCmd) Run() error { return c.derive(control.WebhookSecret) }
 
 type roomTokenCmd struct {
-	operator
-	Room    room.ID      `arg:""`
+	inRoom
 	Speaker room.Speaker `arg:"" help:"1 for the host, a guest's number, or 0 for the audience."`
 }
 

@@ -24,6 +24,12 @@ type operator struct {
 	JSON    bool     `help:"Print JSON, not a table."`
 }
 
+// inRoom begins the verbs that are about one room.
+type inRoom struct {
+	operator
+	Room room.ID `arg:""`
+}
+
 // connect returns a client of each cell.
 func (o *operator) connect() (cells []*api.Client, _ error) {
 	for _, file := range o.Cluster {
@@ -123,10 +129,7 @@ func (c *roomListCmd) Run(ctx context.Context) error {
 	return operate(&c.operator, func(cell *api.Client) ([]api.Room, error) { return cell.Rooms(ctx) }, printRooms)
 }
 
-type roomShowCmd struct {
-	operator
-	Room room.ID `arg:""`
-}
+type roomShowCmd struct{ inRoom }
 
 func (c *roomShowCmd) Run(ctx context.Context) error {
 	return operateAcross(&c.operator,
@@ -142,10 +145,7 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 		})
 }
 
-type roomDeleteCmd struct {
-	operator
-	Room room.ID `arg:""`
-}
+type roomDeleteCmd struct{ inRoom }
 
 func (c *roomDeleteCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
@@ -178,10 +178,7 @@ func (c *roomCreateCmd) Run(ctx context.Context) error {
 		})
 }
 
-type roomEndCmd struct {
-	operator
-	Room room.ID `arg:""`
-}
+type roomEndCmd struct{ inRoom }
 
 func (c *roomEndCmd) Run(ctx context.Context) error {
 	return operateAcross(&c.operator,

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -81,9 +82,7 @@ func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) erro
 			backoff = minBackoff
 		}
 		c.node.CompareAndSwap(node, c.after(node))
-		select {
-		case <-time.After(rand.N(backoff)):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, rand.N(backoff)) {
 			return ctx.Err()
 		}
 	}

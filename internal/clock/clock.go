@@ -9,6 +9,7 @@
 package clock
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
@@ -66,4 +67,13 @@ func (c *Clock) Now() Time { return c.course.Load().at(time.Since(c.born)) }
 func (c *Clock) steer(step, slew time.Duration) {
 	age := time.Since(c.born)
 	c.course.Store(&course{age: age, time: c.course.Load().at(age).Add(step), correct: slew})
+}
+
+// Sleep waits for d, and reports false if ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kiteline.dev/kiteline/internal/fetch"
 )
 
 // Route is where a Keeper tells the time to its peers.
@@ -80,10 +82,8 @@ func (k *Keeper) Set(ctx context.Context, rest []string) error {
 			k.set.Store(true)
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !Sleep(ctx, period/10) {
 			return ctx.Err()
-		case <-time.After(period / 10):
 		}
 	}
 }
@@ -147,16 +147,11 @@ func (k *Keeper) ask(ctx context.Context, peers []string) []offset {
 }
 
 func (k *Keeper) read(ctx context.Context, peer string) (r reading, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+peer+Route, nil)
-	if err != nil {
-		return r, err
+	body, err := fetch.Get(ctx, k.HTTP, "https://"+peer+Route)
+	if err == nil {
+		err = json.Unmarshal(body, &r)
 	}
-	response, err := k.HTTP.Do(request)
-	if err != nil {
-		return r, err
-	}
-	defer response.Body.Close()
-	return r, json.NewDecoder(response.Body).Decode(&r)
+	return r, err
 }
 
 func medianOfSet(offsets []offset) (by time.Duration, ok bool) {

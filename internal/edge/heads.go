@@ -65,7 +65,7 @@ type heads struct {
 	kv      ledger.KV
 	catalog *catalog.Catalog
 	now     func() clock.Time
-	kick    chan struct{}
+	hurry   chan struct{}
 	// delays is how long after its last frame each part that was waited for came.
 	delays prometheus.Histogram
 
@@ -93,7 +93,7 @@ func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 		Name: "kiteline_edge_announce_delay_seconds", Help: "How long after its last frame was captured each awaited part was announced.",
 		Buckets: []float64{.5, .6, .7, .8, 1, 1.5, 2, 3, 4}, // past 2 s, players stall
 	})
-	return &heads{delays: delays, kv: kv, catalog: c, now: now, kick: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
+	return &heads{delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
 }
 
 // known returns the last view of a room, which may be a little old, or nil.
@@ -120,7 +120,7 @@ func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
 	}
 	w.wanted = true
 	select {
-	case h.kick <- struct{}{}:
+	case h.hurry <- struct{}{}:
 	default:
 	}
 	switch err := h.wait(ctx, h.next); {
@@ -206,7 +206,7 @@ func (h *heads) follow(ctx context.Context) {
 			return
 		case <-ticker.C:
 			h.poll(ctx, true)
-		case <-h.kick:
+		case <-h.hurry:
 			h.poll(ctx, false)
 			time.Sleep(pollGap)
 		}

@@ -83,7 +83,7 @@ func KeepBeating(ctx context.Context, kv KV, n Node, report func() Beat) {
 		} else {
 			trips[i%len(trips)] = time.Since(start)
 		}
-		sleep(ctx, time.Until(next))
+		clock.Sleep(ctx, time.Until(next))
 	}
 }
 
@@ -104,12 +104,4 @@ func WatchBeats(ctx context.Context, w Watcher, hear func(name string, beat Beat
 			hear(strings.TrimPrefix(e.Key, BeatsPrefix), beat, e.Rev)
 		}
 	})
-}
-
-// sleep waits for d, or until ctx is done.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 const (
@@ -83,7 +85,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 			return c.keys.decodeTxn(resp, resp.GetHeader().GetRevision()), nil
 		}
 		c.router.probeAll()
-		sleep(ctx, breather)
+		clock.Sleep(ctx, breather)
 		if t.Writes() || ctx.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
 		}

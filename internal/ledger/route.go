@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 const (
@@ -113,7 +115,7 @@ func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
 			conn.Close()
 			break
 		}
-		sleep(ctx, probeInUse-time.Since(began))
+		clock.Sleep(ctx, probeInUse-time.Since(began))
 	}
 	return wasAway
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 // errHistoryLost says that a member can no longer tell what a watch has missed.
@@ -20,7 +22,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, apply func(Update)) {
 			if errors.Is(w.follow(ctx, via), errHistoryLost) {
 				w.rev = 0
 			}
-			sleep(ctx, breather)
+			clock.Sleep(ctx, breather)
 		}
 	}
 }

@@ -27,9 +27,6 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// Config holds a mixer's own settings. It needs none.
-type Config struct{}
-
 const (
 	// round is how often the mixer looks for rooms that are due.
 	round = 25 * time.Millisecond
@@ -80,7 +77,7 @@ type post struct {
 }
 
 // Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
-func Run(ctx context.Context, n *node.Node, _ Config) error {
+func Run(ctx context.Context, n *node.Node) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	saved, err := bucket.Open(n)
@@ -123,9 +120,7 @@ func Run(ctx context.Context, n *node.Node, _ Config) error {
 
 // drained reports whether we were asked to stop, and have no feed left to mix.
 func (m *mixer) drained() bool {
-	select {
-	case <-m.node.Draining():
-	default:
+	if !m.node.IsDraining() {
 		return false
 	}
 	for _, p := range m.posts {

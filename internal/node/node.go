@@ -193,16 +193,24 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return ctx.Err()
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }
 
 // Draining is closed when the operator asks this node to hand over and stop.
 func (n *Node) Draining() <-chan struct{} { return n.draining }
+
+// IsDraining reports whether Draining is closed.
+func (n *Node) IsDraining() bool {
+	select {
+	case <-n.draining:
+		return true
+	default:
+		return false
+	}
+}
 
 func (n *Node) watchForDrain(ctx context.Context) {
 	changes := n.Mirror.Subscribe()

@@ -225,19 +225,10 @@ func (r *relay) followLedger() error {
 				r.updatePeers()
 			}
 		case <-sweep.C:
-			if r.sweep() == 0 && r.draining() {
+			if r.sweep() == 0 && r.node.IsDraining() {
 				return nil
 			}
 		}
-	}
-}
-
-func (r *relay) draining() bool {
-	select {
-	case <-r.node.Draining():
-		return true
-	default:
-		return false
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -14,7 +15,7 @@ import (
 // nothing, so an upgrade is quick. If the store stays away, the others make
 // their third copies.
 func (s *store) drain(ctx context.Context) {
-	for sleep(ctx, round) { // the first is ample for every mixer to hear of the drain
+	for clock.Sleep(ctx, round) { // the first is ample for every mixer to hear of the drain
 		err := s.dispensable(ctx)
 		if err == nil {
 			return

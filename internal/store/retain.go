@@ -19,7 +19,7 @@ func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, retention tim
 	period := min(max(retention/10, time.Second), time.Hour)
 	for {
 		now := n.Clock.Now().UTC()
-		if !sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
+		if !clock.Sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
 			return
 		}
 		ids, err := endedBefore(ctx, n.Ledger, c, n.Clock.Now().Add(-retention))

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -106,7 +107,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 
 func (c chore) repeat(ctx context.Context, n *node.Node) {
 	warnings := rate.Sometimes{Interval: warningGap}
-	for again := true; again; again = sleep(ctx, round) {
+	for again := true; again; again = clock.Sleep(ctx, round) {
 		if err := c(ctx); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { n.Log.Warn("a chore failed, and will be tried again", "err", err) })
 		}
@@ -129,13 +130,3 @@ func sideBySide(n int, do func(i int) error) error {
 
 // warningGap keeps a fault that lasts from filling the log.
 const warningGap = 5 * time.Second
-
-// sleep waits for d, and reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"syscall"
 	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
 )
 
 const (
@@ -35,12 +37,10 @@ func (p *process) supervise(ctx context.Context, started func(pid int), exited f
 			return
 		}
 		exited(fmt.Errorf("%s stopped (%w): %s", p.name, err, p.lastWords()))
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, restartAfter) {
 			return
-		case <-time.After(restartAfter):
-			fmt.Fprintf(os.Stderr, "%s had stopped (%v), and starts again\n", p.name, err)
 		}
+		fmt.Fprintf(os.Stderr, "%s had stopped (%v), and starts again\n", p.name, err)
 	}
 }
 
@@ -85,15 +85,6 @@ func (p *process) lastWords() []byte {
 func get(ctx context.Context, url string) (body []byte, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, false
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, false
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return body, err == nil && response.StatusCode == http.StatusOK
+	body, err := fetch.Get(ctx, http.DefaultClient, url)
+	return body, err == nil
 }

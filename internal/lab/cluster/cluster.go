@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -151,10 +152,8 @@ func (c *Cluster) boot(ctx context.Context) error {
 		if missing == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("the cluster did not come up: %w", missing)
-		case <-time.After(100 * time.Millisecond):
 		}
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -17,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 )
@@ -39,19 +38,7 @@ func (n *node) latest() *proc.Process { return (*n.lives.Load())[0] }
 
 // debug reads a page of the node's debugging port.
 func (n *node) debug(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.host.At(debugPort)+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := n.inside.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answers %s", path, response.Status)
-	}
-	return body, errors.Join(err, response.Body.Close())
+	return fetch.Get(ctx, n.inside, "http://"+n.host.At(debugPort)+path)
 }
 
 // metrics returns the node's metrics, by name and labels.
@@ -91,19 +78,19 @@ func (c *Cluster) Gauges(ctx context.Context) map[string]float64 {
 // Profile writes a CPU profile of every running node over the time to come, and then its heap and its goroutines,
 // as NAME.cpu, NAME.heap and NAME.goroutines in dir.
 func (c *Cluster) Profile(ctx context.Context, dir string, over time.Duration) {
-	c.fetch(ctx, dir, ".cpu", fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, over/time.Second)))
-	c.fetch(ctx, dir, ".heap", "/debug/pprof/heap")
-	c.fetch(ctx, dir, ".goroutines", "/debug/pprof/goroutine?debug=1")
+	c.save(ctx, dir, ".cpu", fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, over/time.Second)))
+	c.save(ctx, dir, ".heap", "/debug/pprof/heap")
+	c.save(ctx, dir, ".goroutines", "/debug/pprof/goroutine?debug=1")
 }
 
 // SaveMetrics writes the metrics of every running node, as NAME.metrics beside its log.
 func (c *Cluster) SaveMetrics(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	c.fetch(ctx, c.cfg.LogDir, ".metrics", "/metrics")
+	c.save(ctx, c.cfg.LogDir, ".metrics", "/metrics")
 }
 
-func (c *Cluster) fetch(ctx context.Context, dir, suffix, path string) {
+func (c *Cluster) save(ctx context.Context, dir, suffix, path string) {
 	var fetching sync.WaitGroup
 	for _, n := range c.running(c.nodes) {
 		fetching.Go(func() {

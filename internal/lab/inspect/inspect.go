@@ -17,15 +17,12 @@ import (
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-const (
-	patience = 10 * time.Second
-	// maxSize is ten minutes of a standard feed.
-	maxSize = 64 << 20
-)
+const patience = 10 * time.Second
 
 // ErrWrong says that a part does not hold what it names.
 var ErrWrong = errors.New("the feed is not what it says it is")
@@ -66,7 +63,7 @@ func load(ctx context.Context, source string) ([]byte, error) {
 	if err != nil || !strings.HasPrefix(base.Scheme, "http") {
 		return os.ReadFile(source)
 	}
-	data, err := fetch(ctx, base)
+	data, err := download(ctx, base)
 	if err != nil || !bytes.HasPrefix(data, []byte("#EXTM3U")) {
 		return data, err
 	}
@@ -78,26 +75,13 @@ func load(ctx context.Context, source string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the playlist at %s: %w", source, err)
 	}
-	return fetch(ctx, last)
+	return download(ctx, last)
 }
 
-func fetch(ctx context.Context, u *url.URL) ([]byte, error) {
+func download(ctx context.Context, u *url.URL) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
-	if err != nil {
-		return nil, err
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(resp.Body, maxSize))
-	if err == nil && resp.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answers %s: %.200s", u, resp.Status, bytes.TrimSpace(data))
-	}
-	return data, err
+	return fetch.Get(ctx, http.DefaultClient, u.String())
 }
 
 func describe(w io.Writer, p *synthetic.Part, size int) {

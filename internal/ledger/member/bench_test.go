@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -32,7 +33,7 @@ func (c *cell) carry(rooms int) *atomic.Int64 {
 			}))
 		}
 		mixers.Go(func() {
-			sleep(c.Context(), 500*time.Millisecond*time.Duration(first)/time.Duration(rooms))
+			clock.Sleep(c.Context(), 500*time.Millisecond*time.Duration(first)/time.Duration(rooms))
 			for tick := time.Tick(500 * time.Millisecond); c.Context().Err() == nil; <-tick {
 				if _, err := c.client.Do(c.Context(), txn); err == nil {
 					committed.Add(batch)

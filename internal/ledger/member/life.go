@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 const (
@@ -53,7 +55,7 @@ func (m *Member) live(ctx context.Context) {
 	}
 	if ctx.Err() == nil {
 		m.cfg.Log.Warn("the ledger's member starts over", "why", err)
-		sleep(ctx, surveyInterval)
+		clock.Sleep(ctx, surveyInterval)
 	}
 }
 
@@ -62,7 +64,7 @@ func (m *Member) live(ctx context.Context) {
 func (m *Member) wait(ctx context.Context, l life) (*etcd, error) {
 	var before survey
 	var obstacle error
-	for complained := time.Now(); ctx.Err() == nil; sleep(ctx, surveyInterval) {
+	for complained := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, surveyInterval) {
 		s := m.survey(ctx)
 		if r := s.invitation(m.cfg.Self); r != nil {
 			// Joining fails, with nothing started, if the roster has just changed.
@@ -103,7 +105,7 @@ func (m *Member) run(ctx context.Context, id uint64, e *etcd) error {
 	}
 	e.ResumeSending()
 	led, committed := time.Now(), e.CommittedIndex()
-	for ; ctx.Err() == nil; sleep(ctx, surveyInterval) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, surveyInterval) {
 		// A learner never forgets its leader, so the proof that there is one is a
 		// commit or, when all is idle, the leader's own word.
 		switch {
@@ -166,13 +168,5 @@ func (m *Member) handOver(e *etcd) {
 			time.Sleep(clientsTurn)
 			return
 		}
-	}
-}
-
-// sleep waits for d, or until ctx is done.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

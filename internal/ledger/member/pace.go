@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 const (
@@ -56,7 +58,7 @@ func (m *Member) keepPace(ctx context.Context) {
 			took[i%paceSamples] = syncsPerCommit*synced + m.timeMajority(ctx)
 			m.pace.Store(&pace{slices.Min(took[:]), slices.Max(took[:])})
 		}
-		sleep(ctx, paceInterval-time.Since(start))
+		clock.Sleep(ctx, paceInterval-time.Since(start))
 	}
 }
 

@@ -1,0 +1,31 @@
+// Package fetch reads one small document over HTTP.
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// maxSize is ten minutes of a standard feed. What is beyond it is not read.
+const maxSize = 64 << 20
+
+// Get returns the body at url. Any status but 200 is an error.
+func Get(ctx context.Context, client *http.Client, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxSize))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers %s: %.200s", url, response.Status, bytes.TrimSpace(body))
+	}
+	return body, err
+}
