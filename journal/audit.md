@@ -20,7 +20,7 @@ able to reach the node, since that is when a node could answer from the past.
 | 1 | A guest cannot undo the host's mute. | A muted guest left, joined again, and was on the air. Found by hand, while learning the API. | The mute outlasts leaving. |
 | 2 | A refusal has a code, and only `unavailable` leaves the outcome open. | A control node that was starting answered 503 in plain text. A client that follows the documents takes that for a refusal, though an earlier try may have made the change. | It answers `unavailable` (08f7b02). |
 | 3 | A recording can be deleted from half a minute after its end. | It refused at 31 s. A restart of control begins the half minute again. | The document says so. |
-| 4 | A relay's or a mixer's fault excuses frames from 500 ms before it. | A relay and a mixer were paused, and the leader killed, at one instant. One room's feed lacks 1.2 s of everyone's sound, from 950 ms before. One guest fell to 120 of 127 frames, under the floor of 95%. We think that only those two nodes held what was not yet committed. | Open. The check is unchanged. |
+| 4 | A relay's or a mixer's fault excuses frames from 500 ms before it. | A relay and a mixer were paused, and the leader killed, at one instant. One room's feed lacks 1.2 s of everyone's sound, from 950 ms before. One guest fell to 120 of 127 frames, under the floor of 95%. We think that only those two nodes held what was not yet committed. | [The standby keeps the sound](relay-and-mixer-together.md). The check is unchanged. |
 
 No run lost or changed a part, broke the numbers, let a silenced guest into the feed, or stalled a viewer outside an outage.
 
@@ -54,4 +54,4 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | 1ee515c | 13 | 6 + 24 | 3 | passed | 3.61 s | 2.7 ms |
 
 Finding 5: one idempotency key got two answers, since [a room forgot answers too soon](one-answer.md). It is fixed in 2d5cced.
-bbbbd61 is the system as it is now; 1ee515c differs by an admission limit, since undone. Finding 4 is still true of it: whether a seed shows it depends on where its rooms happen to be.
+1ee515c differs from bbbbd61 by an admission limit, since undone. Finding 4 was still true of it: whether a seed shows it depends on where its rooms happen to be.

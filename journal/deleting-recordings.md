@@ -14,7 +14,7 @@ rooms whose Refs must go on working. The options were weighed on paper.
 
 ## What we do
 
-Deleting is deleting the head. A head is made with its room, so bytes whose room has no head are garbage. A store reads
+Deleting is deleting the head, which may be [in the catalog](catalog.md) by then. A head is made with its room, so bytes whose room has no head are garbage. A store reads
 its packs' own tables, asks the ledger about the rooms in them, in that order, and rewrites each pack with zeros and a blank
 label in place of what is gone. Offsets hold, the pack still verifies, and the rename is atomic. On a disk the zeros become
 holes. The same code runs on S3.

@@ -34,7 +34,7 @@ test milder, and was undone.
 ## What still fails
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
-stops instead. Run three.
+stops instead, and [has to](two-stores.md). Run three.
 
 ## A control node with a very bad network
 

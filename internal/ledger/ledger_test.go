@@ -116,9 +116,9 @@ func TestMalformedTransactionsAreRejected(t *testing.T) {
 			{"full with nesting", append(gets(99), ledger.Nest(ledger.Txn{Else: gets(28)})), true},
 			{"longer with nesting", append(gets(99), ledger.Nest(ledger.Txn{Else: gets(29)})), false},
 			{"put twice", []ledger.Op{put, ledger.Nest(ledger.Txn{Else: []ledger.Op{put}})}, false},
-			{"put and deleted", []ledger.Op{put, ledger.DeletePrefix("k/")}, false},
+			{"put and deleted", []ledger.Op{put, ledger.DeleteRange("k/", "k0")}, false},
 			{"put in both branches", []ledger.Op{ledger.Nest(ledger.Txn{Then: []ledger.Op{put}, Else: []ledger.Op{put}})}, true},
-			{"deleted twice", []ledger.Op{ledger.Delete("k/a"), ledger.DeletePrefix("k/")}, true},
+			{"deleted twice", []ledger.Op{ledger.Delete("k/a"), ledger.DeleteRange("k/", "k0")}, true},
 		} {
 			if _, err := l.Do(t.Context(), ledger.Txn{Then: tc.ops}); (err == nil) != tc.valid {
 				t.Errorf("%s: got error %v", tc.name, err)

@@ -124,9 +124,6 @@ func Delete(key string) Op { return Op{Kind: OpDelete, Key: key} }
 // DeleteRange removes the keys in [from, to).
 func DeleteRange(from, to string) Op { return Op{Kind: OpDelete, Key: from, End: to} }
 
-// DeletePrefix removes every key that starts with prefix.
-func DeletePrefix(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }
-
 // Nest makes t a step of another transaction, in which it succeeds or fails alone.
 func Nest(t Txn) Op { return Op{Kind: OpTxn, Txn: &t} }
 

@@ -44,16 +44,8 @@ const (
 	Slots = MaxSeats - 1
 )
 
-// Slot returns the receive slot in which the speaker at seat listener gets the
-// one at seat source. It never changes, so a seat change needs no new SDP.
-func Slot(listener, source int) int {
-	if source > listener {
-		return source - 1
-	}
-	return source
-}
-
-// SeatInSlot is the inverse of Slot.
+// SeatInSlot returns the seat that the speaker at seat listener gets in one of their
+// receive slots. It never changes, so a seat change needs no new SDP.
 func SeatInSlot(listener, slot int) int {
 	if slot >= listener {
 		return slot + 1

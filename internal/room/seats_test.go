@@ -109,10 +109,13 @@ func TestEventsReplayAndOldStatesStayValid(t *testing.T) {
 
 func TestEveryOtherSeatHasASlotOfItsOwn(t *testing.T) {
 	for listener := range MaxSeats {
+		taken := [MaxSeats]bool{}
 		for slot := range Slots {
-			if source := SeatInSlot(listener, slot); source == listener || Slot(listener, source) != slot {
+			source := SeatInSlot(listener, slot)
+			if source == listener || taken[source] {
 				t.Errorf("seat %d gets seat %d in slot %d", listener, source, slot)
 			}
+			taken[source] = true
 		}
 	}
 }

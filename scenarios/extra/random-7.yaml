@@ -1,5 +1,5 @@
 # Drawn by `kitelab random --seed 7`.
-# It fails, because a cell of two stores stops while either is down: see journal/odd-scenarios.md.
+# It fails, because a cell of two stores stops while either is down: see journal/two-stores.md.
 name: random-7
 seed: 7
 profile: thin
