@@ -41,22 +41,28 @@ const (
 	headStart = 500 * time.Millisecond
 )
 
+// crewSize returns how many workers a job needs.
+func crewSize(job load.Job) int {
+	files := syscall.Rlimit{Cur: maxFiles}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // which Go has raised as far as it may
+	return job.Workers(int(min(files.Cur, maxFiles)))
+}
+
+// favoured reports whether a crew of this size goes first on a shared core. A large load stands for clients on machines
+// of their own, which no burst of the servers would delay.
+func favoured(size int) bool { return size > 1 }
+
 // hire starts as many workers as a job needs. If the assignment has no Zero, the ramp begins at once.
 func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
-	var files syscall.Rlimit // which Go has raised as far as it may
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return nil, err
-	}
-	count := a.Workers(int(min(files.Cur, maxFiles)))
+	count := crewSize(a.Job)
 	c := &crew{shards: shards, tallies: check.NewTallies(a.Scenario, len(a.Cells))}
 	c.ctx, c.fail = context.WithCancelCause(ctx)
 
 	// Each worker may use twice its share of the cores. With all of them, idle threads would mostly look for work.
 	threads := fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/count)))
 	prepare := func() error {
-		// A load of this size stands for clients on machines of their own, which no burst of the servers would delay.
-		if count > 1 {
-			proc.FavourThread()
+		if favoured(count) {
+			return proc.FavourThread()
 		}
 		return nil
 	}

@@ -102,6 +102,9 @@ func (c *Cluster) start(n *node) (err error) {
 	if c.mayMeet(n, scenario.SlowDisk) || n.role == scenario.Store && c.mayMeet(n, scenario.PowerLoss) {
 		prepare = append(prepare, n.disk.Watch)
 	}
+	if c.cfg.Favoured && n.role == scenario.Relay {
+		prepare = append(prepare, proc.FavourThread)
+	}
 	process, err := proc.Start(cmd, prepare...)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.name, err)

@@ -60,8 +60,9 @@ func PinThread(cores []int) error {
 }
 
 // FavourThread lets the calling thread, and so the children that it starts, go before others on a busy core. That
-// takes a privilege; without it nothing changes.
-func FavourThread() {
+// takes a privilege; without it nothing changes, which is no error.
+func FavourThread() error {
 	const nice = -10 // nine times the weight of an ordinary thread
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nice)
+	return nil
 }
