@@ -212,6 +212,9 @@ func (c *Cell) first(name string) bool {
 // cores returns how many a node has. Until its first beat, it has at least one.
 func (m *member) cores() float64 { return cmp.Or(m.beat.Cores, 1) }
 
+// coreSet is the same for all nodes that run on the same cores.
+func (m *member) coreSet() string { return cmp.Or(m.beat.CoreSet, m.Name) }
+
 // settled reports whether the room has stayed where it is for d.
 func (t *tenant) settled(now clock.Time, d time.Duration) bool {
 	return now.Sub(t.placement.Since).Abs() >= d // Whoever moved it may have had the time wrong.

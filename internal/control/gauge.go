@@ -193,8 +193,7 @@ func (c *Cell) coreGauges() []gauge {
 	for _, role := range roles {
 		up := c.up(role)
 		for _, m := range up {
-			set := cmp.Or(m.beat.CoreSet, m.Name)
-			sets[set] = append(sets[set], m)
+			sets[m.coreSet()] = append(sets[m.coreSet()], m)
 		}
 		if _, priced := timeOf[role]; priced && len(up) > 0 {
 			cores, _, _ := survivors(up)

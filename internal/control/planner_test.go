@@ -87,6 +87,22 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	w.want(byPair, counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
 }
 
+func TestNodesThatShareTheirCoresShareTheirPace(t *testing.T) {
+	made := func(coreSet string) int {
+		w := newWorld(t, Config{}, 3, 3)
+		for _, f := range w.nodes {
+			f.beat.Cores, f.beat.CoreSet = pacedCores, coreSet
+		}
+		w.open(240, pairs)
+		w.node("relay-0").dead = true
+		w.pass(3100 * time.Millisecond)
+		return w.deeds[Tended]
+	}
+	if apart, together := made(""), made("one"); together == 0 || together > apart/2 {
+		t.Errorf("%d standbys were made on shared cores, and %d apart", together, apart)
+	}
+}
+
 func TestRoomsStayWhenThereIsNowhereToGo(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 2)
 	w.open(12, pairs)

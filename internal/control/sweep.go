@@ -18,8 +18,8 @@ const (
 	// mourning is how long a room goes without a standby after a death, so that the
 	// handshakes do not come on top of the keyframes.
 	mourning = time.Second
-	// A node is handed up to handovers rooms a second for each of its cores, up to
-	// pacedCores. One costs a relay about 12 ms of handshakes, so a node that is over
+	// A node is handed up to handovers rooms a second for each of its cores, or of its share of
+	// them, up to pacedCores. One costs a relay about 12 ms of handshakes, so a node that is over
 	// half busy is handed fewer, down to fewestHandovers when it is full.
 	handovers       = 15
 	fewestHandovers = 2
@@ -109,10 +109,17 @@ func (s *sweep) canRescue(heir *member) bool {
 // allow gives each node its handovers for one sweep. They do not add up, except
 // to pay for one move of the dearest kind.
 func (s *sweep) allow() {
+	sharers := map[string]float64{}
+	for _, role := range roles {
+		for _, m := range s.cell.up(role) {
+			sharers[m.coreSet()]++
+		}
+	}
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, m := range s.cell.roster[role] {
 			ease := min(1, (fullLoad-m.beat.Busy/m.cores())/(fullLoad-0.5))
-			allowance := max(fewestHandovers, ease*handovers) * min(m.cores(), pacedCores) * sweepInterval.Seconds()
+			cores := min(max(1, m.cores()/max(1, sharers[m.coreSet()])), pacedCores)
+			allowance := max(fewestHandovers, ease*handovers) * cores * sweepInterval.Seconds()
 			m.credit = min(m.credit+allowance, max(allowance, rebalanceCost))
 		}
 	}

@@ -113,8 +113,9 @@ func (l *loop) run(ctx context.Context) {
 		}
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
-		// A loop that never sleeps must still let trunks, handshakes and beats run.
-		runtime.Gosched()
+		if worked > stepEvery/2 {
+			runtime.Gosched() // a loop that never sleeps must still let trunks, handshakes and beats run
+		}
 		time.Sleep(stepEvery - now().Sub(began))
 		if len(l.core.stages) == 0 {
 			time.Sleep(doze)

@@ -126,10 +126,10 @@ type signaling struct {
 func newSignaling(s *speaker) *http.Client {
 	return &http.Client{Transport: &signaling{speaker: s, Transport: http.Transport{
 		DialContext: s.Link.DialSignaling,
-		// Offers are rare, and a connection kept for the next would take a file at both ends.
-		DisableKeepAlives: true,
-		ReadBufferSize:    1 << 10,
-		WriteBufferSize:   1 << 10,
+		// A connection takes a file at both ends, so it is kept only from a join's first offer to its second.
+		IdleConnTimeout: offerSpread,
+		ReadBufferSize:  1 << 10,
+		WriteBufferSize: 1 << 10,
 	}}}
 }
 

@@ -17,6 +17,9 @@ const (
 	// Parity and redundancy are sent while the uplink loses more than protectAbove.
 	// Below that, resends alone keep the promise of delay.
 	protectAbove = 0.004
+	// The parity of a picture that fits one packet is a whole second copy. Below
+	// copyAbove, that takes more packets than the repairs that it would save.
+	copyAbove = 0.035
 	// lossMemory is the number of packets over which loss is averaged, and firstLoss
 	// what is assumed at the start. On a clean link protection stops after 3 s.
 	lossMemory = 200
@@ -63,6 +66,13 @@ func (u *uplink) resume(now clock.Time) { u.reportAt, u.reportGap = now, firstRe
 
 func (u *uplink) protected() bool { return u.loss > protectAbove }
 
+// copies reports whether lone packets are worth protecting. They come too seldom for
+// loss to learn soon, so the count from the start has a say too, with one loss assumed.
+func (u *uplink) copies() bool {
+	sent := float64(u.streams[rtc.Video].packets)
+	return u.loss > copyAbove || float64(u.reported.Lost+1) > copyAbove*sent
+}
+
 // learn takes the relay's report on one of our streams.
 func (u *uplink) learn(r rtc.Reception) {
 	packets := int32(r.Newest - u.reported.Newest)
@@ -78,11 +88,12 @@ func (u *uplink) learn(r rtc.Reception) {
 
 func (c *connection) sendPicture(rtpTime uint32, payloads [][]byte) {
 	u, s := &c.uplink, c.speaker
+	protect := u.protected() && (len(payloads) > 1 || u.copies())
 	for i, payload := range payloads {
 		last := i == len(payloads)-1
 		h := c.sendMedia(rtc.Video, rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Video], Time: rtpTime, Marker: last}, payload)
 		s.up.Media += len(payload)
-		if !u.protected() {
+		if !protect {
 			continue
 		}
 		if u.parity.Add(h, payload); last || (i+1)%parityGroup == 0 {
