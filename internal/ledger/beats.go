@@ -26,8 +26,8 @@ type Beat struct {
 	Cores   float64 `json:"cores,omitempty"`
 	Busy    float64 `json:"busy,omitempty"`
 	CoreSet string  `json:"core_set,omitempty"`
-	// Passing is the part of Busy that would not last if the node were full.
-	Passing float64 `json:"passing,omitempty"`
+	// Luxury is the part of Busy that a full node would do without.
+	Luxury float64 `json:"luxury,omitempty"`
 	// Shelters says that some room's speakers are using this relay, its standby.
 	Shelters bool `json:"shelters,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.

@@ -49,7 +49,6 @@ type Node struct {
 	public    *http.Server   // of a control node or an edge
 	member    *member.Member // of the ledger, if this node has one
 	gate      gate
-	cpu       cpuMeter
 	announced atomic.Bool
 	draining  chan struct{}
 }

@@ -40,6 +40,9 @@ type core struct {
 	// Those never step, so a room clock that does cannot hold up the speakers.
 	// Times are converted where they meet a trunk.
 	lead time.Duration
+	// unread says that datagrams are still waiting. A packet that seems lost may be one of
+	// them, and to ask for all those would double what a loop that is behind has to read.
+	unread bool
 
 	stages       []*stage
 	stagesByRoom map[room.ID]*stage
@@ -245,7 +248,7 @@ func (c *core) step(now clock.Time) {
 	}
 	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
 	for _, s := range c.stages {
-		if now >= s.repairs {
+		if now >= s.repairs && !c.unread {
 			s.askForRepairs(now)
 		}
 		if now >= s.due {

@@ -518,11 +518,11 @@ func TestALoopThatFallsBehindShedsItsNewestRooms(t *testing.T) {
 	}
 	fallBehind := func(steps int) {
 		for range steps {
-			core.cope(c.now, false, 1)
+			core.cope(c.now, lateStep, 1)
 		}
 	}
 	fallBehind(shedAfter - 1)
-	core.cope(c.now, true, 1)
+	core.cope(c.now, stepEvery, 1)
 	if fallBehind(shedAfter); core.counts[countShed] != 1 || !core.stages[shedShare-1].shed {
 		t.Fatalf("%d rooms were shed, want only the newest", core.counts[countShed])
 	}
@@ -536,9 +536,20 @@ func TestALoopThatFallsBehindShedsItsNewestRooms(t *testing.T) {
 		t.Errorf("a shed room got %.0f%% of its sound and %.0f%% of its pictures", 100*sound, 100*picture)
 	}
 
-	if core.cope(c.now, true, restoreLoad/2); ours.shed || !core.stages[1].shed {
+	if core.cope(c.now, stepEvery, restoreLoad/2); ours.shed || !core.stages[1].shed {
 		t.Fatal("the oldest room was not restored first, and alone")
 	}
 	c.run(2 * time.Second)
 	c.expectAll(c.now.Add(-time.Second), 125*ms, guests...)
+}
+
+func TestALoopAsksForNothingWhileDatagramsWait(t *testing.T) {
+	c, _ := start(t, lossy, lossy)
+	core := c.relays[primary].core
+	for _, core.unread = range []bool{true, false} {
+		core.counts[countRepairAsked] = 0
+		if c.run(time.Second); (core.counts[countRepairAsked] == 0) != core.unread {
+			t.Errorf("with datagrams waiting (%v), it asked for %d packets", core.unread, core.counts[countRepairAsked])
+		}
+	}
 }

@@ -23,10 +23,10 @@ const (
 	stepEvery = 5 * time.Millisecond
 	// doze is added while a loop has no room. It is short of the 50 ms between a trunk's ticks.
 	doze = 40 * time.Millisecond
-	// readBatch datagrams come with one system call. A step makes at most maxReads
-	// of those, so that a flood cannot keep the loop from sending.
-	readBatch = 64
-	maxReads  = 128
+	// readBatch datagrams come with one system call. A step reads for at most
+	// longestRead, so that a flood cannot keep the loop from sending.
+	readBatch   = 64
+	longestRead = 100 * time.Millisecond
 	// After a pause this long, what waits in the socket is dropped. Its arrival
 	// times are unknown, and its speakers have gone to the standby.
 	longPause = 500 * time.Millisecond
@@ -62,9 +62,8 @@ type loop struct {
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
-	load     atomic.Uint64 // the bits of one
+	luxury   atomic.Uint64 // the bits of its load's
 	shelters atomic.Bool   // see stage.shelters
-	thin     atomic.Bool   // some of its rooms are, and have no luxury
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -101,11 +100,9 @@ func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
 	for began, counted, trimmed := now(), now(), now(); ctx.Err() == nil; {
-		caughtUp := l.step(began)
+		l.step(began)
 		if began.Sub(counted) >= countEvery {
-			l.relay.counters.absorb(&l.core.counts)
-			l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
-			l.thin.Store(slices.ContainsFunc(l.core.stages, (*stage).thin))
+			l.report(busy)
 			counted = began
 		}
 		if began.Sub(trimmed) >= trimEvery {
@@ -127,13 +124,21 @@ func (l *loop) run(ctx context.Context) {
 		}
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
-		l.core.cope(began, caughtUp, busy)
-		l.load.Store(math.Float64bits(float64(busy)))
+		l.core.cope(began, elapsed, busy)
 	}
 }
 
-// step reports whether it read all that was waiting.
-func (l *loop) step(began clock.Time) bool {
+// report shows the rest of the node how the loop is doing.
+func (l *loop) report(busy load) {
+	l.relay.counters.absorb(&l.core.counts)
+	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
+	if slices.ContainsFunc(l.core.stages, (*stage).thin) {
+		busy = 0 // thin rooms never have the short tick
+	}
+	l.luxury.Store(math.Float64bits(busy.luxury()))
+}
+
+func (l *loop) step(began clock.Time) {
 	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < promptReading {
 		l.core.lead = lead
 	}
@@ -142,14 +147,14 @@ func (l *loop) step(began clock.Time) bool {
 	}
 	l.takeInbox(began)
 	l.read(began)
+	l.core.unread = l.emptied < began
 	l.core.step(l.clock.Now())
-	return l.emptied >= began
 }
 
 func (l *loop) read(began clock.Time) {
-	for range maxReads {
-		datagrams, now := l.socket.Read(l.batch), l.clock.Now()
-		if now.Sub(began) > longPause {
+	for now := began; now.Sub(began) < longestRead; {
+		datagrams := l.socket.Read(l.batch)
+		if now = l.clock.Now(); now.Sub(began) > longPause {
 			return
 		}
 		l.core.warm(datagrams)
@@ -166,7 +171,7 @@ func (l *loop) read(began clock.Time) {
 }
 
 func (l *loop) discard() {
-	for n, reads := readBatch, 0; n >= readBatch && reads < 8*maxReads; reads++ {
+	for n, began := readBatch, l.clock.Now(); n >= readBatch && l.clock.Now().Sub(began) < longestRead; {
 		n = len(l.socket.Read(l.batch))
 		l.core.counts[countStale] += uint64(n)
 	}

@@ -33,18 +33,4 @@ func (l load) tick() time.Duration {
 }
 
 // luxury returns the part of the load that a fuller loop would not have.
-func (l load) luxury() load { return l * shortTickShare * (1 - l.strain()) }
-
-const (
-	// dearestHandshake is more CPU time than a connection takes, from the offer to the keys.
-	dearestHandshake = 4 * time.Millisecond
-	// besideLoops is what a busy relay spends outside its loops, mostly on its trunks.
-	besideLoops = 0.06
-)
-
-// passing returns how much of a relay's work is the connecting of speakers, which
-// admission must not take for the cost of their rooms. That is all that its loops
-// do not account for, unless it is more than its handshakes could explain.
-func passing(all, forwarding, connecting load) float64 {
-	return float64(max(0, min(connecting, all-forwarding*(1+besideLoops))))
-}
+func (l load) luxury() float64 { return float64(l * shortTickShare * (1 - l.strain())) }

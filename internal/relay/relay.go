@@ -26,7 +26,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,7 +60,6 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
-	offers   atomic.Int64 // admitted since the last beat
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP netip.AddrPort
 
@@ -146,7 +144,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
-	err = n.Announce(ctx, r.reporter())
+	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
 	if err != nil {
 		return err
@@ -154,25 +152,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	return r.followLedger()
 }
 
-// reporter returns the source of our beats.
-func (r *relay) reporter() func() ledger.Beat {
-	var connecting load
-	last := time.Now()
-	return func() ledger.Beat {
-		elapsed := time.Since(last)
-		last = last.Add(elapsed)
-		connecting.observe(time.Duration(r.offers.Swap(0))*dearestHandshake, elapsed)
-		var forwarding, luxury load
-		shelters := false
-		for _, l := range r.loops {
-			busy := load(math.Float64frombits(l.load.Load()))
-			forwarding, shelters = forwarding+busy, shelters || l.shelters.Load()
-			if !l.thin.Load() {
-				luxury += busy.luxury()
-			}
-		}
-		return ledger.Beat{Passing: passing(load(r.node.Busy()), forwarding, connecting) + float64(luxury), Shelters: shelters}
+func (r *relay) report() (beat ledger.Beat) {
+	for _, l := range r.loops {
+		beat.Luxury += math.Float64frombits(l.luxury.Load())
+		beat.Shelters = beat.Shelters || l.shelters.Load()
 	}
+	return beat
 }
 
 func (r *relay) listen(loops int) error {
@@ -332,6 +317,5 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	r.offers.Add(1)
 	return offer.Answer(credentials, r.identity, l.public, r.publicTCP), nil
 }

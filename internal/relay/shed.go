@@ -13,8 +13,9 @@ import (
 // work. So it sends no pictures in its newest rooms, which is half of what a room
 // costs. Their sound and their feeds go on, and the older rooms are on time again.
 const (
-	// shedAfter is how many steps in a row must have left datagrams unread. That takes
-	// over a second. A shorter lapse does less harm than shedding would.
+	// Rooms are shed after shedAfter steps in a row have each taken lateStep, which is
+	// about a second. A shorter lapse does less harm than shedding would.
+	lateStep  = longestRead
 	shedAfter = 8
 	// shedShare is the part of the rooms that is shed at a time: one in this many.
 	shedShare = 8
@@ -29,10 +30,10 @@ type shedding struct {
 	restored clock.Time
 }
 
-// cope is told after each step whether all that waited was read, and how busy the loop is.
-func (c *core) cope(now clock.Time, caughtUp bool, busy load) {
+// cope is told after each step how long it took, and how busy the loop is.
+func (c *core) cope(now clock.Time, took time.Duration, busy load) {
 	s := &c.shedding
-	if s.behind++; caughtUp {
+	if s.behind++; took < lateStep {
 		s.behind = 0
 	}
 	switch {

@@ -30,6 +30,10 @@ const (
 	// leadIn is how many packets before the first are asked for, in case the
 	// stream's opening was lost. It covers a keyframe of the standard profile.
 	leadIn = 7
+	// slowFrames is the interval from which an overdue picture is asked for. Under it the
+	// next picture shows the loss nearly as soon, and a sender that is running late would
+	// be asked for every one, which would make it later.
+	slowFrames = 100 * time.Millisecond
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -191,6 +195,9 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 	l.newest = h.Seq
 
 	l.tail = hole{seq: h.Seq + 1, noticed: now, due: l.cadence.overdue(now), guess: true}
+	if l.codec == H264 && l.cadence.interval() < slowFrames {
+		l.tail.due = never
+	}
 	if l.codec == H264 && !h.Marker {
 		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
 		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
@@ -308,9 +315,11 @@ func (c *cadence) observe(now clock.Time, codec Codec, rtpTime uint32, consecuti
 
 func (c *cadence) margin() time.Duration { return 3*c.deviation + slack }
 
+func (c *cadence) interval() time.Duration { return min(c.steps[0], c.steps[1]) }
+
 // overdue returns when to suspect that the next frame was lost.
 func (c *cadence) overdue(now clock.Time) clock.Time {
-	interval := min(c.steps[0], c.steps[1])
+	interval := c.interval()
 	if interval == 0 {
 		return never
 	}
