@@ -19,12 +19,12 @@ const (
 	// retryAfter is long enough for the meter to have measured what was admitted.
 	retryAfter = 5 * time.Second
 
-	// Rooms are admitted until a gauge is full, and their guests a little beyond.
-	// Every room's guests have churnMargin, for the drift of seats that come and go.
-	// The rest goes by standing, so that a flood's guests, who press against their
-	// own ceiling, never reach that of the rooms that were there before: up to
-	// earlyMargin for having opened in an emptier cell, and up to seniorMargin for
-	// having opened before the newest room, half of it for seniorAge.
+	// Rooms are admitted until a gauge is full. Guests may always add churnMargin to
+	// what was admitted, for the drift of seats that come and go. They may go further by
+	// their room's standing, so that a flood's guests, who press against their own
+	// ceiling, never reach that of the rooms that were there before: up to earlyMargin
+	// for having opened in an emptier cell, and up to seniorMargin for having opened
+	// before the newest room, half of it for seniorAge.
 	churnMargin  = 0.04
 	earlyMargin  = 0.02
 	seniorMargin = 0.10
@@ -116,16 +116,16 @@ func (c *Cell) admitGuest(r ledger.Room, next room.Seats) (takes bool, _ *api.Er
 func (c *Cell) overfilled(t *tenant) string {
 	booking := t.placement.Booking
 	age := float64(max(0, c.newest.Sub(booking.At)))
-	ceiling := 1 + churnMargin + earlyMargin*(1-booking.Fill) + seniorMargin*age/(age+float64(seniorAge))
+	ceiling := 1 + earlyMargin*(1-booking.Fill) + seniorMargin*age/(age+float64(seniorAge))
 	for _, g := range c.gauges {
 		// What was admitted stays admitted, however the meter has wavered since.
-		if g.guestLimit > 0 && g.use(c.booked) > ceiling*max(g.guestLimit, g.use(c.vouched)) {
+		if g.guestLimit > 0 && g.use(c.booked) > ceiling*max(g.guestLimit, (1+churnMargin)*g.use(c.vouched)) {
 			return g.name
 		}
 	}
 	// Wishes can fill one node while the cell has room.
 	for _, wish := range []string{booking.Relay, booking.Mixer} {
-		if m := c.members[wish]; wish != "" && t.on(wish) && m.fill(0) > ceiling {
+		if m := c.members[wish]; wish != "" && t.on(wish) && m.fill(0) > ceiling+churnMargin {
 			return wish
 		}
 	}

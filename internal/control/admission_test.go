@@ -198,3 +198,20 @@ func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
 	w.pass(time.Second)
 	w.want(byMixer, counts{"mixer-2": 3})
 }
+
+// Rooms that are opening cost more than they will, by an amount that no node can report.
+func TestTheWorkOfOpeningIsNotTakenForTheCostOfRooms(t *testing.T) {
+	for _, markup := range []float64{1, 2} {
+		w := newWorld(t, Config{}, 3, 4)
+		for range 40 {
+			rooms := len(w.mirror.Rooms()) + 3
+			// Each opening costs what the room will in 3 s, and six open in a second.
+			w.markup = markup * (1 + 3*6/float64(rooms))
+			w.open(3, sixes)
+			w.pass(500 * time.Millisecond)
+		}
+		if got := w.cell.coresPer(ledger.Relay) / microsecond / markup; got < 0.9 || got > 1.1 {
+			t.Errorf("where rooms cost %v times the list price, the meter reads %.2f of that", markup, got)
+		}
+	}
+}
