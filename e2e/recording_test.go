@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -83,6 +85,24 @@ func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 	for _, id := range others {
 		c.checkRecording(id, c.end(id))
 	}
+}
+
+func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	id := c.demo
+	segments := c.end(id)
+	time.Sleep(30 * time.Second) // until the room is retired
+	entry := append([]byte(id), (&feed.Head{Profile: feed.Standard}).Encode()[:len(feed.Standard)]...)
+	eventually(t, "its head to be in a pack", func() bool { return c.onDisks(entry) })
+	time.Sleep(time.Second) // and out of the ledger
+
+	c.stop()
+	c.start()
+	c.checkRecording(id, segments)
+	c.deleteRecording(id)
+	c.awaitUnserved(id)
+	eventually(t, "the stores to erase it", func() bool { return !c.onDisks([]byte(id)) })
 }
 
 func TestARetentionDeletesOnlyWhatHasEnded(t *testing.T) {

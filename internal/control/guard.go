@@ -20,8 +20,8 @@ import (
 // ranks orders the roles. Each may use the routes of those before it.
 var ranks = []token.Role{token.Audience, token.Guest, token.Host, token.Operator}
 
-// allowances limit the requests that one node takes from one holder. Every change
-// makes the room's mixer check its work again, so a guest must not be able to make
+// allowances limit the requests that one node takes from one holder. Every exit
+// makes the room's mixer do its work again, so a guest must not be able to make
 // them faster than parts are saved. A room's whole audience is one holder. The
 // operator is limited by admission and the desk's queue.
 var allowances = map[token.Role]struct {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -451,14 +453,20 @@ func TestAFloodIsHeldToItsShare(t *testing.T) {
 }
 
 func TestADroppedRoomLeavesNothingBehind(t *testing.T) {
-	c, _ := start(t, clean, clean)
+	c, _ := start(t, lossy, lossy)
 	core, mixer := c.relays[primary].core, c.relays[primary].tap(trunk.Local, c.now)
 	c.run(100 * ms)
+	stage := weak.Make(core.stages[0])
 	core.drop(testRoom)
 	c.run(100 * ms)
 	if n := len(core.stages) + len(core.byAddr) + len(core.byUfrag) + core.pending + len(mixer.subscriber.byID); n != 0 {
 		t.Errorf("%d things are left", n)
 	}
+	c.run(spareEvery)
+	if runtime.GC(); stage.Value() != nil {
+		t.Error("something still points at the room")
+	}
+	runtime.KeepAlive(c)
 }
 
 func TestForwardingAllocatesNothing(t *testing.T) {
