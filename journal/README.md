@@ -29,6 +29,7 @@ each datagram on its own.
 
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
+- [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.
@@ -40,6 +41,7 @@ each datagram on its own.
 
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
+- [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
@@ -51,6 +53,8 @@ each datagram on its own.
 - [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
+- [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
+- [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
@@ -64,5 +68,6 @@ each datagram on its own.
 - [The simulation](simulation.md), and what 20,000 seeds found.
 - [Odd and random scenarios](odd-scenarios.md).
 - [The independent audit](audit.md).
+- [The soak](soak.md), and what a burst left behind.
 - [Fuzzing](fuzzing.md).
 - [How far one machine goes](one-machine.md), and [how far many do](many-machines.md).

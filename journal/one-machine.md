@@ -44,26 +44,3 @@ repair add to the load, and it does not recover. The whole storm needs its load 
 
 What is left is flat. No function takes 3% of the machine, and nearly half of the lab's time is the kernel's: a thin speaker
 has too few packets for any two to share a system call.
-
-## The soak
-
-We ran `scenarios/extra/soak.yaml` once, for 28 minutes instead of 30, on 7 cores of a busy machine with the disks in memory:
-about 8,700 thin rooms came and went, 300 at a time. **The run is invalid** (lag 87 ms), and broke promises about time. Most
-of that began at 585 s, when we attached a tracer to the lab's worker to study its cost. Two short spells at 301 and 339 s
-are unexplained. `saved` and `numbers` held throughout. These are sums over each role's nodes, as means of the second
-quarter and of the last:
-
-| | memory, MB | goroutines | open files |
-|---|---|---|---|
-| control | 435, 459 | 4,144, 4,172 | 1,976, 1,992 |
-| relay | **999, 1,154** | 254, 265 | 112, 115 |
-| mixer | 331, 329 | 142, 143 | 63, 63 |
-| store | 282, 285 | 330, 342 | 255, 267 |
-| edge | 193, 198 | 961, 952 | 1,083, 1,084 |
-
-etcd's databases stayed at 48 MB. The relays' memory failed the check: it stepped from 856 to 1,137 MB around the time of
-the tracer, and never came down, though it hardly grew in the 17 minutes after. Control's memory passed, but crept up by
-about 2 MB a minute, and we have not found why.
-
-A five-minute run of 80 rooms before it failed too. The machine's disk stalled for 1.5 s, which held every feed, and the pools
-of connections to the stores were still larger 100 s later. A soak that passes is yet to be run.

@@ -1,0 +1,28 @@
+# Does anything grow while rooms come and go?
+
+[`soak.yaml`](../scenarios/extra/soak.yaml) has 300 thin rooms, of a minute each on average, for half an hour. It fails if the
+memory, goroutines or open files of a role, or etcd's size, are 15% higher in the last quarter than in the second.
+
+**Six cores cannot carry its 300 rooms.** They take 4.4 of them, and the lab is then 32 ms late at p99. The run below has 200.
+
+## The first run
+
+It had 7 cores of a busy machine, ran for 28 minutes, and was invalid (lag 87 ms), mostly from when we attached a tracer to the
+lab. `saved` and `numbers` held. The relays' memory stepped from 856 to 1,137 MB at about that time, and never came down. Control's
+crept up by 2 MB a minute.
+
+## What grew
+
+We ran nine minutes with a heap profile of each role every minute. By accident we also compiled on the same cores, which made that
+run invalid, and gave the same step: one relay went from 283 to 383 MB in a minute, and stayed there. So nothing leaked with time or
+with rooms. **Whatever a burst had taken was kept for good.**
+
+| what | why it stayed | now |
+|---|---|---|
+| Whole rooms, long after their end | A loop's list of listeners who wait for resends was emptied by cutting it to length 0. The pointers of its longest moment stayed behind, and each kept a connection, its room and all their streams. A mixer's list of due rooms was the same. | Both are cleared. A test holds a weak pointer to a dropped room. |
+| Spare pages of history, batches for trunks, and the inbox for the other relay | They are kept for reuse, at the size of the worst moment. | They are given up every 30 s. |
+| Streams to the stores: 281 open files, then 326 | Each that a burst had opened was kept, up to 128. | Those beyond four idle ones are closed, one a second. |
+| Ended rooms' heads | They stayed in etcd. | They move to [the catalog](catalog.md). |
+
+Control's own heap was flat. We first suspected etcd's log in memory, which is the largest thing in it, but that only swings between
+8 and 15 MB. What crept was outside the heap, and we took it for etcd's mapped file, filling with heads.
