@@ -76,6 +76,10 @@ func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Dee
 		if done = append(done, did...); err != nil {
 			return done, err
 		}
+		if len(did) == 0 || did[len(did)-1].Subject != batch[len(batch)-1].Subject {
+			p.upsets = 0 // We have come to another planner's share, and look again at what is left.
+			break
+		}
 	}
 	retired, err := p.retire(ctx, kv, retirements)
 	return append(done, retired...), err
@@ -121,6 +125,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Deed) {
 	p.upsets = c.upsets
 	s := sweep{cell: c, now: now}
 	s.pass(Rescued, c.rooms, s.rescue)
+	s.deeds = p.fromOwnShare(s.deeds)
 	if !due {
 		return s.deeds, nil
 	}
@@ -135,6 +140,15 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Deed) {
 		s.pass(Rebalanced, p.window(), s.rebalance)
 	}
 	return s.deeds, p.retirements(now)
+}
+
+// fromOwnShare turns a plan that every control node has made, so that each begins at a
+// different part of it.
+func (p *Planner) fromOwnShare(deeds []Deed) []Deed {
+	up := p.cell.up(ledger.Control)
+	rank := slices.IndexFunc(up, func(m *member) bool { return m.Name == p.self })
+	start := max(0, rank) * len(deeds) / max(1, len(up))
+	return slices.Concat(deeds[start:], deeds[:start])
 }
 
 // window returns the next few rooms. Weighing a room against every node is dear,

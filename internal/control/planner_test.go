@@ -47,6 +47,30 @@ func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
 	w.want(func(p room.Placement) string { return fmt.Sprint(p.Mixer.Epoch) }, counts{"1": 300, "2": 150})
 }
 
+// The second planner's mirror is too old to show what the first has done.
+func TestPlannersBeginARescueAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 3)
+	w.start(ledger.Control, 1, "z1")
+	w.open(720, pairs)
+	w.node("mixer-1").dead = true
+	for w.deeds[DeedKind(ledger.Down)] == 0 {
+		w.pass(planInterval)
+	}
+	first, second := w.planner, NewPlanner(w.cell, "control-1")
+	plan, _ := first.plan(w.now)
+	if _, err := first.carryOut(w.Context(), w.kv, plan[:ledger.RoomsPerTxn]); err != nil {
+		t.Fatal(err)
+	}
+	done, err := second.Step(w.Context(), w.kv, w.now)
+	if err != nil || len(plan) != 240 || len(done) != 120 || done[0].Subject != plan[120].Subject {
+		t.Errorf("of %d rooms the second moved %d: %v", len(plan), len(done), err)
+	}
+	w.catchUp()
+	w.planner = second
+	w.pass(planInterval)
+	w.want(byMixer, counts{"mixer-0": 360, "mixer-2": 360})
+}
+
 func TestASilentLedgerAccusesNobody(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 2)
 	w.open(10, pairs)

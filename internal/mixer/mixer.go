@@ -37,7 +37,7 @@ const (
 	overdue = 600 * time.Millisecond
 )
 
-// A mixer belongs to the goroutine that runs its rounds, but for outcomes and beat.
+// A mixer belongs to the goroutine that runs its rounds, but for its cutters, piles and beat.
 type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
@@ -48,13 +48,32 @@ type mixer struct {
 	relays map[string]*relay
 	posts  map[room.ID]*post
 	due    []*post
+	orders []order
 
-	// outcomes needs no bound of its own: a room has at most a window's worth.
-	outcomes struct {
-		sync.Mutex
-		list []publish.Outcome
-	}
-	beat atomic.Pointer[ledger.Beat]
+	cutters cutters
+	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
+	receipts pile[receipt]
+	outcomes pile[publish.Outcome]
+	beat     atomic.Pointer[ledger.Beat]
+}
+
+// A pile is what other goroutines leave for the next round.
+type pile[T any] struct {
+	mu    sync.Mutex
+	items []T
+}
+
+func (p *pile[T]) add(items ...T) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.items = append(p.items, items...)
+}
+
+func (p *pile[T]) take() (items []T) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	items, p.items = p.items, nil
+	return items
 }
 
 // A post is our appointment to mix one room.
@@ -66,13 +85,13 @@ type post struct {
 	over      bool // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
-	due        clock.Time // 0 while the room waits for something else
-	owed       clock.Time // see Room.Owed
-	catchingUp bool       // it has not been on time since we took it over
-	late       []room.Speaker
-	encoding   atomic.Bool // a real room's last part is still with its codec
+	due         clock.Time // 0 while the room waits for something else
+	owed, since clock.Time // see Room.Owed and Room.Since
+	catchingUp  bool       // it has not been on time since we took it over
+	late        []room.Speaker
+	cutting     atomic.Bool // from when a cutter takes the room until its receipt is heard
 
-	mu   sync.Mutex // keeps the trunks' deliveries out
+	mu   sync.Mutex // keeps the trunks' deliveries and the cutters out
 	room *Room
 }
 
@@ -89,10 +108,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
 		engines: openEngines(n.Log),
 	}
+	m.cutters.carryOut = m.cut
 	m.report()
 	n.ChildCPU = real.CPUTime
 	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
-	go m.publisher.Run(ctx, m.tell)
+	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
@@ -108,6 +128,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		case <-rounds.C:
 		}
 		m.follow(ctx, changes.Take())
+		m.hearReceipts()
 		m.hearOutcomes()
 		for _, r := range m.relays {
 			r.listen()
@@ -203,8 +224,8 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	apply(now)
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
-		p.owed = p.room.Owed()
-		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.room.Since(now))
+		p.owed, p.since = p.room.Owed(), p.room.Since(now)
+		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
 	}
 }
 
@@ -215,20 +236,8 @@ func (m *mixer) relayAt(post room.Post) *relay {
 	return nil
 }
 
-// tell is called by the publisher.
-func (m *mixer) tell(outcomes []publish.Outcome) {
-	m.outcomes.Lock()
-	defer m.outcomes.Unlock()
-	m.outcomes.list = append(m.outcomes.list, outcomes...)
-}
-
 func (m *mixer) hearOutcomes() {
-	m.outcomes.Lock()
-	outcomes := m.outcomes.list
-	m.outcomes.list = nil
-	m.outcomes.Unlock()
-
-	for _, o := range outcomes {
+	for _, o := range m.outcomes.take() {
 		p := m.posts[o.Room]
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:

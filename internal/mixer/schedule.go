@@ -2,10 +2,7 @@ package mixer
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -30,65 +27,69 @@ func byUrgency(now clock.Time) func(a, b *post) int {
 	return func(a, b *post) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.due, b.due)) }
 }
 
-// cutDue cuts a part of each room that is due, on every core, the most urgent
-// first. It stops after a round, so that news is heard and the order renewed.
+// cutDue orders a part of each room that is due, the most urgent first. What has not
+// been begun by the next round takes its place in that one's order.
 func (m *mixer) cutDue() {
 	now := m.node.Clock.Now()
-	m.due = slices.Delete(m.due, 0, len(m.due)) // a pointer left behind would keep a whole room
+	m.due, m.orders = m.due[:0], m.orders[:0]
 	for _, p := range m.posts {
 		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
-			p.due, _ = p.room.Due(now)
+			m.change(p, func(clock.Time) {})
 		}
-		if p.due == 0 || p.due > now || p.encoding.Load() {
+		if p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
-		p.taps.reroute(now, p.room.Since(now))
+		p.taps.reroute(now, p.since)
 		if p.taps.delivered(now, p.due) {
 			m.due = append(m.due, p)
 		}
 	}
 	slices.SortFunc(m.due, byUrgency(now))
-
-	var taken atomic.Int64
-	var workers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), len(m.due)) {
-		workers.Go(func() {
-			for m.node.Clock.Now().Sub(now) < round {
-				i := int(taken.Add(1)) - 1
-				if i >= len(m.due) {
-					return
-				}
-				m.cut(m.due[i])
-				runtime.Gosched() // On one core, beats and commits would otherwise wait to preempt us.
-			}
-		})
+	for _, p := range m.due {
+		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real})
 	}
-	workers.Wait()
+	m.cutters.assign(m.orders)
 }
 
-func (m *mixer) cut(p *post) {
+// cut runs on a cutter.
+func (m *mixer) cut(o order) {
+	draft, r := o.compose(m.node.Clock.Now())
+	finish := func() {
+		if r.cut {
+			m.publisher.Add(draft.Encode(publish.Buffer()))
+			m.metrics.count(draft.Part, r.lag, r.report)
+		}
+		m.receipts.add(r)
+	}
+	if o.real {
+		go finish() // A codec takes a hundred times as long, and may hang. No other room waits for it.
+	} else {
+		finish()
+	}
+}
+
+func (o order) compose(now clock.Time) (Draft, receipt) {
+	p := o.post
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := m.node.Clock.Now()
-	lag := now.Sub(p.due)
+	if due, ok := p.room.Due(now); !ok || due > o.due && !p.room.adrift(now) {
+		return Draft{}, receipt{post: p}
+	}
 	draft := p.room.Cut(now)
-	if p.placement.Engine == room.Real {
-		// A codec takes a hundred times as long, and may hang. No other room waits for it.
-		p.encoding.Store(true)
-		go func() {
-			defer p.encoding.Store(false)
-			m.publisher.Add(draft.Encode(publish.Buffer()))
-		}()
-	} else {
-		m.publisher.Add(draft.Encode(publish.Buffer()))
-	}
+	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late()}
+}
 
-	p.due, _ = p.room.Due(now)
-	p.catchingUp = p.catchingUp && lag > courtesy
-	p.late = p.room.Late()
-	report := p.room.Report()
-	for _, stream := range report.Stuck {
-		p.taps.requestKeyframe(stream)
+func (m *mixer) hearReceipts() {
+	for _, r := range m.receipts.take() {
+		p := r.post
+		m.change(p, func(clock.Time) {})
+		p.cutting.Store(false)
+		if !r.cut || p.over {
+			continue
+		}
+		p.catchingUp, p.late = p.catchingUp && r.lag > courtesy, r.late
+		for _, stream := range r.report.Stuck {
+			p.taps.requestKeyframe(stream)
+		}
 	}
-	m.metrics.count(draft.Part, lag, report)
 }

@@ -23,6 +23,9 @@ const (
 	// replayStep in one step, so that a takeover holds up no listener.
 	replayBacklog = 2 << 20
 	replayStep    = 1 << 20
+	// They leave in batches of about replayBatch. Each larger one would take fresh
+	// memory, and the loop would wait for the system to supply it.
+	replayBatch = 128 << 10
 
 	// linkWait is how long a replay of everything waits for the other relay's part.
 	linkWait = 200 * time.Millisecond
@@ -70,7 +73,12 @@ func newSubscriber(p pipe) *subscriber {
 	return &subscriber{pipe: p, byID: map[uint32]*subscription{}}
 }
 
-func (s *subscriber) say(m trunk.Message) { s.batch = m.Append(s.batch) }
+func (s *subscriber) say(m trunk.Message) {
+	if cap(s.batch)-len(s.batch) < len(m.Run.Records) {
+		s.batch = slices.Grow(s.batch, len(s.batch)+len(m.Run.Records)) // append would get there in many small steps
+	}
+	s.batch = m.Append(s.batch)
+}
 
 func (s *subscription) covers(st *stream) bool { return st.local || s.scope == trunk.Everything }
 
@@ -173,7 +181,7 @@ func (s *subscriber) exportLive(sub *subscription) bool {
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {
-	limit := len(s.batch) + replayStep
+	left := replayStep
 	s.waiting = slices.DeleteFunc(s.waiting, func(sub *subscription) bool {
 		if sub.ended {
 			return true
@@ -183,7 +191,13 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			sub.ready = link.UpTo() != 0 || now.Sub(sub.asked) > linkWait
 			return false
 		}
-		if len(s.batch) >= limit {
+		if left > 0 && len(s.batch) >= replayBatch {
+			left -= len(s.batch)
+			if s.batch = s.pipe.send(s.batch); s.pipe.backlog() >= replayBacklog {
+				left = 0
+			}
+		}
+		if left <= 0 {
 			return false
 		}
 		sub.export(s, true)

@@ -42,7 +42,7 @@ func (p *trunkPipe) backlog() int {
 
 func (p *trunkPipe) send(b []byte) []byte {
 	p.bytes.Add(int64(len(b)))
-	p.full <- b // has room for one from each loop beyond maxBatches
+	p.full <- b // has room for two from each loop beyond maxBatches
 	return p.spare()
 }
 
@@ -83,7 +83,8 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 
 // serveTrunk passes a subscriber's requests to the loops that have its rooms.
 func (r *relay) serveTrunk(conn net.Conn) {
-	pipe := &trunkPipe{full: make(chan []byte, maxBatches+len(r.loops)), empty: make(chan []byte, spareBatches*len(r.loops))}
+	spares := spareBatches*len(r.loops) + replayBacklog/replayBatch
+	pipe := &trunkPipe{full: make(chan []byte, maxBatches+2*len(r.loops)), empty: make(chan []byte, spares)}
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
 	go pipe.write(ctx, conn)

@@ -1,0 +1,74 @@
+package mixer
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// roomsPerCutter keeps a round from waking every core for a room or two each.
+const roomsPerCutter = 8
+
+// An order asks for a room's next part, for which the relays have delivered up to due.
+type order struct {
+	post *post
+	due  clock.Time
+	real bool
+}
+
+// A receipt says that an order is done with.
+type receipt struct {
+	post   *post
+	cut    bool // unless the room had changed meanwhile
+	lag    time.Duration
+	report align.Report
+	late   []room.Speaker
+}
+
+// cutters carry out orders, on as many cores as those are worth. Nobody waits for
+// them, so one that loses its core for a while holds up only its own room.
+type cutters struct {
+	carryOut func(order)
+
+	mu      sync.Mutex
+	orders  []order
+	next    int
+	running int
+}
+
+// assign replaces the orders that have not been begun.
+func (c *cutters) assign(orders []order) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.orders, c.next = append(c.orders[:0], orders...), 0
+	wanted := c.running + (len(orders)+roomsPerCutter-1)/roomsPerCutter
+	for ; c.running < min(wanted, runtime.GOMAXPROCS(0)); c.running++ {
+		go c.work()
+	}
+}
+
+func (c *cutters) work() {
+	for o, ok := c.take(); ok; o, ok = c.take() {
+		c.carryOut(o)
+		runtime.Gosched() // On one core, rounds, beats and commits would otherwise wait to preempt us.
+	}
+}
+
+// take returns the first order whose room is not being cut, and marks the room. A
+// cutter that gets none must stop.
+func (c *cutters) take() (order, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.next < len(c.orders) {
+		o := c.orders[c.next]
+		if c.next++; o.post.cutting.CompareAndSwap(false, true) {
+			return o, true
+		}
+	}
+	c.running--
+	return order{}, false
+}
