@@ -200,6 +200,13 @@ func TestShardsShareAnAudienceAndGoToAnotherCellWhenOneIsFull(t *testing.T) {
 	}
 	demandPass(t, code, output, path)
 
+	at := must(time.Parse(time.RFC3339, start)).Add(3 * time.Second).Format(time.RFC3339)
+	fault := fmt.Sprintf(`[{"cell": 0, "at": %q, "do": "kill", "nodes": ["control-0"], "leader": "control-0"}]`, at)
+	runLab(t, "check", records[0], records[1], "--report", path, "--faults", writeScenario(t, fault))
+	if r := readReport(path); len(r.Faults) != 1 || r.Faults[0].Rooms != 0 || r.Promises["mix_complete"].Checked == 0 {
+		t.Errorf("a fault in the cell without rooms excused those of the other: %+v", r.Faults)
+	}
+
 	room := must(small.operator.Rooms(t.Context()))[0].ID
 	shown := must(exec.Command(kiteline, "room", "show", string(room), cells[2], cells[3], cells[0], cells[1]).CombinedOutput())
 	if !strings.Contains(string(shown), cells[1]) {

@@ -35,6 +35,7 @@ each datagram on its own.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.
 - [Limping nodes](limping-nodes.md) give up their work, although they still beat.
 - [Admission](admission.md) scales a list price by what the nodes measure.
+- [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.
 
 ## Media

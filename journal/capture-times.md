@@ -77,3 +77,35 @@ to make a track sure while its own few packets had all been slow. Each row is on
 The checks fall because such speakers are now mostly left out of the feed, which is the price. The same runs showed a speaker who
 flaps being asked for four keyframes in 3 s, two by each relay. The standby now waits twice as long. The last run was invalid,
 as the lab lagged on a busy machine; [the final runs](runs/README.md) have another.
+
+## A round trip speaks only for what came with it
+
+At 8,000 rooms on separate machines, 65 frames were mixed up to 606 ms late, and 1,429 pairs over 80 ms apart, nearly all just
+after a move to a standby. We had let one short round trip vouch for the path for 1.5 s. A queue can build in less, and a speaker
+who then began to talk had their first, late, packets taken as prompt. We had also guessed that half of a queue was on each leg,
+which stamped other tracks early.
+
+An echo proves one thing: it left the sender after our report left us. So did a sender report in the same datagram, and any
+packet that arrives behind it. That gives each track an *earliest* offset, as arrivals give it a latest. Now a track is sure only
+while its stamp is within 280 ms of the earliest, and a stamp moves later only as far as the earliest has. For its first 4 s a
+track must do better, and be within about 25 ms of what an empty path would show. A lying report can't hurt: one that is ahead
+proves nothing, and one that is behind contradicts the arrivals and is ignored.
+
+`TestAQueueAfterAMoveMisplacesNothing` draws a queue of up to 1 s for each leg, in the first seconds after a move. Over the 2,250
+draws with sender reports, and the first 10 s of each:
+
+| | packets that were sure | of them, over 45 ms off | over 300 ms off | worst |
+|---|---|---|---|---|
+| before | 368,427 | 11,411 | 1,613 | -134 and +1,003 ms |
+| after | 392,713 | 5 | 0 | -15 and +203 ms |
+
+The five are of one track whose queues outlasted its 4 s. We let such a track in, or a link with a standing queue would stay out
+of the feed for minutes.
+
+**What we got wrong.** An echo that the sender has held for long is timed by their clock, so we stopped believing those held for
+over 10 s. But after a move the only echo is that old, and when our one fresh report was lost, the speaker was out of the feed for
+up to 2.4 s: a [rehearsal](runs/peak-rehearsal-failed.json) broke `mix_complete`. The relay now asks every 150 ms while it is in
+doubt, from the speaker's first report on.
+
+**What is still not proved.** If every round trip of a connection has met a queue, a good link looks like a poor one, and its stamps
+may be off by half of that queue. No observer at one end can tell. So the 300 ms rest on a bound, and the 80 ms do not.

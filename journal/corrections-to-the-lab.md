@@ -38,6 +38,17 @@ made by reading and with unit tests; no scenario was run for it.
 | 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide; narrowed in 1bb517c.** It waited for the run's last restart, so the half minute after the end could not fail. Now a refusal 34 s after the end, or after control last started, fails. |
 | acbd73b | The audit's model took a room as full at nine seated. | A room is a host and up to eight guests, with or without the host in its seat. | **Stands.** It is exact both ways. |
 
+## For several cells
+
+These have not had their second reading yet.
+
+| what changed | why |
+|---|---|
+| `kitelab check` judges each cell with the unchanged checkers and its own faults, and `check/cells.go` joins the reports. | A leader's death in one cell must excuse nothing in another. Percentiles must now hold in each cell. |
+| Shards take turns at the five-second look at where the mixers are. The looks before each fault are as they were. | All shards fetched the list of all rooms in the same millisecond. |
+| The simulation's planted bug "no seat compare" strips the compare of `exits/`, and the publisher's tests write that key for a kick. | The fence [moved](fences.md). The bug is still found. |
+| `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | The timeline now rests on echoes. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
