@@ -36,15 +36,17 @@ const (
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
 
-	// maxDoubt is how late a track may possibly be stamped, and still be mixed. For
-	// its first doubtTime a track is held to what a path without a queue would show,
-	// give or take leeway, so that it is also in step with the other speakers.
-	maxDoubt  = 280 * time.Millisecond
+	// For its first doubtTime a track is held to what a path without a queue would
+	// show, give or take leeway, so that it is in step with the other speakers.
 	doubtTime = 4 * time.Second
 	leeway    = 25 * time.Millisecond
 	// unknown is the doubt of that which no echo has bounded.
 	unknown = time.Hour
 )
+
+// maxDoubt is how late a track may possibly be stamped, and still be mixed. It leaves
+// of the 300 ms what the mixer needs to fit sound, or a thin picture, to the feed.
+var maxDoubt = [rtc.Kinds]time.Duration{rtc.Audio: 280 * time.Millisecond, rtc.Video: 180 * time.Millisecond}
 
 // A timeline maps one connection's RTP timestamps to the room clock.
 //
@@ -129,7 +131,7 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 func (l *timeline) place(now clock.Time, kind rtc.Kind, waited time.Duration) {
 	t := &l.tracks[kind]
 	l.bound(now, t, waited)
-	allowed := maxDoubt
+	allowed := maxDoubt[kind]
 	if t.sure {
 		l.steer(t, l.target(now, kind), waited)
 	} else if t.offset = l.target(now, kind); now.Sub(t.began) < t.patience() {

@@ -191,7 +191,7 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 			// Two speakers must stay within 80 ms of each other. Only a sender's reports can show
 			// that much, and a track does not wait for it for ever.
 			waited := age - when(kind == rtc.Audio, m.talks)
-			if late := max(45*ms, when(m.noReport || waited >= doubtTime, maxDoubt)); miss > late || miss < -25*ms {
+			if late := max(45*ms, when(m.noReport || waited >= doubtTime, maxDoubt[kind])); miss > late || miss < -25*ms {
 				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
 			}
 		})
