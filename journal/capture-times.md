@@ -87,7 +87,7 @@ which stamped other tracks early.
 
 An echo proves one thing: it left the sender after our report left us. So did a sender report in the same datagram, and any
 packet that arrives behind it. That gives each track an *earliest* offset, as arrivals give it a latest. Now a track is sure only
-while its stamp is within 280 ms of the earliest, and a stamp moves later only as far as the earliest has. For its first 4 s a
+while its stamp is within 280 ms of the earliest (a picture: 180), and a stamp moves later only as far as the earliest has. For its first 4 s a
 track must do better, and be within about 25 ms of what an empty path would show. A lying report can't hurt: one that is ahead
 proves nothing, and one that is behind contradicts the arrivals and is ignored.
 
@@ -97,9 +97,9 @@ draws with sender reports, and the first 10 s of each:
 | | packets that were sure | of them, over 45 ms off | over 300 ms off | worst |
 |---|---|---|---|---|
 | before | 368,427 | 11,411 | 1,613 | -134 and +1,003 ms |
-| after | 392,713 | 5 | 0 | -15 and +203 ms |
+| after | 392,712 | 4 | 0 | -15 and +203 ms |
 
-The five are of one track whose queues outlasted its 4 s. We let such a track in, or a link with a standing queue would stay out
+The four are of one track whose queues outlasted its 4 s. We let such a track in, or a link with a standing queue would stay out
 of the feed for minutes.
 
 **What we got wrong.** An echo that the sender has held for long is timed by their clock, so we stopped believing those held for
@@ -107,5 +107,19 @@ over 10 s. But after a move the only echo is that old, and when our one fresh re
 up to 2.4 s: a [rehearsal](runs/peak-rehearsal-failed.json) broke `mix_complete`. The relay now asks every 150 ms while it is in
 doubt, from the speaker's first report on.
 
+`flapping.yaml` then showed more, in runs that were all invalid, on two busy cores. In the first, a picture was 329 ms late: we had
+given pictures 280 ms too, and forgot that the mixer may move a thin one by 115. In the next three, 23, 0 and 6 frames were late, by
+up to 2 s. We closed three holes, without learning which it was: an echo may overtake older packets, so on an unsteady path only
+reports now count; a sender whose echoes were all old was taken for one that never echoes; and a report was matched to its echo by
+their time of arrival. Three more runs, at 80 rooms and not 120, had none in 470,000 checks.
+
+**A starved machine.** With 110 rooms, the lab and every node on one core, the lab itself lags by 0.5 to 2.6 s. Three runs of each build:
+
+| | over 300 ms from capture | over 80 ms apart |
+|---|---|---|
+| 8c348e0 | 335, 414, 1 | 2,139, 3,240, 2,505 |
+| 48d4bc8, which also costs less CPU | 0, 0, 0 | 1,330, 829, 1,781 |
+
 **What is still not proved.** If every round trip of a connection has met a queue, a good link looks like a poor one, and its stamps
-may be off by half of that queue. No observer at one end can tell. So the 300 ms rest on a bound, and the 80 ms do not.
+may be off by half of that queue. No observer at one end can tell. So the 300 ms rest on a bound, and the 80 ms do not. A sender
+of five pictures a second with no reports may never be bounded, and is then heard in the feed but not seen.

@@ -181,13 +181,16 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 	if !c.feedbackLimit.take(now, feedbackCost, connBurst) {
 		return countFlood
 	}
+	defer c.timeline.endReports()
 	measured := false
 	for m := range rtc.Messages(messages) {
 		switch m.Type {
 		case rtc.SenderReport:
 			c.receiveReport(now, m)
 		case rtc.ReceiverReport:
-			if trip, ok := m.Reception.RoundTrip(now); ok && !measured && m.Reception.Held() <= maxHeld {
+			if trip, ok := m.Reception.RoundTrip(now); ok && m.Reception.Held() > maxHeld {
+				c.timeline.echoDue = now.Add(echoPatience) // it proves nothing, but this sender does echo
+			} else if ok && !measured {
 				measured = true // the other reports of a datagram say the same
 				c.measure(now, trip)
 			}

@@ -65,7 +65,7 @@ var maxDoubt = [rtc.Kinds]time.Duration{rtc.Audio: 280 * time.Millisecond, rtc.V
 type timeline struct {
 	flight  time.Duration // the delay of the uplink when it is empty
 	left    clock.Time    // all that arrives from now on left the sender after this
-	echoes  bool          // the sender has, at some time
+	echoed  clock.Time    // when the last fresh echo came
 	echoDue clock.Time
 	tracks  [rtc.Kinds]trackClock
 }
@@ -88,6 +88,7 @@ type trackClock struct {
 
 	report   rtc.Reading
 	reported clock.Time // when that came
+	inHand   bool       // it is in the datagram that is being read
 	skew     clock.Time // the least that the room clock was then ahead of the reports'
 }
 
@@ -97,7 +98,7 @@ func (t *trackClock) note(now clock.Time, report rtc.Reading) {
 	if most := now - report.NTP.Time(); t.reported == 0 || t.skew > most {
 		t.skew = most.Add(-unknown) // their clock is new to us, or has stepped
 	}
-	t.report, t.reported = report, now
+	t.report, t.reported, t.inHand = report, now, true
 }
 
 func (t *trackClock) widen(wire uint32) int64 { return t.ticks + int64(int32(wire-uint32(t.ticks))) }
@@ -107,7 +108,7 @@ func (t *trackClock) floor() clock.Time { return min(t.floors[0], t.floors[1]) }
 // stamp returns a packet's widened timestamp and its capture time.
 func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
 	t := &l.tracks[kind]
-	if l.echoes && now.Sub(max(l.tracks[rtc.Audio].heard, l.tracks[rtc.Video].heard)) > boundLife {
+	if l.echoed != 0 && now.Sub(max(l.tracks[rtc.Audio].heard, l.tracks[rtc.Video].heard)) > boundLife {
 		l.echoDue = now.Add(echoPatience) // an idle connection has had nothing to echo
 	}
 	if t.heard == 0 {
@@ -221,7 +222,7 @@ func (l *timeline) steer(t *trackClock, target clock.Time, waited time.Duration)
 func (l *timeline) wantsEcho(now clock.Time) bool {
 	for kind := range l.tracks {
 		t := &l.tracks[kind]
-		if !t.sure && now.Sub(t.heard) < maxGap || now.Sub(t.reported) < maxGap && now.Sub(l.left) > maxHeld {
+		if !t.sure && now.Sub(t.heard) < maxGap || now.Sub(t.reported) < maxGap && now.Sub(l.echoed) > maxHeld {
 			return true
 		}
 	}
@@ -230,14 +231,24 @@ func (l *timeline) wantsEcho(now clock.Time) bool {
 
 // measure takes in what an echo that has just come shows of a path of some age.
 func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
-	l.flight, l.echoes, l.echoDue = min(p.least, maxTrip)/2, true, now.Add(echoPatience)
-	left := now.Add(-p.latest)
-	if p.quick(age) { // or else packets may overtake each other by any amount
-		l.left = max(l.left, left)
-	}
+	l.flight, l.echoed, l.echoDue = min(p.least, maxTrip)/2, now, now.Add(echoPatience)
+	left, reports := now.Add(-p.latest), false
 	for kind := range l.tracks {
-		if t := &l.tracks[kind]; t.reported == now {
+		t := &l.tracks[kind]
+		if reports = reports || t.reported != 0; t.inHand {
 			t.skew = max(t.skew, left-t.report.NTP.Time())
 		}
+	}
+	// On an unsteady path the echo may have overtaken older packets. A sender
+	// without reports has no other witness, so there it need only be quick.
+	if p.quick(age) && (p.queue() == 0 || !reports) {
+		l.left = max(l.left, left)
+	}
+}
+
+// endReports says that a datagram of reports has been read.
+func (l *timeline) endReports() {
+	for kind := range l.tracks {
+		l.tracks[kind].inHand = false
 	}
 }

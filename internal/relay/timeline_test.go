@@ -100,6 +100,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 						}
 						way.measure(2*flight + m.queue)
 						line.measure(echoed, &way, age)
+						line.endReports()
 					}
 					_, capture := line.stamp(now, m.kind, h)
 
@@ -171,6 +172,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 			}
 			way.measure(now.Sub(epoch.Add(age)) + leg() + m.down(age))
 			line.measure(now, &way, idle+age)
+			line.endReports()
 		}
 	}
 }
@@ -195,7 +197,8 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
 			}
 		})
-		if placed != [rtc.Kinds]bool{true, true} {
+		// Five pictures a second may never come soon enough after an echo to be bounded without a report.
+		if !placed[rtc.Audio] || !placed[rtc.Video] && !m.noReport {
 			t.Fatalf("seed %d: after the queue has drained, the tracks that are placed are %v", seed, placed)
 		}
 	}
