@@ -182,6 +182,15 @@ func (l *losses) reachBack(now clock.Time, seq Seq) {
 	l.review()
 }
 
+// insist turns the guess at the packet before the first into a certainty.
+func (l *losses) insist(now clock.Time) {
+	if i, ok := l.find(l.first - 1); ok {
+		h := &l.holes[i]
+		h.guess, h.due = false, min(h.due, now.Add(l.reorderWait))
+		l.review()
+	}
+}
+
 // advance makes h the newest packet, opens holes for those that it skipped, and
 // returns what was suspected of it.
 func (l *losses) advance(now clock.Time, h Header) (was hole) {

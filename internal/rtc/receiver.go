@@ -94,6 +94,15 @@ func (r *Receiver) rebuild(now clock.Time, deliver func(Packet)) {
 	}
 }
 
+// NoOpening says that a packet which has just been handed up does not open a keyframe.
+// If it is the earliest so far, then the opening was lost. That is otherwise only a guess,
+// and is asked for once.
+func (r *Receiver) NoOpening(now clock.Time, seq Seq) {
+	if seq == r.losses.first {
+		r.losses.insist(now)
+	}
+}
+
 // Missing appends the packets to ask for now, in rising order. Call it every
 // tick: it returns at once when nothing is due. The caller must send each
 // call's requests in a datagram of its own, as they are repeated on purpose.

@@ -3,6 +3,7 @@ package rtc
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,6 +139,24 @@ func TestNoPacketOfAShuffledOpeningIsDropped(t *testing.T) {
 			t.Fatalf("%d of %d came up, and %d are reported lost", got, len(burst), lost)
 		}
 	})
+}
+
+func TestALostOpeningIsAskedForUntilItComes(t *testing.T) {
+	for _, certain := range []bool{false, true} {
+		r, asks := NewReceiver(Video, SpeakerFormats), 0
+		r.Receive(epoch, clearPacket(Header{Seq: 1000, SSRC: 1, Marker: true}, nil), func(Packet) {})
+		if certain {
+			r.NoOpening(epoch, 1000)
+		}
+		for now := epoch; now < epoch.Add(Patience/2); now = now.Add(time.Millisecond) {
+			if slices.Contains(r.Missing(now, 100*time.Millisecond, nil), 999) {
+				asks++
+			}
+		}
+		if again := asks > 2; again != certain {
+			t.Errorf("it was asked for %d times; certain is %v", asks, certain)
+		}
+	}
 }
 
 func TestRTXFillsAHoleAndItsPaddingIsIgnored(t *testing.T) {

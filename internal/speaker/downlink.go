@@ -123,6 +123,9 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 		}
 		return
 	}
+	if !p.shot.Key {
+		t.receiver.NoOpening(now, p.Seq)
+	}
 	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(t, shot.Stamp) })
 	if c == s.active && t.decoder.wantsKeyframe(now) {
 		s.loop.plain = rtc.AppendKeyframeRequest(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
