@@ -28,7 +28,7 @@ const (
 func BenchmarkLoop(b *testing.B) {
 	for _, link := range []wire{clean, lossy} {
 		for _, spread := range []int{0, 900} {
-			for _, tick := range []time.Duration{5 * ms, 10 * ms, 20 * ms, 30 * ms, 50 * ms} {
+			for _, tick := range []time.Duration{5 * ms, 10 * ms, 20 * ms, 30 * ms, 50 * ms, 80 * ms} {
 				b.Run(fmt.Sprintf("loss=%v/spread=%d/tick=%v", link.loss, spread, tick), func(b *testing.B) {
 					var tapes []*tape
 					for seed := range uint64(benchTapes) {

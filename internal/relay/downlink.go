@@ -30,7 +30,7 @@ type downlink struct {
 // deliver puts in the outbox what the other seats have for this listener.
 func (c *conn) deliver(now clock.Time) {
 	d := c.downlink
-	quota := max(minQuota, int(min(now.Sub(d.ticked), idleTick)/catchUpPace))
+	quota := max(minQuota, int(min(now.Sub(d.ticked), longTick)/catchUpPace))
 	d.ticked = now
 
 	sent := 0

@@ -9,7 +9,7 @@ import (
 
 const (
 	// heartbeat is the silence after which a listener is sent a report at the next
-	// tick. They move after 300 ms, so about five in a row must be lost for that.
+	// tick. They move after 300 ms, so several in a row must be lost for that.
 	heartbeat = 40 * time.Millisecond
 	// A receiver report lets the speaker choose how much parity to send, a sender
 	// report keeps a slot's sound and picture in step, and transport-cc feeds a

@@ -8,7 +8,7 @@ import "time"
 // that the promise leaves. journal/sending.md has the figures.
 const (
 	shortTick = 10 * time.Millisecond
-	longTick  = idleTick
+	longTick  = 80 * time.Millisecond
 
 	// The tick lengthens between these shares of a loop's time.
 	easyLoad = 0.2
@@ -16,7 +16,7 @@ const (
 	// loadMemory is short enough to meet a failover's load within a second.
 	loadMemory = 500 * time.Millisecond
 	// shortTickShare is the part of a loop's work at the short tick that the long one would save.
-	shortTickShare = 0.28
+	shortTickShare = 0.35
 )
 
 // A load is the share of its time that a loop has lately spent working.
@@ -32,5 +32,9 @@ func (l load) tick() time.Duration {
 	return shortTick + time.Duration(l.strain()*load(longTick-shortTick))
 }
 
-// luxury returns the part of the load that a fuller loop would not have.
-func (l load) luxury() float64 { return float64(l * shortTickShare * (1 - l.strain())) }
+// luxury returns the part of the load that a fuller loop would not have. The
+// first milliseconds of a longer tick save the most.
+func (l load) luxury() float64 {
+	ease := 1 - l.strain()
+	return float64(l * shortTickShare * ease * ease)
+}

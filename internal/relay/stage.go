@@ -109,11 +109,11 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 	return st
 }
 
-// hurry brings the next tick forward, as there is something to send. A thin room
-// keeps the long tick, since a short one would send each of its few packets alone.
+// hurry sets the room to the loop's tick, as there is something to send. A thin room
+// keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
 	if !s.thin() {
-		s.due = min(s.due, s.ticked.Add(s.core.tick))
+		s.due = s.ticked.Add(s.core.tick)
 	}
 }
 

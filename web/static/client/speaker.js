@@ -18,7 +18,7 @@ import { HOST, Refusal } from "./control.js";
  * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
  */
 
-// The relay that we send to sends something at least every 60 ms. This is five
+// The relay that we send to sends something at least every 60 to 90 ms. This is several
 // losses in a row, and one look at the counters.
 const SILENCE_MS = 350;
 const LISTEN_MS = 50;
