@@ -22,7 +22,7 @@ each datagram on its own.
 | 1 [Relay failover](warm-standby.md) | a warm standby: a gap of 0.8 s | a paced reconnect: 2.8 to 4.0 s | `d767ec4` |
 | 2 [Mixer failover](mixer-takeover.md) | replay from the relay: no hold | fresh keyframes: a hold of 1.7 s. A hot mixer: 130 ms sooner for 30% more CPU | `62ab2ae` |
 | 3 [Repair](repair.md) | parity up, resends down: p99 256 ms for 21% more bytes | resends alone: 338 ms for 22%. Parity both ways: 236 ms for 58% | `115fd28` |
-| 4 [Sending](sending.md) | padded trains, a tick of 10 to 50 ms: 3.7 µs a packet | single datagrams: 7.7 µs. A tick of 80 ms: p99 512 ms | `7ce7194`, `a973769` |
+| 4 [Sending](sending.md) | padded trains, a tick of 10 to 80 ms: 3.7 µs a packet or less | single datagrams: 7.7 µs. A tick of at most 50 ms: a tenth more CPU, for 20 ms less at p99 | `7ce7194`, `d97e446` |
 | 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
 
 ## Order and ownership
@@ -43,6 +43,8 @@ each datagram on its own.
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
+- [A relay that falls behind](falling-behind.md) asks for nothing, and then sheds its newest rooms' pictures.
+- [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.

@@ -41,20 +41,42 @@ shared machine. The relays got cheaper between runs too, so the rows are not a c
   What is left no longer counts against the cores that control shares.
 
 The number admitted varies from run to run, because it is extrapolated from 50 rooms and
-because small rooms slip through where large ones are refused. We have not yet found what the
-same cell carries with admission off.
+because small rooms slip through where large ones are refused.
 
-## It still admits too much
+## It admitted too much
 
-**The full `overload.yaml` fails.** At 10991cf, seed 10 admitted 268 rooms with 2,074 speakers, the relays ran at 86% after the kill, and
-`speaker_delay` broke. We guessed that the limit was simply too high, and 1ee515c lowered the relays' from 85% to 72%.
+The full `overload.yaml` then failed, four times in four, and lowering the relays' limit from 85% to 72% (1ee515c) had seemed to change
+nothing. We had judged that from runs that shared their cores with the test suite. What settled it was a line every two seconds, with each
+relay's CPU beside admission's own estimate. There were three causes.
 
-That guess was wrong, or not enough. Seeds 10, 1001 and 1002 [all failed](runs/README.md), the last two badly, with speakers' gaps of over 5 s
-after the relay's death. The mean number of rooms did not even fall: 242 to 252, against 233. The test suite ran on the same machine, which may have
-made these runs worse, but the lab's own lag was within its limit, so they count. Since it bought nothing that we could show, the limit is 85% again; 1ee515c holds the other.
+- **The margins multiplied.** 85%, times the 1.05 to 1.2 that guests were allowed, left the survivors of a death at 94% on average. And the
+  same rooms cost up to 30% more or less from one minute to the next.
+- **A relay at 100% did not slow down, it collapsed.** That was the largest cause, and has [its own entry](falling-behind.md).
+- **The meter misread rooms that were opening**, in both directions. See below.
 
-The next things to look at, neither yet tested: whether the meter still reads rooms as too cheap during a flood, since the limit moved the count so
-little; and whether the dead relay's rooms fall evenly on the others, since admission counts only the sum.
+| relays' limit, and what else had changed | seeds | most rooms | outcome |
+|---|---|---|---|
+| 85% | 10 | 259 | invalid, and five promises broke |
+| 74%, handshakes measured, shedding | 10 | 296 | failed: `speaker_delay`, one slow join |
+| 70% | 10, 11, 12, 13 | 293 to 322 | all failed; 12 was invalid, and 13 shared a relay's core with a benchmark |
+| 70%, [prefetching](prefetching.md) | 10, 11, 12; 10 on a quiet machine | 271 to 303 | 10 passed both times; 11 and 12 failed |
+| 70%, no collapse, the meter below, a flood's guests stop at 100% | 10, 11, 12, 13 | | **all passed** |
+
+All but one ran on 14 cores of a machine whose other cores were busy. [runs/](runs/README.md) has the final code's.
+
+### What does a room cost while rooms are opening?
+
+An opening costs a relay what the room will in 3 to 6 s: handshakes, probes, and memory that is touched for the first time. It costs a mixer
+about 1.3 s. Neither figure is the same on two machines.
+
+1. Taking 1.7 ms off for each handshake made rooms look a fifth cheaper in the first two seconds of a flood.
+2. Taking off whatever the loops did not account for (72110c8) made them a third too dear in `main.yaml`'s ramp, since much of an opening's
+   cost is inside the loops. It refused from room 492 on, where 628 later used 63% of the cores.
+3. **Keeping the last settled reading, as far as the new ones allow.**
+
+The last gives up on knowing the cost of an opening. A reading bounds the truth: no more than all the CPU, and no less than what is left if
+openings were as dear as they can be. Within those bounds the meter keeps to what it measured when nothing was opening, or to the list price.
+So it needs nothing from the nodes but their CPU time, and serves for mixers as well.
 
 ## Guests, and a flood
 

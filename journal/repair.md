@@ -69,6 +69,20 @@ Delay follows the lab's lag, which a repaired frame pays several times. In every
 keyframe requests in 3 s, which is the limit, and in the invalid ones some got four: each relay paces its own requests,
 so a speaker who swings between the two can be asked by both.
 
+## Poor links
+
+One run of `main.yaml` failed because a guest on a poor link got 43% of 230 frames within a second, where half is promised. To see how rare that
+was, we ran 300 rooms of a host and a poor guest, and looked at the first 15 s of some 350 such pairs. Two things were wrong. The two copies
+of a request, and of its answer, went out together, so one burst took both; and on such a link there is time for only two rounds. And a
+listener who lost 15% was always at the limit of their share of resends.
+
+Now, past a round trip of 180 ms, the second request follows half a round trip after the first, and each is answered once.
+
+| video within 1 s | to the poor link: median, p1, worst | from it | repair bytes, down | resends refused |
+|---|---|---|---|---|
+| copies together | 96%, 64%, 58% | 95%, 79%, 74% | 32% | 2,427 |
+| **copies apart** | 100%, 90%, 87% | 97%, 84%, 81% | 27% | 9 |
+
 ## Stock browsers
 
 Two headless Chromiums, each behind the 5% link, for a minute, by their own `getStats`

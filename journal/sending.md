@@ -4,7 +4,7 @@ The baseline relay (7ce7194) sends each datagram on its own trip through the ker
 7.7 µs a forwarded packet, beside 5.3 for the bare loop, and on `main.yaml`'s links about 9 ms a room-second. At that price the
 six cores that are left after a death carry under 600 rooms.
 
-**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 50 ms with a loop's load.**
+**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 80 ms with a loop's load.**
 
 ## Trains and padding
 
@@ -47,6 +47,17 @@ time to spare spends it on delay, and a busy one spends the slack up to the prom
 The benchmark says that 80 ms saves another tenth, so we tried it (a973769). On `main.yaml` at about 660 rooms it cost 7.0 ms a
 room against 7.4, and video p99 was 512 ms against 344: a late train also makes a lost tail be noticed later. That run had
 other trouble too, but one at 750 rooms agreed (570 ms). We went back to 50.
+
+We had blamed the wrong thing. What made a long tick dear was that listeners [guessed at late pictures](falling-behind.md), and it fed a
+collapse that had nothing to do with the tick. With both gone, at 125 rooms a core:
+
+| fixed tick, ms | 50 | 70 | 90 |
+|---|---|---|---|
+| `BenchmarkLoop`, ns and trips a packet, the median of three | 2,133 (0.22) | 1,953 (0.18) | 1,897 (0.16) |
+| video p50 / p99 on `main.yaml`'s links, one run | 147 / 293 | 159 / 305 | 170 / 320 |
+| video frames later than 400 ms | 0.046% | 0.065% | 0.098% |
+
+So the tick now grows to 80 ms.
 
 ## On `forward.yaml`
 
