@@ -1,12 +1,15 @@
-// Package heap asks the kernel to back Go's heap with huge pages.
+// Package heap keeps a process from waiting for its memory, chiefly by asking the kernel for huge pages.
 //
 // A process that serves thousands of rooms in turn finds little of each in the TLB, and in a virtual machine every
 // miss walks two page tables. Many systems grant huge pages only on request, and Go's runtime does not ask.
 package heap
 
 import (
+	"runtime"
 	"runtime/debug"
+	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,4 +28,29 @@ func UseHugePages() {
 	for range marked / piece {
 		_ = unix.Madvise(make([]byte, piece), unix.MADV_HUGEPAGE) // a kernel that has none does without
 	}
+}
+
+// BreakIn uses so many bytes of the machine's memory, up to half of what is free, and gives them back.
+//
+// A virtual machine gets each page from its host when that is first touched, which stops the thread for
+// milliseconds. The system hands out the pages that were freed last, so whoever comes next
+// finds the machine as it is after a day's work.
+func BreakIn(size int) {
+	const step = 32 << 20
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) != nil {
+		return
+	}
+	memory, err := unix.Mmap(-1, 0, min(size, int(info.Freeram/2)*int(info.Unit)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.Munmap(memory) }()
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	var touching errgroup.Group
+	touching.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range slices.Chunk(memory, step) {
+		touching.Go(func() error { return unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
+	}
+	_ = touching.Wait() // memory that was not reached is only slower
 }

@@ -4,3 +4,6 @@ package heap
 
 // UseHugePages does nothing on this system.
 func UseHugePages() {}
+
+// BreakIn does nothing on this system.
+func BreakIn(int) {}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/network"
@@ -85,9 +86,13 @@ func (b brief) network() (*network.Network, error) {
 	return network.Private()
 }
 
+// memoryPerSpeaker is about what the lab and all the nodes take for each.
+const memoryPerSpeaker = 1100 << 10
+
 // perform runs the scenario on a network.
 func (b brief) perform(ctx context.Context, net *network.Network) (*report.Report, error) {
 	s := b.Scenario
+	heap.BreakIn(memoryPerSpeaker * load.Speakers(s))
 	c, err := cluster.Start(ctx, cluster.Config{
 		Scenario: s, Binary: b.Binary, Network: net, Cores: b.Cores, DataDir: b.dataDir(), LogDir: b.logDir(),
 		Favoured: favoured(crewSize(load.Job{Scenario: s})),

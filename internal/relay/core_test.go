@@ -561,3 +561,40 @@ func TestALoopAsksForNothingWhileDatagramsWait(t *testing.T) {
 		}
 	}
 }
+
+// A sink is a pipe that keeps every batch.
+type sink struct{ batches [][]byte }
+
+func (s *sink) backlog() int { return 0 }
+
+func (s *sink) send(batch []byte) []byte {
+	s.batches = append(s.batches, batch)
+	return nil
+}
+
+func TestATakeoversReplaysLeaveInSmallBatchesTheMostUrgentFirst(t *testing.T) {
+	c, _ := start(t, clean)
+	core, pipe := c.relays[primary].core, new(sink)
+	mixer := newSubscriber(pipe)
+	for _, id := range []uint32{3, 7, 0, 9, 1, 8, 2, 6, 4, 5} {
+		since := c.now.Add(core.lead - 2*time.Second + time.Duration(id)*ms)
+		core.request(c.now, mixer, trunk.Request{Verb: trunk.Subscribe, ID: id, Room: testRoom, Since: since})
+	}
+	core.export(c.now, mixer)
+
+	var order []uint32
+	for _, batch := range pipe.batches {
+		if len(batch) > 2*replayBatch {
+			t.Errorf("a batch has %d bytes", len(batch))
+		}
+		for m := new(trunk.Message); len(batch) > 0; {
+			size, _ := m.Read(batch)
+			if batch = batch[size:]; m.Kind == trunk.Current {
+				order = append(order, m.ID)
+			}
+		}
+	}
+	if len(order) != 10 || !slices.IsSorted(order) || len(pipe.batches) < 3 {
+		t.Errorf("the replays ended in the order %v, in %d batches", order, len(pipe.batches))
+	}
+}

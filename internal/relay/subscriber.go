@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,7 +47,7 @@ type subscriber struct {
 	due   clock.Time
 
 	byID    map[uint32]*subscription
-	waiting []*subscription // for their replay, in order of asking
+	waiting []*subscription // for their replay; those that reach furthest back come first, as their viewers will stall first
 	prompt  []*subscription // of the scope Peer, which are served at every step
 	batched []*subscription // all others
 	relay   bool
@@ -55,13 +56,13 @@ type subscriber struct {
 // A subscription is a cursor in each of a room's streams, so a replay and the
 // live flow that follows it are one thing, and neither needs a queue.
 type subscription struct {
-	id      uint32
-	scope   trunk.Scope
-	stage   *stage
-	cursors []cursor
-	asked   clock.Time
-	ready   bool // for its replay
-	ended   bool
+	id           uint32
+	scope        trunk.Scope
+	stage        *stage
+	cursors      []cursor
+	asked, since clock.Time
+	ready        bool // for its replay
+	ended        bool
 }
 
 type cursor struct {
@@ -112,7 +113,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since}
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
@@ -130,7 +131,8 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		stage.needLink(now, r.Since)
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
-	s.byID[r.ID], s.waiting, s.relay = sub, append(s.waiting, sub), r.Scope == trunk.Peer || r.Scope == trunk.Sound
+	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
+	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.Sound
 }
 
 func (s *subscriber) end(sub *subscription) {

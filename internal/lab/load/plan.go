@@ -129,6 +129,14 @@ const (
 	crowd = 500
 )
 
+// Speakers returns how many a scenario is likely to have at once, at most.
+func Speakers(s *scenario.Scenario) (n int) {
+	for _, v := range plan(s) {
+		n += v.mostSpeakers(s.Ramp + s.Duration)
+	}
+	return n
+}
+
 // Workers returns how many processes the job's shard needs, if each may open so many files.
 func (j Job) Workers(files int) int {
 	s, needed := j.Scenario, 0
