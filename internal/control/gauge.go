@@ -17,8 +17,8 @@ const (
 	// may add a tenth, and what a room costs wanders by as much again.
 	fullRelayLoad = 0.7
 	// A mixer can be fuller, since a viewer's buffer hides its lag. One at 95% has taken
-	// over a dead one's rooms with no stall.
-	fullMixerLoad = 0.92
+	// over a dead one's rooms with no stall, and its fixed work does not wander.
+	fullMixerLoad = 0.88
 	// controlCores is the most of a control node's work that is taken to last. The
 	// rest is the opening of rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
