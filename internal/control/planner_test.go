@@ -49,7 +49,7 @@ func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
 
 // The second planner's mirror is too old to show what the first has done.
 func TestPlannersBeginARescueAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.T) {
-	w := newWorld(t, Config{}, 3, 3)
+	w := newWorld(t, Config{Admission: "off"}, 3, 3)
 	w.start(ledger.Control, 1, "z1")
 	w.open(720, pairs)
 	w.node("mixer-1").dead = true
