@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// pollTick is how often the rooms whose next part is due are read, all in one
+	// pollTick is how often the rooms whose next part is due are read, a hundred to a
 	// request. On average it adds half of itself to a part's way to the viewer.
 	pollTick = 40 * time.Millisecond
 	// pollGap keeps a crowd that arrives at once from making a read each.
@@ -221,13 +222,13 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	found, current, err := ledger.FindHeads(ctx, h.kv, ids)
+	unread := h.read(ctx, ids)
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lost = err != nil
+	h.lost = len(unread) > 0
 	if h.lost {
-		for _, id := range ids {
+		for _, id := range unread {
 			h.rooms[id].wanted = true // so that we notice its return with nobody waiting
 		}
 		for _, w := range h.rooms {
@@ -235,11 +236,25 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 		}
 		close(h.next) // nor should anyone sit through another read
 		h.next = make(chan struct{})
-		return
 	}
-	for i, id := range ids {
-		h.take(id, found[i], current.Root)
+}
+
+// read returns the rooms that it could not. A dead mixer makes thousands due at once,
+// so viewers are told after each request, and not after the last.
+func (h *heads) read(ctx context.Context, ids []room.ID) []room.ID {
+	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
+		found, current, err := ledger.FindHeads(ctx, h.kv, batch)
+		if err != nil {
+			break
+		}
+		h.mu.Lock()
+		for i, id := range batch {
+			h.take(id, found[i], current.Root)
+		}
+		h.mu.Unlock()
+		ids = ids[len(batch):]
 	}
+	return ids
 }
 
 // take gives a room what the ledger has just said of it.

@@ -359,3 +359,20 @@ func TestARecordingIsServedFromTheCatalog(t *testing.T) {
 		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such room")
 	})
 }
+
+func TestAHeadIsKnownBeforeAllOthersHaveBeenRead(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		h, ctx := newHeads(o, nil, func() clock.Time { return clock.At(time.Now()) }), o.t.Context()
+		var ids []room.ID
+		for i := range 3 * ledger.HeadsPerTxn {
+			ids = append(ids, room.ID(fmt.Sprint(i)))
+			_, _ = o.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[i]), o.head.Encode())}})
+			h.watch(ids[i])
+		}
+		go h.read(ctx, ids)
+		time.Sleep(1500 * time.Microsecond)
+		if h.known(ids[0]) == nil || h.known(ids[len(ids)-1]) != nil {
+			o.t.Error("after one request, the first room is unknown or the last is known")
+		}
+	})
+}

@@ -87,7 +87,7 @@ func (b brief) network() (*network.Network, error) {
 }
 
 // memoryPerSpeaker is about what the lab and all the nodes take for each.
-const memoryPerSpeaker = 1100 << 10
+const memoryPerSpeaker = 1400 << 10
 
 // perform runs the scenario on a network.
 func (b brief) perform(ctx context.Context, net *network.Network) (*report.Report, error) {

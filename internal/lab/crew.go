@@ -39,6 +39,8 @@ const (
 	maxFiles = 20_000
 	// headStart is how long workers have to get ready before the ramp begins.
 	headStart = 500 * time.Millisecond
+	// thrift halves a worker's collections, each of which makes its speakers late, for half as much memory again.
+	thrift = "GOGC=200"
 )
 
 // crewSize returns how many workers a job needs.
@@ -67,7 +69,7 @@ func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 		return nil
 	}
 	for range count {
-		worker, err := startChild(workerPart, nil, prepare, threads)
+		worker, err := startChild(workerPart, nil, prepare, threads, thrift)
 		if err != nil {
 			c.dismiss()
 			return nil, err

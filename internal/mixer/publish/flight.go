@@ -14,6 +14,11 @@ const (
 	// packInterval is how long a part may wait for company. Each pack costs three
 	// synced files and a transaction, whatever it holds.
 	packInterval = 100 * time.Millisecond
+	// gatherTime is how long a room's further parts wait for its last pack to be through.
+	// A commit must follow those of its rooms' earlier parts, so a thousand rooms that
+	// catch up would otherwise chain every pack to the one before. Parts that are on
+	// time come further apart than this.
+	gatherTime = 300 * time.Millisecond
 	// packFull closes a pack early. One more room's window still fits the format.
 	packFull = pack.MaxSize / 4
 	// maxFlights bounds the packs under way. Beyond it parts wait in their rooms'
@@ -66,6 +71,9 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		jobs = p.claims()
 	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
+	if p.gather(now); len(p.gathering) > 0 {
+		due(now.Add(packInterval))
+	}
 	for len(p.waiting) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
 		p.seal(now)
 	}
@@ -79,6 +87,17 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		}
 	}
 	return jobs, wake
+}
+
+// gather moves the rooms that need wait no longer to those that await a pack.
+func (p *Publisher) gather(now clock.Time) {
+	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
+		if f.out > len(f.queue) && now.Sub(f.packedAt).Abs() < gatherTime {
+			return false
+		}
+		p.waiting = append(p.waiting, f)
+		return true
+	})
 }
 
 func (p *Publisher) maySeal() bool {
@@ -98,7 +117,7 @@ func (p *Publisher) seal(now clock.Time) {
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
 		if f := p.waiting[0]; len(f.queue) > 0 {
-			fl.shares = append(fl.shares, f.pack(b, &job.buffers))
+			fl.shares, f.packedAt = append(fl.shares, f.pack(b, &job.buffers)), now
 		}
 		p.waiting = p.waiting[1:]
 	}

@@ -79,7 +79,8 @@ type Publisher struct {
 
 	unclaimed []*feedState
 	claimAt   clock.Time   // no claim is tried before this
-	waiting   []*feedState // those with parts that are in no pack yet
+	gathering []*feedState // those with parts that are in no pack yet,
+	waiting   []*feedState // and those of them that may go in the next
 	sealAt    clock.Time
 	flights   []*flight // packs that are not through yet, oldest first
 
@@ -98,6 +99,7 @@ type feedState struct {
 	// These describe the current turn.
 	queue      []Part // not yet in a pack
 	out        int    // parts added and not yet committed
+	packedAt   clock.Time
 	overflowed bool
 	initPacked bool
 	pagePacked bool
@@ -148,7 +150,7 @@ func (p *Publisher) Add(part Part) {
 		return
 	}
 	if len(f.queue) == 0 {
-		p.waiting = append(p.waiting, f)
+		p.gathering = append(p.gathering, f)
 	}
 	f.queue = append(f.queue, part)
 	f.out++

@@ -197,6 +197,22 @@ func TestAPackWaitsOnlyForItsOwnRoomsEarlierPacks(t *testing.T) {
 	w.wantFeed("red", "^ab")
 }
 
+func TestARoomThatCatchesUpGathersItsPartsAndHoldsUpNoOther(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	first := m.poll()
+	m.add("red", "b")
+	m.add("blue", "x")
+	m.run(m.poll()...)
+	m.add("red", "c")
+	m.run(m.poll()...)
+	w.wantFeed("blue", "^x")
+
+	m.run(first...)
+	m.want("blue committed 1, red committed 1, red committed 3")
+	w.wantFeed("red", "^abc")
+}
+
 func TestASeatChangeRefusesOneRoomAndAllBehindIt(t *testing.T) {
 	w, m := started(t)
 	m.add("red", "a")
@@ -204,6 +220,7 @@ func TestASeatChangeRefusesOneRoomAndAllBehindIt(t *testing.T) {
 	first := m.poll()
 	m.add("red", "b")
 	m.add("blue", "y")
+	w.now = w.now.Add(gatherTime)
 	second := m.poll()
 	m.add("red", "c")
 	w.kick("red")
