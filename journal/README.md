@@ -48,6 +48,7 @@ each datagram on its own.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
+- [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
 
@@ -65,6 +66,7 @@ each datagram on its own.
 
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
+- [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.
 - [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.
 - [Reading the promises](reading-the-promises.md), where the definitions leave a choice.
 - [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.

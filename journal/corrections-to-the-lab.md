@@ -49,6 +49,20 @@ These have not had their second reading yet.
 | The simulation's planted bug "no seat compare" strips the compare of `exits/`, and the publisher's tests write that key for a kick. | The fence [moved](fences.md). The bug is still found. |
 | `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | The timeline now rests on echoes. |
 
+## For the storm
+
+No checker, limit or scenario changed. These changed how the lab makes its load, and await a second reading.
+
+| commit | what changed | what to look at |
+|---|---|---|
+| 6aa9f9f | Connections share a socket, at addresses of their own. | A cut must still reach those addresses: `TestASpareAddressSharesTheFateOfTheClients`. |
+| 28d8889 | A thin speaker can resend its last 20 packets of each kind, where it was 64. | That is still over the second for which a relay asks. |
+| bb80432 | Played frames enter the record once a second, with the times that they had. | The last are filed when the speaker stops. |
+| e4a7ea2 | A picture of one packet gets parity only above 3.5% loss. A join's two offers may share a connection. | Both are the client's to choose. The media are the same. |
+| 2f9d461 | A listener goes on asking for a slot's lost opening. | It is standard repair. |
+| a9233bd | Relays get the workers' priority on shared cores. | Mixers, control, stores and edges still get less. |
+| 5a29b62, d6efd65 | The lab touches memory before a run, and collects its garbage half as often. | The load is the same. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

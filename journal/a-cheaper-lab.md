@@ -1,0 +1,62 @@
+# How does the lab carry 13,200 speakers in ten cores?
+
+## The problem
+
+On `storm.yaml` the lab took 15 of the machine's 32 cores, over 1 ms for each second of a thin speaker. Such a speaker gets
+33 trains a second and sends 21 datagrams. A profile of 600 rooms put two thirds of the lab's time in the speakers' loops. Two
+fifths of that was the kernel, at one system call for each datagram and one `epoll` event for each train. Most of the rest
+was waiting for memory: about 40 cache lines for each packet, none of them in the cache.
+
+## What we did
+
+One run each of 500 thin rooms, on ten cores of a busy machine. The mixer did the same work in every run, so its column
+shows the noise.
+
+| | commit | lab | relays | mixers | lab's lag at p99 | lab's memory |
+|---|---|---|---|---|---|---|
+| a socket for each connection, two runs | `8c348e0` | 2.9, 3.2 | 2.1, 2.1 | 0.97, 0.99 | 86, 115 ms | 1,436 MB |
+| one socket for each loop | `6aa9f9f` | 1.89 | 1.52 | 0.73 | 9 ms | 1,324 MB |
+| the long tick; no wakings in a pause; shorter histories | `28d8889` | 1.85 | 1.37 | 0.80 | 8 ms | 953 MB |
+| prefetching; played frames filed a second at a time | `bb80432` | 1.66 | 1.37 | 0.82 | 8 ms | 936 MB |
+| no parity for lone packets at light loss | `e4a7ea2` | 1.59 | 1.30 | 0.82 | 7 ms | 976 MB |
+
+The first two runs were late, and so paid for needless repairs; one of them was also being profiled. The first step is
+therefore smaller than it looks. On `main.yaml`'s workload, at 130 rooms and without its `cpus`, the lab went from 2.20 cores
+to 1.78.
+
+- **One socket for a loop, and an address for each connection.** The lab's host has 4,094 spare addresses. `IP_PKTINFO` says
+  which one a datagram leaves from or came to, so a turn needs one `recvmmsg` and one `sendmmsg`. A relay still sees a
+  different source for each connection, and the same wire. A speaker who rebinds keeps sockets of its own, as does every
+  speaker on a machine without spare addresses, or whose sockets may not hold 4 MB.
+- **This flatters the relay.** On one machine, its `sendmmsg` also runs the receiver's half of the kernel. About a tenth of its
+  time went on waking the lab's `epoll` and finding cold sockets. That was never its work, and between machines it never paid
+  it, but figures from before and after `6aa9f9f` do not compare. Nor does the bare loop, whose receivers are its own.
+- **Thin rooms always keep a tick of 50 ms**: 27 trains a second for each listener instead of 39. It costs 20 ms at the median
+  and 40 at p99, which is then 300 ms at 2% loss and 313 at 5%.
+- **Parity for a picture of one packet is a whole copy.** Without any, on 50 thin rooms:
+
+  | loss | video p99 with, without | datagrams to the relay with, without |
+  |---|---|---|
+  | 2% | 293, 301 ms | 138,000, 114,000 |
+  | 5% | 311, 340 ms | 157,000, 142,000 |
+
+  So such a picture now gets parity only above 3.5% loss. The standard profile has none of one packet.
+- **A fresh virtual machine has no memory yet.** Its host supplies each page at the first touch, and a huge page took about
+  7 ms, inside a loop. That was 8% of the machine during the ramp. Twice we ran the same commit two times running, and both
+  times the first run was invalid and the second valid. The lab now touches what a run will need before it starts. That
+  cannot help where the guest hands free memory back to its host, and we have no run that shows its gain alone.
+- **Relays go first on a shared core whenever the workers do.** Behind the lab's threads, their loops had stopped for over
+  500 ms with a sixth of the machine idle.
+
+## What we did not keep
+
+- **Sharing a port between connections to different relay ports** needs no spare addresses. By our count it leaves a loop 30
+  sockets for 48 trains, so we did not build it.
+- **A short cut in resolving a playlist's names** saved 0.2 µs of 0.4, and was not worth its lines.
+
+## Wrong guesses
+
+- **"A thin speaker has too few packets to share a system call."** It has, with itself. Four hundred have plenty.
+- **"Prefetching will take two thirds off the loops' own time."** It took about a quarter.
+- **"A machine is full when it is 100% busy."** Threads waited for tens of milliseconds with 13 to 19% of it idle. About 26 of
+  32 cores can be used.
