@@ -1,12 +1,35 @@
 package media
 
-import "encoding/binary"
+import (
+	"encoding/binary"
 
-// The feed's tracks, as its initialization section must number them.
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/flac"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+// The feed's tracks, as its initialization section numbers them.
 const (
 	VideoTrack = 1
 	AudioTrack = 2
 )
+
+// VideoClockRate is the ticks in a second of every picture's time, in RTP and in the feed.
+const VideoClockRate = 90000
+
+// InitSection returns the initialization section of a feed of H.264 with these
+// parameter sets, and of FLAC in one channel of 16 bits.
+func InitSection(sps, pps []byte, sampleRate uint32, minBlock, maxBlock uint16) ([]byte, error) {
+	sound := &flac.StreamInfo{MinBlockSize: minBlock, MaxBlockSize: maxBlock, SampleRate: sampleRate, ChannelCount: 1, BitDepth: 16}
+	init := fmp4.Init{Tracks: []*fmp4.InitTrack{
+		{ID: VideoTrack, TimeScale: VideoClockRate, Codec: &codecs.H264{SPS: sps, PPS: pps}},
+		{ID: AudioTrack, TimeScale: sampleRate, Codec: &codecs.FLAC{StreamInfo: sound}},
+	}}
+	var buf seekablebuffer.Buffer
+	err := init.Marshal(&buf)
+	return buf.Bytes(), err
+}
 
 // A Run describes one track's samples in a fragment.
 type Run struct {

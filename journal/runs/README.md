@@ -1,7 +1,8 @@
 # The last runs
 
 [bench.md](bench.md) has `main.yaml`, `forward.yaml`, `steady.yaml` and `crowd.yaml`, from a quiet machine.
-[many-machines.md](../many-machines.md) explains the `peak-*.json` files, and [one-machine.md](../one-machine.md) has `storm.yaml` and the soak.
+[many-machines.md](../many-machines.md) explains the `peak-*.json` files, and [one-machine.md](../one-machine.md) has `storm.yaml`.
+[The soak](../soak.md) has a page of its own.
 
 These are all the runs of the other scenarios from 2d5cced on. They ran two or three at a time on one 32-core machine, with one disk
 between them: `bin/kitelab run scenarios/NAME.yaml --seed N`. 10991cf changed only the lab, so it and bbbbd61 are the same system.
@@ -49,6 +50,7 @@ The long holds of `zombies.yaml` are its six seconds without a majority, and tho
   which passed proves nothing about it: its record shows no such case, so the old checker would have passed it too. What could make a relay late is
   that a node replaces a silent connection to etcd only after a second, so it may find the returned ledger that much later than another. That could
   also break the 1 s of `absent` for speakers, though never for the feed. A starved, invalid run of three outages in a row showed 1.1 to 1.3 s.
+  That lateness has since been [confirmed and fixed](../knocking.md).
 
 Of our own files, `flapping` and `harmless` passed at c179ff5, and `degraded-control` just before it. An earlier `harmless` failed its read-back,
 after we had removed its folder of logs while it ran. `capped` passed at 75f447a, and `random-7` [fails](../odd-scenarios.md).

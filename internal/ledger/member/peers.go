@@ -13,14 +13,14 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"kiteline.dev/kiteline/internal/fetch"
 )
 
 const (
 	standingPath = "/kiteline/standing"
 	// askTimeout allows a new TLS connection between distant sites.
 	askTimeout = 500 * time.Millisecond
-	// maxStanding is far more than the roster of any sensible cluster takes.
-	maxStanding = 64 << 10
 )
 
 // openPeerPort serves the member's standing for as long as the process lives,
@@ -74,17 +74,8 @@ func (m *Member) survey(ctx context.Context) survey {
 }
 
 func (m *Member) ask(ctx context.Context, addr string) standing {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+standingPath, nil)
-	if err != nil {
-		return standing{}
-	}
-	resp, err := m.peerClient.Do(req)
-	if err != nil {
-		return standing{}
-	}
-	defer func() { _ = resp.Body.Close() }()
 	var s standing
-	if body, err := io.ReadAll(io.LimitReader(resp.Body, maxStanding)); err != nil || json.Unmarshal(body, &s) != nil {
+	if body, err := fetch.Get(ctx, m.peerClient, "https://"+addr+standingPath); err != nil || json.Unmarshal(body, &s) != nil {
 		return standing{}
 	}
 	return s

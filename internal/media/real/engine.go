@@ -26,10 +26,7 @@ import (
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
-const (
-	sampleRate     = 48000
-	videoClockRate = 90000
-)
+const sampleRate = 48000
 
 func formatOf(p feed.Profile) job.Format {
 	if p == feed.Thin {
@@ -80,14 +77,7 @@ func initSection(key job.Frame) ([]byte, error) {
 	if err := units.Unmarshal(key.Data); err != nil || len(units) < 3 {
 		return nil, fmt.Errorf("the codec's first frame has %d units, and no parameter sets: %w", len(units), err)
 	}
-	sound := &flac.StreamInfo{MinBlockSize: blockSize, MaxBlockSize: blockSize, SampleRate: sampleRate, ChannelCount: 1, BitDepth: 16}
-	init := fmp4.Init{Tracks: []*fmp4.InitTrack{
-		{ID: media.VideoTrack, TimeScale: videoClockRate, Codec: &codecs.H264{SPS: bytes.Clone(units[0]), PPS: bytes.Clone(units[1])}},
-		{ID: media.AudioTrack, TimeScale: sampleRate, Codec: &codecs.FLAC{StreamInfo: sound}},
-	}}
-	var buf seekablebuffer.Buffer
-	err := init.Marshal(&buf)
-	return buf.Bytes(), err
+	return media.InitSection(units[0], units[1], sampleRate, blockSize, blockSize)
 }
 
 func (e *engine) Init() []byte                        { return e.init }

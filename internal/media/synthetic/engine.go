@@ -31,19 +31,11 @@ type engine struct {
 // too: their G.711 is mixed, and their camera is shown as a silhouette.
 func NewEngine(p feed.Profile) media.Engine {
 	r := ratesOf(p)
-	sound := &flac.StreamInfo{MinBlockSize: 16, MaxBlockSize: longestFrame, SampleRate: SampleRate, ChannelCount: 1, BitDepth: 16}
-	init := fmp4.Init{Tracks: []*fmp4.InitTrack{
-		{ID: media.VideoTrack, TimeScale: VideoClockRate, Codec: &codecs.H264{
-			SPS: sequenceParameters(r.feed.width, r.feed.height),
-			PPS: pictureParameters,
-		}},
-		{ID: media.AudioTrack, TimeScale: SampleRate, Codec: &codecs.FLAC{StreamInfo: sound}},
-	}}
-	var buf seekablebuffer.Buffer
-	if err := init.Marshal(&buf); err != nil {
+	init, err := media.InitSection(sequenceParameters(r.feed.width, r.feed.height), pictureParameters, SampleRate, 16, longestFrame)
+	if err != nil {
 		panic(fmt.Sprintf("synthetic: our own constants make no initialization section: %v", err))
 	}
-	return &engine{p, buf.Bytes()}
+	return &engine{p, init}
 }
 
 func (e *engine) Init() []byte                        { return e.init }
