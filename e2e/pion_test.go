@@ -120,7 +120,7 @@ func broadcast(ctx context.Context, source uint32, tracks [media.Kinds]*webrtc.T
 		case now := <-pictures:
 			shot, payloads := camera.Capture(now.UnixNano())
 			for i, payload := range payloads {
-				write(media.Video, shot.Index*synthetic.VideoClockRate/15, i == len(payloads)-1, payload)
+				write(media.Video, shot.Index*media.VideoClockRate/15, i == len(payloads)-1, payload)
 			}
 		case now := <-sounds:
 			sound := microphone.Capture(nil, index, now.UnixNano())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -59,7 +60,7 @@ func (st *studio) trueTime(age time.Duration) clock.Time {
 }
 
 func (st *studio) rtpTime(kind rtc.Kind, age time.Duration) uint32 {
-	rate := [rtc.Kinds]float64{synthetic.SampleRate, synthetic.VideoClockRate}[kind]
+	rate := [rtc.Kinds]float64{synthetic.SampleRate, media.VideoClockRate}[kind]
 	return st.rtpStart[kind] + uint32(int64(age.Seconds()*rate+0.5))
 }
 

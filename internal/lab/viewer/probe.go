@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/speaker"
@@ -108,7 +109,7 @@ func (p *probe) list(part *record.Part, content *synthetic.Part) {
 	part.Frames = len(content.Frames)
 	part.Video = record.Stamps{From: content.Video.Start, To: content.Video.End}
 	part.Audio = record.Stamps{From: content.Audio.Start, To: content.Audio.End}
-	length := time.Duration(content.Video.End-content.Video.Start) * time.Second / synthetic.VideoClockRate
+	length := time.Duration(content.Video.End-content.Video.Start) * time.Second / media.VideoClockRate
 
 	part.Pictures = make([]record.Input, 0, part.Frames*len(content.Frames[0].Inputs))
 	for i, frame := range content.Frames {

@@ -37,7 +37,7 @@ func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	body, blocks := e.sound.encode(mix(c.Spans, int(samples)))
 	audio.Samples = blocks
 
-	ticks := uint32(videoClockRate / e.profile.FrameRate())
+	ticks := uint32(media.VideoClockRate / e.profile.FrameRate())
 	video := media.Run{Track: media.VideoTrack, Start: first * uint64(ticks)}
 	for i, frame := range e.film(c) {
 		data, ok := sized(frame.Data)

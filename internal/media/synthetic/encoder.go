@@ -48,7 +48,7 @@ func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	dst, e.audio = appendSound(dst, e.audio[:0], e.profile, c.Part, samples[:])
 
 	e.video = e.video[:0]
-	ticks := uint32(VideoClockRate / e.profile.FrameRate())
+	ticks := uint32(media.VideoClockRate / e.profile.FrameRate())
 	for i := range c.Frames {
 		before, padTo := len(dst), 0
 		if i == len(c.Frames)-1 {

@@ -97,7 +97,7 @@ func TestAFeedReadsBackAtItsRate(t *testing.T) {
 			}
 			end = *part
 		}
-		if end.Video.End != 15*VideoClockRate || end.Audio.End != 15*SampleRate {
+		if end.Video.End != 15*media.VideoClockRate || end.Audio.End != 15*SampleRate {
 			t.Errorf("%s: 15 segments end at %v and %v", p, end.Video, end.Audio)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 type Part struct {
 	Number  feed.Part
 	Profile feed.Profile
-	// Video and Audio are the container's timestamps, in ticks of VideoClockRate
+	// Video and Audio are the container's timestamps, in ticks of media.VideoClockRate
 	// and of SampleRate.
 	Video, Audio Interval
 	Frames       []Frame

@@ -29,8 +29,6 @@ type Stamp struct {
 const (
 	// SampleRate is G.711's, which the feed keeps.
 	SampleRate = 8000
-	// VideoClockRate is the tick of video timestamps, in RTP and in the feed.
-	VideoClockRate = 90000
 	// keyInterval is the seconds between a camera's unrequested keyframes.
 	keyInterval = 2
 	// keyWeight is how many delta frames a camera's keyframe weighs.

@@ -198,7 +198,7 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 	g, video := r.guests[seat], kind == media.Video
 	t, ticks := truth{Index: g.sent[kind] + 1, At: at}, int64(packetSamples)
 	if video {
-		ticks = int64(videoClockRate / r.profile.FrameRate())
+		ticks = int64(media.VideoClockRate / r.profile.FrameRate())
 		t.Key, g.wantsKey = g.wantsKey || g.sent[kind]%int64(2*r.profile.FrameRate()) == 0, false
 	}
 	for i := range int(kind) + 1 {

@@ -20,8 +20,6 @@ const (
 	// hindsight is the most that a capture time is corrected by a later one. A larger
 	// difference is more likely a step in the sender's timestamps.
 	hindsight = 400 * time.Millisecond
-	// videoClockRate is RTP's for every video codec.
-	videoClockRate = 90000
 	// keyframeSpacing is the least time between two requests for one stream. The
 	// relay paces them too, and a keyframe takes a round trip to come.
 	keyframeSpacing = 1500 * time.Millisecond
@@ -68,7 +66,7 @@ func (in *inbox) retime() {
 	newest := &in.packets[len(in.packets)-1]
 	tick := float64(time.Second) / float64(newest.SoundRate())
 	if newest.Video {
-		tick = float64(time.Second) / videoClockRate
+		tick = float64(time.Second) / media.VideoClockRate
 	}
 	for i := range in.packets {
 		p := &in.packets[i]
