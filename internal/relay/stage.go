@@ -55,9 +55,9 @@ type stage struct {
 
 	link       link
 	linkNeeded clock.Time
-	// spare takes the link's place on a standby that needs none. What the feed has not
+	// soundLink takes the link's place on a standby that needs none. What the feed has not
 	// committed is otherwise only on the primary and the mixer, and both may die at once.
-	spare link
+	soundLink link
 }
 
 // update applies the ledger's word. All that is held of a speaker ends with
@@ -65,7 +65,7 @@ type stage struct {
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
 		unlink(&s.link)
-		unlink(&s.spare)
+		unlink(&s.soundLink)
 	}
 	s.charge = to
 	for i := range s.seats {
@@ -233,9 +233,9 @@ func (s *stage) tidy(now clock.Time) {
 		unlink(&s.link)
 	}
 	if s.link != nil || s.charge.primary {
-		unlink(&s.spare)
+		unlink(&s.soundLink)
 	} else {
-		s.follow(&s.spare, trunk.Sound, now.Add(-time.Second))
+		s.follow(&s.soundLink, trunk.Sound, now.Add(-time.Second))
 	}
 }
 
@@ -243,7 +243,7 @@ func (s *stage) tidy(now clock.Time) {
 // did not before.
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
-	unlink(&s.spare)
+	unlink(&s.soundLink)
 	s.follow(&s.link, trunk.Peer, since)
 }
 
