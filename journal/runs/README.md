@@ -43,7 +43,7 @@ Times are in ms.
 
 The long holds of `zombies.yaml` are its six seconds without a majority, and those of `disks.yaml` its power loss on every store.
 
-- **`overload.yaml` does not pass.** [Admission lets in more than the relays carry after one dies](../admission.md#it-still-admits-too-much).
+- **`overload.yaml` does not pass.** [Admission lets in more than the relays carry after one dies](../admission.md#it-admitted-too-much).
 - **The two failures at 2d5cced** were both [a standby taken for spare](../warm-standby.md), and are fixed. The invalid run shared its cores with a build.
 - **The failure at bbbbd61 is not fully explained.** Five speakers lost about a second each, just as the ledger came back. Four fit
   [a mistake of the checker's](../corrections-to-the-lab.md), which needs a relay to learn of a mute late. The fifth does not. The run of that seed
