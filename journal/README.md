@@ -75,4 +75,5 @@ each datagram on its own.
 - [The independent audit](audit.md).
 - [The soak](soak.md), and what a burst left behind.
 - [Fuzzing](fuzzing.md).
+- [A second reading](reading-through.md) of the tree.
 - [How far one machine goes](one-machine.md), and [how far many do](many-machines.md).

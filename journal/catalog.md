@@ -35,6 +35,9 @@ void. That is a mixer's commit over again, so settling, copying, scrubbing and S
 - **Pages hold no room's name**, since those that were replaced stay on the disks. A test wants a deleted room's name gone.
 - **A retention reads only what it deletes.** Each slot has the earliest end of all that is behind it.
 
+[`catalog.yaml`](../scenarios/extra/catalog.yaml) ends a few hundred rooms while the stores are paused, wiped, rewound, rotted and cut from
+their power, and the leader is killed. It passed its one run, and so did [the soak](soak.md). On S3 the catalog has not been run.
+
 ## What it costs
 
 Calculated: a page is 832 bytes, and a million rooms are five pages deep. So a room leaves at most 4 KB that is never erased,

@@ -16,6 +16,7 @@ that ends, and times a mirror:
 | late now, ms | 189 | 234 | 172 | 97 | 232 |
 
 That confirms the fault. It does not prove that it was behind that breach, whose run we cannot repeat to the millisecond.
+That seed passed again with this change (ad7f401).
 
 ## Options
 

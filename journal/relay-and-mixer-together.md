@@ -45,5 +45,6 @@ pictures in a double fault.
 | the sound | 14 | 7 | 0.39% | 1.4 s | passed |
 | the sound | 15 | 0 | 0.26% | 1.3 s | passed |
 | the sound | 16 | 1 | 0.28% | 1.3 s | passed |
+| the sound (ad7f401) | 17 | 0 | 0.34% | 1.3 s | passed |
 
 No player stalled. A group may miss 1% of its pictures, so a run of under about 25 s, with every room on those two nodes, would still fail.

@@ -3,7 +3,8 @@
 [`soak.yaml`](../scenarios/extra/soak.yaml) has 300 thin rooms, of a minute each on average, for half an hour. It fails if the
 memory, goroutines or open files of a role, or etcd's size, are 15% higher in the last quarter than in the second.
 
-**Six cores cannot carry its 300 rooms.** They take 4.4 of them, and the lab is then 32 ms late at p99. The run below has 200.
+**Six cores cannot carry its 300 rooms.** They take 4.4 of them, and a trial of 100 s was invalid, with the lab 32 ms late at p99.
+It has [passed with 200](#the-whole-run).
 
 ## The first run
 
@@ -26,3 +27,23 @@ with rooms. **Whatever a burst had taken was kept for good.**
 
 Control's own heap was flat. We first suspected etcd's log in memory, which is the largest thing in it, but that only swings between
 8 and 15 MB. What crept was outside the heap, and we took it for etcd's mapped file, filling with heads.
+
+A trial of 150 s with these changes was invalid too, and for the same reason: a build, although at the lowest priority. The relays
+grew by 16% in it, and it ended too soon to show whether they give that back. So only the pointers have a test of their own.
+
+## The whole run
+
+`--rooms 200` at 616954f, on six cores of a busy machine, with the disks in memory. **It is valid (lag 6 ms), and passed.** About
+6,000 rooms came and went, with 105,000 changes of seats, and all were read back after the restart, nearly all through the catalog.
+These are sums over each role's nodes, as means of the second quarter and of the last:
+
+| | memory, MB | goroutines | open files |
+|---|---|---|---|
+| control | 366, 370 | 3,083, 3,052 | 1,497, 1,482 |
+| relay | 618, 621 | 232, 230 | 112, 112 |
+| mixer | 258, 259 | 142, 142 | 69, 69 |
+| store | 230, 232 | 236, 234 | 164, 163 |
+| edge | 168, 168 | 858, 858 | 873, 870 |
+
+etcd's three files stayed at 48 MB. Control still rose by 0.3 MB a minute, over three nodes, while its cache of the catalog's pages was
+filling. We have not shown that this stops.
