@@ -16,7 +16,7 @@ that ends, and times a mirror:
 | late now, ms | 189 | 234 | 172 | 97 | 232 |
 
 That confirms the fault. It does not prove that it was behind that breach, whose run we cannot repeat to the millisecond.
-That seed passed again with this change (ad7f401).
+That seed passed again with this change (ad7f401). Its longest gap between speakers, in the outage, was 5.2 s; earlier runs had up to 4.7.
 
 ## Options
 

@@ -9,7 +9,7 @@ logic, and most were found by reading, since they were too short or too unlike f
 
 | written | now |
 |---|---|
-| A sleep that ends with its context, eight times | `clock.Sleep` |
+| A sleep that ends with its context, nine times | `clock.Sleep` |
 | A GET of one small document, five times, and once without a look at the status | `fetch.Get` |
 | The feed's initialization section, in both engines; the video clock's rate, three times | `media` |
 | Whether a node is draining, twice; the read of one key, twice; the verbs' room argument, six times | once each |
