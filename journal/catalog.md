@@ -32,6 +32,7 @@ void. That is a mixer's commit over again, so settling, copying, scrubbing and S
 - **Deleting needs no store.** It puts an empty head in the ledger, which overrules the catalog until its own turn to move.
 - **A key cannot open a room twice.** Control looks in the catalog that it last saw, and the opening compares that root. If
   there is a newer one, it looks again: 14 times in a run of 150 s. The desk itself never waits for a store.
+- **A deleted recording leaves a mark.** At first it left nothing, and [the audit](audit.md) opened its room again with the old key, under the old id.
 - **Pages hold no room's name**, since those that were replaced stay on the disks. A test wants a deleted room's name gone.
 - **A retention reads only what it deletes.** Each slot has the earliest end of all that is behind it.
 

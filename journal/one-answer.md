@@ -59,3 +59,12 @@ one key got two answers, 7 times in 6,687. Neither the lab nor the simulation ha
 
 A bound that forgets was the mistake. Since 2d5cced no answer is forgotten within its life, which is now a minute, and whoever
 would overflow the record is told to wait.
+
+## Two more that the audit found
+
+A room's answers went with its state, half a minute after its end, so a request to end it got two answers within the promised minute. They now
+stay until its head [moves to the catalog](catalog.md), which waits for them to be old.
+
+And a refused opening was not recorded, since it had no room to be recorded in. A slow first try could then open a room whose owner had been
+told `at_capacity` by the second, and nobody would ever end it. A refusal now has a key of its own for a minute, which an opening compares. A flood
+costs the ledger one write for each hundred refusals that arrive together.

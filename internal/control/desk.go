@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,11 +13,8 @@ import (
 )
 
 const (
-	// A room remembers every answer for answerLife. Our own client stops trying after
-	// half of that time.
-	answerLife = time.Minute
-	// To forget one sooner could make a change happen twice, so whoever asks more than
-	// this in that time must wait. The guests together get as much as the host.
+	// To forget an answer early could make a change happen twice, so whoever asks more than
+	// this within [ledger.AnswerLife] must wait. The guests together get as much as the host.
 	hostAnswers, guestAnswers = 384, 64
 	// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
 	roundAnswers = 4000
@@ -143,6 +139,9 @@ func (d *draft) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement,
 		}
 		return p, nil
 	}
+	if d.Refusal != nil {
+		return room.Placement{}, refusalIn(*d.Refusal)
+	}
 	if *searched != d.Catalog {
 		*searched = d.Catalog
 		return room.Placement{}, errNewCatalog
@@ -150,19 +149,21 @@ func (d *draft) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement,
 	p, refusal := d.cell.admitRoom(d.now, d.ID, ask)
 	if refusal == nil {
 		d.Placement, d.Admits, d.altered = p, true, true
+	} else {
+		d.Refusal, d.altered = &ledger.Answer{At: d.now, Code: string(refusal.Code), Reason: refusal.Reason}, true
 	}
 	return p, refusal
 }
 
 func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
-	if refusal := missing(d.File); refusal != nil {
-		return room.Event{}, refusal
-	}
 	a := ledger.Answer{Key: xxhash.Sum64String(key), At: d.now, Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By}}
 	for _, earlier := range d.Answers {
 		if earlier.Key == a.Key && earlier.Event.By == c.By {
 			return repeat(earlier, c)
 		}
+	}
+	if refusal := missing(d.File); refusal != nil {
+		return room.Event{}, refusal
 	}
 	next, event, err := d.Seats.Apply(c)
 	refusal := refusalOf(d.ID, err)
@@ -205,15 +206,17 @@ func repeat(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
 	case a.Event.Op != c.Op || c.Op != room.Invite && c.Op != room.Ask && a.Event.Speaker != c.Speaker:
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
 	case a.Code != "":
-		return room.Event{}, refuse(api.Code(a.Code), "%s", a.Reason)
+		return room.Event{}, refusalIn(a)
 	}
 	return a.Event, nil
 }
 
+func refusalIn(a ledger.Answer) *api.Error { return refuse(api.Code(a.Code), "%s", a.Reason) }
+
 // hasRoomFor forgets the answers that are old, and reports whether one more of an
 // asker's can be remembered.
 func (d *draft) hasRoomFor(asker room.Speaker) bool {
-	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return d.now.Sub(old.At) > answerLife })
+	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return old.Old(d.now) })
 	asked := map[room.Speaker]int{}
 	for _, a := range d.Answers {
 		asked[a.Event.By]++

@@ -142,3 +142,17 @@ func TestNoCrowdOfRequestsPushesOutAnAnswer(t *testing.T) {
 		t.Errorf("the invitation was %+v, and then %+v", first.Event, again.Event)
 	}
 }
+
+func TestAnOpeningThatWasRefusedOpensNothingLater(t *testing.T) {
+	w := newWorld(t, Config{NodeRooms: 1}, 1, 1)
+	first, refused := w.open(1, pairs)[0], w.opening(pairs)
+	slower := *refused
+	w.ask(refused)
+	w.ask(w.changing(first, room.End, 0))
+	if w.ask(&slower); codeOf(refused) != api.AtCapacity || codeOf(&slower) != api.AtCapacity {
+		t.Errorf("two tries of one opening got %q and %q", codeOf(refused), codeOf(&slower))
+	}
+	if len(w.open(1, pairs)) != 1 {
+		t.Error("a new key was refused too")
+	}
+}

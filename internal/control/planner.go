@@ -15,8 +15,8 @@ const (
 	// sweepInterval is how often every room is looked at when nothing has happened.
 	// The meter is read on the same beat.
 	sweepInterval = meterInterval
-	// afterlife is how long an ended room keeps its state, so that a request to end
-	// it that is tried again still finds its answer.
+	// afterlife is how long an ended room keeps its state, so that every speaker
+	// and every node hears of its end.
 	afterlife = 30 * time.Second
 	// limbo is how long it keeps it for a webhook that has not accepted its end.
 	limbo = time.Hour

@@ -242,7 +242,9 @@ func TestAWishOutweighsBalanceButNotDeath(t *testing.T) {
 func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 	w := newWorld(t, Config{}, 1, 1)
 	ids := w.open(2, pairs)
-	w.ask(w.changing(ids[0], room.End, 0), w.changing(ids[1], room.End, 0))
+	end := w.changing(ids[0], room.End, 0)
+	again := *end
+	w.ask(end, w.changing(ids[1], room.End, 0))
 	ended := feed.Head{Profile: feed.Standard, Ended: true}
 	w.do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[0]), ended.Encode())}})
 	w.pass(afterlife + time.Second)
@@ -253,6 +255,9 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 	change, reopen := w.changing(ids[0], room.Invite, 0), &Request{Room: ids[0], Open: &pairs}
 	if w.ask(change, reopen); codeOf(change) != api.Ended || codeOf(reopen) != api.KeyReused {
 		t.Errorf("a retired room answers a change with %q and its own opening with %q", codeOf(change), codeOf(reopen))
+	}
+	if w.ask(&again); again.Refusal != nil || again.Event != end.Event {
+		t.Errorf("asked again for its end, it answers %v (%v)", again.Event, again.Refusal)
 	}
 }
 

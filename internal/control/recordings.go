@@ -17,7 +17,7 @@ func (s *server) open(ctx context.Context, r *Request) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
 	for r.Catalog = *s.lastCatalog.Load(); ; s.lastCatalog.Store(new(r.Catalog)) {
-		switch listed, err := s.catalog.Lists(ctx, r.Catalog.Root, r.Room); {
+		switch listed, err := s.catalog.Knows(ctx, r.Catalog.Root, r.Room); {
 		case err != nil:
 			return refusalOf(r.Room, err)
 		case listed:

@@ -135,7 +135,7 @@ func (w *world) rush(n int, ask api.NewRoom) (requests []*Request) {
 			return requests
 		}
 		for _, r := range again {
-			r.Answered = false
+			*r = *w.opening(ask) // a refusal calls for a new key
 		}
 	}
 }

@@ -48,6 +48,25 @@ func read(ctx context.Context, kv KV, key string) (Entry, error) {
 	return res.Ops[0].Entry(), nil
 }
 
+// scan visits every entry under a prefix, a page at a time, until visit fails.
+func scan(ctx context.Context, kv KV, prefix string, visit func(Entry) error) error {
+	const page = 1000 // of heads, about 400 KB
+	for from := prefix; ; {
+		res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(from, PrefixEnd(prefix), page)}})
+		if err != nil {
+			return fmt.Errorf("list ledger keys %s: %w", prefix, err)
+		}
+		for _, e := range res.Ops[0].Entries {
+			if from, err = e.Key+"\x00", visit(e); err != nil {
+				return err
+			}
+		}
+		if len(res.Ops[0].Entries) < page {
+			return nil
+		}
+	}
+}
+
 // PutJSON writes v under key as JSON, the form of all state and of beats, so
 // that an operator can read them with etcd's own tools.
 func PutJSON(key string, v any) Op {

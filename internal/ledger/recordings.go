@@ -14,7 +14,7 @@ import (
 // A head is made with its room, before any of its parts. Some time after the room
 // has been retired it moves to the catalog, which is in packs, and whose root is under
 // catalogKey. A recording is deleted by putting an empty head in the ledger, which
-// takes the room out of the catalog when it moves in its turn.
+// leaves only a mark in the catalog when it moves in its turn.
 //
 // So saved bytes whose room has a head in neither place are those of a deleted
 // recording. The stores erase them, and learn from the revision of deletionsKey when
@@ -63,28 +63,20 @@ type Feed struct {
 
 // EndedFeeds returns the feeds in the ledger that have ended, the deleted ones too.
 func EndedFeeds(ctx context.Context, kv KV) (feeds []Feed, err error) {
-	const page = 1000 // about 400 KB
-	for from := HeadsPrefix; ; {
-		res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(from, PrefixEnd(HeadsPrefix), page)}})
-		if err != nil {
-			return nil, fmt.Errorf("list the feeds: %w", err)
+	err = scan(ctx, kv, HeadsPrefix, func(e Entry) error {
+		h, err := decodeHead(e)
+		if h.Ended {
+			feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
 		}
-		for _, e := range res.Ops[0].Entries {
-			h, err := decodeHead(e)
-			if err != nil {
-				return nil, err
-			}
-			if from = e.Key + "\x00"; h.Ended {
-				feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
-			}
-		}
-		if len(res.Ops[0].Entries) < page {
-			return feeds, nil
-		}
-	}
+		return err
+	})
+	return feeds, err
 }
 
-// MoveToCatalog replaces the heads of up to [HeadsPerTxn] retired rooms by a catalog
+// MovesPerTxn keeps MoveToCatalog within [MaxOps].
+const MovesPerTxn = HeadsPerTxn / 2
+
+// MoveToCatalog replaces the heads of up to [MovesPerTxn] retired rooms by a catalog
 // that has been amended for them, in a pack that must be durable. It does nothing
 // if a head or the catalog is not as it was read, or if the pack is void.
 func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root feed.Ref, pack feed.PackID) error {
@@ -93,7 +85,7 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil), enrol(pack.Writer)},
 	}
 	for _, f := range feeds {
-		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)))
+		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)), Delete(answersKey(f.Room)))
 	}
 	if _, err := kv.Do(ctx, t); err != nil {
 		return fmt.Errorf("move %d heads to the catalog: %w", len(feeds), err)

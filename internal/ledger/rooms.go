@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -42,19 +41,6 @@ func (w Warrant) txn() (t Txn) {
 	return t
 }
 
-// answersKey lies outside the state, so that recording a refusal wakes no mirror.
-func answersKey(id room.ID) string { return "answers/" + string(id) }
-
-// An Answer is how a change was decided, kept for whoever asks again.
-type Answer struct {
-	Key uint64     `json:"key"` // a hash of the idempotency key
-	At  clock.Time `json:"at"`
-	// Event is the change as it happened, or as it was asked for if it was refused.
-	Event  room.Event `json:"event"`
-	Code   string     `json:"code,omitempty"` // of a refusal
-	Reason string     `json:"reason,omitempty"`
-}
-
 // A File is all that a change to a room is decided from.
 type File struct {
 	Room
@@ -62,6 +48,8 @@ type File struct {
 	AnswersRev int64
 	// Retired says that the room has ended and only its feed is left.
 	Retired bool
+	// Refusal is the answer to its opening, if that was lately refused.
+	Refusal *Answer
 	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
 	Catalog Catalog
 }
@@ -73,8 +61,8 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 	for i, id := range ids {
 		ops[i] = Nest(Txn{
 			If:   []Compare{Present(SeatsKey(id))},
-			Then: []Op{Get(SeatsKey(id)), Get(PlaceKey(id)), Get(answersKey(id))},
-			Else: []Op{Get(HeadKey(id)), Get(catalogKey)},
+			Then: []Op{Get(answersKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id))},
+			Else: []Op{Get(answersKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(refusalKey(id))},
 		})
 	}
 	res, err := kv.Do(ctx, Txn{Then: ops})
@@ -85,17 +73,16 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 	for i, got := range res.Ops {
 		f := &files[i]
 		f.ID = ids[i]
-		if !got.OK {
-			f.Retired = got.Ops[0].Entry().Rev != 0
-			if f.Catalog, err = decodeCatalog(got.Ops[1].Entry()); err != nil {
-				return nil, err
-			}
-			continue
-		}
 		var errs [3]error
-		f.Seats, f.SeatsRev, errs[0] = decodeWithRev[room.Seats](got.Ops[0].Entry())
-		f.Placement, f.PlacementRev, errs[1] = decodeWithRev[room.Placement](got.Ops[1].Entry())
-		f.Answers, f.AnswersRev, errs[2] = decodeWithRev[[]Answer](got.Ops[2].Entry())
+		f.Answers, f.AnswersRev, errs[0] = decodeWithRev[[]Answer](got.Ops[0].Entry())
+		if got.OK {
+			f.Seats, f.SeatsRev, errs[1] = decodeWithRev[room.Seats](got.Ops[1].Entry())
+			f.Placement, f.PlacementRev, errs[2] = decodeWithRev[room.Placement](got.Ops[2].Entry())
+		} else {
+			f.Retired = got.Ops[1].Entry().Rev != 0
+			f.Catalog, errs[1] = decodeCatalog(got.Ops[2].Entry())
+			f.Refusal, errs[2] = Decode[*Answer](got.Ops[3].Entry())
+		}
 		if err := errors.Join(errs[:]...); err != nil {
 			return nil, err
 		}
@@ -104,7 +91,8 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 }
 
 // An Amendment is a file with new contents, and the revisions at which it was
-// read. If it has no SeatsRev, it opens the room, which must not be in its Catalog.
+// read. If it has no SeatsRev, it opens the room, which must not be in its Catalog, or
+// records its Refusal.
 type Amendment struct {
 	File
 	// Reseated says that the seats have changed, and not only the answers.
@@ -144,9 +132,13 @@ func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) 
 
 func (a *Amendment) txn() Txn {
 	if a.SeatsRev == 0 {
-		// The head outlives the state, here or in the catalog, so a recording's id is never used again.
+		// The head outlives the state, here or in the catalog, so a room's id is never used again.
+		unopened := []Compare{Absent(HeadKey(a.ID)), Unchanged(catalogKey, a.Catalog.Rev), Absent(refusalKey(a.ID))}
+		if a.Refusal != nil {
+			return Txn{If: unopened, Then: []Op{PutJSON(refusalKey(a.ID), a.Refusal)}}
+		}
 		return Txn{
-			If:   []Compare{Absent(HeadKey(a.ID)), Unchanged(catalogKey, a.Catalog.Rev)},
+			If:   unopened,
 			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
 		}
 	}
@@ -182,10 +174,10 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 	return Txn{If: []Compare{Unchanged(PlaceKey(id), from)}, Then: []Op{PutJSON(PlaceKey(id), p)}}
 }
 
-// Retire is the transaction that removes all of a room but its feed, which must
-// have ended.
+// Retire is the transaction that removes all of a room but its last answers and its
+// feed, which must have ended.
 func Retire(id room.ID, only ...Compare) Txn {
-	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(answersKey(id)), Delete(toldKey(id))}}
+	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id))}}
 }
 
 // toldKey holds the version of a room's seats that the webhook has accepted.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -24,11 +25,12 @@ type archivist struct {
 	kv      ledger.KV
 	bucket  bucket.Bucket
 	catalog *catalog.Catalog
+	now     func() clock.Time
 	next    feed.PackID
 }
 
-func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog) *archivist {
-	return &archivist{kv, b, c, feed.PackID{Writer: rand.Uint64()}}
+func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archivist {
+	return &archivist{kv, b, c, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
 // onDuty returns the chore that archives when it is time, on the first of the stores
@@ -50,7 +52,7 @@ func (a *archivist) archive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(ended, ledger.HeadsPerTxn) {
+	for batch := range slices.Chunk(ended, ledger.MovesPerTxn) {
 		retired, err := a.retired(ctx, batch)
 		if err == nil && len(retired) > 0 {
 			err = a.move(ctx, retired)
@@ -59,10 +61,11 @@ func (a *archivist) archive(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return ledger.ForgetRefusals(ctx, a.kv, a.now())
 }
 
-// retired leaves out the feeds whose rooms control has yet to retire. It needs their heads for that.
+// retired leaves out the feeds whose rooms control has yet to retire, for which it needs
+// their heads, and those whose answers may still be asked for.
 func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired []ledger.Feed, err error) {
 	ids := make([]room.ID, len(feeds))
 	for i, f := range feeds {
@@ -70,7 +73,7 @@ func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired [
 	}
 	files, err := ledger.ReadFiles(ctx, a.kv, ids)
 	for i, file := range files {
-		if file.Retired {
+		if file.Retired && !slices.ContainsFunc(file.Answers, func(r ledger.Answer) bool { return !r.Old(a.now()) }) {
 			retired = append(retired, feeds[i])
 		}
 	}

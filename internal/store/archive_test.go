@@ -26,7 +26,7 @@ func (c *cell) end(id room.ID, began clock.Time) feed.Head {
 }
 
 func (c *cell) archivist(kv ledger.KV) *archivist {
-	return newArchivist(kv, c.client, catalog.New(c.client.Read))
+	return newArchivist(kv, c.client, catalog.New(c.client.Read), clock.New().Now)
 }
 
 // expectCatalog checks that the catalog holds just these heads, and the ledger none that has ended.
@@ -53,11 +53,13 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 	c := newCell(t, 3)
 	a, random, kept := c.archivist(c.kv), rand.New(rand.NewPCG(1, 2)), map[room.ID]feed.Head{}
 	const hour = clock.Time(3600e9)
+	var deleted []room.ID
 	for round, rooms := range []int{1, 1, 30, 250, 0, 5} {
 		for _, id := range slices.Sorted(maps.Keys(kept)) {
 			if random.IntN(3) == 0 {
 				c.must(ledger.DeleteRecording(t.Context(), c.kv, id))
 				delete(kept, id)
+				deleted = append(deleted, id)
 			}
 		}
 		for i := range rooms {
@@ -66,6 +68,14 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 		}
 		c.must(a.archive(t.Context()))
 		c.expectCatalog(kept)
+	}
+
+	current, _ := ledger.ReadCatalog(t.Context(), c.kv)
+	for _, id := range deleted {
+		known, _ := a.catalog.Knows(t.Context(), current.Root, id)
+		if recorded, err := a.catalog.Recorded(t.Context(), c.kv, []room.ID{id}); !known || err != nil || recorded[0] {
+			t.Fatalf("%s was deleted, and is known: %v, and recorded: %v (%v)", id, known, recorded, err)
+		}
 	}
 
 	old, err := endedBefore(t.Context(), c.kv, a.catalog, 4*hour)
@@ -129,5 +139,23 @@ func TestAnArchivistThatIsOvertakenLosesNothing(t *testing.T) {
 		c.must(slow.archive(t.Context()))
 		c.must(slow.archive(t.Context()))
 		c.expectCatalog(kept)
+	}
+}
+
+func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
+	c, now := newCell(t, 3), clock.Time(1)
+	a := c.archivist(c.kv)
+	a.now = func() clock.Time { return now }
+	c.end("ended", 1)
+	answers := []ledger.Op{ledger.PutJSON("answers/ended", []ledger.Answer{{At: now}}), ledger.PutJSON("refusals/refused", ledger.Answer{At: now})}
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: answers})
+	c.must(err)
+	for _, remembered := range []bool{true, false} {
+		now = now.Add(ledger.AnswerLife)
+		c.must(a.archive(t.Context()))
+		files, err := ledger.ReadFiles(t.Context(), c.kv, []room.ID{"ended", "refused"})
+		if c.must(err); len(files[0].Answers) > 0 != remembered || files[1].Refusal != nil != remembered {
+			t.Errorf("at %v, the files are %+v", now, files)
+		}
 	}
 }

@@ -79,7 +79,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}
-	for _, c := range append(d.chores, newArchivist(n.Ledger, d.bucket, d.catalog).onDuty(n.Name, n.Mirror)) {
+	for _, c := range append(d.chores, newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now).onDuty(n.Name, n.Mirror)) {
 		chores.Go(func() { c.repeat(ctx, n) })
 	}
 	if cfg.Retention > 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -11,12 +12,11 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// Amend adds to b all that is new in a catalog with these feeds, and without those
-// of them that are deleted. It returns that catalog's root.
+// Amend adds to b all that is new in a catalog with these feeds, and returns its root.
 func (c *Catalog) Amend(ctx context.Context, root feed.Ref, feeds []ledger.Feed, b *pack.Builder) (feed.Ref, error) {
 	changes := make([]slot, len(feeds))
 	for i, f := range feeds {
-		if changes[i].Key = keyOf(f.Room); !f.Deleted {
+		if changes[i] = (slot{Key: keyOf(f.Room), Ended: math.MaxInt64}); !f.Deleted {
 			// The entry bears the room's name, so it is erased with the recording.
 			changes[i].Ref = b.Add(pack.Label{Room: f.Room, Kind: pack.Head}, encodeEntry(f.Room, &f.Head.Head))
 			changes[i].Ended = f.End()
@@ -26,7 +26,7 @@ func (c *Catalog) Amend(ctx context.Context, root feed.Ref, feeds []ledger.Feed,
 	return amended.Ref, err
 }
 
-// amend returns what takes the place of s. A change that is empty removes its room.
+// amend returns what takes the place of s.
 func (c *Catalog) amend(ctx context.Context, s slot, depth int, changes []slot, b *pack.Builder) (slot, error) {
 	if len(changes) == 0 {
 		return s, nil
@@ -55,23 +55,13 @@ func (c *Catalog) amend(ctx context.Context, s slot, depth int, changes []slot, 
 		if p[i], err = c.amend(ctx, p[i], depth+1, share, b); err != nil {
 			return slot{}, err
 		}
-		if p[i].empty() {
-			p[i] = slot{}
-		}
 	}
-	return p.save(depth, b), nil
+	return p.save(b), nil
 }
 
-// save returns the slot that leads to what p holds. A room that is alone needs no
-// page, unless that is the root.
-func (p *page) save(depth int, b *pack.Builder) slot {
+// save returns the slot that leads to p, which is not empty.
+func (p *page) save(b *pack.Builder) slot {
 	held := slices.DeleteFunc(slices.Clone(p[:]), slot.empty)
-	switch {
-	case len(held) == 0:
-		return slot{}
-	case len(held) == 1 && !held[0].isPage() && depth > 0:
-		return held[0]
-	}
 	data, _ := binary.Append(nil, order, p) // It fails only for a type of no fixed size.
 	earliest := slices.MinFunc(held, func(a, b slot) int { return cmp.Compare(a.Ended, b.Ended) })
 	return slot{Ref: b.Add(pack.Label{Kind: pack.CatalogPage}, data), Ended: earliest.Ended}

@@ -40,7 +40,8 @@ func keyOf(id room.ID) key {
 
 func (k key) digit(depth int) int { return int(k[depth/2]>>(4*(depth%2))) % pageSlots }
 
-// A slot is empty, or leads to a room's entry, or to a page. It is saved as it is laid out here.
+// A slot is empty, or leads to a room's entry, or to a page. One with a key alone is of
+// a recording that was deleted, whose name must not be used again. It is saved as it is laid out here.
 type slot struct {
 	Key key // of the room; zero for a page
 	Ref feed.Ref
@@ -48,7 +49,9 @@ type slot struct {
 	Ended clock.Time
 }
 
-func (s slot) empty() bool { return s.Ref == feed.Ref{} }
+func (s slot) empty() bool { return s == slot{} }
+
+func (s slot) recorded() bool { return s.Ref != feed.Ref{} }
 
 func (s slot) isPage() bool { return !s.empty() && s.Key == key{} }
 
@@ -99,7 +102,7 @@ func (c *Catalog) entry(ctx context.Context, ref feed.Ref) (room.ID, feed.Head, 
 	return room.ID(data[1:end]), h, err
 }
 
-// find returns a room's slot, which is empty if the room is not listed.
+// find returns a room's slot, which is empty if the room is not known.
 func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, error) {
 	s, k := slot{Ref: root}, keyOf(id)
 	for depth := 0; s.isPage(); depth++ {
@@ -115,16 +118,16 @@ func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, er
 	return s, nil
 }
 
-// Lists reports whether a room is in the catalog.
-func (c *Catalog) Lists(ctx context.Context, root feed.Ref, id room.ID) (bool, error) {
+// Knows reports whether a room has ever been in the catalog.
+func (c *Catalog) Knows(ctx context.Context, root feed.Ref, id room.ID) (bool, error) {
 	s, err := c.find(ctx, root, id)
 	return !s.empty(), err
 }
 
-// Head returns a room's head, and whether the room is in the catalog.
+// Head returns a room's head, and whether the catalog has it.
 func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Head, bool, error) {
 	s, err := c.find(ctx, root, id)
-	if s.empty() {
+	if !s.recorded() {
 		return feed.Head{}, false, err
 	}
 	_, h, err := c.entry(ctx, s.Ref)
@@ -140,7 +143,7 @@ func (c *Catalog) EndedBefore(ctx context.Context, root feed.Ref, t clock.Time, 
 	}
 	for todo := []slot{{Ref: root}}; len(todo) > 0; todo = todo[1:] {
 		switch s := todo[0]; {
-		case s.empty() || s.Ended >= t || passed[s.Key]:
+		case !s.recorded() || s.Ended >= t || passed[s.Key]:
 		case s.isPage():
 			p, err := c.page(ctx, s.Ref)
 			if err != nil {

@@ -17,9 +17,13 @@ func (c *Catalog) Recorded(ctx context.Context, kv ledger.KV, ids []room.ID) ([]
 	for i, h := range heads {
 		if h.Rev != 0 {
 			recorded[i] = !h.Deleted
-		} else if recorded[i], err = c.Lists(ctx, current.Root, ids[i]); err != nil {
+			continue
+		}
+		s, err := c.find(ctx, current.Root, ids[i])
+		if err != nil {
 			return nil, err
 		}
+		recorded[i] = s.recorded()
 	}
 	return recorded, nil
 }
