@@ -1,12 +1,13 @@
 # How far does it go on separate machines?
 
-The target is 20,000 rooms. **4,000 passed. 8,000 ran and broke promises. We did not try 20,000.**
+The target is 20,000 rooms. **4,000 passed, in a shortened run. 8,000 ran and broke promises. 20,000 have not been run.**
+The whole of `peak.yaml`, at a tenth of its size, [failed by one hold](#the-whole-scenario-at-a-tenth-of-its-size).
 
 ## The runs
 
 Each node had a virtual machine of its own, with 2 to 8 cores, and the load had others. The rooms are the group `talk` of
 `peak.yaml`, with its links, seat changes and 2.5 viewers a room. Three things differ from that file. The room with 50,000 viewers
-is left out, because the lab keeps a room's audience on one machine and none could take it. The runs are shorter, 60 to 90 s after
+is left out, because the lab then kept a room's audience on one machine and none could take it. The runs are shorter, 60 to 90 s after
 the ramp. And all four faults (one zone's relays, one zone's mixer, the ledger's leader, a store) are a freeze, so that peers get no
 reset, followed by a kill and a restart. Afterwards every node is killed and restarted, and all is read back.
 
@@ -23,7 +24,7 @@ Each size was run once on each set of machines, and the processors differed betw
 
 ## What stopped us
 
-We believe that it was the machines' network, a tunnel that runs on their own cores. We did not measure it on its own.
+We believe that it was the machines' network, a tunnel that runs on their own cores. [Measured on its own](#what-a-machines-network-carries), it gives out where these runs did.
 
 - The first run of 2,000 collapsed at about 1,400 rooms, near 100,000 packets a second on each machine, while no machine used more
   than 5.2 of its 8 cores and no socket dropped a packet. The same load on fewer cores, but more machines, nearly passed.
@@ -39,9 +40,39 @@ Not all of it was the network's fault:
 - **Frames ran backward** in the collapse, 639 times. With seconds of queue on both relays' paths, estimates of capture time could not
   order a speaker's two streams. No overload may cause that. The sender's own clock now has a veto.
 - **Frames were mixed up to 600 ms from their capture**, 65 times at 8,000, just after speakers had moved to a standby whose path was
-  queueing. That breaks `content`, which nothing excuses, and we have not shown it fixed.
+  queueing. That breaks `content`, which nothing excuses. It is [reproduced and fixed](capture-times.md#a-round-trip-speaks-only-for-what-came-with-it)
+  in virtual time; 8,000 have not been run since.
 - **Four answers to the opening of a room took just over a second** at 8,000, at 133 openings a second through six control nodes. They all
-  compare one key, which is the likely cause.
+  compared one key, which is the likely cause. There are now [eight](fences.md), tried at this rate only in a unit test.
+
+## What a machine's network carries
+
+A bare sender and receiver of 600-byte datagrams, on each machine at once. One run of 3 s for each rate:
+
+| packets a second, each way | 20,000 | 40,000 | 60,000 | 80,000 | 120,000 | 160,000 |
+|---|---|---|---|---|---|---|
+| 4 or 8 cores, one peer: queue at p99, ms | 1 | 1 | 1 to 2 | 1 to 2 | 7 to 48 | 18 to 28, and one lost a fifth |
+| 2 cores, three peers | 1 | 5 to 22 | 14 to 27 | 30 to 47 | 59 to 168 | 99 to 348, and up to 14% lost |
+| 2 cores, seven peers | 1 to 3 | 7 to 17 | 33 to 40 | 55 to 68 | 127 to 1,046 | |
+
+More cores than four buy nothing, and more peers cost CPU: on 4 cores, 40,000 packets took 0.8 cores with one peer and 1.4 with seven.
+A thin room sends about 470 packets a second from its relay, so we gave a machine 100 rooms.
+
+## The whole scenario, at a tenth of its size
+
+[This run](runs/peak-2000-failed-c.json) is `peak.yaml` with its full 90 and 150 s, 2,000 rooms, and both audiences at 5,000. The star
+room's was spread over all 20 load machines. It had 20 relays, 5 mixers, 5 stores, 5 edges and 3 control nodes, of 2 to 4 cores. A kill was
+SIGKILL behind a black hole, and the store really lost its power.
+
+It **failed** `hold`, once: one room's feed stood still for 800 ms, where 600 are allowed, some 12 s after the relays had come back and
+while rooms were being moved back to them. We have not found the cause. A move that loses its first pictures, to loss or to the new
+doubt about capture times, would look like this. The other ten promises held, `content` in 23 million checks. Video was at 329 ms at p99,
+and the leader's death stalled players for 489 ms. One relay's machine had over a core of its three taken by its host.
+
+**Why 20,000 were not run.** The lab is ready for it: shards drive several cells, and share an audience. Five cells of 4,000 rooms, laid out
+like this run, come to 569 machines and 1,650 cores. Two requests for 58 machines failed for lack of them. We did get the 569, but they took
+20 minutes to start where we had reckoned with 7, which used more than all the machine time that we had. We gave them back unused. So nothing
+is known of that size, nor of 50,000 viewers across machines. Whoever tries next should allow 550 core-hours for the start and 200 for the run.
 
 ## Faults that one machine can only imitate
 
@@ -50,8 +81,11 @@ Small cells, each node on its own machine, with packets of 1,500 bytes. Each was
 | run | what was done | verdict |
 |---|---|---|
 | [Real faults](runs/peak-real-faults.json), 60 thin rooms | Wall clocks set 45 s ahead on a mixer and 45 s back on a relay. One-way cuts of the leader, a mixer and a relay, 6 s each. Loss of power, with unsynced writes, on all stores and control nodes at once, for 4 s. A control machine destroyed, and replaced by an empty one. | **Passed.** Nothing held a picture but the loss of power, after which announcements were back within 2.2 s of the restart. The empty member voted within a second of its start. |
-| [Two sites](runs/peak-two-sites-failed.json), 60 thin rooms | 80 ms between the sites, with two members and two stores in one, and the clients near both. A relay, a mixer, a store and twice the leader die. | **Failed** `live`: three of the first 16 rooms took 5.6 to 6.8 s to start their feed, where 5 s are allowed. We have not found why. All else held, with no hold and no needless election. A seat change took 167 ms at the median and 910 ms at p99. |
-| [`main.yaml`'s workload](runs/peak-main-1500.json), standard profile | A quarter of its size: 100 rooms and 750 viewers on 6 relays and 3 mixers, of which one each dies. We could not get machines for the whole. | **Passed**, with video at 251 ms at p99 and no hold. |
+| [Two sites](runs/peak-two-sites-failed.json), 60 thin rooms | 80 ms between the sites, with two members and two stores in one, and the clients near both. A relay, a mixer, a store and twice the leader die. | **Failed** `live`: three of the first 16 rooms took 5.6 to 6.8 s to start their feed, where 5 s are allowed. [Any change of seats refused a commit](fences.md). All else held, with no hold and no needless election. A seat change took 167 ms at the median and 910 ms at p99. |
+| [Two sites again](runs/peak-two-sites-failed-b.json), before the fix | The same. | **Failed** `live`, with 8 late starts, and `hold`: announcements stopped for 4.2 s when the first leader came back. That happened in one run of three, and we do not know why. |
+| [Two sites, after the fix](runs/peak-two-sites.json) | The same, at the same time as the last. | **Passed**, with a longest hold of 60 ms. |
+| [A rehearsal](runs/peak-rehearsal-failed.json) of two cells, 160 thin rooms | `peak.yaml`'s groups and faults, shortened, with 800 viewers of one room on four load machines. By our mistake all three control nodes died, and not only the leader. | **Failed** `mix_complete` for four speakers, by [a flaw in a fix](capture-times.md#a-round-trip-speaks-only-for-what-came-with-it) that is since mended. |
+| [`main.yaml`'s workload](runs/peak-main-1500.json), standard profile | A quarter of its size: 100 rooms and 750 viewers on 6 relays and 3 mixers, of which one each dies. The whole has not been run across machines. | **Passed**, with video at 251 ms at p99 and no hold. |
 
 ## What grows faster than the rooms?
 
@@ -59,6 +93,8 @@ Small cells, each node on its own machine, with packets of 1,500 bytes. Each was
 
 The target is that a room costs at most 1.2 times as much at the largest size as at 2,000. At 8,000 it is met by control (0.84), the mixers
 (1.10) and the edges (1.18), and missed by the relays (1.35) and the stores (1.52). At 4,000, the largest that passed, it is met only by control.
+
+The squares are the later run of 2,000, which has no larger one to be compared with.
 
 What grew is the number of machines, and not the cost of a room: on the same 55 relays, going from 4,000 rooms to 8,000 added 1.5 thousandths of
 a core for each new room. A relay with little to do ticks more often, and every mixer keeps a trunk to every relay.
