@@ -60,7 +60,7 @@ relay's CPU beside admission's own estimate. There were three causes.
 | 74%, handshakes measured, shedding | 10 | 296 | failed: `speaker_delay`, one slow join |
 | 70% | 10, 11, 12, 13 | 293 to 322 | all failed; 12 was invalid, and 13 shared a relay's core with a benchmark |
 | 70%, [prefetching](prefetching.md) | 10, 11, 12; 10 on a quiet machine | 271 to 303 | 10 passed both times; 11 and 12 failed |
-| 70%, no collapse, the meter below, a flood's guests stop at 100% | 10, 11, 12, 13 | | **all passed** |
+| 70%, no collapse, the meter below, a flood's guests stop at 100% | 10, 11, 12, 13 | 284 to 306 | **all passed** |
 
 All but one ran on 14 cores of a machine whose other cores were busy. [runs/](runs/README.md) has the final code's.
 
@@ -77,6 +77,15 @@ about 1.3 s. Neither figure is the same on two machines.
 The last gives up on knowing the cost of an opening. A reading bounds the truth: no more than all the CPU, and no less than what is left if
 openings were as dear as they can be. Within those bounds the meter keeps to what it measured when nothing was opening, or to the list price.
 So it needs nothing from the nodes but their CPU time, and serves for mixers as well.
+
+### Mixers, and what is given up
+
+[`overload-mixers.yaml`](../scenarios/extra/overload-mixers.yaml) fills the mixers and kills one. It passed twice with a limit of 92%, but the survivor
+ran at 90 to 95%, and older rooms' guests may add a tenth. So the limit is 88%.
+
+With admission off, `overload.yaml` passed with 250 rooms and 1,562 speakers on average, and at 290 it was invalid and broke `speaker_delay`, with
+a relay at 100%. That is one run each, on the same 14 cores. With admission, the four runs above averaged 1,432 to 1,478 speakers, in more and smaller
+rooms. So it admits over 100% of the rooms, and 80 to 90% of the speakers, where the target was 70%.
 
 ## Guests, and a flood
 

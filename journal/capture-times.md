@@ -111,7 +111,7 @@ doubt, from the speaker's first report on.
 given pictures 280 ms too, and forgot that the mixer may move a thin one by 115. In the next three, 23, 0 and 6 frames were late, by
 up to 2 s. We closed three holes, without learning which it was: an echo may overtake older packets, so on an unsteady path only
 reports now count; a sender whose echoes were all old was taken for one that never echoes; and a report was matched to its echo by
-their time of arrival. Three more runs, at 80 rooms and not 120, had none in 470,000 checks.
+their time of arrival. Three more runs, at 80 rooms and not 120, had none in 470,000 checks, and at 9137ca0 the whole file is valid and passes.
 
 **A starved machine.** With 110 rooms, the lab and every node on one core, the lab itself lags by 0.5 to 2.6 s. Three runs of each build:
 

@@ -66,7 +66,8 @@ SIGKILL behind a black hole, and the store really lost its power.
 
 It **failed** `hold`, once: one room's feed stood still for 800 ms, where 600 are allowed, some 12 s after the relays had come back and
 while rooms were being moved back to them. We have not found the cause. A move that loses its first pictures, to loss or to the new
-doubt about capture times, would look like this. The other ten promises held, `content` in 23 million checks. Video was at 329 ms at p99,
+doubt about capture times, would look like this, but on one machine it does not happen: [`moves.yaml`](../scenarios/extra/moves.yaml)
+moved 500 pairs to and fro, in two runs, and the feeds lacked 3 of 700,000 pictures. The other ten promises held, `content` in 23 million checks. Video was at 329 ms at p99,
 and the leader's death stalled players for 489 ms. One relay's machine had over a core of its three taken by its host.
 
 **Why 20,000 were not run.** The lab is ready for it: shards drive several cells, and share an audience. Five cells of 4,000 rooms, laid out
