@@ -60,7 +60,7 @@ No checker, limit or scenario changed. These changed how the lab makes its load,
 | bb80432 | Played frames enter the record once a second, with the times that they had. | The last are filed when the speaker stops. |
 | e4a7ea2 | A picture of one packet gets parity only above 3.5% loss. A join's two offers may share a connection. | Both are the client's to choose. The media are the same. |
 | 2f9d461 | A listener goes on asking for a slot's lost opening. | It is standard repair. |
-| a9233bd | Relays get the workers' priority on shared cores. | Mixers, control and stores have since been given a smaller favour. Edges get none. |
+| a9233bd | Relays get the workers' priority on shared cores. | Mixers, control, stores and edges still get less. |
 | 5a29b62, d6efd65 | The lab touches memory before a run, and collects its garbage half as often. | The load is the same. |
 
 ## Laxer than the text from the start

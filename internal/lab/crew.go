@@ -64,7 +64,7 @@ func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 	threads := fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/count)))
 	prepare := func() error {
 		if favoured(count) {
-			return proc.FavourThread(proc.First)
+			return proc.FavourThread()
 		}
 		return nil
 	}

@@ -31,7 +31,7 @@ type Config struct {
 	Binary   string // kiteline
 	Network  *network.Network
 	Cores    Cores
-	Favoured bool   // the lab's workers go first on a shared core, so nodes there need some favour too
+	Favoured bool   // the lab's workers go first on a shared core, and so the relays must too
 	DataDir  string // for the nodes' disks
 	LogDir   string
 }

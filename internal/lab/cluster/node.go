@@ -102,8 +102,8 @@ func (c *Cluster) start(n *node) (err error) {
 	if c.mayMeet(n, scenario.SlowDisk) || n.role == scenario.Store && c.mayMeet(n, scenario.PowerLoss) {
 		prepare = append(prepare, n.disk.Watch)
 	}
-	if favour, ok := favours[n.role]; ok && c.cfg.Favoured && c.cfg.Scenario.Cores() == 0 {
-		prepare = append(prepare, func() error { return proc.FavourThread(favour) })
+	if c.cfg.Favoured && n.role == scenario.Relay {
+		prepare = append(prepare, proc.FavourThread)
 	}
 	process, err := proc.Start(cmd, prepare...)
 	if err != nil {
@@ -193,9 +193,4 @@ func (n *node) setSkew(skew time.Duration) error {
 	// The node may read at any moment, and must not see half a file.
 	draft := n.seamsFile() + ".new"
 	return errors.Join(os.WriteFile(draft, text, 0o600), os.Rename(draft, n.seamsFile()))
-}
-
-// favours follow how little time each role has to spare. Edges get none, since a crowd makes them the busiest.
-var favours = map[scenario.Role]proc.Favour{
-	scenario.Relay: proc.First, scenario.Mixer: proc.Second, scenario.Control: proc.Second, scenario.Store: proc.Second,
 }

@@ -112,12 +112,3 @@ func usageOf(pid int) (Usage, error) {
 	files, _ := process.FileDescriptorsLen() // fails only for a process that is ending, and so has none
 	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(stat.ResidentMemory()), files}, nil
 }
-
-// A Favour is how far a thread goes before ordinary ones on a busy core.
-type Favour int
-
-// These have nine times, and four times, the weight of an ordinary thread.
-const (
-	First  Favour = 10
-	Second Favour = 6
-)

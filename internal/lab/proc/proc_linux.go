@@ -61,7 +61,8 @@ func PinThread(cores []int) error {
 
 // FavourThread lets the calling thread, and so the children that it starts, go before others on a busy core. That
 // takes a privilege; without it nothing changes, which is no error.
-func FavourThread(favour Favour) error {
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -int(favour))
+func FavourThread() error {
+	const nice = -10 // nine times the weight of an ordinary thread
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), nice)
 	return nil
 }

@@ -22,4 +22,4 @@ func Cores() ([]int, error) {
 func PinThread([]int) error { return nil }
 
 // FavourThread does nothing on this system.
-func FavourThread(Favour) error { return nil }
+func FavourThread() error { return nil }
