@@ -29,10 +29,13 @@ the picture at once. In the one whose record we kept, the listener played nothin
 listener cannot know that a slot had a packet before the first that came, so it guessed, and asked for it only once, with one pair of requests.
 At 2% loss the packet and then both requests or both resends are lost 1.6 times in 100,000, and a storm opens 60,000 slots. That
 fits the rate, though we did not catch the packets. A listener that sees that its first packet opens no keyframe now asks
-until it comes (`2f9d461`). Since then the longest gap in a valid run has been 1,372 ms.
+until it comes (`2f9d461`). Since then the longest gap in a valid run has been 1,465 ms, but for two runs with the
+priorities that [we gave up](one-machine.md).
 
 ## What is left
 
+- **Announcements are still 2.4 to 3.1 s apart** at the mixer's death, and 2.0 to 2.3 s at the relay's. We could not show that the
+  two changes of `d6efd65` helped: they are no better than the run before them, on a host that was as quiet.
 - **A starved mixer can be taken for one that limps.** Its beats are slow and its feeds are late, while it uses few of the
   cores that it counts as its own. In three runs on a machine that was too full, control moved nearly all of its 2,000 rooms
   before the fault, which made things worse. We think that this is why.

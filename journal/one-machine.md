@@ -5,26 +5,48 @@
 A run is invalid if the lab is more than 20 ms late at p99. `storm.yaml` asks it for 13,200 speakers and `crowd.yaml` for
 51,000 viewers, beside all the servers, and neither file gives anyone cores of their own.
 
-## What we ran
+## Where it stands
 
-On a 32-core virtual machine that ran nothing else, one run each. Cores are averages over the judged time.
+`crowd.yaml` passes, with the lab at 8.5 cores and 13 ms late. **`storm.yaml` is now valid at its full size, and passed two
+runs of three. It misses its target of no stall**: in those two, players stalled for up to 410 ms, which the promise of 3 s
+allows. The longest speaker gap was 1,465 ms, against a target of 1,500.
 
-| scenario | commit | lab | relays | mixers | control | edges | lab's lag | verdict |
+The load takes 24 cores, and 28 at the end of the ramp, where about 26 can be used without waiting. So the end of the ramp and
+each takeover are short of CPU, and a host that is busy with other guests decides the run.
+[a-cheaper-lab.md](a-cheaper-lab.md) and [a-storm-of-takeovers.md](a-storm-of-takeovers.md) say how we came this far.
+
+## Every run of the storm
+
+Each group of rows with one commit ran in turn on a fresh virtual machine of 32 cores (AMD EPYC, Zen 3) that ran nothing else.
+Cores are averages over the judged time. "Waited" is the seconds for which the virtual cores waited for the host's. A short
+run has the whole load and ramp, and both faults within 24 s.
+
+| commit | seed | lab | relays | lag, ms | waited | stall, ms | speaker gap, ms | verdict |
 |---|---|---|---|---|---|---|---|---|
-| crowd | 10f02bd | 8.5 | 1.1 | 0.4 | 1.1 | 7.6 | 13 ms | passed, no stall |
-| storm, 1,000 rooms | a460f71 | 7.2 | 3.6 | 1.7 | 1.7 | 1.6 | 7 ms | passed, no stall, speaker gap 1,069 ms |
-| storm, 1,300 rooms | a460f71 | 10.9 | 4.9 | 2.1 | 2.1 | 1.5 | 44 ms | invalid |
-| storm | 10f02bd | 15.7 | 7.4 | 1.2 | 1.7 | 1.4 | 60 ms | invalid |
-| storm | 17b069d | 15.4 | 4.7 | 1.5 | 2.5 | 1.6 | 49 ms | invalid |
-| storm, workers pinned | 17b069d | 14.8 | 5.6 | 2.1 | 2.5 | 1.5 | 51 ms | invalid |
+| a460f71, 1,000 rooms | 8 | 7.2 | 3.6 | 7 | | 0 | 1,069 | passed |
+| a460f71, 1,300 rooms | 8 | 10.9 | 4.9 | 44 | 528 | | | invalid |
+| 10f02bd | 8 | 15.7 | 7.4 | 60 | | | | invalid |
+| 17b069d, and with workers pinned | 8 | 15.4, 14.8 | 4.7, 5.6 | 49, 51 | | | | invalid |
+| 6aa9f9f | 8 | 14.7 | 6.3 | 29 | 23 | | | invalid; so was a ramp that we profiled |
+| e4a7ea2, short | 8 | 9.9 | 6.6 | 33 | | | | invalid |
+| | 8 | 9.7 | 6.3 | 17 | | 2,308 | 2,136 | failed: `live`, `hold`, `mix_complete` |
+| 2f9d461, short | 8 | 10.3 | 6.8 | 39 | | | | invalid |
+| | 8 | 9.5 | 6.1 | 14 | | 31 | 1,244 | no breach |
+| and mixers and control favoured | 8 | 9.2 | 6.0 | 17 | | 0 | 1,331 | no breach |
+| 5a29b62 | 8 | 10.2 | 6.1 | 52 | 533 | | | invalid |
+| | 9 | 9.4 | 6.0 | 10 | 2 | 119 | 1,180 | passed |
+| 9c6d4d2 | 8 | 10.2 | 6.5 | 20 | 60 | 1,327 | 1,372 | failed: `hold`, `mix_complete` |
+| | 9 | 10.2 | 6.5 | 22 | 28 | | | invalid |
+| **03369e7** | 8 | 9.5 | 6.2 | 11 | 21 | 906 | 1,465 | **failed**: `hold`, at the ramp's end, and 3.6 s at the mixer's death |
+| | 9 | 9.6 | 6.2 | 11 | 6 | 410 | 1,247 | **passed** |
+| | 10 | 9.4 | 6.1 | 10 | 2 | 99 | 1,455 | **passed** |
+| 7347f10, since reverted | 8 | 9.6 | 6.3 | 14 | 3 | 213 | 3,129 | failed: `speaker_delay`, `mix_complete` |
+| | 9 | 9.4 | 6.2 | 12 | 2 | 103 | 1,703 | failed: the same |
+| | 10 | 9.6 | 6.3 | 12 | 3 | 48 | 1,483 | failed: `speaker_delay` |
 
-Before those, the whole storm was invalid on 22 cores of a busy machine, which were full from about 1,400 rooms on. In the
-run of 1,300 rooms the virtual cores waited 528 s for the host's, which is 3.6 cores, so the limit may lie higher.
-
-**`storm.yaml` has not passed at its full size.** The invalid runs also broke most promises about time, and in three of
-them a few packets of sound were mixed out of order; the mixer has since been changed for that. The load is highest at the
-end of the ramp, when 660 handshakes a second come on top of nearly all the rooms. Once the lab is late, requests for
-repair add to the load, and it does not recover. The whole storm needs its load on other machines (`--cluster`).
+At 03369e7 mixers took 3.2 cores, control 2.5, edges 2.1 and stores 1.0. The invalid runs broke most promises about time. In
+the first ones a few packets of sound were mixed out of order, and the mixer has since been changed for that. In the one that
+waited 533 s, one packet was mixed 301 ms from its capture.
 
 ## What we tried
 
@@ -41,6 +63,9 @@ repair add to the load, and it does not recover. The whole storm needs its load 
   6.1 after, at the same point. But with loops a third full the overload was worse, so they are now filled to a quarter.
 - **Each worker on six cores of its own**, for the sake of the caches: 11.1 cores against 12.9 at that point. That run also had
   less trouble from the host, so it shows little, and we did not keep it.
+- **A smaller favour for mixers, control and stores** (`7347f10`). One short run had promised no stall. At full length the
+  stalls were shorter, but in all three runs some bystander fell under 95% just after the relay's death. We take it that the
+  surviving relays then lacked the CPU, though the failed runs do not prove that, and we reverted it.
 
-What is left is flat. No function takes 3% of the machine, and nearly half of the lab's time is the kernel's: a thin speaker
-has too few packets for any two to share a system call.
+What is left is flat. Opening 55 rooms a second costs about 5 cores, across control, the relays and the lab, and Go's
+scheduler about 2.5.
