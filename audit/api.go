@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"encoding/json"
@@ -85,7 +86,7 @@ func (c *cell) api(i int) string { return c.url("control", i) + "/v1" }
 // ask sends a request under one key to another control node every 400 ms, as docs/control.md says, until one gives a
 // definite answer. It begins with two nodes at once if doubled. Every definite answer, however late, goes to heard.
 func (c *cell) ask(q request, doubled bool, heard func(response)) response {
-	q.key = crand.Text()
+	q.key = cmp.Or(q.key, crand.Text())
 	first := make(chan response, 1)
 	for i, deadline := rand.IntN(3), now()+2*patience; now() < deadline; i++ {
 		go func() {
@@ -144,10 +145,14 @@ func (c *cell) openRoom(profile string) (*room, error) {
 	}) {
 		return nil, fmt.Errorf("opening a room: %d %s", resp.status, resp.body)
 	}
-	made := decode[map[string]any](resp)
+	return c.roomOf(resp), nil
+}
+
+func (c *cell) roomOf(opened response) *room {
+	made := decode[map[string]any](opened)
 	r := &room{cell: c, log: &roomRecord{ID: fmt.Sprint(made["id"])}, audience: fmt.Sprint(made["audience_token"])}
 	r.tokens.Store(host, made["host_token"])
-	return r, nil
+	return r
 }
 
 func (r *room) request(by int, method, path, body string) request {

@@ -49,6 +49,11 @@ var checks = []struct {
 	{"live", eachRoom(checkLive)},
 	{"hold", eachRoom(checkHold)},
 	{"capacity", checkCapacity},
+	{"cap", eachLife(checkCap)},
+	{"recording", eachLife(checkRecording)},
+	{"ended", eachLife(checkEnded)},
+	{"remembered", eachLife(checkRemembered)},
+	{"one_opening", eachLife(checkOneOpening)},
 	{"claims", checkClaims},
 }
 

@@ -35,7 +35,10 @@ func faultless() *record {
 	for at := moment(0); at < 30*second; at += packetLength {
 		room.Voices[1].Heard = append(room.Voices[1].Heard, packet{hostTone, at, at + packetLength})
 	}
-	return &record{To: 30 * second, Rooms: []*roomRecord{room}, RoomCap: 2, Claims: []claim{{"it is so", "true", "true"}},
+	saved := download{200, 7}
+	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
+		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
+	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2, Claims: []claim{{"it is so", "true", "true"}},
 		Openings: []opening{{Status: 201}, {Status: 503, Explained: true}}}
 }
 
@@ -111,7 +114,20 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"overshoot": func(c rec, _ room) { c.Openings[1].Status = 201 },
 			"unclear":   func(c rec, _ room) { c.Openings[1].Explained = false },
 		},
-		"claims": {"untrue": func(c rec, _ room) { c.Claims[0].Got = "false" }},
+		"cap": {"overshoot": func(c rec, _ room) { c.Lives = append(c.Lives, &life{ID: "c", Opened: 2 * second, Ending: 7 * second}) }},
+		"recording": {
+			"changed":    func(c rec, _ room) { c.Lives[0].Looks[0].Part[1] = download{200, 8} },
+			"denied":     func(c rec, _ room) { c.Lives[0].Looks[0].Replay[1] = 404 },
+			"at no edge": func(c rec, _ room) { c.Lives[0].Looks[0].Replay[0] = 503 },
+		},
+		"ended": {
+			"reopened":  func(c rec, _ room) { c.Lives[0].Looks[0].Room = "200 version 0" },
+			"forgotten": func(c rec, _ room) { c.Lives[0].Looks[0].Room = "404 not_found" },
+			"another":   func(c rec, _ room) { c.Lives[0].Looks[0].Open = "201 c" },
+		},
+		"remembered":  {"forgotten": func(c rec, _ room) { c.Lives[0].Looks[0].End = "410 ended" }},
+		"one_opening": {"refused and opened": func(c rec, _ room) { c.Lives[0].Answers[0] = "503 at_capacity" }},
+		"claims":      {"untrue": func(c rec, _ room) { c.Claims[0].Got = "false" }},
 	}
 	for _, check := range checks {
 		var v verdict

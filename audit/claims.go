@@ -104,9 +104,9 @@ func (c *cell) storesWith(trace []byte) (count int) {
 }
 
 // erase deletes the ended room's recording as soon as that is allowed, whatever fault is then in force.
-func (r *room) erase(ctx context.Context) {
+func (r *room) erase(ctx context.Context, ended moment) {
 	const wait = 34 * time.Second // half a minute, and the time that control takes to start
-	for ended := r.log.Changes[len(r.log.Changes)-1].Return; sleep(ctx, time.Second); {
+	for sleep(ctx, time.Second) {
 		r.served() // The edges should have something to forget.
 		asked := now()
 		if r.insist(request{method: "DELETE", path: "/rooms/" + r.log.ID + "/recording", token: r.admin}).status == 200 {

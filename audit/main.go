@@ -127,6 +127,12 @@ func (c *cell) exercise(ctx context.Context) error {
 	defer eraser.cancel()
 	defer actors.cancel()
 	defer observers.stop()
+	briefs := &season{cell: c, visitors: newCrew(ctx), erasers: eraser}
+	defer briefs.visitors.cancel()
+	briefs.rush()
+	if err := briefs.awaitCatalog(ctx); err != nil {
+		return err
+	}
 	rooms, err := c.populate(actors, observers)
 	if err != nil {
 		return err
@@ -140,13 +146,14 @@ func (c *cell) exercise(ctx context.Context) error {
 		return fmt.Errorf("copying the disks: %w", err)
 	}
 	sleep(ctx, 3*time.Second)
-	eraser.Go(func() { doomed.erase(eraser.ctx) })
+	eraser.Go(func() { doomed.erase(eraser.ctx, doomed.log.Changes[len(doomed.log.Changes)-1].Return) })
 	observers.Go(func() {
 		for due := now() + packetLength; sleep(observers.ctx, packetLength); due = now() + packetLength {
 			note(&c.rec.Lag, now()-due)
 		}
 	})
 	c.rec.From = now()
+	actors.Go(func() { briefs.press(actors.ctx) })
 	sleep(ctx, 2*time.Second)
 	err = c.torment(ctx, rand.New(rand.NewPCG(*seed, 0)), max(1, int(*duration/roundLength)))
 	sleep(ctx, 3*time.Second)
@@ -159,6 +166,7 @@ func (c *cell) exercise(ctx context.Context) error {
 	}
 	sleep(ctx, 3*time.Second)
 	observers.stop()
+	briefs.visitors.stop()
 
 	c.stop()
 	for _, n := range c.nodes {
@@ -174,6 +182,7 @@ func (c *cell) exercise(ctx context.Context) error {
 	}
 	err = readers.Wait()
 	eraser.Wait()
+	briefs.readBack()
 	c.claim("a deleted recording stays deleted", 0, doomed.served())
 	c.claim("a deleted recording leaves every disk, old ones too", true, eventually(func() bool { return c.storesWith(trace) == 0 }))
 	return err

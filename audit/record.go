@@ -28,6 +28,7 @@ type record struct {
 	From, To moment // when the load was whole; safety is judged outside it too
 	Faults   []fault
 	Rooms    []*roomRecord
+	Lives    []*life
 	Claims   []claim
 	RoomCap  int
 	Openings []opening
@@ -104,6 +105,30 @@ type voice struct {
 type packet struct {
 	Tone      int
 	Sent, Got moment
+}
+
+// A life is that of a brief room. One that was refused has only answers.
+type life struct {
+	Answers               []string // to the tries at opening it
+	ID                    string
+	Opened, Ending, Ended moment // when it was known to be open; when its end was asked for, and acknowledged
+	Part                  download
+	End                   string
+	Looks                 []look // from its end until its deletion
+	Erased                bool
+}
+
+type download struct {
+	Status int
+	Sum    uint32
+}
+
+// A look is what each edge gave of an ended room, and what control said. An indefinite answer is empty.
+type look struct {
+	From, To        moment
+	Replay          [3]int
+	Part            [3]download
+	Open, Room, End string // to the key that opened it, to a read, and to the key that ended it
 }
 
 // A claim is a statement of the documents that one exchange settles.

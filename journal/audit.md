@@ -21,6 +21,13 @@ able to reach the node, since that is when a node could answer from the past.
 | 2 | A refusal has a code, and only `unavailable` leaves the outcome open. | A control node that was starting answered 503 in plain text. A client that follows the documents takes that for a refusal, though an earlier try may have made the change. | It answers `unavailable` (08f7b02). |
 | 3 | A recording can be deleted from half a minute after its end. | It refused at 31 s. A restart of control begins the half minute again. | The document says so. |
 | 4 | A relay's or a mixer's fault excuses frames from 500 ms before it. | A relay and a mixer were paused, and the leader killed, at one instant. One room's feed lacks 1.2 s of everyone's sound, from 950 ms before. One guest fell to 120 of 127 frames, under the floor of 95%. We think that only those two nodes held what was not yet committed. | [The standby keeps the sound](relay-and-mixer-together.md). The check is unchanged. |
+| 5 | One key gets one answer. | It got two, since [a room forgot answers too soon](one-answer.md). | None is forgotten within its life (2d5cced). |
+| 6 | An old key cannot open a recording's room again. | Once the recording had been deleted, the key opened a room with the same id. Found by hand. | [A deleted recording leaves a mark](catalog.md) (fadf59f). |
+| 7 | A room remembers every answer for a minute. | It forgot them half a minute after its end. Found by hand. | [They outlast its state](one-answer.md#two-more-that-the-audit-found) (fadf59f). |
+| 8 | Both tries get the same answer, a refusal too, and `at_capacity` means that nothing was opened. | A later try under a refused key opened a room that nobody knew of. Suspected from the code, and then shown. | The refusal is recorded (fadf59f). |
+
+The audit had passed a cell with findings 6 to 8, for it asked little of a room after its end, and never tried an opening twice. So it
+now has brief rooms, and five checks of them. To see that those can fail, we ran them on the commit before the fix.
 
 No run lost or changed a part, broke the numbers, let a silenced guest into the feed, or stalled a viewer outside an outage.
 
@@ -35,7 +42,7 @@ Both corrections turned a failure into a pass.
 
 ## Every run
 
-All were on a busy machine, with the disks in memory, and with cuts. The default is 6 stages and 24 racing rooms.
+All were on a busy machine, with the disks in memory, and all but one with cuts. The default is 6 stages and 24 racing rooms.
 
 | commit | seed | rooms | rounds | result | furthest behind | own lag, p99 |
 |---|---|---|---|---|---|---|
@@ -52,6 +59,10 @@ All were on a busy machine, with the disks in memory, and with cuts. The default
 | 2d5cced | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.90 s | 10.7 ms |
 | bbbbd61 | 11, 5, 12 | 6 + 24 | 3 | all passed | 3.92 s | 7.1 ms |
 | 1ee515c | 13 | 6 + 24 | 3 | passed | 3.61 s | 2.7 ms |
+| ad7f401 | 21 | 6 + 24 | 3 | passed, with pauses in place of cuts | 3.58 s | 1.2 ms |
+| ad7f401 | 22 | 6 + 24, brief | 2 of 3 | interrupted, with no verdict | | |
+| ad7f401 | 22 | 6 + 24, brief | 3 | failed: findings 6 (11 claims), 7 (468 answers) and 8 (26) | 3.73 s | 1.5 ms |
+| fadf59f | 22 | 6 + 24, brief | 3 | passed, before refused keys were tried again | 3.74 s | 1.6 ms |
 
-Finding 5: one idempotency key got two answers, since [a room forgot answers too soon](one-answer.md). It is fixed in 2d5cced.
+The failed run of seed 22 also admitted only 34 rooms under a cap of 40. We think that the rooms of finding 8 held the rest.
 1ee515c differs from bbbbd61 by an admission limit, since undone. Finding 4 was still true of it: whether a seed shows it depends on where its rooms happen to be.

@@ -40,28 +40,42 @@ made by reading and with unit tests; no scenario was run for it.
 
 ## For several cells
 
-These have not had their second reading yet.
+The second reading of this section and the next two covers every change to the lab, the simulation and the tests since 8c348e0.
+With one cell, no checker, limit, scenario or rule of validity changed.
 
-| what changed | why |
-|---|---|
-| `kitelab check` judges each cell with the unchanged checkers and its own faults, and `check/cells.go` joins the reports. | A leader's death in one cell must excuse nothing in another. Percentiles must now hold in each cell. |
-| Shards take turns at the five-second look at where the mixers are. The looks before each fault are as they were. | All shards fetched the list of all rooms in the same millisecond. |
-| The simulation's planted bug "no seat compare" strips the compare of `exits/`, and the publisher's tests write that key for a kick. | The fence [moved](fences.md). The bug is still found. |
-| `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | The timeline now rests on echoes. |
+| what changed | why | second reading |
+|---|---|---|
+| `kitelab check` judges each cell with the unchanged checkers and its own faults, and `check/cells.go` joins the reports. | A leader's death in one cell must excuse nothing in another. | **Stands.** One cell that is broken or invalid makes the run so, and percentiles must hold in each. |
+| A room that one cell refuses is asked of the next. | That is how an application uses cells. | **Laxer, with several cells.** Only the last answer is judged, though the time counts from the first request. A cell that refuses with space to spare, or gives no reason, goes unseen if the next admits the room. Such a run shows that the cells together had space, and no more. |
+| Shards take turns at the five-second look at where the mixers are. | All shards fetched the list of all rooms in the same millisecond. | **Stands.** Each looks as often as before, and before each fault. The looks are the lab's own, and no part of the load. |
+| With `--hub`, a large audience is spread over all shards. | One machine cannot hold it. | **Stands.** Each viewer is dealt to just one worker, and a shard that loses the hub fails the run. |
+| The simulation's planted bug "no seat compare" strips the compare of `exits/`, and the publisher's tests write that key for a kick. | The fence [moved](fences.md). | **Stands.** The bug is still found, and a new test says of each kind of change whether it refuses a commit. |
 
 ## For the storm
 
-No checker, limit or scenario changed. These changed how the lab makes its load, and await a second reading.
+These changed how the lab makes its load.
 
-| commit | what changed | what to look at |
+| commit | what changed | second reading |
 |---|---|---|
-| 6aa9f9f | Connections share a socket, at addresses of their own. | A cut must still reach those addresses: `TestASpareAddressSharesTheFateOfTheClients`. |
-| 28d8889 | A thin speaker can resend its last 20 packets of each kind, where it was 64. | That is still over the second for which a relay asks. |
-| bb80432 | Played frames enter the record once a second, with the times that they had. | The last are filed when the speaker stops. |
-| e4a7ea2 | A picture of one packet gets parity only above 3.5% loss. A join's two offers may share a connection. | Both are the client's to choose. The media are the same. |
-| 2f9d461 | A listener goes on asking for a slot's lost opening. | It is standard repair. |
-| a9233bd | Relays get the workers' priority on shared cores. | Mixers, control, stores and edges still get less. |
-| 5a29b62, d6efd65 | The lab touches memory before a run, and collects its garbage half as often. | The load is the same. |
+| 6aa9f9f | Connections share a socket, at addresses of their own. | **Stands.** A relay sees an address for each, so it cannot join two listeners' packets. Every datagram still passes its own link, both ways. The addresses are routed through the clients' host, so cuts and kills reach them. A link that rebinds keeps a socket. On one machine a sender pays for delivery, so a relay's CPU may read a little lower than before this commit. |
+| 28d8889 | A thin speaker can resend its last 20 packets of each kind, where it was 64. | **Stands.** That is 1.2 s of sound, and less repair could only count against the system. |
+| bb80432 | Played frames enter the record once a second. | **Stands.** Each keeps the time at which it was played, and the last are filed when the speaker stops. |
+| e4a7ea2 | A picture of one packet gets parity only above 3.5% loss. A join's two offers may share a connection. | **Stands.** The media are the same, repair is the client's to choose, and `calm` counts requests. It does spare a relay a sixth of its incoming datagrams on thin links at 2% loss, so that part of the storm's gain is the client's. |
+| 2f9d461 | A listener goes on asking for a slot's lost opening. | **Stands.** These are ordinary NACKs, and they cross the link. |
+| a9233bd | Relays get the workers' priority on shared cores. | **Stands, as a condition of the figure.** The text fixes no priority, and with `cpus` a relay shares no core. Without, it now also goes before mixers, control, stores and edges, which it does not under `kiteline up`. Their promises are judged as before, and the lab's lag too. 7347f10 favoured more roles, and b9f63c9 undid it. |
+| 5a29b62, d6efd65 | The lab touches memory before a run, and collects its garbage half as often. | **Stands.** The memory is given back before any node starts, and no node's cache is warmed. A cell on a machine that has just booted may do worse. |
+
+## Unit tests since then
+
+| commit | what changed | second reading |
+|---|---|---|
+| 5e2ba01 | `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | **Stands.** The bound is lower. A link that holds everything for 3 s now holds the echoes too, as a real one does. |
+| 4209b18 | `TestAQueueAfterAMoveMisplacesNothing` lets a picture be 180 ms late, where it was 280. | **Stands.** It is stricter. |
+| 5822584 | The same test no longer wants the pictures of a sender without reports to be placed. | **Laxer, and the test was not wrong.** The old line now fails for 135 of the 750 such moves, and failed for none before. The system gave that up so as to misplace nothing, and [the promises](../docs/promises.md) now say so. The test was new, and every speaker of the scenarios sends reports. |
+| 8f67e5f | `TestWhatIsAskedForAndWhen` wants the second pair of requests 4 ms sooner. | **Stands.** It is as exact as before, and has a new case. |
+| 7ca557d | A test of two planners' rescue runs with admission off. | **Stands.** It keeps its 720 rooms and its exact counts. Where admission stops has tests of its own. |
+| 72110c8 | Admission's tests follow the relays' lower limit. | **Stands.** Only the constant changed. |
+| fadf59f | The control tests' `rush` asks again under a new key. | **Stands.** The documents always asked for that after `at_capacity`. The old key's answer has a new test. |
 
 ## Laxer than the text from the start
 
