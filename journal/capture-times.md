@@ -122,4 +122,5 @@ their time of arrival. Three more runs, at 80 rooms and not 120, had none in 470
 
 **What is still not proved.** If every round trip of a connection has met a queue, a good link looks like a poor one, and its stamps
 may be off by half of that queue. No observer at one end can tell. So the 300 ms rest on a bound, and the 80 ms do not. A sender
-of five pictures a second with no reports may never be bounded, and is then heard in the feed but not seen.
+of five pictures a second with no reports may never have one come soon enough after an echo. At first we let that pass, and weakened the
+test; now their sound, once it is placed, vouches for what arrives behind it.

@@ -71,7 +71,7 @@ These changed how the lab makes its load.
 |---|---|---|
 | 5e2ba01 | `TestCaptureTimesSurvive` gives the timeline echoes, where it had set the queue by hand. A standing queue may cost 20 ms, where it was 70. | **Stands.** The bound is lower. A link that holds everything for 3 s now holds the echoes too, as a real one does. |
 | 4209b18 | `TestAQueueAfterAMoveMisplacesNothing` lets a picture be 180 ms late, where it was 280. | **Stands.** It is stricter. |
-| 5822584 | The same test no longer wants the pictures of a sender without reports to be placed. | **Laxer, and the test was not wrong.** The old line now fails for 135 of the 750 such moves, and failed for none before. The system gave that up so as to misplace nothing, and [the promises](../docs/promises.md) now say so. The test was new, and every speaker of the scenarios sends reports. |
+| 5822584 | The same test no longer wants the pictures of a sender without reports to be placed. | **Laxer, and the test was not wrong.** The old line now fails for 135 of the 750 such moves, and failed for none before. The system gave that up so as to misplace nothing, and [the promises](../docs/promises.md) now say so. The test was new, and every speaker of the scenarios sends reports. Since then the system has been fixed, and the old line is back. |
 | 8f67e5f | `TestWhatIsAskedForAndWhen` wants the second pair of requests 4 ms sooner. | **Stands.** It is as exact as before, and has a new case. |
 | 7ca557d | A test of two planners' rescue runs with admission off. | **Stands.** It keeps its 720 rooms and its exact counts. Where admission stops has tests of its own. |
 | 72110c8 | Admission's tests follow the relays' lower limit. | **Stands.** Only the constant changed. |

@@ -124,6 +124,11 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
 		l.place(now, kind, waited)
+		// Five pictures a second may never come soon enough after an echo. Where there
+		// are no reports either, sound that has been placed must vouch for them.
+		if t.sure && t.reported == 0 && now.Sub(t.began) > doubtTime {
+			l.left = max(l.left, media+t.earliest)
+		}
 	}
 	return ticks, min(now, media+t.offset)
 }

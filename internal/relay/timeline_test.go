@@ -197,8 +197,7 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
 			}
 		})
-		// Five pictures a second may never come soon enough after an echo to be bounded without a report.
-		if !placed[rtc.Audio] || !placed[rtc.Video] && !m.noReport {
+		if placed != [rtc.Kinds]bool{true, true} {
 			t.Fatalf("seed %d: after the queue has drained, the tracks that are placed are %v", seed, placed)
 		}
 	}
