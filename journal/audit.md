@@ -65,6 +65,9 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | fadf59f | 22 | 6 + 24, brief | 3 | passed, before refused keys were tried again | 3.74 s | 1.6 ms |
 | 9137ca0 | 5, 23 | 6 + 24, brief | 3 | both passed | 3.77 s | 1.6 ms |
 | 9e6339d | 5, 31, 32 | 6 + 24, brief | 3 | all passed | 3.75 s | 2.6 ms |
+| d4db803 | 47 | 6 + 24, brief | 3 | passed | 3.62 s | 1.7 ms |
 
-9e6339d came after the last fix to the system. The failed run of seed 22 also admitted only 34 rooms under a cap of 40. We think that the rooms of finding 8 held the rest.
+d4db803 is the last fix to the system, and was audited once. That fix concerns the pictures of a sender without reports, and our speakers send
+no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).
+The failed run of seed 22 also admitted only 34 rooms under a cap of 40. We think that the rooms of finding 8 held the rest.
 1ee515c differs from bbbbd61 by an admission limit, since undone. Finding 4 was still true of it: whether a seed shows it depends on where its rooms happen to be.

@@ -77,6 +77,17 @@ These changed how the lab makes its load.
 | 72110c8 | Admission's tests follow the relays' lower limit. | **Stands.** Only the constant changed. |
 | fadf59f | The control tests' `rush` asks again under a new key. | **Stands.** The documents always asked for that after `at_capacity`. The old key's answer has a new test. |
 
+## After the last fix
+
+A third reader, who wrote none of these, took the last fix and two changes to the audit.
+
+| commit | what changed | second reading |
+|---|---|---|
+| d4db803, test | `TestAQueueAfterAMoveMisplacesNothing` wants both tracks placed again. | **Restored exactly.** The line is that of before 5822584, with the same seeds and bounds. It fails without the fix, and passes with it. |
+| d4db803, relay | A placed track without reports vouches for what arrives behind it. | **Sound while packets keep their order and timestamps run on; otherwise it can spread an error.** Either track vouches for the other. We gave the timeline a sender without reports, a standing queue of 700 ms, and then a forward step in one track's timestamps. That track was already stamped 700 ms late, and called sure. Now the other is too, by 690 ms, where it was within 16 ms. The queue alone misplaces nothing. Pictures that queue apart from the sound and the echoes were 600 ms late, and are now 690. Neither case is fixed, or has a test. |
+| 61ea202 | The audit tries a quarter of the refused keys again. | **Stands.** It is stricter: it only adds answers that must equal the first. |
+| 61ea202 | The audit allows a head 90 s to reach the catalog, where its draft allowed 65. | **Stands.** With its 30 s of patience the set-up waits two minutes, which is what `docs/store.md` says. It is not only set-up: brief rooms are also deleted 25 s later, so fewer are within a run. No checker reads it, and deletion at half a minute is still tried on a room of its own. The draft is not in the history, so we read only what landed. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
