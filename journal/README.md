@@ -8,12 +8,12 @@ results of the scenarios.
 Commit **`7ce7194`**, tagged `baseline`, is the first that passed `steady.yaml`. It already had failover and repair, and sent
 each datagram on its own.
 
-| three runs each | the baseline | now |
+| run alternately | the baseline | now |
 |---|---|---|
-| `steady.yaml` | passes; video p99 105 to 115 ms; servers take 4.5 to 4.8 cores | passes; 97 to 98 ms; 3.6 cores |
-| `forward.yaml` | fails, with its relay 84% busy; 8.2 to 8.9 µs a packet | passes; 3.3 to 3.4 µs |
+| `steady.yaml` | passes; video p99 105 to 115 ms; servers take 4.5 to 4.8 cores | passes; 97 ms; 3.5 to 3.6 cores |
+| `forward.yaml` | fails, with its relay 84% busy; 8.4 to 9.1 µs a packet | passes; 3.0 to 3.1 µs |
 
-[runs/bench.md](runs/bench.md) has each run.
+[runs/bench.md](runs/bench.md) has each run. One more of the baseline was invalid.
 
 ## The five trade-offs
 

@@ -31,6 +31,13 @@ The seeds were 1 to 34, 37 to 43, and 45 to 47. For twelve of them (20, 21, 24 t
 ran another file than the seed draws today, because for a while the draw left out cells of two stores. That made the
 test milder, and was undone.
 
+On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time. Two failed, and **neither is fixed**.
+
+| seed | what broke | what we know |
+|---|---|---|
+| 100 | One join of 80 took 2.12 s to show, where 2 are promised. It was in a new room, on a link that rebinds, 1.3 s after a control node came back. | It happened at the same moment in both of two runs. |
+| 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. We suspect that someone left the air during the outage, so that the parts in hand were refused when the relay no longer had that time. |
+
 ## What still fails
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It

@@ -7,15 +7,15 @@ A run is invalid if the lab is more than 20 ms late at p99. `storm.yaml` asks it
 
 ## Where it stands
 
-`crowd.yaml` passes, with the lab at 8.5 cores and 13 ms late. **`storm.yaml` is now valid at its full size, and passed two
-runs of three. It misses its target of no stall**: in those two, players stalled for up to 410 ms, which the promise of 3 s
-allows. The longest speaker gap was 1,465 ms, against a target of 1,500.
+`crowd.yaml` passes, with the lab at 8 cores and 13 ms late. **On a Zen 5, `storm.yaml` [passes three runs of three](runs/README.md)**, with no stall,
+speaker gaps of at most 1,248 ms, 22 cores in use, and the lab 7 ms late. **On a Zen 3 it passed two of three, and missed the target of no stall**: players
+stalled for up to 410 ms, which the promise of 3 s allows. On both, the relays go before the other roles on a shared core.
 
-The load takes 24 cores, and 28 at the end of the ramp, where about 26 can be used without waiting. So the end of the ramp and
+On the Zen 3 the load takes 24 cores, and 28 at the end of the ramp, where about 26 can be used without waiting. So the end of the ramp and
 each takeover are short of CPU, and a host that is busy with other guests decides the run.
 [a-cheaper-lab.md](a-cheaper-lab.md) and [a-storm-of-takeovers.md](a-storm-of-takeovers.md) say how we came this far.
 
-## Every run of the storm
+## Every run of the storm on the way
 
 Each group of rows with one commit ran in turn on a fresh virtual machine of 32 cores (AMD EPYC, Zen 3) that ran nothing else.
 Cores are averages over the judged time. "Waited" is the seconds for which the virtual cores waited for the host's. A short

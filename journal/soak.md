@@ -4,7 +4,7 @@
 memory, goroutines or open files of a role, or etcd's size, are 15% higher in the last quarter than in the second.
 
 **Six cores cannot carry its 300 rooms.** They take 4.4 of them, and a trial of 100 s was invalid, with the lab 32 ms late at p99.
-It has [passed with 200](#the-whole-run).
+It has [passed with 200](#the-whole-run) there, and with all 300 on ten.
 
 ## The first run
 
@@ -47,3 +47,13 @@ These are sums over each role's nodes, as means of the second quarter and of the
 
 etcd's three files stayed at 48 MB. Control still rose by 0.3 MB a minute, over three nodes, while its cache of the catalog's pages was
 filling. We have not shown that this stops.
+
+The whole file then ran at fadf59f, on ten cores. **It is valid (lag 6 ms), and passed**, with 159,000 changes of seats.
+
+| | memory, MB | goroutines | open files |
+|---|---|---|---|
+| control | 443, 448 | 4,243, 4,264 | 2,093, 2,119 |
+| relay | 843, 848 | 253, 267 | 125, 125 |
+| mixer | 326, 334 | 142, 142 | 69, 69 |
+| store | 296, 300 | 257, 261 | 185, 189 |
+| edge | 191, 192 | 962, 959 | 997, 992 |

@@ -1,11 +1,34 @@
 # Runs on a quiet machine
 
+## The final code against the baseline
+
+The two commits ran alternately, on a Zen 3 of 32 cores. The two scenarios ran at the same time, on 22 and 10 cores, and the bare loop after each pair. Each
+commit was judged by its own lab, and the final one's [spares the relay about a tenth](../a-cheaper-lab.md) of what it pays for its receivers on one machine.
+
+| commit | `forward.yaml` | relay cores | µs a packet | the bare loop | ratio | video p99, ms | MB a speaker | mixer cores |
+|---|---|---|---|---|---|---|---|---|
+| baseline | **invalid** | 3.36 | 11.57 | 6.34 | 1.82 | over 10,000 | 0.57 | 1.20 |
+| d4db803 | passed | 1.26 | 3.11 | 5.60 | 0.56 | 127 | 0.36 | 1.10 |
+| baseline | **failed** | 3.41 | 8.42 | 5.44 | 1.55 | 489 | 0.41 | 1.15 |
+| d4db803 | passed | 1.21 | 2.98 | 5.75 | 0.52 | 124 | 0.36 | 1.09 |
+| baseline | **failed** | 3.61 | 9.08 | 5.59 | 1.62 | over 10,000 | 0.39 | 1.17 |
+| d4db803 | passed | 1.25 | 3.09 | 5.92 | 0.52 | 127 | 0.36 | 1.11 |
+
+| commit | `steady.yaml` | video p99, ms | control cores | relay | mixer | store | edge |
+|---|---|---|---|---|---|---|---|
+| baseline | **invalid**, passed, passed | over 10,000, 105, 115 | 1.22, 1.08, 1.14 | 1.95, 1.76, 1.86 | 0.75, 0.69, 0.70 | 0.44, 0.41, 0.43 | 0.83, 0.70, 0.74 |
+| d4db803 | passed three times | 97, 97, 97 | 1.06, 1.04, 1.08 | 1.03, 1.00, 1.04 | 0.63, 0.63, 0.64 | 0.39, 0.38, 0.39 | 0.48, 0.47, 0.48 |
+
+`make bench` on a Zen 5 gave 3.26 µs, half of the bare loop's, and a mixer at 1.41 times its fixed work.
+
+# Earlier commits
+
 All ran on a 32-core AMD EPYC virtual machine that did nothing else, with the lab on the same machine. Every run of these
 commits there is listed.
 
 ## `main.yaml`, with admission on
 
-**It passes three times out of three at 480 rooms, 30 for each allotted core.** At 580 it passed twice and failed once. The target
+**It passed three times out of three at 480 rooms, 30 for each allotted core.** At 580 it passed twice and failed once. The target
 was 400 and the goal 800. No viewer stalled in any of these runs.
 
 | commit | rooms | seed | verdict | video p99, ms | speaker gap | hold | behind live | relay cores | mixer | lab |
@@ -18,9 +41,9 @@ was 400 and the goal 800. No viewer stalled in any of these runs.
 | c179ff5 | 580 | 9 | passed | 304 | 1,001 | 534 | 3,528 | 3.88 | 2.24 | 9.82 |
 | 403d0d2 | 650 | 7 | **failed** | 362 | 1,039 | 534 | 3,826 | 4.55 | 2.51 | 11.45 |
 
-At 580, one guest on a poor link got 43% of 230 video frames within a second, where 50% is promised. We have not found why. The
-relay's limit on resends is not the likely cause: in 36 virtual-time runs of such a link at the longest tick, the worst share was 96%.
-It need not be a matter of load, so it could happen at 480 too.
+At 580, one guest on a poor link got 43% of 230 video frames within a second, where 50% is promised. We thought that the
+relay's limit on resends was not the cause: in 36 virtual-time runs of such a link at the longest tick, the worst share was 96%.
+It was no matter of load, and has [since been mended](../repair.md#poor-links).
 
 At 650, admission refused 45 times from room 609 on, for the mixers' sake; seven feeds took over 5 s to start at the end of the ramp; and four
 speakers' floors broke, the first just after the mixer's death.
