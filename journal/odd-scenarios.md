@@ -35,7 +35,7 @@ On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time.
 
 | seed | what broke | what we know |
 |---|---|---|
-| 100 | One join of 80 took 2.12 s to show, where 2 are promised. It was in a new room, on a link that rebinds, 1.3 s after a control node came back. | It happened at the same moment in both of two runs. |
+| 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. The time suggests a wait for the next regular keyframe. |
 | 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. We suspect that someone left the air during the outage, so that the parts in hand were refused when the relay no longer had that time. |
 
 ## What still fails

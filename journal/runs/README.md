@@ -15,12 +15,15 @@ Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other g
 | failover | 9e6339d | 3 | A | passed | 150 | 208 / 207 | 697 | 3,667 | 533 | 0 |
 | failover | 9e6339d | 311 | A | passed | 150 | 207 / 206 | 683 | 3,681 | 534 | 0 |
 | failover | d4db803 | 312 | B | **invalid** (1) | 150 | over 10,000 / over 10,000 | 44,349 | 9,982 | 36,534 | 6,723 |
+| failover | d4db803 | 312 | A | passed | 150 | 208 / 208 | 720 | 3,822 | 600 | 0 |
 | zombies | 9e6339d | 4 | A | passed | 120 | 208 / 208 | 2,651 | 10,484 | 7,876 | 7,876 |
 | zombies | 9e6339d | 411 | A | passed | 120 | 208 / 208 | 8,338 | 10,993 | 8,314 | 8,314 |
 | zombies | d4db803 | 412 | B | **invalid** (1) | 120 | over 10,000 / over 10,000 | 35,051 | 15,244 | 16,600 | 12,064 |
+| zombies | d4db803 | 412 | A | passed | 120 | 208 / 208 | 1,706 | 10,521 | 7,873 | 7,873 |
 | disks | 9e6339d | 5 | A | passed | 100 | 97 / 96 | 94 | 5,839 | 1,636 | 1,636 |
 | disks | 9e6339d | 511 | A | passed | 100 | 96 / 96 | 91 | 5,959 | 1,585 | 1,585 |
 | disks | d4db803 | 512 | B | **invalid** (1) | 100 | over 10,000 / over 10,000 | 26,624 | 11,042 | 20,867 | 7,768 |
+| disks | d4db803 | 512 | A | passed | 100 | 99 / 99 | 214 | 6,079 | 1,848 | 1,848 |
 | main, 640 | d4db803 | 7 | A | passed | 640 | 303 / 306 | 958 | 3,534 | 600 | 0 |
 | main, 640 | d4db803 | 73 | A | passed | 640 | 308 / 311 | 910 | 3,494 | 534 | 0 |
 | main, 640 | d4db803 | 74 | A | passed | 640 | 298 / 303 | 987 | 3,555 | 534 | 0 |
