@@ -64,6 +64,14 @@ relay's CPU beside admission's own estimate. There were three causes.
 
 All but one ran on 14 cores of a machine whose other cores were busy. [runs/](runs/README.md) has the final code's.
 
+### It still fails now and then
+
+Of six runs of the last two commits, five passed. Seed 1004 did not, with another run on the machine's other 16 cores. It admitted 315 rooms, and the
+survivors of the death ran at 70 to 79%, as planned. Then for 8 s the same rooms cost a fifth more, one relay reached 95%, and it shed 39 rooms. 230
+per-speaker floors of `speaker_delay` broke. The feeds stayed whole. **This is not fixed.** We do not know whether the rise came from a neighbour, or
+from the new standbys that are made just then. Two things to try: no new standbys on a relay that is over 85% busy, and a limit of about 62%, which by
+calculation would refuse `main.yaml` from about 600 rooms on.
+
 ### What does a room cost while rooms are opening?
 
 An opening costs a relay what the room will in 3 to 6 s: handshakes, probes, and memory that is touched for the first time. It costs a mixer

@@ -88,6 +88,12 @@ A third reader, who wrote none of these, took the last fix and two changes to th
 | 61ea202 | The audit tries a quarter of the refused keys again. | **Stands.** It is stricter: it only adds answers that must equal the first. |
 | 61ea202 | The audit allows a head 90 s to reach the catalog, where its draft allowed 65. | **Stands.** With its 30 s of patience the set-up waits two minutes, which is what `docs/store.md` says. It is not only set-up: brief rooms are also deleted 25 s later, so fewer are within a run. No checker reads it, and deletion at half a minute is still tried on a room of its own. The draft is not in the history, so we read only what landed. |
 
+## Not yet read a second time
+
+`TestAQueueAfterAMoveMisplacesNothing` was loosened twice more after it failed, before its first commit (5e2ba01), so no diff shows it. A track that has
+waited 4 s for a close bound is allowed the wide one, and a move is played for 13 s instead of 10. The first lets through 4 packets in 392,712 that are up to
+203 ms late, which could break the 80 ms of `content`. [The system lets such a track in on purpose](capture-times.md), but that has not been shown to be necessary.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

@@ -36,10 +36,14 @@ Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other g
 | storm | d4db803 | 9 | A | passed | 2,200 | 303 / 307 | 1,248 | 3,210 | 0 | 0 |
 | storm | d4db803 | 10 | A | passed | 2,200 | 303 / 307 | 1,236 | 3,228 | 0 | 0 |
 | crowd | d4db803 | 9 | A | passed | 201 | 150 / 150 | 289 | 3,298 | 0 | 0 |
+| crowd | d4db803 | 101 | A | passed | 201 | 151 / 152 | 292 | 3,368 | 0 | 0 |
+| crowd | d4db803 | 102 | A | passed | 201 | 151 / 151 | 279 | 3,446 | 0 | 0 |
 | crowd | 9e6339d | 9 | B | passed | 201 | 153 / 153 | 292 | 3,682 | 0 | 0 |
 | crowd | 9e6339d | 98 | B | passed | 201 | 153 / 153 | 295 | 3,499 | 0 | 0 |
 | crowd | 9e6339d | 99 | B | passed | 201 | 153 / 152 | 281 | 3,588 | 0 | 0 |
 | overload | d4db803 | 10 | A | passed | 248 | 304 / 311 | 972 | 3,153 | 0 | 0 |
+| overload | d4db803 | 1003 | A | passed | 249 | 310 / 318 | 904 | 3,173 | 0 | 0 |
+| overload | d4db803 | 1004 | A | **failed** (4) | 272 | 317 / 368 | 4,767 | 3,168 | 533 | 0 |
 | overload | 9e6339d | 10 | B | passed | 212 | 306 / 313 | 1,025 | 3,144 | 534 | 0 |
 | overload | 9e6339d | 1001 | B | passed | 230 | 306 / 313 | 942 | 3,174 | 0 | 0 |
 | overload | 9e6339d | 1002 | B | passed | 248 | 307 / 318 | 1,135 | 3,167 | 534 | 0 |
@@ -54,7 +58,8 @@ The speaker gap of 8.3 s is the longest that we have seen there. It broke no pro
 1. The three ran at once, while the host took 12 of the 32 cores away. Most promises about time broke, and so did `content`: once by a picture that was 1.1 s late.
 2. The host took 4 cores. `content` broke here too, by sound that was up to 369 ms late.
 3. The host took 2 cores, but the lab was on time, so it counts. Five rooms were refused, and at least `live`, `seat_order`, `speaker_delay` and `mix_complete` broke
-   after the relay's death. **640 rooms need the cores that they are given.**
+   after the relay's death. **640 rooms need the cores that they are given.** The pass of that seed on A followed no fix for it, and does not undo it.
+4. Seeds 1003 and 1004 ran at the same time, on 16 cores each. The run was valid, and [broke `speaker_delay`](../admission.md#it-still-fails-now-and-then).
 
 ## How many rooms, and what stops it
 
