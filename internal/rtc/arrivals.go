@@ -53,7 +53,7 @@ func (a *Arrivals) AppendFeedback(dst []byte, from, ssrc uint32) []byte {
 	// takes two bytes. That is a little longer than it could be, and much simpler.
 	const vector, perVector, wideDelta = 0xc000, 7, 2
 	reference := a.times[len(a.times)-1] / referenceUnit
-	b := be.AppendUint32(begin(dst, typeTransportFeedback, formatTransportCC, from), ssrc)
+	b := be.AppendUint32(beginMessage(dst, typeTransportFeedback, formatTransportCC, from), ssrc)
 	b = be.AppendUint16(be.AppendUint16(b, uint16(a.first)), uint16(len(a.times)))
 	b = be.AppendUint32(b, uint32(reference)<<8|uint32(a.reports))
 	for i := 0; i < len(a.times); i += perVector {
@@ -77,5 +77,5 @@ func (a *Arrivals) AppendFeedback(dst []byte, from, ssrc uint32) []byte {
 		b[len(dst)] |= paddingBit
 	}
 	a.first, a.times, a.reports = a.first+Seq(len(a.times)), a.times[:0], a.reports+1
-	return finish(b, len(dst))
+	return finishMessage(b, len(dst))
 }

@@ -66,3 +66,21 @@ func (f Formats) SlotType(c Codec) (payloadType uint8, ok bool) {
 	payloadType = [...]uint8{PCMU: pcmuType, Opus: f.SlotOpus, H264: f.Media[Video]}[c]
 	return payloadType, c == PCMU || payloadType != 0
 }
+
+// StartsKeyframe reports whether an H.264 payload (RFC 6184) opens a keyframe.
+// WebRTC senders put a sequence parameter set before every one.
+func StartsKeyframe(payload []byte) bool {
+	const typeMask, sequenceParameters, aggregate = 0x1f, 7, 24
+	if len(payload) == 0 {
+		return false
+	}
+	if payload[0]&typeMask != aggregate {
+		return payload[0]&typeMask == sequenceParameters
+	}
+	for b := payload[1:]; len(b) > 2; b = b[min(len(b), 2+int(be.Uint16(b))):] {
+		if b[2]&typeMask == sequenceParameters {
+			return true
+		}
+	}
+	return false
+}

@@ -74,21 +74,30 @@ type losses struct {
 	expected, originals int64
 }
 
+// A hole is a packet that is missing, or may be.
 type hole struct {
 	seq     Seq
 	noticed clock.Time
 	asked   clock.Time // the first time, or 0
-	due     clock.Time
+	due     clock.Time // of the next request, or never
 	asks    uint8
 	guess   bool // it may never have been sent
 	rebuilt bool // it is not missing, but whether the original arrives is still of interest
 }
 
+// confirm turns a guess into a certainty, to be asked for no later than due.
+func (h *hole) confirm(due clock.Time) { h.guess, h.due = false, min(h.due, due) }
+
 func newLosses(codec Codec) losses {
 	return losses{codec: codec, holesDue: never, tail: hole{due: never}, reorderWait: firstReorderWait}
 }
 
-// arrived notes a packet that came off the wire.
+func (l *losses) waitLonger() { l.reorderWait = min(maxReorderWait, l.reorderWait+reorderStepUp) }
+
+func (l *losses) waitLess() { l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown) }
+
+// arrived notes a packet that came off the wire. It reports whether the packet is
+// new, and whether it is a resend or a duplicate.
 func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
 	was, ok := l.take(now, h)
 	if !ok {
@@ -102,7 +111,7 @@ func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
 		l.originals++
 	}
 	if !repair && was.asked != 0 && !was.guess {
-		l.reorderWait = min(maxReorderWait, l.reorderWait+reorderStepUp)
+		l.waitLonger()
 	}
 	return !was.rebuilt, repair
 }
@@ -151,6 +160,7 @@ func (l *losses) review() {
 	}
 }
 
+// find returns where a hole is, or would be. It looks from the newest, which most packets fill.
 func (l *losses) find(seq Seq) (int, bool) {
 	i := len(l.holes)
 	for i > 0 && l.holes[i-1].seq >= seq {
@@ -173,7 +183,7 @@ func (l *losses) reachBack(now clock.Time, seq Seq) {
 	}
 	for i := range l.holes {
 		if h := &l.holes[i]; h.guess && h.seq > seq {
-			h.guess, h.due = false, min(h.due, now.Add(l.reorderWait))
+			h.confirm(now.Add(l.reorderWait))
 		}
 	}
 	l.expected += int64(l.first - seq)
@@ -185,8 +195,7 @@ func (l *losses) reachBack(now clock.Time, seq Seq) {
 // insist turns the guess at the packet before the first into a certainty.
 func (l *losses) insist(now clock.Time) {
 	if i, ok := l.find(l.first - 1); ok {
-		h := &l.holes[i]
-		h.guess, h.due = false, min(h.due, now.Add(l.reorderWait))
+		l.holes[i].confirm(now.Add(l.reorderWait))
 		l.review()
 	}
 }
@@ -209,11 +218,13 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 	}
 	if l.codec == H264 && !h.Marker {
 		l.tail.due, l.tail.guess = now.Add(l.reorderWait), false
-		l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
+		l.waitLess()
 	}
 	return was
 }
 
+// openHoles notes the packets that a later one has skipped. The first of them was
+// the tail, and keeps its turn, or the requests that are still under way for it.
 func (l *losses) openHoles(now clock.Time, before Seq) {
 	due := now.Add(l.reorderWait)
 	if before-l.newest > outageGap && now.Sub(l.tail.noticed) > Patience {
@@ -230,7 +241,7 @@ func (l *losses) openHoles(now clock.Time, before Seq) {
 		}
 		l.holes, l.holesDue = append(l.holes, h), min(l.holesDue, h.due)
 	}
-	l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown)
+	l.waitLess()
 	l.trim(now)
 }
 
@@ -243,6 +254,7 @@ func (l *losses) trim(now clock.Time) {
 	l.holes = slices.Delete(l.holes, 0, n)
 }
 
+// missing appends the packets that are due to be asked for.
 func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
 	l.roundTrip = roundTrip
 	l.trim(now)
@@ -256,21 +268,22 @@ func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []S
 // ask appends h if it is due, and plans the next request: in pairs, a round trip
 // apart. A guess gets one pair.
 func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
-	if h.due <= now {
-		dst = append(dst, h.seq)
-		if h.asks++; h.asked == 0 {
-			h.asked = now
-		}
-		switch {
-		case h.asks%2 == 1:
-			h.due = now.Add(l.withinPair())
-		case h.guess || now.Sub(h.noticed) > Patience:
-			h.due = never
-		default:
-			h.due = now.Add(l.roundTrip + l.reorderWait - l.withinPair())
-		}
+	if h.due > now {
+		return dst
 	}
-	return dst
+	if h.asked == 0 {
+		h.asked = now
+	}
+	h.asks++
+	switch {
+	case h.asks%2 == 1:
+		h.due = now.Add(l.withinPair())
+	case h.guess || now.Sub(h.noticed) > Patience:
+		h.due = never
+	default:
+		h.due = now.Add(l.roundTrip + l.reorderWait - l.withinPair())
+	}
+	return append(dst, h.seq)
 }
 
 func (l *losses) withinPair() time.Duration {
@@ -278,59 +291,4 @@ func (l *losses) withinPair() time.Duration {
 		return l.roundTrip / 2
 	}
 	return repeatAfter
-}
-
-// cadence predicts when a stream's next frame will arrive, much as TCP predicts
-// an acknowledgement.
-type cadence struct {
-	time      uint32     // the newest frame's RTP time
-	arrival   clock.Time // when that frame was to be expected
-	deviation time.Duration
-	// The last two steps between frames. The lesser is the frame interval, even if
-	// one of them spanned a silence.
-	steps [2]time.Duration
-}
-
-const (
-	firstDeviation = 10 * time.Millisecond
-	// slack keeps a perfectly steady stream from being suspected over a tick's delay.
-	slack = 5 * time.Millisecond
-)
-
-func (c *cadence) observe(now clock.Time, codec Codec, rtpTime uint32, consecutive bool) {
-	step := time.Duration(codec.Time(int64(int32(rtpTime - c.time))))
-	if c.arrival != 0 && step == 0 {
-		return
-	}
-	if c.arrival == 0 {
-		c.deviation = firstDeviation
-	} else if consecutive && step > 0 {
-		c.steps = [2]time.Duration{step, c.steps[0]}
-	}
-	c.time, c.arrival = rtpTime, c.arrival.Add(step)
-
-	// A repaired frame is late by far more than the margin, and must move the
-	// prediction only a little. A frame that is that early, or very late, means
-	// that the source or the path has changed.
-	late, margin := now.Sub(c.arrival), c.margin()
-	if late < -2*margin || late > Patience {
-		c.arrival = now
-		return
-	}
-	late = min(late, margin)
-	c.arrival = c.arrival.Add(late / 8)
-	c.deviation += (late.Abs() - c.deviation) / 16
-}
-
-func (c *cadence) margin() time.Duration { return 3*c.deviation + slack }
-
-func (c *cadence) interval() time.Duration { return min(c.steps[0], c.steps[1]) }
-
-// overdue returns when to suspect that the next frame was lost.
-func (c *cadence) overdue(now clock.Time) clock.Time {
-	interval := c.interval()
-	if interval == 0 {
-		return never
-	}
-	return max(c.arrival.Add(interval+c.margin()), now.Add(c.margin()))
 }

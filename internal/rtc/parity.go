@@ -15,6 +15,8 @@ const (
 	parityHead = 12
 	maskBits   = 15
 	firstBit   = 1 << (maskBits - 1)
+	// flagsMask is the part of the first byte that parity protects. The rest is RTP's version.
+	flagsMask = 0x3f
 )
 
 // A Parity gathers the parity of a run of packets. The zero value is empty.
@@ -33,7 +35,7 @@ func (p *Parity) Add(h Header, payload []byte) {
 		p.payload = append(p.payload, make([]byte, short)...)
 	}
 	var header [headerSize + 4]byte
-	mix(p.payload, h.append(header[:0], false), payload)
+	fold(p.payload, h.append(header[:0], false), payload)
 	be.PutUint16(p.payload[8:], uint16(p.first))
 	be.PutUint16(p.payload[10:], be.Uint16(p.payload[10:])|firstBit>>(h.Seq-p.first))
 	p.count++
@@ -42,12 +44,12 @@ func (p *Parity) Add(h Header, payload []byte) {
 // Take returns the parity packet's payload, valid until the next Add, and starts anew.
 func (p *Parity) Take() []byte {
 	p.count = 0
-	p.payload[0] &= 0x3f // in place of the version: not a resend, flexible mask
+	p.payload[0] &= flagsMask // in place of the version: not a resend, flexible mask
 	return p.payload
 }
 
-// mix folds a packet into a parity payload that is long enough for it.
-func mix(parity, header, body []byte) {
+// fold adds a packet to a parity payload that is long enough for it, or takes it out again.
+func fold(parity, header, body []byte) {
 	var head [8]byte
 	copy(head[:], header)
 	be.PutUint16(head[2:], uint16(len(body)))
@@ -60,7 +62,7 @@ func mix(parity, header, body []byte) {
 type recovery struct {
 	media    [16]kept // by sequence number
 	parities [4]kept  // enough for a keyframe and the frame after it
-	turn     int
+	turn     int      // the place of the newest parity
 	scratch  []byte
 }
 
@@ -94,16 +96,16 @@ func (r *recovery) rebuild(ssrc uint32) (Packet, bool) {
 		if len(parity.bytes) == 0 {
 			continue
 		}
-		absent := r.absent(parity)
-		if absent&(absent-1) != 0 {
+		lacking := r.lacking(parity)
+		if bits.OnesCount16(lacking) > 1 {
 			continue
 		}
 		payload := parity.bytes
-		parity.bytes = payload[:0]
-		if absent == 0 {
+		parity.bytes = payload[:0] // It is used up, or was not needed.
+		if lacking == 0 {
 			continue
 		}
-		lost := parity.seq + Seq(bits.LeadingZeros16(absent)-1)
+		lost := parity.seq + Seq(bits.LeadingZeros16(lacking)-1)
 		if p, ok := r.solve(payload, parity.seq, lost, ssrc); ok {
 			r.addMedia(p)
 			return p, true
@@ -112,17 +114,18 @@ func (r *recovery) rebuild(ssrc uint32) (Packet, bool) {
 	return Packet{}, false
 }
 
-// absent returns the part of a parity's mask whose packets we do not have.
-func (r *recovery) absent(parity *kept) (absent uint16) {
+// lacking returns the part of a parity's mask whose packets we do not have.
+func (r *recovery) lacking(parity *kept) (lacking uint16) {
 	for seq, mask, bit := parity.seq, be.Uint16(parity.bytes[10:]), uint16(firstBit); mask != 0; seq, bit = seq+1, bit>>1 {
 		if k := r.slot(seq); mask&bit != 0 && (k.seq != seq || len(k.bytes) == 0) {
-			absent |= bit
+			lacking |= bit
 		}
 		mask &^= bit
 	}
-	return absent
+	return lacking
 }
 
+// solve takes all the other packets out of a parity, which leaves the lost one.
 func (r *recovery) solve(parity []byte, first, lost Seq, ssrc uint32) (Packet, bool) {
 	mask := be.Uint16(parity[10:])
 	for i := range Seq(maskBits) {
@@ -133,14 +136,14 @@ func (r *recovery) solve(parity []byte, first, lost Seq, ssrc uint32) (Packet, b
 		if len(raw)-headerSize > len(parity)-parityHead {
 			return Packet{}, false
 		}
-		mix(parity, raw, raw[headerSize:])
+		fold(parity, raw, raw[headerSize:])
 	}
 	end := parityHead + int(be.Uint16(parity[2:]))
 	if end > len(parity) {
 		return Packet{}, false
 	}
 	r.scratch = append(r.scratch[:0], parity[:end]...)
-	r.scratch[0] = version<<6 | parity[0]&0x3f
+	r.scratch[0] = version<<6 | parity[0]&flagsMask
 	be.PutUint16(r.scratch[2:], uint16(lost))
 	be.PutUint32(r.scratch[8:], ssrc)
 	return parse(r.scratch, lost)

@@ -18,7 +18,7 @@ type Receiver struct {
 	report   NTP // the newest sender report, and when it came
 	reportAt clock.Time
 	// The counts at our last report.
-	expected, lost int64
+	lastExpected, lastLost int64
 }
 
 // NewReceiver returns a Receiver for the first stream that it is given.
@@ -133,10 +133,10 @@ func (r *Receiver) Report(now clock.Time) Reception {
 		SSRC: r.ssrc, Lost: int32(lost), Newest: uint32(l.newest),
 		Jitter: uint32(l.codec.Ticks(clock.Time(l.cadence.deviation))),
 	}
-	if l.expected > r.expected {
-		report.FractionLost = uint8(max(0, min(255, 256*(lost-r.lost)/(l.expected-r.expected))))
+	if l.expected > r.lastExpected {
+		report.FractionLost = uint8(max(0, min(255, 256*(lost-r.lastLost)/(l.expected-r.lastExpected))))
 	}
-	r.expected, r.lost = l.expected, lost
+	r.lastExpected, r.lastLost = l.expected, lost
 	if r.reportAt != 0 {
 		report.LastReport = r.report.short()
 		report.SinceReport = uint32(now.Sub(r.reportAt).Microseconds() << 16 / 1e6)

@@ -6,13 +6,13 @@ const (
 	followsBit = 0x80
 	// A redundant block's header has 14 bits for its age and 10 for its length.
 	maxRedundantAge    = 1<<14 - 1
-	redundantLengthMax = 1<<10 - 1
+	maxRedundantLength = 1<<10 - 1
 )
 
 // AppendRedundant appends a payload that holds current, and also earlier, which
 // is the payload of the packet just before, and age RTP ticks older.
 func AppendRedundant(dst []byte, payloadType uint8, current, earlier []byte, age uint32) []byte {
-	if age > maxRedundantAge || len(earlier) > redundantLengthMax {
+	if age > maxRedundantAge || len(earlier) > maxRedundantLength {
 		return append(append(dst, payloadType), current...)
 	}
 	dst = be.AppendUint32(dst, uint32(followsBit|payloadType)<<24|age<<10|uint32(len(earlier)))
@@ -27,13 +27,13 @@ func splitRedundant(p Packet) (earlier, current Packet) {
 	skip := 0
 	for ; len(b) > 4 && b[0]&followsBit != 0; b = b[4:] {
 		newest = be.Uint32(b)
-		skip += int(newest & redundantLengthMax)
+		skip += int(newest & maxRedundantLength)
 	}
 	if len(b) < 1+skip || b[0]&followsBit != 0 {
 		return Packet{}, current
 	}
 	current.Type, current.Payload = b[0], b[1+skip:]
-	if size := int(newest & redundantLengthMax); size > 0 {
+	if size := int(newest & maxRedundantLength); size > 0 {
 		earlier.Payload = b[1+skip-size : 1+skip]
 		earlier.Header = Header{
 			Seq: p.Seq - 1, Time: p.Time - newest>>10&maxRedundantAge,

@@ -19,7 +19,7 @@ const (
 	formatPictureLoss = 1
 	formatFullIntra   = 4
 
-	blockSize = 24
+	receptionSize = 24
 )
 
 // NTP is a time as RTCP writes it: seconds since 1900, with 32 bits of fraction.
@@ -123,8 +123,9 @@ func readMessages(b []byte, yield func(Message) bool) {
 	}
 }
 
+// readReceptions and readNacks report whether yield wants more.
 func readReceptions(b []byte, count int, yield func(Message) bool) bool {
-	for ; count > 0 && len(b) >= blockSize; count, b = count-1, b[blockSize:] {
+	for ; count > 0 && len(b) >= receptionSize; count, b = count-1, b[receptionSize:] {
 		r := Reception{
 			SSRC: be.Uint32(b), FractionLost: b[4], Lost: int32(be.Uint32(b[4:])<<8) >> 8,
 			Newest: be.Uint32(b[8:]), Jitter: be.Uint32(b[12:]),
@@ -149,33 +150,33 @@ func readNacks(ssrc uint32, b []byte, yield func(Message) bool) bool {
 	return true
 }
 
-// begin appends the head of a message, whose length finish fills in.
-func begin(dst []byte, kind byte, count int, from uint32) []byte {
+// beginMessage appends the head of a message, whose length finishMessage fills in.
+func beginMessage(dst []byte, kind byte, count int, from uint32) []byte {
 	return be.AppendUint32(append(dst, version<<6|byte(count), kind, 0, 0), from)
 }
 
-func finish(dst []byte, start int) []byte {
+func finishMessage(dst []byte, start int) []byte {
 	be.PutUint16(dst[start+2:], uint16((len(dst)-start)/4-1))
 	return dst
 }
 
 // AppendSenderReport appends a report on the stream ssrc, which we send.
 func AppendSenderReport(dst []byte, ssrc uint32, r Reading) []byte {
-	b := be.AppendUint64(begin(dst, typeSenderReport, 0, ssrc), uint64(r.NTP))
+	b := be.AppendUint64(beginMessage(dst, typeSenderReport, 0, ssrc), uint64(r.NTP))
 	b = be.AppendUint32(be.AppendUint32(be.AppendUint32(b, r.Time), r.Packets), r.Bytes)
-	return finish(b, len(dst))
+	return finishMessage(b, len(dst))
 }
 
 // AppendReceiverReport appends a report on up to 31 streams that we receive.
 func AppendReceiverReport(dst []byte, from uint32, receptions ...Reception) []byte {
-	b := begin(dst, typeReceiverReport, len(receptions), from)
+	b := beginMessage(dst, typeReceiverReport, len(receptions), from)
 	for _, r := range receptions {
 		lost := uint32(r.FractionLost)<<24 | uint32(r.Lost)&0xffffff
 		for _, word := range [...]uint32{r.SSRC, lost, r.Newest, r.Jitter, r.LastReport, r.SinceReport} {
 			b = be.AppendUint32(b, word)
 		}
 	}
-	return finish(b, len(dst))
+	return finishMessage(b, len(dst))
 }
 
 // AppendNack appends a request to resend packets of the stream ssrc, given in
@@ -184,7 +185,7 @@ func AppendNack(dst []byte, from, ssrc uint32, missing []Seq) []byte {
 	if len(missing) == 0 {
 		return dst
 	}
-	b := be.AppendUint32(begin(dst, typeTransportFeedback, formatNack, from), ssrc)
+	b := be.AppendUint32(beginMessage(dst, typeTransportFeedback, formatNack, from), ssrc)
 	for len(missing) > 0 {
 		first, following := missing[0], uint16(0)
 		for missing = missing[1:]; len(missing) > 0 && missing[0] <= first+16; missing = missing[1:] {
@@ -192,10 +193,10 @@ func AppendNack(dst []byte, from, ssrc uint32, missing []Seq) []byte {
 		}
 		b = be.AppendUint16(be.AppendUint16(b, uint16(first)), following)
 	}
-	return finish(b, len(dst))
+	return finishMessage(b, len(dst))
 }
 
 // AppendKeyframeRequest appends a picture loss indication for the stream ssrc.
 func AppendKeyframeRequest(dst []byte, from, ssrc uint32) []byte {
-	return finish(be.AppendUint32(begin(dst, typePayloadFeedback, formatPictureLoss, from), ssrc), len(dst))
+	return finishMessage(be.AppendUint32(beginMessage(dst, typePayloadFeedback, formatPictureLoss, from), ssrc), len(dst))
 }

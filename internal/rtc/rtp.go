@@ -1,61 +1,4 @@
-// Package rtc is the WebRTC wire, as the relay and the synthetic speakers both
-// use it: batched UDP, ICE-lite, DTLS, SRTP, SDP, and the repair of lost packets.
-//
-// There is no peer connection here. Each part is a small state machine that is
-// handed datagrams and the time, belongs to one goroutine, and allocates nothing
-// per packet. Only a Handshake runs on goroutines of its own.
 package rtc
-
-import (
-	"encoding/binary"
-
-	"kiteline.dev/kiteline/internal/media"
-)
-
-var be = binary.BigEndian
-
-// Kind tells sound from pictures. It is the media package's, named here too because
-// whoever uses this wire needs it on every other line.
-type Kind = media.Kind
-
-// The kinds, usable as indexes.
-const (
-	Audio = media.Audio
-	Video = media.Video
-	Kinds = media.Kinds
-)
-
-// Protocol is what a datagram on a WebRTC port holds.
-type Protocol uint8
-
-// The protocols that share a port.
-const (
-	Garbage Protocol = iota
-	STUN
-	DTLS
-	RTP
-	RTCP
-)
-
-// Classify tells the protocols apart by their first bytes (RFC 7983, RFC 5761).
-func Classify(b []byte) Protocol {
-	switch {
-	case len(b) < headerSize:
-		return Garbage
-	case b[0] <= 3:
-		return STUN
-	case b[0] >= 20 && b[0] <= 63:
-		return DTLS
-	case b[0]>>6 != version:
-		return Garbage
-	case b[1] >= 192 && b[1] <= 223:
-		return RTCP
-	}
-	return RTP
-}
-
-// TypeOf returns the payload type of an RTP datagram that is still sealed, and so may be forged.
-func TypeOf(datagram []byte) uint8 { return datagram[1] & 0x7f }
 
 // Seq is an RTP sequence number that does not wrap. It is widened once, on entry.
 type Seq int64
@@ -122,6 +65,9 @@ type Packet struct {
 	raw []byte
 }
 
+// TypeOf returns the payload type of an RTP datagram that is still sealed, and so may be forged.
+func TypeOf(datagram []byte) uint8 { return datagram[1] &^ markerBit }
+
 // headerLength returns where the payload of an RTP packet begins.
 func headerLength(b []byte) (n int, ok bool) {
 	if len(b) < headerSize {
@@ -183,22 +129,4 @@ func (p Packet) Extension(id uint8) []byte {
 		}
 	}
 	return nil
-}
-
-// StartsKeyframe reports whether an H.264 payload (RFC 6184) opens a keyframe.
-// WebRTC senders put a sequence parameter set before every one.
-func StartsKeyframe(payload []byte) bool {
-	const typeMask, sequenceParameters, aggregate = 0x1f, 7, 24
-	if len(payload) == 0 {
-		return false
-	}
-	if payload[0]&typeMask != aggregate {
-		return payload[0]&typeMask == sequenceParameters
-	}
-	for b := payload[1:]; len(b) > 2; b = b[min(len(b), 2+int(be.Uint16(b))):] {
-		if b[2]&typeMask == sequenceParameters {
-			return true
-		}
-	}
-	return false
 }

@@ -44,7 +44,7 @@ type Socket struct {
 	fd         int
 	addr, peer netip.AddrPort
 	connected  bool
-	offload
+	native
 }
 
 // Listen binds a socket. With port 0 the system chooses one.
@@ -73,6 +73,15 @@ func Listen(addr netip.AddrPort) (*Socket, error) {
 	return s, nil
 }
 
+func (s *Socket) bind(addr netip.AddrPort) error {
+	if err := errors.Join(unix.SetNonblock(s.fd, true), unix.Bind(s.fd, s.sockaddr(addr))); err != nil {
+		return err
+	}
+	bound, err := unix.Getsockname(s.fd)
+	s.addr = addrPort(bound)
+	return err
+}
+
 // Dial returns a socket on a fresh port that talks to one address. That spares the
 // kernel a search for the route with each Send.
 func Dial(to netip.AddrPort) (*Socket, error) {
@@ -96,15 +105,6 @@ func (s *Socket) Send(datagram []byte) {
 	} else {
 		s.writeApart(Datagram{Addr: s.peer, Data: datagram})
 	}
-}
-
-func (s *Socket) bind(addr netip.AddrPort) error {
-	if err := errors.Join(unix.SetNonblock(s.fd, true), unix.Bind(s.fd, s.sockaddr(addr))); err != nil {
-		return err
-	}
-	bound, err := unix.Getsockname(s.fd)
-	s.addr = addrPort(bound)
-	return err
 }
 
 // Addr returns the address that the socket is bound to.

@@ -56,6 +56,7 @@ type messages struct {
 
 func makeMessages(n int) messages { return messages{make([]mmsghdr, n), make([]envelope, n)} }
 
+// point makes message i stand for data, with all the room that its envelope has.
 func (m messages) point(i int, data []byte) (*mmsghdr, *envelope) {
 	h, e := &m.headers[i], &m.envelopes[i]
 	e.iovec.Base = unsafe.SliceData(data)
@@ -78,10 +79,10 @@ func (m messages) transfer(call uintptr, fd, n int) int {
 	return int(done)
 }
 
-// offload is what a socket keeps for sending in batches.
-type offload struct {
-	out   messages
-	timed bool
+// native is the part of a Socket that only Linux has.
+type native struct {
+	out   messages // for Write
+	timed bool     // see TimeArrivals
 }
 
 func (s *Socket) tune() {

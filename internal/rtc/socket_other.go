@@ -12,9 +12,9 @@ import (
 
 // This is the portable twin of socket_linux.go: one system call to a datagram.
 
-type offload struct{}
+type native struct{}
 
-func (offload) tune() {}
+func (native) tune() {}
 
 // ListenEverywhere is not to be had on this system.
 func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }

@@ -100,6 +100,14 @@ func (c *Cipher) nonceFor(k *key, ssrc uint32, index uint64) []byte {
 	return c.nonce[:]
 }
 
+// Saving returns by how much c's datagrams fall short of Overhead and RTCPOverhead.
+func (c *Cipher) Saving() int {
+	if c.sha1 != nil {
+		return tagSize - sha1TagSize
+	}
+	return 0
+}
+
 // SealRTP appends an encrypted packet to dst, with up to MaxPadding bytes of
 // padding.
 //
@@ -110,6 +118,7 @@ func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []by
 	start := len(dst)
 	dst = h.append(slices.Grow(dst, Overhead+4+len(payload)+padding), padding > 0)
 	if padding > 0 {
+		// The padded payload is put where it will be encrypted in place.
 		payload = append(dst[len(dst):], payload...)
 		payload = payload[:len(payload)+padding]
 		clear(payload[len(payload)-padding:])
@@ -132,7 +141,8 @@ func (c *Cipher) OpenRTP(b []byte) (Packet, bool) {
 	s := c.find(ssrc)
 	if s == nil && len(c.sources) == maxSources {
 		return Packet{}, false
-	} else if s != nil && s.newest >= 0 {
+	}
+	if s != nil && s.newest >= 0 {
 		seq = s.newest.Widen(uint16(seq))
 	}
 	b, ok := c.decryptRTP(b, ssrc, seq)

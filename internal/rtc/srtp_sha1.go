@@ -33,14 +33,6 @@ func newSHA1Cipher(state *dtls.State, active bool) (*Cipher, error) {
 	return &Cipher{sha1: &sha1Cipher{seal: seal, open: open}}, nil
 }
 
-// Saving returns by how much c's datagrams fall short of Overhead and RTCPOverhead.
-func (c *Cipher) Saving() int {
-	if c.sha1 != nil {
-		return tagSize - sha1TagSize
-	}
-	return 0
-}
-
 // sealRTP encrypts the packet at dst[start:]. Our own packets are well formed,
 // so it can fail only once the key has sealed 2^48 of them.
 func (c *sha1Cipher) sealRTP(dst []byte, start int) []byte {

@@ -1,0 +1,251 @@
+package rtc
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pion/sdp/v3"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	transportCCURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+
+	// RelaySSRC is the sender of the relay's feedback.
+	RelaySSRC = 0x4b4c00ff
+	// firstSlotSSRC starts the slots' SSRCs. They are the same on every
+	// connection, as each has keys of its own.
+	firstSlotSSRC = 0x4b4c0000
+)
+
+// SlotSSRC returns the SSRC on which the relay sends a slot's audio or video.
+func SlotSSRC(slot int, kind Kind) uint32 { return firstSlotSSRC + uint32(slot)*Kinds + uint32(kind) }
+
+// SlotOf is the inverse of SlotSSRC.
+func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
+	n := ssrc - firstSlotSSRC
+	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
+}
+
+// An Offer is what a speaker proposes: at most one audio and one video section
+// that send, and up to eight of each that only receive, which are its slots.
+type Offer struct {
+	Credentials Credentials
+	Fingerprint Fingerprint
+	Formats     Formats
+	// Slots is how many slots the speaker has for each kind.
+	Slots [Kinds]int
+
+	sections []section
+	h264     string // the chosen format's parameters
+}
+
+// A section is one m-line, as it will be answered.
+type section struct {
+	*sdp.MediaDescription
+	kind Kind
+	role role
+	slot int
+}
+
+// ParseOffer reads a speaker's offer, and has them send sound in the given codec
+// if they can. Its errors are fit to show to the speaker.
+func ParseOffer(text string, sound Codec) (*Offer, error) {
+	d, err := parseSession(text)
+	if err != nil {
+		return nil, err
+	}
+	if d.attribute("setup") == "passive" {
+		return nil, errors.New("the offer must let the speaker start DTLS: use a=setup:actpass")
+	}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint}
+	for _, m := range d.MediaDescriptions {
+		if err := o.add(m, sound); err != nil {
+			return nil, err
+		}
+	}
+	if !slices.ContainsFunc(o.sections, func(s section) bool { return s.role != refused }) {
+		return nil, errors.New("the offer has no audio or video")
+	}
+	return o, nil
+}
+
+func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
+	s := o.assign(m)
+	if s.mid() == "" {
+		return errors.New("every section of the offer needs an a=mid")
+	}
+	o.sections = append(o.sections, s)
+	if s.role == uplink {
+		o.chooseTransportCC(s)
+	}
+	switch {
+	case s.role == refused:
+		return nil
+	case s.kind == Audio:
+		return o.chooseSound(s, sound)
+	}
+	return o.choosePicture(s)
+}
+
+// assign makes the first section of a kind that can send the uplink, and the next that can receive the slots.
+func (o *Offer) assign(m *sdp.MediaDescription) section {
+	kind, known := map[string]Kind{"audio": Audio, "video": Video}[m.MediaName.Media]
+	s := section{MediaDescription: m, kind: kind, role: refused}
+	hasUplink := slices.ContainsFunc(o.sections, func(other section) bool { return other.role == uplink && other.kind == kind })
+	switch {
+	case !known || s.has("inactive", ""):
+	case !s.has("recvonly", "") && !hasUplink:
+		s.role = uplink
+	case !s.has("sendonly", "") && o.Slots[kind] < room.Slots:
+		s.role, s.slot = downlink, o.Slots[kind]
+		o.Slots[kind]++
+	}
+	return s
+}
+
+func (o *Offer) chooseSound(s section, preferred Codec) error {
+	f := &o.Formats
+	pcmu := s.lists(pcmuType)
+	opus, _ := s.findFormat("opus/48000/2")
+	switch {
+	case s.role == downlink && pcmu:
+		if s.slot > 0 && opus != f.SlotOpus {
+			opus = 0 // The slots take Opus only if they all do, under one number.
+		}
+		f.SlotOpus = opus
+	case s.role == uplink && opus != 0 && (preferred == Opus || !pcmu):
+		f.Sound, f.Media[Audio] = Opus, opus
+	case pcmu:
+		f.Redundant, _ = s.findFormat("red/8000")
+	default:
+		return errors.New("every audio section of the offer must list PCMU, or, if it only sends, Opus")
+	}
+	return nil
+}
+
+func (o *Offer) choosePicture(s section) error {
+	f := &o.Formats
+	if o.h264 == "" {
+		// Constrained Baseline is what every listener can decode.
+		f.Media[Video], o.h264 = s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id=42e0")
+	}
+	if o.h264 == "" || !s.lists(f.Media[Video]) {
+		return errors.New("every video section of the offer must list H.264 Constrained Baseline with packetization-mode=1")
+	}
+	if s.role == uplink {
+		f.Parity, _ = s.findFormat("flexfec/90000")
+		f.Resend, _ = s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
+	}
+	return nil
+}
+
+func (o *Offer) chooseTransportCC(s section) {
+	for _, a := range s.Attributes {
+		if id, uri, _ := strings.Cut(a.Value, " "); a.Key == "extmap" && uri == transportCCURI {
+			n, _ := strconv.ParseUint(id, 10, 8)
+			o.Formats.TransportCC = uint8(n)
+		}
+	}
+}
+
+// findFormat returns the first payload type of a codec that has all the wanted
+// parameters, and its parameters.
+func (s section) findFormat(codec string, wanted ...string) (uint8, string) {
+	for _, a := range s.Attributes {
+		number, name, _ := strings.Cut(a.Value, " ")
+		payloadType, err := strconv.ParseUint(number, 10, 7)
+		if a.Key != "rtpmap" || !strings.EqualFold(name, codec) || err != nil {
+			continue
+		}
+		var parameters string
+		for _, b := range s.Attributes {
+			if rest, ok := strings.CutPrefix(b.Value, number+" "); ok && b.Key == "fmtp" {
+				parameters = rest
+			}
+		}
+		lacks := func(parameter string) bool { return !strings.Contains(strings.ToLower(parameters)+";", parameter) }
+		if !slices.ContainsFunc(wanted, lacks) {
+			return uint8(payloadType), parameters
+		}
+	}
+	return 0, ""
+}
+
+func (s section) lists(payloadType uint8) bool {
+	return slices.Contains(s.MediaName.Formats, strconv.Itoa(int(payloadType)))
+}
+
+func (s section) mid() string {
+	mid, _ := s.Attribute("mid")
+	return mid
+}
+
+func (s section) has(key, value string) bool {
+	return slices.Contains(s.Attributes, sdp.Attribute{Key: key, Value: value})
+}
+
+// Answer returns the relay's answer: ICE-lite, with a UDP candidate, and a passive
+// TCP one of lower priority for networks that block UDP.
+func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) string {
+	var mids []string
+	for _, s := range o.sections {
+		if s.role != refused {
+			mids = append(mids, s.mid())
+		}
+	}
+	w := beginSession(mids, id)
+	w.line("a=ice-lite")
+	for _, s := range o.sections {
+		if s.role == refused {
+			w.line("m=%s 0 %s %s", s.MediaName.Media, strings.Join(s.MediaName.Protos, "/"), strings.Join(s.MediaName.Formats, " "))
+			w.line("c=IN IP4 0.0.0.0")
+			w.line("a=mid:%s", s.mid())
+			continue
+		}
+		formats := o.Formats.list(s.kind, s.role, o.h264)
+		w.section(s.mid(), s.kind, formats)
+		w.transport(ours, "passive")
+		if s.mid() == mids[0] {
+			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
+			w.line("a=candidate:2 1 tcp 1671430143 %s %d typ host tcptype passive", tcp.Addr(), tcp.Port())
+			w.line("a=end-of-candidates")
+		}
+		o.answerSection(w, s, formats)
+	}
+	return w.String()
+}
+
+func (o *Offer) answerSection(w *writer, s section, formats []format) {
+	echo := func(key, value string) {
+		if s.has(key, value) {
+			w.line("a=%s", strings.TrimSuffix(key+":"+value, ":"))
+		}
+	}
+	echo("rtcp-rsize", "")
+	for _, f := range formats {
+		if s.kind == Audio {
+			// Chromium resends sound, and asks for it, if an answer says so, but never offers to.
+			w.line("a=rtcp-fb:%d nack", f.payloadType)
+			continue
+		}
+		for _, feedback := range [...]string{"nack", "nack pli", "ccm fir"} {
+			echo("rtcp-fb", fmt.Sprint(f.payloadType, " ", feedback))
+		}
+	}
+	if s.role == uplink {
+		w.line("a=recvonly")
+		echo("rtcp-fb", fmt.Sprint(formats[0].payloadType, " transport-cc"))
+		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
+		return
+	}
+	// A slot's sound and picture share a stream, so that a browser keeps them in step.
+	w.line("a=sendonly")
+	w.line("a=msid:slot%d slot%[1]d-%s", s.slot, s.kind)
+	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
+}
