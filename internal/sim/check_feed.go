@@ -51,15 +51,15 @@ func (s *show) witnessHead(h feed.Head) {
 	first := h.Next - feed.Part(len(h.Recent))
 	for i, ref := range h.Recent {
 		if n := int(first) + i; n == len(s.parts) {
-			s.announce(ref)
+			s.witnessPart(ref)
 		} else if n > len(s.parts) || ref != s.parts[n].ref {
 			c.breach(Saved, "room %s: part %d has changed, or follows a gap", s.id, n)
 		}
 	}
 }
 
-// announce checks the feed's next part.
-func (s *show) announce(ref feed.Ref) {
+// witnessPart checks the feed's next part as it is announced.
+func (s *show) witnessPart(ref feed.Ref) {
 	c, n := s.cell, feed.Part(len(s.parts))
 	data, err := c.read(ref)
 	if err != nil {
@@ -85,19 +85,19 @@ func (s *show) announce(ref feed.Ref) {
 
 	for i, tiles := range k.Frames {
 		for _, t := range tiles {
-			s.mix(t.Picture.(*frame), t.Seat, k.At.Add(c.profile.FrameTime(uint64(i))), t.Held)
+			s.witnessFrame(t.Picture.(*frame), t.Seat, k.At.Add(c.profile.FrameTime(uint64(i))), t.Held)
 		}
 	}
 	for _, span := range k.Spans {
 		f := span.Sound.Origin.(*frame)
 		at := k.At.Add(time.Duration(span.Offset-span.From) * time.Second / sampleRate)
-		s.mix(f, span.Seat, at, f.mixed && span.From > 0)
+		s.witnessFrame(f, span.Seat, at, f.mixed && span.From > 0)
 	}
 }
 
-// mix checks one frame's place in the feed. A picture that is held, or the rest
-// of a sound, goes on from the frame or the part before.
-func (s *show) mix(f *frame, seat int, at clock.Time, goesOn bool) {
+// witnessFrame checks one frame's place in the feed. A picture that is held, or
+// the rest of a sound, goes on from the frame or the part before.
+func (s *show) witnessFrame(f *frame, seat int, at clock.Time, goesOn bool) {
 	c, who := s.cell, f.speaker.id
 	if s.tracks[f.speaker] == nil {
 		s.tracks[f.speaker] = new(track)

@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"encoding/binary"
 	"reflect"
 	"slices"
-	"strings"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -18,28 +14,6 @@ type version struct {
 	event room.Event
 	at    clock.Time
 }
-
-// witness shows each write to the checkers, at the instant that it takes effect.
-func (c *cell) witness(u ledger.Update) {
-	_, _ = c.digest.Write(binary.AppendVarint(nil, int64(c.now))) // A digest never fails.
-	for _, e := range u.Events {
-		_, _ = c.digest.Write(e.Value)
-		if e.Deleted {
-			continue
-		}
-		if id, ok := strings.CutPrefix(e.Key, ledger.SeatsPrefix); ok {
-			c.shows[room.ID(id)].witnessSeats(must(ledger.Decode[room.Seats](e.Entry)))
-		} else if id, ok := strings.CutPrefix(e.Key, ledger.PlacePrefix); ok {
-			s := c.shows[room.ID(id)]
-			s.placement = must(ledger.Decode[room.Placement](e.Entry))
-			c.note("%s is placed: %v, %v, %v", id, s.placement.Relay, s.placement.Standby, s.placement.Mixer)
-		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok {
-			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
-		}
-	}
-}
-
-func (s *show) seats() *version { return &s.versions[len(s.versions)-1] }
 
 // witnessSeats checks that the events that speakers will be told lead, one by
 // one, from the last seats to these.
@@ -61,7 +35,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 		c.result.SeatChanges++
 		s.versions = append(s.versions, version{next, event, c.now})
 		if event.Op == room.Join {
-			s.seat(event.Speaker)
+			s.addSpeaker(event.Speaker)
 		}
 	}
 	if !reflect.DeepEqual(s.seats().Seats, seats) {

@@ -27,7 +27,7 @@ type ticket struct {
 func (c *cell) bootControl(p *process) {
 	delete(c.desks, p.host)
 	account := control.NewCell(c.mirror(p), control.Config{NodeRooms: c.nodeRooms})
-	c.announce(p, func() ledger.Beat { return ledger.Beat{} }, func(self ledger.Node) {
+	c.register(p, emptyBeat, func(self ledger.Node) {
 		c.desks[p.host] = &controlNode{desk: control.NewDesk(account)}
 		c.etcd.watch(p, ledger.BeatsPrefix, func(u ledger.Update) {
 			for _, e := range u.Events {
@@ -51,7 +51,8 @@ func (c *cell) submit(h *host, r *control.Request, reply func()) {
 	if n == nil {
 		return
 	}
-	if n.waiting = append(n.waiting, ticket{r, reply}); !n.serving {
+	n.waiting = append(n.waiting, ticket{r, reply})
+	if !n.serving {
 		n.serving = true
 		h.process.spawn(func(t *task) { n.serve(t, c.kv(t)) })
 	}

@@ -14,7 +14,9 @@ const (
 	sampleRate   = 8000
 	soundLength  = 60 * time.Millisecond
 	soundSamples = 480
-	indexSize    = 4
+	// picturePackets is more than one, so that a picture can arrive in part.
+	picturePackets = 2
+	handleSize     = 4
 )
 
 // A frame is one picture or one packet of sound, and the truth about it.
@@ -35,9 +37,10 @@ type cut struct {
 	follows *cut
 }
 
-func index(i int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(i)) }
+// handle returns the bytes that stand for the i-th frame or cut of a run, and lookUp is its inverse.
+func handle(i int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(i)) }
 
-func lookUp[T any](table []T, index []byte) T { return table[binary.LittleEndian.Uint32(index)] }
+func lookUp[T any](table []T, handle []byte) T { return table[binary.LittleEndian.Uint32(handle)] }
 
 // engine is a codec that costs nothing: a payload names a frame, and a part names
 // a cut. One serves one mixer's hold on one room.
@@ -68,7 +71,7 @@ type videoDecoder struct {
 func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
 	c := d.show.cell
 	f := lookUp(c.frames, payloads[0])
-	if len(payloads) != 2 || !f.key && (d.last == nil || d.last.number != f.number-1) {
+	if len(payloads) != picturePackets || !f.key && (d.last == nil || d.last.number != f.number-1) {
 		c.breach(Content, "room %s: speaker %d's picture %d was decoded without all that it needs", d.show.id, f.speaker.id, f.number)
 		return nil, errors.New("the chain is broken")
 	}
@@ -91,5 +94,5 @@ func (e *encoder) Encode(dst []byte, composition *media.Composition) []byte {
 	}
 	c := e.show.cell
 	e.last, c.cuts = k, append(c.cuts, k)
-	return append(dst, index(len(c.cuts)-1)...)
+	return append(dst, handle(len(c.cuts)-1)...)
 }

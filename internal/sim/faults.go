@@ -26,18 +26,14 @@ func (c *cell) planFaults() {
 	// Mixers have the most to get wrong, and get the most trouble.
 	victims := slices.Concat(c.hosts, c.hostsOf(ledger.Mixer), c.hostsOf(ledger.Mixer))
 	for range c.IntN(mostFaults + 1) {
-		at := c.between(0, trouble)
-		lasts := min(c.between(10*time.Millisecond, pick(c.world, []time.Duration{time.Second, 6 * time.Second})), trouble-at)
+		at := c.between(0, troubleTime)
+		lasts := min(c.between(10*time.Millisecond, pick(c.world, []time.Duration{time.Second, 6 * time.Second})), troubleTime-at)
 		strike, victim := pick(c.world, kinds), pick(c.world, victims)
 		c.after(at, func() {
 			c.result.Faults++
 			c.after(lasts, strike(c, victim))
 		})
 	}
-}
-
-func (c *cell) hostsOf(role ledger.Role) []*host {
-	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.role != role })
 }
 
 // crash ends a process without a word to its peers. A store keeps what it had synced.
@@ -86,6 +82,7 @@ func cutOff(c *cell, h *host) func() {
 	}
 }
 
+// flake makes the messages of a host, or of the ledger, unreliable.
 func flake(c *cell, h *host) func() {
 	if c.chance(0.25) {
 		h = c.etcd.host

@@ -25,19 +25,20 @@ const ledgerTimeout = 300 * time.Millisecond
 
 var errNoAnswer = errors.New("no answer came")
 
-// remote is the ledger as one task reaches it.
-type remote struct {
+// A ledgerClient is the ledger as one task reaches it.
+type ledgerClient struct {
 	task *task
 	cell *cell
 }
 
-func (r remote) Do(_ context.Context, txn ledger.Txn) (ledger.Result, error) {
+func (l ledgerClient) Do(_ context.Context, txn ledger.Txn) (ledger.Result, error) {
 	var res ledger.Result
-	if !r.task.call(r.cell.etcd.host, ledgerTimeout, func(reply func()) {
-		res = r.cell.etcd.apply(txn)
+	answered := l.task.call(l.cell.etcd.host, ledgerTimeout, func(reply func()) {
+		res = l.cell.etcd.apply(txn)
 		reply()
-	}) {
-		r.cell.result.Unanswered++
+	})
+	if !answered {
+		l.cell.result.Unanswered++
 		return ledger.Result{}, errNoAnswer
 	}
 	return res, nil
@@ -57,14 +58,14 @@ func (e *etcd) apply(txn ledger.Txn) ledger.Result {
 
 // A watch brings one process the changes under a prefix.
 type watch struct {
-	stream
+	conn
 	prefix string
 	apply  func(ledger.Update)
 	rev    int64
 }
 
 func (e *etcd) watch(p *process, prefix string, apply func(ledger.Update)) {
-	w := &watch{stream: stream{from: e.process, to: p}, prefix: prefix, apply: apply}
+	w := &watch{conn: conn{from: e.process, to: p}, prefix: prefix, apply: apply}
 	e.watches = append(e.watches, w)
 	w.push(e)
 }
@@ -84,9 +85,9 @@ func (w *watch) push(e *etcd) {
 	w.send(func() { w.apply(u) })
 }
 
-// announce registers a node and keeps it beating. It calls started with the
+// register enters a node in the ledger and keeps it beating. It calls started with the
 // node's record, from a task of its own.
-func (c *cell) announce(p *process, report func() ledger.Beat, started func(ledger.Node)) {
+func (c *cell) register(p *process, report func() ledger.Beat, started func(ledger.Node)) {
 	p.spawn(func(t *task) {
 		self, err := ledger.Node{}, errNoAnswer
 		for err != nil {
@@ -102,6 +103,8 @@ func (c *cell) announce(p *process, report func() ledger.Beat, started func(ledg
 		}
 	})
 }
+
+func emptyBeat() ledger.Beat { return ledger.Beat{} }
 
 // mirror returns a mirror that p keeps.
 func (c *cell) mirror(p *process) *ledger.Mirror {

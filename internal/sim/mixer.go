@@ -28,19 +28,20 @@ type mixerNode struct {
 	posts     []*post
 }
 
+// A post is a mixer's hold on one room, for one epoch.
 type post struct {
 	*mixer.Room
 	id        room.ID
 	placement room.Placement
-	claimed   bool
-	over      bool
+	claimed   bool // The ledger has answered its claim.
+	over      bool // It was deposed, or its feed has ended.
 	taps      []*tap
 }
 
 func (c *cell) bootMixer(p *process) {
 	m := &mixerNode{process: p, cell: c, mirror: c.mirror(p), publisher: publish.New(c.Uint64())}
 	m.changes = m.mirror.Subscribe()
-	c.announce(p, m.report, func(self ledger.Node) {
+	c.register(p, m.report, func(self ledger.Node) {
 		m.self = self
 		p.every(mixerRound, m.round)
 	})
@@ -81,6 +82,7 @@ func (m *mixerNode) round() {
 	m.publish()
 }
 
+// ripe reports whether the next part is due, and has been waited for long enough.
 func (p *post) ripe(now clock.Time) bool {
 	due, ok := p.Due(now)
 	behind := len(p.taps) == 0 || slices.ContainsFunc(p.taps, func(t *tap) bool { return t.upTo < due })
@@ -94,6 +96,7 @@ func (m *mixerNode) post(id room.ID) *post {
 	return nil
 }
 
+// follow takes up a room or gives it up, as the ledger says, and passes on its seats.
 func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	p, appointed := m.post(id), state.Placement.Mixer
 	if p != nil && p.placement.Mixer != appointed {

@@ -53,41 +53,44 @@ func (t *task) call(to *host, timeout time.Duration, serve func(reply func())) b
 	})
 }
 
-// A stream carries messages as TCP does: it can stall, but loses and reorders nothing.
-type stream struct {
+// A conn carries messages as TCP does: it can stall, but loses and reorders nothing.
+type conn struct {
 	from     *process
 	to       *process
 	queue    []func()
 	underway bool
 }
 
-// retransmit is how long a loss stalls a stream.
+// retransmit is how long a loss stalls a conn.
 const retransmit = 200 * time.Millisecond
 
-func (s *stream) send(deliver func()) {
-	if s.to.dead {
+func (c *conn) send(deliver func()) {
+	if c.to.dead {
 		return
 	}
-	if s.queue = append(s.queue, deliver); !s.underway {
-		s.flush()
+	c.queue = append(c.queue, deliver)
+	if !c.underway {
+		c.flush()
 	}
 }
 
-func (s *stream) flush() {
-	if s.underway = len(s.queue) > 0; !s.underway {
+// flush sends all that is queued as one batch, and what has queued behind it once that has arrived.
+func (c *conn) flush() {
+	c.underway = len(c.queue) > 0
+	if !c.underway {
 		return
 	}
-	delay, lost := s.to.world.transit(s.from.host, s.to.host)
+	delay, lost := c.to.world.transit(c.from.host, c.to.host)
 	if lost {
-		s.from.after(retransmit, s.flush)
+		c.from.after(retransmit, c.flush)
 		return
 	}
-	batch := s.queue
-	s.queue = nil
-	s.to.after(delay, func() {
+	batch := c.queue
+	c.queue = nil
+	c.to.after(delay, func() {
 		for _, deliver := range batch {
 			deliver()
 		}
-		s.flush()
+		c.flush()
 	})
 }

@@ -43,10 +43,10 @@ func withoutCompare(chosen func(ledger.Txn) bool, prefix string) func(*cell) {
 }
 
 // hasty says that a pack is durable as soon as it is on its way.
-type hasty struct{ disks }
+type hasty struct{ stores }
 
 func (h hasty) Write(ctx context.Context, p pack.Pack) error {
-	h.task.spawn(func(t *task) { _ = disks{t, h.cell}.Write(ctx, p) })
+	h.task.spawn(func(t *task) { _ = stores{t, h.cell}.Write(ctx, p) })
 	return nil
 }
 
@@ -81,7 +81,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	}{
 		{"no epoch compare", withoutCompare(isCommit, ledger.HeadsPrefix), Ownership},
 		{"no seat compare", withoutCompare(isCommit, ledger.ExitsPrefix), Absent},
-		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{disks{t, c}} } }, Saved},
+		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{stores{t, c}} } }, Saved},
 		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved},
 		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity},
 	} {

@@ -21,9 +21,9 @@ const (
 // cut off from the ledger forwards speakers who were kicked long ago.
 type relay struct {
 	*process
-	mirror *ledger.Mirror
-	feeds  []*relayedStream
-	taps   []*tap
+	mirror  *ledger.Mirror
+	streams []*relayedStream
+	taps    []*tap
 }
 
 // A relayedStream is one speaker's connection.
@@ -31,12 +31,12 @@ type relayedStream struct {
 	room    room.ID
 	speaker room.Speaker
 	id      trunk.Stream
-	since   uint64     // The speaker's spell, or 0 if they are off air.
-	from    clock.Time // Nothing captured earlier belongs to it.
-	coming  []arrival
+	since   uint64         // The speaker's spell, or 0 if they are off air.
+	from    clock.Time     // Nothing captured earlier belongs to it.
+	coming  []arrival      // Sent, and still on the speaker's link.
 	held    []trunk.Packet // In order of arrival.
-	// keyframe is set when a mixer asks for one.
-	keyframe bool
+	// wantsKeyframe is set when a spell begins or a mixer asks, until the speaker sends one.
+	wantsKeyframe bool
 }
 
 type arrival struct {
@@ -46,7 +46,7 @@ type arrival struct {
 
 // A tap is a mixer's subscription to one room.
 type tap struct {
-	stream
+	conn
 	relay   *relay
 	room    room.ID
 	receive func(trunk.Run)
@@ -56,16 +56,17 @@ type tap struct {
 
 func (c *cell) bootRelay(p *process) {
 	r := &relay{process: p, mirror: c.mirror(p)}
-	c.announce(p, func() ledger.Beat { return ledger.Beat{} }, func(self ledger.Node) {
+	c.register(p, emptyBeat, func(self ledger.Node) {
 		c.relays[self.Run] = r
 		p.every(relayTick, r.tick)
 	})
 }
 
+// tick takes in what has arrived, forwards it, and tells each mixer how far that goes.
 func (r *relay) tick() {
 	now := r.world.now
 	r.taps = slices.DeleteFunc(r.taps, func(t *tap) bool { return t.closed || t.to.dead })
-	for _, s := range r.feeds {
+	for _, s := range r.streams {
 		slices.SortStableFunc(s.coming, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 		r.followSeat(s)
 		known := len(s.held)
@@ -96,7 +97,7 @@ func (r *relay) followSeat(s *relayedStream) {
 	if since != s.since {
 		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now.Add(mappingError)
 		s.held = nil
-		r.after(100*time.Millisecond, func() { s.keyframe = true })
+		r.after(100*time.Millisecond, func() { s.wantsKeyframe = true })
 	}
 }
 
@@ -104,7 +105,7 @@ func (t *tap) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
 	if s.room != t.room || len(packets) == 0 {
 		return
 	}
-	run := trunk.Run{Speaker: s.speaker, Stream: s.id, Replay: replay, Records: make([]byte, 0, len(packets)*(trunk.RecordHeader+indexSize))}
+	run := trunk.Run{Speaker: s.speaker, Stream: s.id, Replay: replay, Records: make([]byte, 0, len(packets)*(trunk.RecordHeader+handleSize))}
 	for _, p := range packets {
 		run.Records = p.Append(run.Records)
 	}
@@ -118,11 +119,11 @@ func (t *tap) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
 // subscribe replays a room's streams, each from its last keyframe before since,
 // and then follows them.
 func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive func(trunk.Run)) *tap {
-	t := &tap{stream: stream{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
-	request := stream{from: mixer, to: r.process}
+	t := &tap{conn: conn{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
+	request := conn{from: mixer, to: r.process}
 	request.send(func() {
 		r.taps = append(r.taps, t)
-		for _, s := range r.feeds {
+		for _, s := range r.streams {
 			var from clock.Time
 			for _, p := range s.held {
 				if p.Key && p.Capture <= since {
@@ -137,8 +138,8 @@ func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive 
 
 func (t *tap) requestKeyframe(id trunk.Stream) {
 	t.to.world.send(t.to.host, t.relay.process, func() {
-		for _, s := range t.relay.feeds {
-			s.keyframe = s.keyframe || s.id == id
+		for _, s := range t.relay.streams {
+			s.wantsKeyframe = s.wantsKeyframe || s.id == id
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -39,6 +40,9 @@ type ask struct {
 	answers []*control.Request
 }
 
+// seats returns the latest version.
+func (s *show) seats() *version { return &s.versions[len(s.versions)-1] }
+
 // openRooms asks for more rooms than there is capacity for, most of them at once.
 func (c *cell) openRooms() {
 	for i := range 6 {
@@ -46,7 +50,7 @@ func (c *cell) openRooms() {
 		c.shows[s.id] = s
 		at := c.between(0, 5*time.Millisecond)
 		if c.chance(0.3) {
-			at = c.between(0, trouble)
+			at = c.between(0, troubleTime)
 		}
 		c.after(at, func() {
 			s.ask(control.Request{Open: &api.NewRoom{Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
@@ -73,7 +77,7 @@ func (s *show) ask(request control.Request, then func(*control.Request)) {
 			return
 		}
 		c.after(hedgeAfter, try)
-		h, r := pick(c.world, c.controls), new(request)
+		h, r := pick(c.world, c.hostsOf(ledger.Control)), new(request)
 		c.send(c.outside.host, h.process, func() {
 			c.submit(h, r, func() {
 				a.answers = append(a.answers, r)
@@ -136,7 +140,8 @@ func (s *show) begin() {
 	})
 }
 
-func (s *show) seat(who room.Speaker) {
+// addSpeaker starts a speaker at their first join.
+func (s *show) addSpeaker(who room.Speaker) {
 	if !slices.ContainsFunc(s.speakers, func(sp *speaker) bool { return sp.id == who }) {
 		s.speakers = append(s.speakers, s.newSpeaker(who))
 	}

@@ -9,6 +9,9 @@
 // its contract allows: speakers ignore kicks and mutes, and the stores give a
 // pack no time to be committed.
 //
+// Read world.go and network.go for time and messages, a role's file for its
+// model, show.go for the clients, and the check files for what must hold.
+//
 // A seed replays exactly, so a failure is a command to run:
 //
 //	go test ./internal/sim -run Seeds -first 4711 -seeds 1 -v
@@ -16,8 +19,11 @@ package sim
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,12 +38,12 @@ import (
 const (
 	// Each role has three nodes, so that two can fail together.
 	nodesPerRole = 3
-	// trouble is long enough for a feed to fold its index, and for outages that
+	// troubleTime is long enough for a feed to fold its index, and for outages that
 	// are too long to fill.
-	trouble = 14 * time.Second
-	// recovery covers a restart, late messages, a verdict and a keyframe, and is
+	troubleTime = 14 * time.Second
+	// recoveryTime covers a restart, late messages, a verdict and a keyframe, and is
 	// what the scenarios allow after the loss of a whole role.
-	recovery = 10 * time.Second
+	recoveryTime = 10 * time.Second
 )
 
 // ctx is handed to the real code. Tasks end by their process's death instead.
@@ -79,15 +85,24 @@ type Result struct {
 
 // A Tally counts what runs have put to the test.
 type Tally struct {
-	Faults, Parts, SeatChanges, Takeovers, Refused, Unanswered, Jumps, Collected int
+	Faults, Parts, SeatChanges int
+	Takeovers                  int // Claims of a room that had a mixer before.
+	Refused                    int // Commits after which a mixer had to go back.
+	Unanswered                 int // Transactions whose answer never came.
+	Jumps                      int // Outages that were too long for a feed to fill.
+	Collected                  int // Copies of packs that were deleted as void.
 }
 
 // Add adds u to t.
 func (t *Tally) Add(u Tally) {
-	*t = Tally{
-		t.Faults + u.Faults, t.Parts + u.Parts, t.SeatChanges + u.SeatChanges, t.Takeovers + u.Takeovers,
-		t.Refused + u.Refused, t.Unanswered + u.Unanswered, t.Jumps + u.Jumps, t.Collected + u.Collected,
-	}
+	t.Faults += u.Faults
+	t.Parts += u.Parts
+	t.SeatChanges += u.SeatChanges
+	t.Takeovers += u.Takeovers
+	t.Refused += u.Refused
+	t.Unanswered += u.Unanswered
+	t.Jumps += u.Jumps
+	t.Collected += u.Collected
 }
 
 // Run runs one seed, and tells its story to transcript unless that is nil.
@@ -100,18 +115,17 @@ type cell struct {
 	profile   feed.Profile
 	healed    bool
 
-	hosts    []*host // The nodes.
-	etcd     *etcd
-	outside  *process // The clients.
-	controls []*host
-	desks    map[*host]*controlNode
-	relays   map[uint64]*relay // By run.
-	disks    []*disk
-	beats    beatCache
-	shows    map[room.ID]*show
-	opened   []*show
-	frames   []*frame // Payloads and parts are only indexes into these.
-	cuts     []*cut
+	hosts   []*host // The nodes.
+	etcd    *etcd
+	outside *process // The clients.
+	desks   map[*host]*controlNode
+	relays  map[uint64]*relay // By run.
+	disks   []*disk
+	beats   beatCache
+	shows   map[room.ID]*show
+	opened  []*show
+	frames  []*frame // Payloads and parts are only handles of these.
+	cuts    []*cut
 
 	// kv and bucket are how a task reaches the ledger and the stores. Tests plant
 	// bugs here.
@@ -133,11 +147,11 @@ func newCell(seed uint64, transcript io.Writer) *cell {
 	c.etcd = &etcd{host: newHost("etcd", ""), Ledger: memory.New(), rev: 1, witness: c.witness}
 	c.newProcess(c.etcd.host)
 	c.outside = c.newProcess(newHost("outside", ""))
-	c.kv = func(t *task) ledger.KV { return remote{t, c} }
-	c.bucket = func(t *task) bucket.Bucket { return disks{t, c} }
+	c.kv = func(t *task) ledger.KV { return ledgerClient{t, c} }
+	c.bucket = func(t *task) bucket.Bucket { return stores{t, c} }
 
 	for i := range nodesPerRole {
-		c.controls = append(c.controls, c.addHost(ledger.Control, i, c.bootControl))
+		c.addHost(ledger.Control, i, c.bootControl)
 		c.addHost(ledger.Relay, i, c.bootRelay)
 		c.addHost(ledger.Mixer, i, c.bootMixer)
 		d := &disk{packs: map[feed.PackID][]byte{}, reach: map[uint64]uint64{}}
@@ -154,6 +168,10 @@ func (c *cell) addHost(role ledger.Role, i int, boot func(*process)) *host {
 	return h
 }
 
+func (c *cell) hostsOf(role ledger.Role) []*host {
+	return slices.DeleteFunc(slices.Clone(c.hosts), func(h *host) bool { return h.role != role })
+}
+
 func (c *cell) run() Result {
 	defer c.end()
 	for _, h := range c.hosts {
@@ -162,10 +180,10 @@ func (c *cell) run() Result {
 	c.runFor(time.Second)
 	c.openRooms()
 	c.planFaults()
-	c.runFor(trouble)
+	c.runFor(troubleTime)
 	c.healed = true
 	c.note("all is healed")
-	c.runFor(recovery)
+	c.runFor(recoveryTime)
 	for _, s := range c.opened {
 		s.checkAnswers()
 		s.checkSaved()
@@ -173,6 +191,26 @@ func (c *cell) run() Result {
 	}
 	c.result.Digest = c.digest.Sum64()
 	return c.result
+}
+
+// witness shows each write to the checkers, at the instant that it takes effect.
+func (c *cell) witness(u ledger.Update) {
+	_, _ = c.digest.Write(binary.AppendVarint(nil, int64(c.now))) // A digest never fails.
+	for _, e := range u.Events {
+		_, _ = c.digest.Write(e.Value)
+		if e.Deleted {
+			continue
+		}
+		if id, ok := strings.CutPrefix(e.Key, ledger.SeatsPrefix); ok {
+			c.shows[room.ID(id)].witnessSeats(must(ledger.Decode[room.Seats](e.Entry)))
+		} else if id, ok := strings.CutPrefix(e.Key, ledger.PlacePrefix); ok {
+			s := c.shows[room.ID(id)]
+			s.placement = must(ledger.Decode[room.Placement](e.Entry))
+			c.note("%s is placed: %v, %v, %v", id, s.placement.Relay, s.placement.Standby, s.placement.Mixer)
+		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok {
+			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
+		}
+	}
 }
 
 func (c *cell) note(format string, args ...any) {

@@ -25,16 +25,16 @@ type speaker struct {
 	// poor says that its link loses packets for good, and delivers others too late,
 	// until all is healed.
 	poor bool
-	next [media.Kinds]clock.Time
+	next [media.Kinds]clock.Time // When its next frames are captured.
 	sent [media.Kinds][]*frame
 
-	relay    *relay
-	moved    clock.Time
-	heard    clock.Time // When the relay was last alive.
-	stream   *relayedStream
-	seq      [media.Kinds]int64
-	offset   time.Duration
-	keyframe clock.Time
+	relay        *relay
+	moved        clock.Time // When it came to that relay.
+	heard        clock.Time // When the relay was last alive.
+	stream       *relayedStream
+	seq          [media.Kinds]int64
+	offset       time.Duration // How far off that relay's idea of its capture times is.
+	lastKeyframe clock.Time
 }
 
 func (s *show) newSpeaker(id room.Speaker) *speaker {
@@ -87,19 +87,20 @@ func (sp *speaker) connect() {
 	sp.relay, sp.stream = to, &relayedStream{room: sp.show.id, speaker: sp.id}
 	sp.seq, sp.offset = [media.Kinds]int64{c.Int64N(1 << 16), c.Int64N(1 << 16)}, c.between(-mappingError, mappingError)
 	sp.moved = c.now
-	to.feeds = append(to.feeds, sp.stream)
+	to.streams = append(to.streams, sp.stream)
 }
 
 func (sp *speaker) send(f *frame) {
 	c := sp.show.cell
-	p := trunk.Packet{Capture: f.captured.Add(sp.offset), Time: int64(f.number) * soundSamples, Payload: index(len(c.frames))}
+	p := trunk.Packet{Capture: f.captured.Add(sp.offset), Time: int64(f.number) * soundSamples, Payload: handle(len(c.frames))}
 	c.frames = append(c.frames, f)
 	packets := 1
 	if f.kind == media.Video {
-		if f.key = sp.stream.keyframe || f.captured.Sub(sp.keyframe) >= keyframeInterval; f.key {
-			sp.stream.keyframe, sp.keyframe = false, f.captured
+		f.key = sp.stream.wantsKeyframe || f.captured.Sub(sp.lastKeyframe) >= keyframeInterval
+		if f.key {
+			sp.stream.wantsKeyframe, sp.lastKeyframe = false, f.captured
 		}
-		p.Video, packets = true, 2
+		p.Video, packets = true, picturePackets
 	}
 	for i := range packets {
 		p.Key, p.Marker, p.Seq = f.key && i == 0, i == packets-1, sp.seq[f.kind]

@@ -27,10 +27,22 @@ type disk struct {
 	reach map[uint64]uint64 // For each writer, the pack after the last that came.
 }
 
+// write sends a pack to the disk's store, and calls synced when the writer hears that it is safe there.
+func (d *disk) write(writer *process, id feed.PackID, data []byte, synced func()) {
+	w, store := writer.world, d.process
+	w.send(writer.host, store, func() {
+		store.after(w.between(time.Millisecond, 30*time.Millisecond), func() {
+			d.packs[id], d.reach[id.Writer] = data, max(d.reach[id.Writer], id.Seq+1)
+			w.send(d.host, writer, synced)
+		})
+	})
+}
+
 // bootStore starts the collector, which is the ledger's real code under the
 // rashest timing that it allows.
 func (c *cell) bootStore(d *disk, p *process) {
-	c.announce(p, func() ledger.Beat { return ledger.Beat{DiskFree: 1 << 40, DiskSize: 1 << 40} }, func(ledger.Node) {
+	roomy := func() ledger.Beat { return ledger.Beat{DiskFree: 1 << 40, DiskSize: 1 << 40} }
+	c.register(p, roomy, func(ledger.Node) {
 		p.spawn(func(t *task) {
 			for {
 				t.sleep(c.between(0, 2*collectInterval))
@@ -40,6 +52,8 @@ func (c *cell) bootStore(d *disk, p *process) {
 	})
 }
 
+// collect deletes the packs that can never be committed. Until all is healed, it
+// first makes that true of every pack that has not been committed yet.
 func (c *cell) collect(d *disk, kv ledger.KV) {
 	writers, _ := ledger.Writers(ctx, kv)
 	for _, w := range writers {
@@ -62,36 +76,31 @@ func (c *cell) collect(d *disk, kv ledger.KV) {
 	}
 }
 
-// disks is the stores as one task reaches them.
-type disks struct {
+// stores is the bucket as one task reaches it.
+type stores struct {
 	task *task
 	cell *cell
 }
 
 // Write sends a pack to every store, and goes on when two have synced it.
-func (b disks) Write(_ context.Context, p pack.Pack) error {
-	w, data, synced := b.cell.world, bytes.Join(p.Chunks, nil), 0
-	if !b.task.await(writeTimeout, func(done func()) {
+func (b stores) Write(_ context.Context, p pack.Pack) error {
+	data, copies := bytes.Join(p.Chunks, nil), 0
+	durable := b.task.await(writeTimeout, func(done func()) {
 		for _, d := range b.cell.disks {
-			store := d.process
-			w.send(b.task.host, store, func() {
-				store.after(w.between(time.Millisecond, 30*time.Millisecond), func() {
-					d.packs[p.ID], d.reach[p.ID.Writer] = data, max(d.reach[p.ID.Writer], p.ID.Seq+1)
-					w.send(d.host, b.task.process, func() {
-						if synced++; synced == durableCopies {
-							done()
-						}
-					})
-				})
+			d.write(b.task.process, p.ID, data, func() {
+				if copies++; copies == durableCopies {
+					done()
+				}
 			})
 		}
-	}) {
+	})
+	if !durable {
 		return fmt.Errorf("write pack %s: %w", p.ID, errNoAnswer)
 	}
 	return nil
 }
 
-func (b disks) Read(_ context.Context, ref feed.Ref) ([]byte, error) { return b.cell.read(ref) }
+func (b stores) Read(_ context.Context, ref feed.Ref) ([]byte, error) { return b.cell.read(ref) }
 
 // read returns what ref points at, if it is durable.
 func (c *cell) read(ref feed.Ref) ([]byte, error) {
