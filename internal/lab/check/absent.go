@@ -37,6 +37,7 @@ type linger struct {
 	At       record.Time
 }
 
+// bans returns all of a room's, in order.
 func (h *history) bans() (bans []ban) {
 	for _, c := range h.done {
 		if c.Op != room.Kick && c.Op != room.Mute {
@@ -105,6 +106,7 @@ func (s *study) firstCaptured(part *record.Part) record.Time {
 	return max(part.Captured.From, earliest)
 }
 
+// absentAtListener looks for the last of a banned speaker's frames that a listener played, and the last that it got.
 func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	listener := s.record.Speakers[index]
 	banned := record.Span{From: b.From + stopWithin + 1, To: b.To}.Within(s.room.Speakers[index].Seated)
@@ -113,7 +115,8 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	}
 	last := lastIn(heard(listener, sender), banned)
 	if listener.Link.Class() == scenario.Good {
-		if s.checked(absentPlayed, 1); last != record.Never {
+		s.checked(absentPlayed, 1)
+		if last != record.Never {
 			s.room.Played = append(s.room.Played, linger{b, index, last})
 		}
 	}
@@ -127,7 +130,8 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	if listener.Link.Kbps > 0 {
 		flight += linkQueue
 	}
-	if s.checked(absentRelayed, 1); last != record.Never && last-flight > b.From+stopWithin {
+	s.checked(absentRelayed, 1)
+	if last != record.Never && last-flight > b.From+stopWithin {
 		s.room.Relayed = append(s.room.Relayed, linger{b, index, last - flight})
 	}
 }
@@ -162,4 +166,17 @@ func (j *judgment) relayHadFault(relays []record.Visit, span record.Span) bool {
 		f.Nodes = slices.Concat(f.Nodes, f.From)
 		return f.lasts().Touches(span) && f.strikes(relays, span)
 	})
+}
+
+// lastIn returns the last time in span that any frame has, or Never.
+func lastIn(tracks *record.Tracks, span record.Span) record.Time {
+	last := record.Never
+	for kind := range tracks {
+		for _, at := range tracks[kind].All() {
+			if span.Has(at) && (last == record.Never || at > last) {
+				last = at
+			}
+		}
+	}
+	return last
 }

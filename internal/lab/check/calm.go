@@ -28,12 +28,15 @@ type burst struct {
 	Speaker, Requests int
 }
 
-// traffic adds up what speakers sent and got.
+// traffic adds up what speakers sent and got, as record.Speaker counts it.
 type traffic struct{ Received, Media, Repair, UplinkMedia, UplinkRepair int64 }
 
 func (t *traffic) add(other traffic) {
-	t.Received, t.Media, t.Repair = t.Received+other.Received, t.Media+other.Media, t.Repair+other.Repair
-	t.UplinkMedia, t.UplinkRepair = t.UplinkMedia+other.UplinkMedia, t.UplinkRepair+other.UplinkRepair
+	t.Received += other.Received
+	t.Media += other.Media
+	t.Repair += other.Repair
+	t.UplinkMedia += other.UplinkMedia
+	t.UplinkRepair += other.UplinkRepair
 }
 
 func (t traffic) overhead() float64 { return float64(t.Repair) / float64(max(1, t.Media)) }
@@ -45,7 +48,8 @@ func (s *study) calm() {
 		asked := slices.DeleteFunc(slices.Clone(who.Keyframes), func(at record.Time) bool { return !s.judged.Has(at) })
 		for first, at := range asked {
 			end, _ := slices.BinarySearch(asked, at+keyframeWindow)
-			if s.KeyframesMax = max(s.KeyframesMax, end-first); end-first > maxKeyframes {
+			s.KeyframesMax = max(s.KeyframesMax, end-first)
+			if end-first > maxKeyframes {
 				s.room.Bursts = append(s.room.Bursts, burst{record.Span{From: at, To: asked[end-1]}, i, end - first})
 			}
 		}
@@ -53,7 +57,13 @@ func (s *study) calm() {
 }
 
 func (j *judgment) calm() {
-	perSecond := map[record.Time]int{}
+	j.keyframes()
+	j.signaling()
+	j.repair()
+}
+
+func (j *judgment) keyframes() {
+	j.report.KeyframeRequestsMax = j.KeyframesMax
 	for _, r := range j.Rooms {
 		for _, b := range r.Bursts {
 			if j.outages.Touches(b.Span) {
@@ -63,44 +73,57 @@ func (j *judgment) calm() {
 					r.Speakers[b.Speaker].ID, b.Requests, brief(b.Length()))
 			}
 		}
+	}
+}
+
+// signaling judges each failover up to the next fault. Faults that fall within one failover are judged as one.
+func (j *judgment) signaling() {
+	j.report.SignalingRequestsMax = j.busiestSecond()
+	for rest := j.faults; len(rest) > 0; {
+		n := 1
+		for rest[0].excuses() && n < len(rest) && rest[n].At < rest[0].failover().To {
+			n++
+		}
+		until := j.judged.To
+		if n < len(rest) {
+			until = rest[n].At
+		}
+		j.failoverSignaling(rest[:n], until)
+		rest = rest[n:]
+	}
+}
+
+// failoverSignaling charges to a failover all the requests, up to a time, of the speakers who were seated when it began.
+func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
+	first, displaced := faults[0], 0
+	for _, f := range faults {
+		j.report.Faults[f.index].Displaced = j.displaced(f)
+		displaced += j.report.Faults[f.index].Displaced
+	}
+	window := record.Spans{{From: first.At, To: until}}
+	j.report.Faults[first.index].Signaling = j.requests(first.At, window)
+	if displaced == 0 || j.outages.Has(first.At) {
+		return
+	}
+	j.checked(calmSignaling, 1)
+	if requests := j.requests(first.At, window.Without(j.outages...)); requests > maxSignaling*displaced {
+		j.broken(calmSignaling, "", first.At, "%d requests for %d displaced speakers", requests, displaced)
+	}
+}
+
+// busiestSecond returns the most signaling requests that all speakers made in one second.
+func (j *judgment) busiestSecond() (most int) {
+	perSecond := map[record.Time]int{}
+	for _, r := range j.Rooms {
 		for _, s := range r.Speakers {
 			for _, at := range s.Requests {
-				perSecond[at.Truncate(time.Second)]++
-				j.report.SignalingRequestsMax = max(j.report.SignalingRequestsMax, perSecond[at.Truncate(time.Second)])
+				second := at.Truncate(time.Second)
+				perSecond[second]++
+				most = max(most, perSecond[second])
 			}
 		}
 	}
-	j.report.KeyframeRequestsMax = j.KeyframesMax
-	j.signaling()
-	j.repair()
-}
-
-// signaling charges to each failover all the requests, up to the next fault, of the speakers who were seated when
-// it began. Faults that fall within one failover are judged as one.
-func (j *judgment) signaling() {
-	for first := 0; first < len(j.faults); {
-		f, next := j.faults[first], first+1
-		for f.excuses() && next < len(j.faults) && j.faults[next].At < f.failover().To {
-			next++
-		}
-		window := record.Span{From: f.At, To: j.judged.To}
-		if next < len(j.faults) {
-			window.To = j.faults[next].At
-		}
-		displaced := 0
-		for _, each := range j.faults[first:next] {
-			j.report.Faults[each.index].Displaced = j.displaced(each)
-			displaced += j.report.Faults[each.index].Displaced
-		}
-		j.report.Faults[first].Signaling, first = j.requests(f.At, record.Spans{window}), next
-		if displaced == 0 || j.outages.Has(f.At) {
-			continue
-		}
-		requests := j.requests(f.At, record.Spans{window}.Without(j.outages...))
-		if j.checked(calmSignaling, 1); requests > maxSignaling*displaced {
-			j.broken(calmSignaling, "", f.At, "%d requests for %d displaced speakers", requests, displaced)
-		}
-	}
+	return most
 }
 
 // displaced counts the speakers that had a connection to a node of the fault, or were mixed by one.
@@ -145,7 +168,8 @@ func (j *judgment) repair() {
 	if feed.Profile(j.run.Scenario.Profile) != feed.Standard {
 		return
 	}
-	if j.checked(calmRepair, 1); good.overhead() > maxOverhead {
+	j.checked(calmRepair, 1)
+	if good.overhead() > maxOverhead {
 		j.broken(calmRepair, "", 0, "%d bytes of repair and padding for %d of media, which is %.3f",
 			good.Repair, good.Media, good.overhead())
 	}

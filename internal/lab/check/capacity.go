@@ -45,7 +45,8 @@ func (j *judgment) opening(r *roomTally, mayRefuse bool) {
 		j.report.RoomsRefused++
 	}
 	unclear := refused && o.Outcome != record.NoCapacity
-	switch j.checked(capacityClear, 1); {
+	j.checked(capacityClear, 1)
+	switch {
 	case !unclear && took <= answerWithin && (!refused || mayRefuse):
 	case j.outages.Touches(o.Span()) || weakened && !unclear && took <= answerWhenWeaker:
 		j.excused(capacityClear, 1)
@@ -61,7 +62,8 @@ func (j *judgment) opening(r *roomTally, mayRefuse bool) {
 func (j *judgment) refusedGuest(r *roomTally, c record.Change, mayRefuse bool) {
 	took, unfair := c.Span().Length(), c.Outcome == record.NoCapacity && !mayRefuse
 	slow := took > answerWithin
-	switch j.checked(capacityClear, 1); {
+	j.checked(capacityClear, 1)
+	switch {
 	case !slow && !unfair:
 	case j.outages.Touches(c.Span()) || !unfair && took <= changeFailover && j.slowChange(r, c.Request):
 		j.excused(capacityClear, 1)
@@ -103,7 +105,8 @@ func (j *judgment) filled() {
 		return
 	}
 	full := (min(s.Cluster[scenario.Relay], s.Cluster[scenario.Mixer]) - 1) * s.NodeRooms
-	if j.checked(capacityFilled, 1); j.report.RoomsPeak*10 < full*9 {
+	j.checked(capacityFilled, 1)
+	if j.report.RoomsPeak*10 < full*9 {
 		refusal := j.Rooms[i].Opening
 		j.broken(capacityFilled, "", refusal.Asked, "at most %d rooms of %d were open at once, and one was refused: %s",
 			j.report.RoomsPeak, full, refusal.Reason)

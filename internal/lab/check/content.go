@@ -48,7 +48,8 @@ func (s *study) content() {
 	c := contentStudy{study: s, pictures: map[room.Speaker]uint32{}, sounds: map[room.Speaker]record.Sound{}}
 	for i := range s.record.Feed {
 		part := &s.record.Feed[i]
-		if s.checked(contentDecodes, 1+part.Worked+len(part.Pictures)+len(part.Sounds)); part.Flaw != "" {
+		s.checked(contentDecodes, 1+part.Worked+len(part.Pictures)+len(part.Sounds))
+		if part.Flaw != "" {
 			s.breach(contentDecodes, part.Captured.From, "%v: %s", part.File, part.Flaw)
 		}
 		c.good = c.good[:0]
@@ -60,7 +61,8 @@ func (s *study) content() {
 		}
 		c.together(part)
 	}
-	if slices.Sort(c.shifts); len(c.shifts) > 0 {
+	if len(c.shifts) > 0 {
+		slices.Sort(c.shifts)
 		s.room.DateSkew = c.shifts[len(c.shifts)/2]
 	}
 }
@@ -69,7 +71,8 @@ func (s *study) content() {
 func (c *contentStudy) picture(part *record.Part, in record.Input) {
 	at := part.Captured.From + in.At
 	last, shown := c.pictures[in.Speaker]
-	switch c.pictures[in.Speaker] = in.Frame; {
+	c.pictures[in.Speaker] = in.Frame
+	switch {
 	case shown && in.Frame == last:
 	case shown && in.Frame < last:
 		c.breach(contentForward, at, "%v shows picture %d of speaker %d after %d", part.File, in.Frame, in.Speaker, last)
@@ -81,7 +84,8 @@ func (c *contentStudy) picture(part *record.Part, in record.Input) {
 func (c *contentStudy) sound(part *record.Part, in record.Sound) {
 	at := part.Captured.From + in.At
 	last, heard := c.sounds[in.Speaker]
-	if c.sounds[in.Speaker] = in; heard && (in.Frame < last.Frame || in.Frame == last.Frame && in.From < last.To) {
+	c.sounds[in.Speaker] = in
+	if heard && (in.Frame < last.Frame || in.Frame == last.Frame && in.From < last.To) {
 		c.breach(contentForward, at, "%v plays packet %d of speaker %d from sample %d, after packet %d up to sample %d",
 			part.File, in.Frame, in.Speaker, in.From, last.Frame, last.To)
 		return
@@ -94,14 +98,14 @@ func (c *contentStudy) sound(part *record.Part, in record.Sound) {
 func (c *contentStudy) place(part *record.Part, in record.Input, kind rtc.Kind, span record.Span) {
 	if !c.sent(in, kind) {
 		c.breach(contentSent, span.From, "%v names %s frame %d of speaker %d",
-			part.File, kindNames[kind], in.Frame, in.Speaker)
+			part.File, kind, in.Frame, in.Speaker)
 		return
 	}
 	sender := c.speakers[in.Speaker]
 	shift := part.Captured.From + in.At - sender.Captured[kind].At(in.Frame)
 	if shift.Abs() > maxShift {
 		c.breach(contentOnTime, span.From, "%v has %s frame %d of speaker %d (%v link) %s after its capture",
-			part.File, kindNames[kind], in.Frame, in.Speaker, sender.Link.Class(), brief(shift))
+			part.File, kind, in.Frame, in.Speaker, sender.Link.Class(), brief(shift))
 	}
 	if sender.Link.Class() == scenario.Good {
 		c.good = append(c.good, appearance{span, in.Speaker, kind, shift})
@@ -126,7 +130,7 @@ func (c *contentStudy) together(part *record.Part) {
 			if apart := (a.shift - b.shift).Abs(); apart > limit {
 				c.breach(contentTogether, b.From,
 					"%v mixes %s of speaker %d, %s after its capture, with %s of speaker %d, %s after: %s apart",
-					part.File, kindNames[a.kind], a.who, brief(a.shift), kindNames[b.kind], b.who, brief(b.shift), brief(apart))
+					part.File, a.kind, a.who, brief(a.shift), b.kind, b.who, brief(b.shift), brief(apart))
 			}
 		}
 	}

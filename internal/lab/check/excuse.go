@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -20,7 +21,7 @@ const (
 // A fault is one that was applied, with what it means for the promises.
 type fault struct {
 	record.Fault
-	index int
+	index int // among the run's faults, and the report's
 }
 
 // excuses reports whether the fault is of a kind that excuses anything.
@@ -52,9 +53,15 @@ func (f fault) on(post []record.Visit) bool {
 // stalls reports whether the fault starts a failover for the room: it is on its relay, its mixer or the leader.
 func (f fault) stalls(r *roomTally) bool { return f.on(r.Relays) || f.on(r.Mixers) || f.onLeader() }
 
-func roleOf(node string) scenario.Role {
-	role, _, _ := strings.Cut(node, "-")
-	return scenario.Role(role)
+func (f fault) String() string {
+	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(f.Nodes, ", "))
+	if slices.Contains(f.Nodes, f.Leader) {
+		text += " (the leader)"
+	}
+	if len(f.From) > 0 {
+		text += " from " + strings.Join(f.From, ", ")
+	}
+	return text
 }
 
 // excuses is all that a run's faults excuse. The zero value excuses nothing.
@@ -84,6 +91,11 @@ func (e excuses) failovers(r *roomTally) record.Spans {
 		}
 	}
 	return record.Union(spans...)
+}
+
+// troubles returns the times in which the room is in a failover or the cluster in an outage.
+func (e excuses) troubles(r *roomTally) record.Spans {
+	return record.Union(slices.Concat(e.failovers(r), e.outages)...)
 }
 
 // failed reports whether, at some moment of span, the node that was being visited had an excusing fault.

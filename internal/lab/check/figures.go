@@ -102,7 +102,8 @@ func tail(name string, h record.Histogram) report.Series {
 	line, total := report.Series{Name: name}, h.Total()
 	longer := total
 	for bucket, n := range h.Counts {
-		if longer -= n; n > 0 {
+		longer -= n
+		if n > 0 {
 			line.X, line.Y = append(line.X, float64(bucket)), append(line.Y, float64(longer)/float64(total))
 		}
 	}

@@ -28,21 +28,25 @@ type framesBuilder struct {
 
 func (b *framesBuilder) add(number uint32, captured record.Time) {
 	if b.run.count == 0 || number != b.number+1 {
-		b.frames()
+		b.endRun()
 		b.run.first = captured
 	}
 	b.run.last, b.number = captured, number
 	b.run.count++
 }
 
-// frames returns the set so far.
-func (b *framesBuilder) frames() frames {
+func (b *framesBuilder) endRun() {
 	if b.run.count > 0 {
 		b.set = binary.AppendVarint(b.set, (b.run.first - b.end).Milliseconds())
 		b.set = binary.AppendVarint(b.set, (b.run.last - b.run.first).Milliseconds())
 		b.set = binary.AppendVarint(b.set, int64(b.run.count))
 		b.end, b.run = b.run.last, frameRun{}
 	}
+}
+
+// frames returns the set so far.
+func (b *framesBuilder) frames() frames {
+	b.endRun()
 	return b.set
 }
 
@@ -65,11 +69,20 @@ func (f frames) runs() iter.Seq[frameRun] {
 		for run := (frameRun{}); len(rest) > 0; {
 			run.first = run.last + record.Time(next())*time.Millisecond
 			run.last = run.first + record.Time(next())*time.Millisecond
-			if run.count = int(next()); !yield(run) {
+			run.count = int(next())
+			if !yield(run) {
 				return
 			}
 		}
 	}
+}
+
+// first returns when the earliest frame was captured, if there is one.
+func (f frames) first() (record.Time, bool) {
+	for run := range f.runs() {
+		return run.first, true
+	}
+	return 0, false
 }
 
 // before counts the run's frames that were captured before t.
@@ -89,7 +102,8 @@ func (f frames) within(spans record.Spans) (count int, longest record.Span) {
 	for run := range f.runs() {
 		for _, s := range spans {
 			n := max(0, run.before(s.To)-run.before(s.From))
-			if count += n; n > most {
+			count += n
+			if n > most {
 				most, longest = n, s.Within(record.Span{From: run.first, To: run.last})
 			}
 		}

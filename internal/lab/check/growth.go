@@ -22,7 +22,8 @@ func (j *judgment) growth() (failures []string) {
 	return failures
 }
 
-func mean(values []float64) (sum float64) {
+func mean(values []float64) float64 {
+	sum := 0.0
 	for _, v := range values {
 		sum += v
 	}

@@ -75,55 +75,62 @@ func (h *history) version(version uint64) (record.Change, bool) {
 // ends it.
 type spell struct {
 	record.Span
-	// Clear is the time after which a picture must be captured to show that the spell has begun. See history.clear.
-	Clear record.Time
+	// ShowsFrom is the time after which a picture must be captured to show that the spell has begun.
+	ShowsFrom record.Time
 	// Announced is the capture time up to which the feed had been announced when the spell ended.
 	Announced record.Time
 }
 
-// spells returns when a speaker had a seat, and when it was on air.
-func (h *history) spells(who room.Speaker, feed []record.Part) (seated record.Span, spells []spell) {
-	seated = record.Span{From: record.Never, To: record.Never}
-	onAir, cleared := false, -record.Never
+// seated returns when a speaker had a seat. A client goes when it has asked to, whether or not it hears the answer.
+func (h *history) seated(who room.Speaker) record.Span {
+	span := record.Span{From: record.Never, To: record.Never}
+	for _, c := range h.done {
+		if c.Event.Speaker == who && (c.Op == room.Join || c.Op == room.Unmute) {
+			span.From = min(span.From, c.Asked)
+		}
+	}
+	for _, c := range h.requests {
+		gone := c.Op == room.End || c.Speaker == who && (c.Op == room.Leave || c.Op == room.Kick)
+		if gone && (c.Outcome == record.Done || c.Outcome == record.Unknown) {
+			span.To = min(span.To, c.Asked)
+		}
+	}
+	return span
+}
+
+// spells returns when a speaker was on air, up to the time at which it went.
+func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part) (spells []spell) {
+	onAir, ended := false, -record.Never
 	for _, c := range h.done {
 		if c.Event.Speaker != who && c.Op != room.End {
 			continue
 		}
 		switch c.Op {
 		case room.Join, room.Unmute:
-			seated.From = min(seated.From, c.Asked)
 			if !onAir {
-				spells = append(spells,
-					spell{record.Span{From: c.Asked, To: record.Never}, h.clear(c, cleared), record.Never})
+				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, h.showsFrom(c, ended), record.Never})
 			}
 			onAir = true
 		case room.Mute, room.Kick, room.Leave, room.End:
 			if onAir {
 				last := &spells[len(spells)-1]
-				last.To, last.Announced, cleared = c.Asked, announcedBy(feed, c.Asked), c.Answered
+				last.To, last.Announced, ended = c.Asked, announcedBy(feed, c.Asked), c.Answered
 			}
 			onAir = false
 		}
 	}
-	// A client goes when it has asked to, whether or not it hears the answer.
-	for _, c := range h.requests {
-		gone := c.Op == room.End || c.Speaker == who && (c.Op == room.Leave || c.Op == room.Kick)
-		if gone && (c.Outcome == record.Done || c.Outcome == record.Unknown) {
-			seated.To = min(seated.To, c.Asked)
-		}
-	}
 	for i := range spells {
-		if spells[i].To > seated.To {
-			spells[i].To, spells[i].Announced = seated.To, announcedBy(feed, seated.To)
+		if spells[i].To > went {
+			spells[i].To, spells[i].Announced = went, announcedBy(feed, went)
 		}
 	}
-	return seated, spells
+	return spells
 }
 
-// clear returns from when a picture shows that a join or an unmute has taken effect, given when the change that ended
-// the spell before was acknowledged. Pictures may outlive a mute by a second, so an unmute that was asked for sooner
-// than that is shown only by one captured after someone had heard of it.
-func (h *history) clear(c record.Change, ended record.Time) record.Time {
+// showsFrom returns from when a picture shows that a join or an unmute has taken effect, given when the change that
+// ended the spell before was acknowledged. Pictures may outlive a mute by a second, so an unmute that was asked for
+// sooner than that is shown only by one captured after someone had heard of it.
+func (h *history) showsFrom(c record.Change, ended record.Time) record.Time {
 	if c.Asked >= ended+stopWithin {
 		return c.Asked
 	}

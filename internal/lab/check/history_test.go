@@ -23,7 +23,7 @@ func TestAPictureThatOutlivesAMuteDoesNotShowARacingUnmute(t *testing.T) {
 	} {
 		unmute := record.Change{Event: room.Event{Version: test.version}}
 		unmute.Asked, unmute.Answered = test.asked, test.answered
-		if got := h.clear(unmute, muted); got != test.want {
+		if got := h.showsFrom(unmute, muted); got != test.want {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
 		}
 	}

@@ -115,7 +115,8 @@ func (j *judgment) hold() {
 			j.checked(holdNone, a.Viewers)
 			for i := range a.Troubled {
 				v := &a.Troubled[i]
-				if j.jumps(r, v); len(v.Stalls) > 0 {
+				j.jumps(r, v)
+				if len(v.Stalls) > 0 {
 					j.holds(r, viewerName(v), v)
 				}
 			}
@@ -135,49 +136,61 @@ func (j *judgment) jumps(r *roomTally, v *record.Viewer) {
 	}
 }
 
+// A stillness is how long a viewer's picture was held, and for how much of that it had nothing to play.
+type stillness struct{ held, stalled time.Duration }
+
+func (s stillness) plus(hold record.Span, stall bool) stillness {
+	s.held += hold.Length()
+	if stall {
+		s.stalled += hold.Length()
+	}
+	return s
+}
+
+// raise makes the report's figures no less than s.
+func (s stillness) raise(holdMax, stallMax *float64) {
+	*holdMax, *stallMax = max(*holdMax, milliseconds(s.held)), max(*stallMax, milliseconds(s.stalled))
+}
+
 // holds charges each of a viewer's stalls, and each freeze that it sat through, to a failover of its own.
 func (j *judgment) holds(r *roomTally, who string, v *record.Viewer) {
-	held, stalled := make([]time.Duration, len(j.faults)), make([]time.Duration, len(j.faults))
+	charged := make([]stillness, len(j.faults))
 	for i, hold := range slices.Concat(v.Stalls, r.Freezes) {
 		hold, stall := hold.Within(v.Stay).Within(j.judged), i < len(v.Stalls)
 		if hold.Length() == 0 {
 			continue
 		}
-		if j.noteHold(hold.Length(), 0); stall {
-			j.noteHold(0, hold.Length())
-		}
+		stillness{}.plus(hold, stall).raise(&j.report.HoldMax, &j.report.PlayerStallMax)
 		rest := record.Spans{hold}.Without(j.outages...)
 		if len(rest) == 0 {
 			j.excused(holdNone, 1)
 		}
 		for _, hold := range rest {
-			f := j.failoverOf(r, v, hold, held)
-			if f < 0 {
+			if f := j.failoverOf(r, v, hold, charged); f >= 0 {
+				charged[f] = charged[f].plus(hold, stall)
+			} else {
 				j.broken(holdNone, r.Name, hold.From, "%s %s", who, describeHold(hold, stall, v))
-				continue
-			}
-			if held[f] += hold.Length(); stall {
-				stalled[f] += hold.Length()
 			}
 		}
 	}
-	for f, total := range held {
-		j.noteFailover(f, total, stalled[f])
-		if total > maxHold {
+	for f, total := range charged {
+		total.raise(&j.report.HoldMax, &j.report.PlayerStallMax)
+		total.raise(&j.report.Faults[f].HoldMax, &j.report.Faults[f].PlayerStallMax)
+		if total.held > maxHold {
 			j.broken(holdShort, r.Name, j.faults[f].At, "%s was held for %s, %s of it with nothing to play%s",
-				who, brief(total), brief(stalled[f]), lastFailure(v.Failure))
-		} else if total > 0 {
+				who, brief(total.held), brief(total.stalled), lastFailure(v.Failure))
+		} else if total.held > 0 {
 			j.excused(holdNone, 1)
 		}
 	}
 }
 
 // failoverOf returns the fault that excuses a hold, or -1. Among several, it picks the one that has excused least.
-func (j *judgment) failoverOf(r *roomTally, v *record.Viewer, hold record.Span, held []time.Duration) int {
+func (j *judgment) failoverOf(r *roomTally, v *record.Viewer, hold record.Span, charged []stillness) int {
 	best := -1
 	for i, f := range j.faults {
 		onItsEdge := f.strikes(v.Visits, record.Span{From: f.At, To: min(f.Undone, hold.To)})
-		if f.failover().Covers(hold) && (f.stalls(r) || onItsEdge) && (best < 0 || held[i] < held[best]) {
+		if f.failover().Covers(hold) && (f.stalls(r) || onItsEdge) && (best < 0 || charged[i].held < charged[best].held) {
 			best = i
 		}
 	}
@@ -189,16 +202,4 @@ func describeHold(hold record.Span, stall bool, v *record.Viewer) string {
 		return "had nothing to play for " + brief(hold.Length()) + lastFailure(v.Failure)
 	}
 	return "saw no speaker move for " + brief(hold.Length())
-}
-
-func (j *judgment) noteFailover(f int, held, stalled time.Duration) {
-	figures := &j.report.Faults[f]
-	figures.HoldMax = max(figures.HoldMax, milliseconds(held))
-	figures.PlayerStallMax = max(figures.PlayerStallMax, milliseconds(stalled))
-	j.noteHold(held, stalled)
-}
-
-func (j *judgment) noteHold(held, stalled time.Duration) {
-	j.report.HoldMax = max(j.report.HoldMax, milliseconds(held))
-	j.report.PlayerStallMax = max(j.report.PlayerStallMax, milliseconds(stalled))
 }

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 // A judgment is the second of the two steps of judging. It holds a whole run's tally to the promises, less what the
@@ -21,7 +21,7 @@ type judgment struct {
 	judged record.Span
 
 	audiences map[string][]*record.Audience // by room
-	paths     map[path]*share
+	paths     map[groupPath][rtc.Kinds]share
 	report    *report.Report
 }
 
@@ -34,7 +34,7 @@ func (t *Tally) Judge(run record.Run) *report.Report {
 	})
 	j := &judgment{
 		sums: t.sums, verdicts: verdicts{}, excuses: newExcuses(run), run: run, judged: record.Span{To: run.Scenario.Duration},
-		audiences: map[string][]*record.Audience{}, paths: map[path]*share{},
+		audiences: map[string][]*record.Audience{}, paths: map[groupPath][rtc.Kinds]share{},
 	}
 	j.merge(j.Verdicts)
 	for _, a := range j.Audiences {
@@ -53,11 +53,6 @@ func (t *Tally) Judge(run record.Run) *report.Report {
 	j.capacity()
 	j.validity()
 	return j.conclude()
-}
-
-// troubles returns the times in which the room is in a failover or the cluster in an outage.
-func (j *judgment) troubles(r *roomTally) record.Spans {
-	return record.Union(slices.Concat(j.failovers(r), j.outages)...)
 }
 
 func (j *judgment) conclude() *report.Report {
@@ -92,15 +87,4 @@ func (j *judgment) nearestFault(t record.Time) (description string) {
 		consider(f.Undone, "undoing the "+f.String())
 	}
 	return description
-}
-
-func (f fault) String() string {
-	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(f.Nodes, ", "))
-	if slices.Contains(f.Nodes, f.Leader) {
-		text += " (the leader)"
-	}
-	if len(f.From) > 0 {
-		text += " from " + strings.Join(f.From, ", ")
-	}
-	return text
 }

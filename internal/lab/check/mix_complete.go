@@ -50,12 +50,12 @@ func (s *study) mixComplete() {
 			continue
 		}
 		f := flow{From: from, To: theFeed}
-		s.room.show(&f, &sender.Captured[rtc.Video], &mixed[rtc.Video])
-		counts := s.room.counts(&f, s.judged, nil)
+		s.room.findShown(&f, &sender.Captured[rtc.Video], &mixed[rtc.Video])
+		counted := s.room.counted(&f, s.judged, nil)
 		for kind := range f.Missed {
 			var missed framesBuilder
 			for number, at := range sender.Captured[kind].All() {
-				if counts.Has(at) && mixed[kind].At(number) == record.Never {
+				if counted.Has(at) && mixed[kind].At(number) == record.Never {
 					missed.add(number, at)
 				}
 			}
@@ -69,15 +69,17 @@ func (s *study) mixComplete() {
 func (s *study) noteReturnsToFeed(index int) {
 	who := s.record.Speakers[index]
 	between := who.Link
-	if between.Outage = (scenario.Outage{}); between.Class() == scenario.Worse {
+	between.Outage = scenario.Outage{}
+	if between.Class() == scenario.Worse {
 		return
 	}
-	for _, chance := range chances(who, s.judged) {
-		if !s.room.Speakers[index].onAir(chance, s.judged) {
+	for _, due := range comebackTimes(who, s.judged) {
+		if !s.room.Speakers[index].onAir(due, s.judged) {
 			continue
 		}
-		if s.checked(mixBack, 1); !arrivedIn(s.mixed[who.ID], chance) {
-			s.room.Unmixed = append(s.room.Unmixed, comeback{index, chance.From, "in the feed"})
+		s.checked(mixBack, 1)
+		if !arrivedIn(s.mixed[who.ID], due) {
+			s.room.Unmixed = append(s.room.Unmixed, noShow{index, due.From, "in the feed"})
 		}
 	}
 }
@@ -98,8 +100,8 @@ func (j *judgment) mixComplete() {
 		}
 		j.judgeComebacks(mixBack, r, r.Unmixed, record.Union(excused...))
 	}
-	j.judgePath(mixGroup, scenario.Good, "feed", groupShare, 1)
-	j.judgePath(mixPoor, scenario.Poor, "feed", poorShare, floorFrames)
+	j.judgePath(mixGroup, goodToFeed, groupShare, 1)
+	j.judgePath(mixPoor, poorToFeed, poorShare, floorFrames)
 }
 
 // judgeJoined looks at a speaker who sent nothing. A camera starts with the first connection, so one that never got
@@ -109,8 +111,9 @@ func (j *judgment) judgeJoined(r *roomTally, f *flow, troubles record.Spans, exc
 	if len(who.Sent[rtc.Video]) > 0 {
 		return
 	}
-	due := r.counts(f, j.judged, troubles).Without(excused...)
-	if j.checked(mixJoined, 1); due.Length() >= feed.Profile(j.run.Scenario.Profile).FrameTime(floorFrames) {
+	due := r.counted(f, j.judged, troubles).Without(excused...)
+	j.checked(mixJoined, 1)
+	if due.Length() >= feed.Profile(j.run.Scenario.Profile).FrameTime(floorFrames) {
 		j.broken(mixJoined, r.Name, due[0].From, "speaker %d had none for %s", who.ID, brief(due.Length()))
 	}
 }

@@ -41,7 +41,8 @@ func (v verdicts) replayNumbers(a *record.Audience) {
 			announced, at = file.Segment+1, copies.Seen
 		}
 	}
-	switch v.checked(numbersRun, 1); {
+	v.checked(numbersRun, 1)
+	switch {
 	case announced == 0:
 	case a.Replay.Failure != "":
 		v.broken(savedBack, a.Room, at, "the replay playlist: %s", a.Replay.Failure)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -45,6 +46,11 @@ func downTimes(cluster map[scenario.Role]int, faults []fault) (outages, weakened
 		}
 	}
 	return record.Union(outages...), record.Union(weakened...)
+}
+
+func roleOf(node string) scenario.Role {
+	role, _, _ := strings.Cut(node, "-")
+	return scenario.Role(role)
 }
 
 // A moment is the state of the cluster under the faults that are acting.

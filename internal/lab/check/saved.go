@@ -22,18 +22,18 @@ func (v verdicts) saved(room string, files map[record.File]*record.Copies) {
 	}
 }
 
-// share adds what one process got of a room's files to what others did.
-func (t *sums) share(room string, files map[record.File]*record.Copies) {
-	if t.Shared[room] == nil {
-		t.Shared[room] = map[record.File]*record.Copies{}
+// addShared adds what one process got of a room's files to what others did.
+func (s *sums) addShared(room string, files map[record.File]*record.Copies) {
+	if s.Shared[room] == nil {
+		s.Shared[room] = map[record.File]*record.Copies{}
 	}
 	for file, copies := range files {
-		all := t.Shared[room][file]
+		all := s.Shared[room][file]
 		if all == nil {
 			all = &record.Copies{Seen: copies.Seen}
-			t.Shared[room][file] = all
+			s.Shared[room][file] = all
 		}
-		all.Seen, all.Lost = min(all.Seen, copies.Seen), max(all.Lost, copies.Lost)
+		all.Seen, all.Lost = min(all.Seen, copies.Seen), max(all.Lost, copies.Lost) // Any reason will do.
 		for _, p := range copies.Prints {
 			all.Add(p)
 		}

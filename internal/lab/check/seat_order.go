@@ -49,7 +49,7 @@ func describe(c record.Change) string {
 
 func (s *study) seatOrder() {
 	s.linearizable()
-	states := []seats{{}}
+	states := []seats{{}} // by version
 	for _, c := range s.history.done {
 		ok, next := states[len(states)-1].step(c)
 		if !ok {
@@ -184,7 +184,8 @@ type straggler struct {
 
 // judgeP99 breaks the clause once for each straggler if there are more than the 99th percentile allows.
 func (j *judgment) judgeP99(c clause, total int, stragglers []straggler) {
-	if j.checked(c, total); overP99(len(stragglers), total) {
+	j.checked(c, total)
+	if overP99(len(stragglers), total) {
 		for _, s := range stragglers {
 			j.broken(c, s.room, s.at, "%s (one of %d in %d)", s.what, len(stragglers), total)
 		}

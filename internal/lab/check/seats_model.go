@@ -22,6 +22,7 @@ const (
 	kicked  = "k"
 )
 
+// guest returns a speaker's place in guests.
 func (s seats) guest(who room.Speaker) int { return int(who) - int(room.Host) - 1 }
 
 func (s seats) admits(who room.Speaker) bool {
@@ -71,7 +72,8 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 		s.guests += invited
 		e.Speaker, e.Seat = room.Host+room.Speaker(len(s.guests)), -1
 	case room.Join:
-		if e.Seat = 0; c.Speaker != room.Host {
+		e.Seat = 0
+		if c.Speaker != room.Host {
 			e.Seat = 1 + slices.Index(s.sitting[1:], room.Nobody)
 		}
 		s.sitting[e.Seat] = c.Speaker
@@ -82,7 +84,8 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 	case room.Unmute:
 		s.mutedBy[e.Seat] = room.Nobody
 	case room.Kick, room.Leave:
-		if i := s.guest(c.Speaker); c.Op == room.Kick {
+		if c.Op == room.Kick {
+			i := s.guest(c.Speaker)
 			s.guests = s.guests[:i] + kicked + s.guests[i+1:]
 		}
 		if e.Seat >= 0 {

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -50,18 +52,18 @@ func (s *study) speakerDelay() {
 				continue
 			}
 			played := heard(listener, sender)
-			s.room.show(&f, &sender.Captured[rtc.Video], &played[rtc.Video])
-			counts := s.room.counts(&f, s.judged, nil)
+			s.room.findShown(&f, &sender.Captured[rtc.Video], &played[rtc.Video])
+			counted := s.room.counted(&f, s.judged, nil)
 			for kind := range f.Missed {
 				delays := new(record.Histogram)
 				if limit == goodDelay {
 					delays = &s.delays[kind]
 				}
-				f.Missed[kind] = findLate(&sender.Captured[kind], &played[kind], counts, limit, delays)
+				f.Missed[kind] = findLate(&sender.Captured[kind], &played[kind], counted, limit, delays)
 			}
 			if limit == goodDelay {
 				s.noteReach(&f)
-				s.noteGaps(&played[rtc.Video], counts)
+				s.noteGaps(&played[rtc.Video], counted)
 			}
 			s.room.Flows = append(s.room.Flows, f)
 		}
@@ -69,14 +71,16 @@ func (s *study) speakerDelay() {
 	}
 }
 
-func findLate(captured, played *record.Timeline, counts record.Spans, limit time.Duration, delays *record.Histogram) frames {
+// findLate returns the frames that count and took longer than limit, and adds the delay of all that count to delays.
+func findLate(captured, played *record.Timeline, counted record.Spans, limit time.Duration, delays *record.Histogram) frames {
 	var late framesBuilder
 	for number, at := range captured.All() {
-		if !counts.Has(at) {
+		if !counted.Has(at) {
 			continue
 		}
 		delay := played.At(number) - at
-		if delays.Add(delay); delay > limit {
+		delays.Add(delay)
+		if delay > limit {
 			late.add(number, at)
 		}
 	}
@@ -84,8 +88,8 @@ func findLate(captured, played *record.Timeline, counts record.Spans, limit time
 }
 
 // noteGaps measures the times in which a listener got no video. The wait for a spell's first picture is no gap.
-func (s *study) noteGaps(played *record.Timeline, counts record.Spans) {
-	for _, span := range counts {
+func (s *study) noteGaps(played *record.Timeline, counted record.Spans) {
+	for _, span := range counted {
 		last, begun := span.From, false
 		for _, at := range played.All() {
 			if at <= last || at >= span.To {
@@ -104,17 +108,17 @@ func (s *study) noteGaps(played *record.Timeline, counts record.Spans) {
 // a good link.
 func (s *study) noteComebacks(index int) {
 	who := s.record.Speakers[index]
-	for _, chance := range chances(who, s.judged) {
+	for _, due := range comebackTimes(who, s.judged) {
 		for i, other := range s.record.Speakers {
 			if i == index || other.Link.Class() != scenario.Good ||
-				!s.room.Speakers[index].onAir(chance, s.judged) || !s.room.Speakers[i].onAir(chance, s.judged) {
+				!s.room.Speakers[index].onAir(due, s.judged) || !s.room.Speakers[i].onAir(due, s.judged) {
 				continue
 			}
 			s.checked(delayBack, 1)
-			if !arrivedIn(heard(other, who), chance) {
-				s.room.Unheard = append(s.room.Unheard, comeback{index, chance.From, "as a sender"})
-			} else if !arrivedIn(heard(who, other), chance) {
-				s.room.Unheard = append(s.room.Unheard, comeback{index, chance.From, "as a listener"})
+			if !arrivedIn(heard(other, who), due) {
+				s.room.Unheard = append(s.room.Unheard, noShow{index, due.From, "as a sender"})
+			} else if !arrivedIn(heard(who, other), due) {
+				s.room.Unheard = append(s.room.Unheard, noShow{index, due.From, "as a listener"})
 			}
 		}
 	}
@@ -149,28 +153,26 @@ func (j *judgment) speakerDelay() {
 		}
 		j.judgeComebacks(delayBack, r, r.Unheard, record.Union(excused...))
 	}
-	j.judgePath(delayGroup, scenario.Good, "good", groupShare, 1)
-	j.judgePath(delayPoor, scenario.Poor, "good", poorShare, floorFrames)
-	j.judgePath(delayPoor, scenario.Good, "poor", poorShare, floorFrames)
+	j.judgePath(delayGroup, goodToGood, groupShare, 1)
+	j.judgePath(delayPoor, poorToGood, poorShare, floorFrames)
+	j.judgePath(delayPoor, goodToPoor, poorShare, floorFrames)
 	j.reportDelays()
 }
 
 func (j *judgment) reportDelays() {
 	for i, g := range j.run.Scenario.Rooms {
-		group := &j.report.Groups[i].SpeakerDelay
-		for kind, spreads := range [][2]*report.Spread{
-			rtc.Audio: {&group.Audio, &j.report.SpeakerDelay.Audio},
-			rtc.Video: {&group.Video, &j.report.SpeakerDelay.Video},
-		} {
-			s := j.paths[path{g.Name, "good", "good", rtc.Kind(kind)}]
-			if s == nil || s.due == 0 {
+		for kind, s := range j.paths[groupPath{g.Name, goodToGood}] {
+			if s.due == 0 {
 				continue
 			}
-			delays := withoutExcused(j.Delays[g.Name][kind], *s)
-			own, worst := spreads[0], spreads[1]
+			own, worst := &j.report.Groups[i].SpeakerDelay.Audio, &j.report.SpeakerDelay.Audio
+			if rtc.Kind(kind) == rtc.Video {
+				own, worst = &j.report.Groups[i].SpeakerDelay.Video, &j.report.SpeakerDelay.Video
+			}
+			delays := withoutExcused(j.Delays[g.Name][kind], s)
 			*own = spread(delays)
 			worst.P50, worst.P99 = max(worst.P50, own.P50), max(worst.P99, own.P99)
-			j.report.Plots.Delay = append(j.report.Plots.Delay, tail(g.Name+", "+kindNames[kind], delays))
+			j.report.Plots.Delay = append(j.report.Plots.Delay, tail(fmt.Sprintf("%s, %v", g.Name, rtc.Kind(kind)), delays))
 		}
 	}
 }
@@ -179,16 +181,19 @@ func (j *judgment) reportDelays() {
 // time and how many late, but not each one's delay, so both parts keep the shape that they had before any excuse.
 func withoutExcused(all record.Histogram, judged share) record.Histogram {
 	split := min(len(all.Counts), int(goodDelay/time.Millisecond)+1)
-	var delays record.Histogram
-	for i, part := range [][]int64{all.Counts[:split], all.Counts[split:]} {
-		want := []int{judged.due - judged.missed, judged.missed}[i]
-		scale := float64(want) / float64(max(1, record.Histogram{Counts: part}.Total()))
-		var before, after int64
-		for _, n := range part {
-			before += n
-			n = int64(float64(before)*scale+0.5) - after
-			delays.Counts, after = append(delays.Counts, n), after+n
-		}
+	onTime, late := all.Counts[:split], all.Counts[split:]
+	return record.Histogram{Counts: slices.Concat(scaled(onTime, judged.due-judged.missed), scaled(late, judged.missed))}
+}
+
+// scaled returns counts in the same proportions that add up to total. It rounds their running sum, so no error builds up.
+func scaled(counts []int64, total int) []int64 {
+	scale := float64(total) / float64(max(1, record.Histogram{Counts: counts}.Total()))
+	result := make([]int64, len(counts))
+	var sum, given int64
+	for i, n := range counts {
+		sum += n
+		result[i] = int64(math.Round(float64(sum)*scale)) - given
+		given += result[i]
 	}
-	return delays
+	return result
 }

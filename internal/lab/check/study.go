@@ -20,9 +20,9 @@ type roomTally struct {
 	Changes  []record.Change
 	Speakers []speakerTally
 
-	Flows, Mixes     []flow     // to other speakers, and to the feed
-	Unheard, Unmixed []comeback // likewise
-	Played, Relayed  []linger
+	Flows, Mixes     []flow   // to other speakers, and to the feed
+	Unheard, Unmixed []noShow // likewise
+	Played, Relayed  []linger // by a listener, and by its relay
 	Omissions        []omission
 	Reaches          []reach
 	Freezes          []record.Span // as the probe showed them
@@ -32,6 +32,7 @@ type roomTally struct {
 	DateSkew time.Duration
 }
 
+// A speakerTally is the same for one of its speakers.
 type speakerTally struct {
 	ID     room.Speaker
 	Class  scenario.Class
@@ -56,21 +57,20 @@ type study struct {
 	history  history
 	speakers map[room.Speaker]*record.Speaker
 	mixed    map[room.Speaker]*record.Tracks // where in the feed each frame is
-	delays   *[rtc.Kinds]record.Histogram
-	room     *roomTally
+	delays   *[rtc.Kinds]record.Histogram    // between good links
+	room     *roomTally                      // what is left for the judgment
 }
 
 func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
+	found, history := newSums(), newHistory(r)
 	s := &study{
-		sums: newSums(), profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
-		record: r, history: newHistory(r), delays: new([rtc.Kinds]record.Histogram),
+		sums: found, verdicts: found.Verdicts, profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
+		record: r, history: history, delays: new([rtc.Kinds]record.Histogram),
 		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
+		room: &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: history.closed(), Placement: r.Placement},
 	}
-	s.room = &roomTally{
-		Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: s.history.closed(), Placement: r.Placement,
-	}
+	found.Rooms, found.Delays[r.Group] = []*roomTally{s.room}, s.delays
 	s.keepChanges()
-	s.verdicts, s.Rooms, s.Delays[r.Group] = s.Verdicts, []*roomTally{s.room}, s.delays
 	for _, who := range r.Speakers {
 		s.addSpeaker(who)
 	}
@@ -85,7 +85,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.freezes()
 	s.calm()
 	s.effort()
-	return s.sums
+	return found
 }
 
 // keepChanges keeps the requests whose time is judged, and the refusals for want of room.
@@ -101,7 +101,8 @@ func (s *study) keepChanges() {
 func (s *study) addSpeaker(who *record.Speaker) {
 	s.speakers[who.ID], s.mixed[who.ID] = who, new(record.Tracks)
 	t := speakerTally{ID: who.ID, Class: who.Link.Class(), Rebinds: who.Rebinds, Controls: who.Controls, Relays: who.Relays}
-	t.Seated, t.Spells = s.history.spells(who.ID, s.record.Feed)
+	t.Seated = s.history.seated(who.ID)
+	t.Spells = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
 	for kind := range t.Sent {
 		t.Sent[kind] = framesOf(&who.Captured[kind])
 	}

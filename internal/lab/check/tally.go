@@ -5,6 +5,9 @@
 // what went wrong and when. Tallies of such studies merge. A judgment then applies the faults' excuses to the
 // merged tally. Nothing is sampled on the way but the verifying of the fixed work.
 //
+// The two steps are in study.go and judgment.go, and each promise's file has its share of both. What a fault excuses
+// is in excuse.go and outage.go.
+//
 // It shares with the system the definition of the media and the words of the API, and no logic.
 package check
 
@@ -115,7 +118,7 @@ func (t *Tally) add(other *sums) {
 	s.Verdicts.merge(other.Verdicts)
 	s.Rooms, s.Audiences = append(s.Rooms, other.Rooms...), append(s.Audiences, other.Audiences...)
 	for room, files := range other.Shared {
-		s.share(room, files)
+		s.addShared(room, files)
 	}
 	for group, delays := range other.Delays {
 		if s.Delays[group] == nil {
@@ -134,7 +137,7 @@ func (t *Tally) add(other *sums) {
 	}
 	s.KeyframesMax = max(s.KeyframesMax, other.KeyframesMax)
 	s.FramesDue, s.FramesSent = s.FramesDue+other.FramesDue, s.FramesSent+other.FramesSent
-	s.Shirker = max(s.Shirker, other.Shirker)
+	s.Shirker = max(s.Shirker, other.Shirker) // Any example will do.
 	s.SendLag.Merge(other.SendLag)
 	s.WakeLag.Merge(other.WakeLag)
 }

@@ -20,16 +20,18 @@ func (s *study) effort() {
 	for i, who := range s.record.Speakers {
 		s.SendLag.Merge(who.Lag)
 		pictures := s.room.Speakers[i].Sent[rtc.Video]
-		for first := range pictures.runs() {
-			sending := record.Span{From: first.first, To: s.room.Speakers[i].Seated.To}.Within(s.judged)
-			// A slow clock makes a speaker's frames fewer, and a span may just miss one at its end.
-			due := int(float64(sending.Length()) / float64(s.frameTime()) * (1 - who.Link.ClockPPM/1e6))
-			sent, _ := pictures.within(record.Spans{sending})
-			s.FramesDue, s.FramesSent = s.FramesDue+due, s.FramesSent+min(sent, due)
-			if sent < due-1 {
-				s.Shirker = fmt.Sprintf("speaker %d in %s sent %d of %d", who.ID, s.room.Name, sent, due)
-			}
-			break
+		first, began := pictures.first()
+		if !began {
+			continue // That is the system's doing, and breaks mix_complete.
+		}
+		sending := record.Span{From: first, To: s.room.Speakers[i].Seated.To}.Within(s.judged)
+		// A slow clock makes a speaker's frames fewer, and a span may just miss one at its end.
+		due := int(float64(sending.Length()) / float64(s.frameTime()) * (1 - who.Link.ClockPPM/1e6))
+		sent, _ := pictures.within(record.Spans{sending})
+		s.FramesDue += due
+		s.FramesSent += min(sent, due)
+		if sent < due-1 {
+			s.Shirker = fmt.Sprintf("speaker %d in %s sent %d of %d", who.ID, s.room.Name, sent, due)
 		}
 	}
 }
@@ -44,11 +46,13 @@ func (j *judgment) validity() {
 	if j.FramesDue > 0 {
 		sent = float64(j.FramesSent) / float64(j.FramesDue)
 	}
-	if r.LabSent = rounded(sent, 5); sent < leastSent {
+	r.LabSent = rounded(sent, 5)
+	if sent < leastSent {
 		invalid("the lab sent %.2f%% of the frames that the profile calls for; for one, %s", 100*sent, j.Shirker)
 	}
 	lag := max(j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
-	if r.LabLag = milliseconds(lag); lag > maxLag {
+	r.LabLag = milliseconds(lag)
+	if lag > maxLag {
 		invalid("the lab's scheduling lag at p99 was %v for sending frames and %v for waking; give it more cores or fewer rooms",
 			j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
 	}

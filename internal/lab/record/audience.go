@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -133,12 +134,9 @@ type Print struct {
 
 // Add notes a copy.
 func (c *Copies) Add(p Print) {
-	for _, known := range c.Prints {
-		if known.Hash == p.Hash {
-			return
-		}
+	if !slices.ContainsFunc(c.Prints, func(known Print) bool { return known.Hash == p.Hash }) {
+		c.Prints = append(c.Prints, p)
 	}
-	c.Prints = append(c.Prints, p)
 }
 
 // Replay is what a room's replay playlist held after the restart.
