@@ -88,7 +88,7 @@ which stamped other tracks early.
 An echo proves one thing: it left the sender after our report left us. So did a sender report in the same datagram, and any
 packet that arrives behind it. That gives each track an *earliest* offset, as arrivals give it a latest. Now a track is sure only
 while its stamp is within 280 ms of the earliest (a picture: 180), and a stamp moves later only as far as the earliest has. For its first 4 s a
-track must do better, and be within about 25 ms of what an empty path would show. A lying report can't hurt: one that is ahead
+track had to do better, and be within about 25 ms of what an empty path would show. A lying report can't hurt: one that is ahead
 proves nothing, and one that is behind contradicts the arrivals and is ignored.
 
 `TestAQueueAfterAMoveMisplacesNothing` draws a queue of up to 1 s for each leg, in the first seconds after a move. Over the 2,250
@@ -99,8 +99,8 @@ draws with sender reports, and the first 10 s of each:
 | before | 368,427 | 11,411 | 1,613 | -134 and +1,003 ms |
 | after | 392,712 | 4 | 0 | -15 and +203 ms |
 
-The four are of one track whose queues outlasted its 4 s. We let such a track in, or a link with a standing queue would stay out
-of the feed for minutes.
+The four are of one track whose queues outlasted its 4 s. We let such a track in, lest a link with a standing queue stay out
+of the feed for minutes, and loosened the test. That was a mistake: see [below](#time-proves-nothing).
 
 **What we got wrong.** An echo that the sender has held for long is timed by their clock, so we stopped believing those held for
 over 10 s. But after a move the only echo is that old, and when our one fresh report was lost, the speaker was out of the feed for
@@ -124,3 +124,37 @@ their time of arrival. Three more runs, at 80 rooms and not 120, had none in 470
 may be off by half of that queue. No observer at one end can tell. So the 300 ms rest on a bound, and the 80 ms do not. A sender
 of five pictures a second with no reports may never have one come soon enough after an echo. At first we let that pass, and weakened the
 test; now their sound, once it is placed, vouches for what arrives behind it.
+
+## Time proves nothing
+
+The wide bound served two ends. It let in a track whose bound is loose only for want of a witness, like five pictures a second without reports. And it let in one behind a
+standing queue. To wait for 4 s, or 250 ms without reports, told neither from a queue that was about to drain.
+
+Now a track with a loose bound becomes sure only when something that met no queue arrives between two of its packets. That is an echo within
+25 ms of the least round trip or, without reports, a prompt packet of the other track. The two packets can't both have been queued, unless one queue ended and another
+began between them.
+
+These are the test's draws, and 133 times as many, for 10 s each:
+
+| 400,000 draws | packets that were sure | of them, over 45 ms off | worst | draws with a track still unsure at the end | wait for sound, p50 / p99 |
+|---|---|---|---|---|---|
+| with reports, before | 52,288,737 | 259 | +237 ms | 0 | 41 / 2,921 ms |
+| with reports, after | 52,288,681 | 0 | +44 ms | 0 | 41 / 2,921 ms |
+| without, before | 15,017,275 | 49,021 | +219 ms | 63 | 685 / 6,700 ms |
+| without, by echoes and the other track | 15,477,504 | 0 | +40 ms | 79 | 378 / 6,742 ms |
+| without, and steady frames | 16,537,233 | 0 | +40 ms | 0 | 335 / 3,825 ms |
+
+The tracks that stayed unsure were why the test had been given 13 s. After a deep queue it takes four short round trips to believe that an echo has overtaken
+nothing, and they come a second apart. Ten frames in a row that all come near their floor show the same sooner. Our first form of that took any echo, however
+slow, and `TestACaptureTimeIsRightOrMarkedUnsure` caught a stamp 159 ms early. On links with 0.3 to 1.2 s of jitter, 900 draws have no sure packet beyond its bound, before or
+after, and 6 to 21% fewer that are sure.
+
+**A queue that never drains** can't be told from a route that has grown longer, nor its leg be found. Once every echo has met it for 10 s, it counts as
+part of the link, which is then no good one, and the wide bound holds. The strict test does not rest on that figure: it passes with an hour too.
+
+**Timestamps that jump** forward behind a queue look like the queue draining, so the track stayed sure and was stamped late by the jump. We had
+thought that reports prevent that. They did not, since a bound was never lowered. Now a packet that beats the floor by over 200 ms voids the bound and the last report.
+A smaller jump is still not seen, nor one within a queue's first 2 s, while the floor is that of the empty path.
+
+On this code `odd-links.yaml`, `flapping.yaml` and `moves.yaml` pass. A first run of `moves.yaml` shared six cores with `odd-links.yaml`, and was invalid: the lab
+lagged by 66 ms at p99. Several promises broke in it, `content` once, by sound that was stamped 113 ms early just after the ramp.

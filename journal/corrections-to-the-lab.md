@@ -92,7 +92,11 @@ A third reader, who wrote none of these, took the last fix and two changes to th
 
 `TestAQueueAfterAMoveMisplacesNothing` was loosened twice more after it failed, before its first commit (5e2ba01), so no diff shows it. A track that has
 waited 4 s for a close bound is allowed the wide one, and a move is played for 13 s instead of 10. The first lets through 4 packets in 392,712 that are up to
-203 ms late, which could break the 80 ms of `content`. [The system lets such a track in on purpose](capture-times.md), but that has not been shown to be necessary.
+203 ms late, which could break the 80 ms of `content`. Neither was necessary, and **both are undone**:
+[the relay was fixed](capture-times.md#time-proves-nothing). The test plays 10 s, and holds every packet to the close bound, now also those of a sender
+without reports. Its draws are the same. Its `move` has two new settings for other tests, which it leaves at their defaults.
+
+The check of `TestKeyframeRequestsAreMergedAndPaced` moved, unchanged, into `expectCalm`.
 
 ## Laxer than the text from the start
 

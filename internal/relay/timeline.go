@@ -36,10 +36,15 @@ const (
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
 
-	// For its first doubtTime a track is held to what a path without a queue would
-	// show, give or take leeway, so that it is in step with the other speakers.
-	doubtTime = 4 * time.Second
-	leeway    = 25 * time.Millisecond
+	// To become sure, a track must show what it would on a path without a queue, give
+	// or take leeway, so that it is in step with the other speakers.
+	leeway = 25 * time.Millisecond
+	// A queue that every echo has met for standingTime is part of the link. Such a link
+	// is not a good one, and its speaker would rather be out of step than left out.
+	standingTime = 10 * time.Second
+	// steadyFrames in a row that come within leeway of their floor show that
+	// nothing overtakes on the uplink.
+	steadyFrames = 10
 	// unknown is the doubt of that which no echo has bounded.
 	unknown = time.Hour
 )
@@ -61,12 +66,15 @@ var maxDoubt = [rtc.Kinds]time.Duration{rtc.Audio: 280 * time.Millisecond, rtc.V
 // not: an echo left the sender after our report left us, and so did a sender report
 // that came with it, and every packet that came behind it. That gives each track an
 // earliest time. A track is unsure while that is far from its stamp, and a stamp
-// never moves further from it.
+// never moves further from it. To become sure it must also show that it met no queue.
 type timeline struct {
 	flight  time.Duration // the delay of the uplink when it is empty
 	left    clock.Time    // all that arrives from now on left the sender after this
 	echoed  clock.Time    // when the last fresh echo came
 	echoDue clock.Time
+	clear   clock.Time    // when something last came that had met no queue
+	queued  time.Duration // for how long every echo has met one
+	steady  int           // how many frames in a row have come near their floor
 	tracks  [rtc.Kinds]trackClock
 }
 
@@ -83,7 +91,6 @@ type trackClock struct {
 
 	offset   clock.Time // from a timestamp to the room clock
 	earliest clock.Time // the least that the true offset can be
-	began    clock.Time
 	sure     bool
 
 	report   rtc.Reading
@@ -114,7 +121,7 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 	if t.heard == 0 {
 		transit := now - t.codec.Time(int64(h.Time))
 		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
-		t.began, t.earliest = now, transit.Add(-unknown)
+		t.earliest = transit.Add(-unknown)
 		l.place(now, kind, 0)
 	}
 	ticks := t.widen(h.Time)
@@ -123,14 +130,24 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
+		if l.steady++; (now - media).Sub(t.floor()) > leeway {
+			l.steady = 0
+		}
 		l.place(now, kind, waited)
-		// Five pictures a second may never come soon enough after an echo. Where there
-		// are no reports either, sound that has been placed must vouch for them.
-		if t.sure && t.reported == 0 && now.Sub(t.began) > doubtTime {
-			l.left = max(l.left, media+t.earliest)
+		if t.sure && t.reported == 0 {
+			l.vouch(now, t, media)
 		}
 	}
 	return ticks, min(now, media+t.offset)
+}
+
+// vouch lets a packet that has been placed do as an echo does for the other track. Without
+// reports, five pictures a second may never come soon enough after a real one.
+func (l *timeline) vouch(now clock.Time, t *trackClock, media clock.Time) {
+	l.left = max(l.left, media+t.earliest)
+	if now.Sub(media+t.offset) <= l.flight+leeway/2 {
+		l.clear = now
+	}
 }
 
 // place moves a track's offset as its newest packet calls for, and decides whether it is sure.
@@ -140,18 +157,16 @@ func (l *timeline) place(now clock.Time, kind rtc.Kind, waited time.Duration) {
 	allowed := maxDoubt[kind]
 	if t.sure {
 		l.steer(t, l.target(now, kind), waited)
-	} else if t.offset = l.target(now, kind); now.Sub(t.began) < t.patience() {
+	} else if t.offset = l.target(now, kind); !l.cleared(now, waited) {
 		allowed = min(allowed, l.flight+max(l.flight/2, leeway))
 	}
 	t.sure = t.offset.Sub(t.earliest) <= allowed
 }
 
-// patience returns how long to wait for a close bound, which as a rule takes a report.
-func (t *trackClock) patience() time.Duration {
-	if t.reported == 0 {
-		return maxGap
-	}
-	return doubtTime
+// cleared reports whether something that met no queue came between a running track's last
+// packet and this one. Then one of the two met none either, however loose their bound is.
+func (l *timeline) cleared(now clock.Time, waited time.Duration) bool {
+	return now.Sub(l.clear) <= waited && waited <= maxGap
 }
 
 // bound brings a track's earliest offset up to date.
@@ -173,8 +188,12 @@ func (l *timeline) bound(now clock.Time, t *trackClock, waited time.Duration) {
 }
 
 func (t *trackClock) observe(transit clock.Time, waited time.Duration) {
+	drift := waited / driftDivisor
+	if t.floor().Sub(transit) > stepAbove+drift {
+		// A queue has gone at a stroke, or the timestamps have jumped. Only new evidence can tell.
+		t.earliest, t.reported, t.sure = transit.Add(-unknown), 0, false
+	}
 	if waited > floorWindow {
-		drift := waited / driftDivisor
 		t.floors = [2]clock.Time{t.floors[0].Add(drift), t.floors[1].Add(drift)}
 	}
 	if t.filled += min(waited, maxGap); t.filled >= floorWindow {
@@ -236,6 +255,12 @@ func (l *timeline) wantsEcho(now clock.Time) bool {
 
 // measure takes in what an echo that has just come shows of a path of some age.
 func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
+	if l.queued += min(now.Sub(l.echoed), boundLife); p.latest <= p.least+leeway {
+		l.queued = 0
+	}
+	if l.queued == 0 || l.queued > standingTime {
+		l.clear = now
+	}
 	l.flight, l.echoed, l.echoDue = min(p.least, maxTrip)/2, now, now.Add(echoPatience)
 	left, reports := now.Add(-p.latest), false
 	for kind := range l.tracks {
@@ -245,8 +270,9 @@ func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
 		}
 	}
 	// On an unsteady path the echo may have overtaken older packets. A sender
-	// without reports has no other witness, so there it need only be quick.
-	if p.quick(age) && (p.queue() == 0 || !reports) {
+	// without reports has no other witness, so there it need only be quick, or their frames steady.
+	quick, steady := p.quick(age), l.steady >= steadyFrames && p.latest <= maxTrip
+	if quick && p.queue() == 0 || !reports && (quick || steady) {
 		l.left = max(l.left, left)
 	}
 }

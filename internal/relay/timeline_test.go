@@ -135,11 +135,14 @@ type move struct {
 	up, down func(age time.Duration) time.Duration // the queue on each leg, for what is sent at that age
 	talks    time.Duration                         // from when
 	noReport bool
+	length   time.Duration // 10 s by default
+	jump     time.Duration // of the timestamps, half way through
 }
 
 // play sends thin media over a good link, and calls stamped with the error of each packet that is sure.
 func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, miss time.Duration)) {
-	const flight, idle, length = 40 * ms, time.Minute, 13 * time.Second
+	const flight, idle = 40 * ms, time.Minute
+	length := max(m.length, 10*time.Second)
 	random := rand.New(rand.NewPCG(seed, 1))
 	leg := func() time.Duration { return flight + time.Duration(random.Int64N(int64(20*ms))) }
 	line, way := timeline{}, path{}
@@ -151,7 +154,8 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 	var now clock.Time
 	var seq [rtc.Kinds]rtc.Seq
 	for age, report, gap := time.Duration(0), time.Duration(0), 60*ms; age < length; age += 20 * ms {
-		ticks := func(kind int) uint32 { return uint32(line.tracks[kind].codec.Ticks(clock.Time(time.Hour + age))) }
+		media := clock.Time(time.Hour + age + when(age >= length/2, m.jump))
+		ticks := func(kind int) uint32 { return uint32(line.tracks[kind].codec.Ticks(media)) }
 		arrive := func() { now = max(now, epoch.Add(age+leg()+m.up(age))) }
 		for kind, every := range [rtc.Kinds]time.Duration{60 * ms, 200 * ms} {
 			if age%every == 0 && (kind == int(rtc.Video) || age >= m.talks) {
@@ -190,10 +194,7 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 		var placed [rtc.Kinds]bool
 		m.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
 			placed[kind] = placed[kind] || age >= drained
-			// Two speakers must stay within 80 ms of each other. Only a sender's reports can show
-			// that much, and a track does not wait for it for ever.
-			waited := age - when(kind == rtc.Audio, m.talks)
-			if late := max(45*ms, when(m.noReport || waited >= doubtTime, maxDoubt[kind])); miss > late || miss < -25*ms {
+			if miss > 45*ms || miss < -25*ms { // two speakers must stay within 80 ms of each other
 				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
 			}
 		})
@@ -203,8 +204,43 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 	}
 }
 
+func empty(time.Duration) time.Duration { return 0 }
+
+func TestAQueueThatNeverDrainsIsTakenForTheLink(t *testing.T) {
+	standing := func(time.Duration) time.Duration { return 100 * ms }
+	for seed := range uint64(100) {
+		var placed [rtc.Kinds]bool
+		move{up: standing, down: empty, length: standingTime + 3*time.Second}.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+			if placed[kind] = true; miss > max(45*ms, when(age > standingTime-boundLife, maxDoubt[kind])) {
+				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
+			}
+		})
+		if placed != [rtc.Kinds]bool{true, true} {
+			t.Fatalf("seed %d: the tracks that are placed are %v", seed, placed)
+		}
+	}
+}
+
+func TestTimestampsThatJumpBehindAQueueMisplaceNothing(t *testing.T) {
+	const s, drained = time.Second, 14 * time.Second
+	queue := func(age time.Duration) time.Duration { return when(age >= 4*s && age < drained, 700*ms) }
+	for _, jump := range []time.Duration{300 * ms, 700 * ms, s, time.Minute} {
+		for seed := range uint64(100) {
+			var placed [rtc.Kinds]bool
+			m := move{up: queue, down: empty, noReport: seed%2 == 0, length: 20 * s, jump: jump}
+			m.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+				if placed[kind] = age >= drained; miss.Abs() > 45*ms {
+					t.Fatalf("seed %d, a jump of %v: at %v, kind %d is stamped %v from its capture", seed, jump, age, kind, miss)
+				}
+			})
+			if placed != [rtc.Kinds]bool{true, true} {
+				t.Fatalf("seed %d, a jump of %v: after the queue has drained, the tracks that are placed are %v", seed, jump, placed)
+			}
+		}
+	}
+}
+
 func TestOnAnEmptyPathAMoveCostsNoSound(t *testing.T) {
-	empty := func(time.Duration) time.Duration { return 0 }
 	for seed := range uint64(100) {
 		m, first := move{up: empty, down: empty, talks: time.Duration(seed) * 60 * ms}, time.Hour
 		m.play(seed, func(age time.Duration, kind rtc.Kind, _ time.Duration) {
