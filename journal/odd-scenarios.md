@@ -31,11 +31,11 @@ The seeds were 1 to 34, 37 to 43, and 45 to 47. For twelve of them (20, 21, 24 t
 ran another file than the seed draws today, because for a while the draw left out cells of two stores. That made the
 test milder, and was undone.
 
-On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time. Two failed, and **neither is fixed**.
+On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time. Two failed.
 
 | seed | what broke | what we know |
 |---|---|---|
-| 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. The time suggests a wait for the next regular keyframe. |
+| 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. [A keyframe came too soon, and the request for another was lost](unmuting.md). Fixed, and the file passes. |
 | 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. We suspect that someone left the air during the outage, so that the parts in hand were refused when the relay no longer had that time. |
 
 ## What still fails

@@ -165,7 +165,11 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 		return
 	}
 	if c.stream == nil || c.stream.ended {
-		c.stream = c.stage.open(seat, c.core().nextStream(seat.Since), true)
+		next := c.stage.open(seat, c.core().nextStream(seat.Since), true)
+		if c.stream != nil {
+			next.requests.asked = c.stream.requests.asked // it is the same speaker who is asked
+		}
+		c.stream = next
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()

@@ -119,6 +119,51 @@ func TestAnUnmutedBrowserIsAskedForAKeyframe(t *testing.T) {
 	}
 }
 
+func TestALostKeyframeRequestIsSoonMadeAgain(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	g.keyEvery = 0
+	c.change(room.Mute, g.id)
+	c.run(time.Second)
+	c.change(room.Unmute, g.id)
+	since := c.now.Add(1100 * ms)
+	for g.down.loss = 1; c.relays[primary].core.counts[countKeyframeAsked] == 0; {
+		c.run(ms)
+	}
+	g.down.loss = 0
+	c.run(3 * time.Second)
+	c.expectAll(since, 125*ms, guests...)
+	if n := len(g.keyRequests); n != 1 {
+		t.Errorf("%d requests reached them", n)
+	}
+}
+
+func TestUnmutesInARowShareTheLimitOnRequests(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	g.keyEvery = 0
+	for range 10 {
+		c.change(room.Mute, g.id)
+		c.change(room.Unmute, g.id)
+		c.run(700 * ms)
+	}
+	expectCalm(t, g)
+}
+
+// expectCalm fails unless a guest was often asked for a keyframe, but never three times in 3 s.
+func expectCalm(t *testing.T, g *guest) {
+	t.Helper()
+	asked := g.keyRequests
+	if len(asked) < 5 {
+		t.Fatalf("only %d requests reached the speaker", len(asked))
+	}
+	for i := range asked[2:] {
+		if span := asked[i+2].Sub(asked[i]); span < 3*time.Second {
+			t.Fatalf("three requests came within %v", span)
+		}
+	}
+}
+
 func TestOffersNeedASeat(t *testing.T) {
 	c, _ := start(t, clean)
 	admit := func(id room.ID, who room.Speaker) error {
@@ -162,15 +207,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].picture.id)
 		c.run(50 * ms)
 	}
-	asked := guests[0].keyRequests
-	if len(asked) < 5 {
-		t.Fatalf("only %d requests reached the speaker", len(asked))
-	}
-	for i := range asked[2:] {
-		if span := asked[i+2].Sub(asked[i]); span < 3*time.Second {
-			t.Fatalf("three requests came within %v", span)
-		}
-	}
+	expectCalm(t, guests[0])
 	c.expectAll(since, 300*ms, guests...)
 }
 

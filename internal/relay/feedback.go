@@ -119,20 +119,21 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
 	}
-	if c.stream != nil && c.stream.requests.take(now, c.requestSpacing(), &c.core().requestPace) {
+	if c.stream != nil && c.takeRequest(now) {
 		c.core().counts[countKeyframeAsked]++
 		b = rtc.AppendKeyframeRequest(b, rtc.RelaySSRC, video)
 	}
 	return b
 }
 
-// requestSpacing allows for a path on which one request may catch up with the last.
-func (c *conn) requestSpacing() time.Duration {
-	spacing := requestSpacing + c.path.queue()
+// takeRequest reports whether to ask for a keyframe now. It allows for a path on which
+// one request may catch up with the last.
+func (c *conn) takeRequest(now clock.Time) bool {
+	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
 	if !c.stage.charge.primary {
-		return 2 * spacing
+		spacing, retry = 2*spacing, 2*spacing
 	}
-	return spacing
+	return c.stream.requests.take(now, spacing, retry, &c.core().requestPace)
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {

@@ -181,7 +181,7 @@ func (s *stage) tick(now clock.Time) {
 		seat := &s.seats[i]
 		seat.sounds = seat.sounds[:0]
 		for _, st := range seat.streams {
-			if !st.local && s.link != nil && st.requests.take(now, requestSpacing, &s.core.requestPace) {
+			if !st.local && s.link != nil && st.requests.take(now, requestSpacing, requestSpacing, &s.core.requestPace) {
 				s.link.RequestKeyframe(st.id)
 			}
 		}

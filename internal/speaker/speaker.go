@@ -151,8 +151,8 @@ func (s *speaker) hear(signal api.Signal) {
 			s.onAir[i] = seat.Speaker
 		}
 	}
-	if s.live() && !wasLive {
-		s.studio.camera.RequestKeyframe()
+	if s.live() && !wasLive && s.active != nil {
+		s.studio.keyAt = s.loop.now.Add(airLead - s.active.roundTrip/2)
 	}
 }
 

@@ -10,8 +10,13 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// meanSpurt is how long someone talks before a pause, on average.
-const meanSpurt = 2 * time.Second
+const (
+	// meanSpurt is how long someone talks before a pause, on average.
+	meanSpurt = 2 * time.Second
+	// airLead is how long after an unmute its keyframe is taken, counting the time that the
+	// news took to come. A relay drops what may have been captured before it knew.
+	airLead = 50 * time.Millisecond
+)
 
 // A studio is a speaker's camera and microphone, and the wrong clock that they run on.
 type studio struct {
@@ -20,6 +25,7 @@ type studio struct {
 	frameRate  time.Duration
 	packetTime time.Duration
 	sound      []byte
+	keyAt      clock.Time // the first picture from then on is a keyframe
 
 	// The speaker's clock read began+offset at began, and runs speed times too fast.
 	began  clock.Time
@@ -92,6 +98,10 @@ func (s *speaker) capturePictures(now clock.Time) clock.Time {
 		captured := st.trueTime(age)
 		if captured > now {
 			return captured
+		}
+		if captured >= st.keyAt {
+			st.keyAt = never
+			st.camera.RequestKeyframe()
 		}
 		if s.Stubborn || s.live() {
 			shot, payloads := st.camera.Capture(int64(captured))
