@@ -33,6 +33,8 @@ type Cell struct {
 	upsets uint64
 	// complained is the pulse at which any node last named a peer as unreachable.
 	complained time.Duration
+	// saving is when a beat last showed that some mixer can save, and resumed when the first after a long outage did.
+	saving, resumed clock.Time
 
 	booked  price      // What the rooms may use, with the speakers still expected.
 	seated  price      // What they should be using now.

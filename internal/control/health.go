@@ -26,6 +26,10 @@ const (
 	// disk or core would do the same.
 	badTrip  = 30 * time.Millisecond
 	slowerBy = 4
+	// Once nothing could be saved for longOutage, the relays are about to forget what the
+	// mixers have in hand. Those then get homecoming to find the ledger and the stores again.
+	longOutage = 2 * time.Second
+	homecoming = 4 * time.Second
 )
 
 // A pulse is the clock by which silence is measured. It runs only while beats
@@ -86,6 +90,29 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 	if resized {
 		c.calibrate()
 	}
+	if slices.ContainsFunc(c.roster[ledger.Mixer], c.saves) {
+		if now.Sub(c.saving) > longOutage && len(c.rooms) > 0 {
+			c.resumed = now
+		}
+		c.saving = now
+	}
+}
+
+// saves reports whether a mixer is there, and reaches enough stores that are.
+func (c *Cell) saves(mixer *member) bool {
+	stores, reached := c.roster[ledger.Store], 0
+	for _, store := range stores {
+		if store.State != ledger.Down && !slices.Contains(mixer.beat.Unreachable, store.Name) {
+			reached++
+		}
+	}
+	return mixer.State != ledger.Down && reached >= min(2, len(stores))
+}
+
+// unsaved reports whether the mixers may hold the only copy of parts from before an
+// outage. A room that was moved now would lose them.
+func (c *Cell) unsaved(now clock.Time) bool {
+	return now.Sub(c.saving) > longOutage || now.Sub(c.resumed).Abs() < homecoming
 }
 
 // limps reports whether feeds have fallen behind on a mixer or a relay whose network

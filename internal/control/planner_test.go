@@ -39,6 +39,7 @@ func TestStandbysAreSpreadOverOtherZones(t *testing.T) {
 func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 3)
 	w.open(450, pairs)
+	w.pass(homecoming) // Nobody beats while rooms are opened, and with so many that looks like an outage.
 	w.node("mixer-1").dead = true
 	w.pass(300 * time.Millisecond)
 	w.want(byMixer, counts{"mixer-0": 150, "mixer-1": 150, "mixer-2": 150})
@@ -167,6 +168,43 @@ func TestAMixerThatIsCutOff(t *testing.T) {
 					t.Fatalf("it has %d rooms after %v, want %d", got, wait, c.keeps)
 				}
 			}
+		})
+	}
+}
+
+func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
+	stores := []string{"store-0", "store-1"}
+	storesDead := func(w *world, dead bool) {
+		for _, name := range stores {
+			w.node(name).dead = dead
+		}
+	}
+	for name, outage := range map[string]func(w *world){
+		"although it is the last to reach the stores again": func(w *world) {
+			w.node("mixer-0").beat.Unreachable, w.node("mixer-1").beat.Unreachable = stores, stores
+			w.pass(8 * time.Second)
+			w.node("mixer-1").beat.Unreachable = nil
+		},
+		"although it is the last to reach the ledger again": func(w *world) {
+			w.now = w.now.Add(8 * time.Second)
+			w.node("mixer-0").dead = true
+		},
+		"although it is drained": func(w *world) {
+			storesDead(w, true)
+			w.pass(8 * time.Second)
+			w.drain("mixer-0")
+			w.pass(8 * time.Second)
+			storesDead(w, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, Config{}, 2, 2)
+			w.open(10, pairs)
+			outage(w)
+			w.pass(homecoming - time.Second)
+			w.want(byMixer, counts{"mixer-0": 5, "mixer-1": 5})
+			w.pass(homecoming)
+			w.want(byMixer, counts{"mixer-1": 10})
 		})
 	}
 }

@@ -91,7 +91,7 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 func (s *sweep) rescueMixer(t *tenant) bool {
 	c, p := s.cell, &t.placement
 	mixer := c.holder(p.Mixer)
-	if mixer != nil && !c.cutOff(mixer, p) {
+	if mixer != nil && !c.cutOff(mixer, p) || c.appointee(p.Mixer) != nil && c.unsaved(s.now) {
 		return false
 	}
 	heir := c.bestMixer(t)
@@ -193,7 +193,7 @@ func evens(from *member, fromExtra int64, to *member, toExtra, weight int64) boo
 }
 
 func (s *sweep) moveMixer(t *tenant, to *member, cost float64) bool {
-	if to == nil || s.cell.cutOff(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
+	if to == nil || s.cell.unsaved(s.now) || s.cell.cutOff(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
 		return false
 	}
 	t.placement.Mixer = to.post(t.placement.Version)

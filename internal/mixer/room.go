@@ -55,6 +55,19 @@ type turn struct {
 	committedTo clock.Time // we never go back before this
 	next        feed.Part
 	origin      clock.Time // where the current anchor puts media time zero
+
+	jumped feed.Part // the last part that jumped
+	// The parts before redo were cut in an earlier turn, and refused. We hold what they
+	// were made of, which by now no relay may, so they are cut again however late it is.
+	redo feed.Part
+}
+
+// inHand returns how far the parts that are cut run on, without a jump, from the committed head.
+func (t *turn) inHand(head feed.Part) feed.Part {
+	if t.jumped >= head {
+		return t.jumped
+	}
+	return max(t.next, t.redo)
 }
 
 // NewRoom returns a room that cuts nothing until it is told to resume.
@@ -81,7 +94,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder()}
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
 		t.first, t.committed, t.next = o.Head.Next, o.Head.Next, o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
@@ -119,7 +132,8 @@ func (r *Room) Since(now clock.Time) clock.Time {
 // skip after only 4 s would leave the viewers who sat it out with empty buffers.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
-	return now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill || r.start(t.next).Sub(now) > longestFill
+	behind := t.next >= t.redo && now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill
+	return behind || r.start(t.next).Sub(now) > longestFill
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -190,7 +204,7 @@ func (r *Room) jump(now clock.Time) {
 	if behind < 0 {
 		skip -= feed.SegmentDuration
 	}
-	t.origin = t.origin.Add(skip)
+	t.origin, t.jumped = t.origin.Add(skip), t.next
 	r.aligner.Jump()
 }
 

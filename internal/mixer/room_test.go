@@ -198,6 +198,40 @@ func TestARefusalAtTheEndOfAShortOutageSkipsNothing(t *testing.T) {
 	}
 }
 
+func TestARefusalAtTheEndOfALongOutageKeepsWhatWasInHand(t *testing.T) {
+	s := started(t)
+	for range 40 {
+		s.wait(500 * time.Millisecond)
+		s.cut()
+	}
+	s.change(room.Kick, 2)
+	s.refuse()
+	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+	s.refuse() // Nor does a second one lose it.
+	s.expect(
+		"1.1 [4]* [5]",
+		"2.0 [6]* [7] [8]",
+		"2.1 [9] [10]",
+		"3.0 [11]* [12] [13]",
+		"3.1 [14] [15]",
+		"4.0 [16]* [17] [18]")
+	s.expect(
+		"4.1 [19] [20]",
+		"5.0 @20.143s [101]* [102] [103]")
+}
+
+func TestARefusedSkipIsMadeAgain(t *testing.T) {
+	s := started(t)
+	s.wait(time.Minute)
+	s.history = s.history[len(s.history)-40:]
+	s.takeOver()
+	s.cut()
+	s.refuse()
+	s.expect(
+		"1.1 []* []",
+		"2.0 @1m0.143s [301 301]* [302 302] [303 303]")
+}
+
 func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 	s := started(t)
 	s.now, s.filmedTo, s.history = opening.Add(-time.Hour), opening.Add(-time.Hour), nil
