@@ -80,6 +80,7 @@ type Member struct {
 	disk           disk
 	peerServer     *http.Server
 	peerClient     *http.Client
+	streams        *streams
 
 	life    atomic.Pointer[life] // It is nil until the disk has been read.
 	pace    atomic.Pointer[pace]
@@ -90,7 +91,7 @@ type Member struct {
 // Start opens the member's ports and returns. The member joins the others in
 // the background, and answers no client until it has caught up.
 func Start(cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}}
+	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, streams: newStreams()}
 	m.pace.Store(&pace{})
 	if err := m.open(); err != nil {
 		return nil, fmt.Errorf("start the ledger's member: %w", err)

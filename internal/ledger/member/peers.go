@@ -11,9 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
-
 	"kiteline.dev/kiteline/internal/fetch"
 )
 
@@ -35,15 +32,14 @@ func (m *Member) openPeerPort() error {
 		TLSClientConfig:     clientTLS,
 		TLSHandshakeTimeout: askTimeout,
 	}}
-	// etcd's streams rely on these timeouts to notice a peer that fell silent.
-	l, err := transport.NewTimeoutListener(m.listenAddr(m.peers), "http", nil, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	l, err := m.listen(m.peers)
 	if err != nil {
 		return err
 	}
 	serverTLS := m.tls.Clone()
 	serverTLS.NextProtos = nil // Peers speak HTTP/1.1, a stream to a connection.
-	m.peerServer = &http.Server{Handler: http.HandlerFunc(m.servePeer), ErrorLog: log.New(io.Discard, "", 0)}
-	go func() { _ = m.peerServer.Serve(tls.NewListener(l, serverTLS)) }() // It returns when the server is closed.
+	m.peerServer = &http.Server{Handler: http.HandlerFunc(m.servePeer), ConnContext: withConn, ErrorLog: log.New(io.Discard, "", 0)}
+	go func() { _ = m.peerServer.Serve(tls.NewListener(peerListener{l}, serverTLS)) }() // It returns when the server is closed.
 	return nil
 }
 
@@ -52,6 +48,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	case l != nil && r.URL.Path == standingPath:
 		_ = json.NewEncoder(w).Encode(l.standing(*m.pace.Load())) // The peer will ask again.
 	case l != nil && l.etcd != nil:
+		defer m.streams.add(r)()
 		l.etcd.peerHandler.ServeHTTP(w, r)
 	default:
 		http.Error(w, "this member is waiting to join", http.StatusServiceUnavailable)
@@ -76,7 +73,8 @@ func (m *Member) survey(ctx context.Context) survey {
 func (m *Member) ask(ctx context.Context, addr string) standing {
 	var s standing
 	if body, err := fetch.Get(ctx, m.peerClient, "https://"+addr+standingPath); err != nil || json.Unmarshal(body, &s) != nil {
-		return standing{}
+		s = standing{}
 	}
+	m.streams.hear(time.Now(), addr, s.ID)
 	return s
 }

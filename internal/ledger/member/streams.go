@@ -1,0 +1,111 @@
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// stuckAfter is the silence after which TCP would keep a peer waiting longer than a new connection does.
+const stuckAfter = time.Second
+
+// streams are the connections on which peers fetch Raft's messages from us.
+//
+// A reader waits for ever, and TCP doubles its pause between tries, so a cut would
+// last up to twice as long for Raft as for the network. When a peer answers again
+// we therefore reset its streams, and it opens new ones at once.
+type streams struct {
+	mu     sync.Mutex
+	open   map[peerConn]stream
+	silent map[string]time.Time // Since when each address has not answered.
+}
+
+type stream struct {
+	reader uint64
+	opened time.Time
+}
+
+func newStreams() *streams {
+	return &streams{open: map[peerConn]stream{}, silent: map[string]time.Time{}}
+}
+
+// add notes a request if it opens a stream, until remove is called.
+func (s *streams) add(r *http.Request) (remove func()) {
+	reader, err := types.IDFromString(r.Header.Get("X-Server-From"))
+	if err != nil || !strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+		return func() {}
+	}
+	conn := r.Context().Value(peerConn{}).(peerConn)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open[conn] = stream{uint64(reader), time.Now()}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.open, conn)
+	}
+}
+
+// hear takes note of the identity with which an address has answered, or 0 if it has not.
+func (s *streams) hear(now time.Time, addr string, id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since, silent := s.silent[addr]
+	if id == 0 {
+		if !silent {
+			s.silent[addr] = now
+		}
+		return
+	}
+	delete(s.silent, addr)
+	if !silent || now.Sub(since) < stuckAfter {
+		return
+	}
+	for conn, st := range s.open {
+		if st.reader == id && st.opened.Before(since) {
+			conn.reset()
+		}
+	}
+}
+
+// A peerConn is a connection that a peer has made. It has the timeouts by which
+// etcd's end of it notices a peer that fell silent.
+type peerConn struct{ *net.TCPConn }
+
+func (c peerConn) Read(b []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(rafthttp.ConnReadTimeout)) // If this fails, so does the read.
+	return c.TCPConn.Read(b)
+}
+
+func (c peerConn) Write(b []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout))
+	return c.TCPConn.Write(b)
+}
+
+// reset ends the connection at once. A goodbye would wait behind the data that is stuck.
+func (c peerConn) reset() {
+	_ = c.SetLinger(0)
+	_ = c.Close()
+}
+
+type peerListener struct{ net.Listener }
+
+func (l peerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return peerConn{conn.(*net.TCPConn)}, nil
+}
+
+// withConn lets a request find its connection.
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, peerConn{}, conn.(*tls.Conn).NetConn())
+}

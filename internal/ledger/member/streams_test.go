@@ -1,0 +1,51 @@
+package member
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
+	s, done := newStreams(), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer s.add(r)()
+		_ = http.NewResponseController(w).Flush()
+		<-done
+	}))
+	server.Listener, server.Config.ConnContext = peerListener{server.Listener}, withConn
+	server.StartTLS()
+	defer server.Close()
+
+	open := func(reader string) io.Reader {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+rafthttp.RaftStreamPrefix+"/message/1", nil)
+		r.Header.Set("X-Server-From", reader)
+		answer, err := server.Client().Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { answer.Body.Close() })
+		return answer.Body
+	}
+	stuck, brief, silent := open("2"), open("3"), time.Now()
+	s.hear(silent, "two", 0)
+	s.hear(silent, "three", 0)
+	fresh := open("2")
+	s.hear(silent.Add(stuckAfter/2), "two", 0)
+	s.hear(silent.Add(stuckAfter/2), "three", 3)
+	s.hear(silent.Add(stuckAfter), "two", 2)
+	s.hear(silent.Add(stuckAfter), "three", 3)
+	close(done)
+
+	for stream, want := range map[io.Reader]error{stuck: syscall.ECONNRESET, brief: nil, fresh: nil} {
+		if _, err := io.ReadAll(stream); !errors.Is(err, want) {
+			t.Errorf("a stream ended with %v, want %v", err, want)
+		}
+	}
+}
