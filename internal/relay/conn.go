@@ -156,7 +156,11 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
-	packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
+	if p.Resent {
+		packet.Time, packet.Capture = c.timeline.stampResent(now, kind, p.Header)
+	} else {
+		packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
+	}
 	packet.Unsure, packet.Spoken = !c.timeline.tracks[kind].sure, c.timeline.tracks[kind].spoken(packet.Time)
 
 	seat := &c.stage.seats[c.seat]

@@ -414,6 +414,33 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 	}
 }
 
+// The end of a talk spurt is asked for one packet at a time, so it can keep coming for seconds.
+func TestResendsAreNotTakenForAStalledCapture(t *testing.T) {
+	c, _ := start(t, clean)
+	g, relay := c.join(clean), c.relays[primary]
+	tap := relay.tap(trunk.Local, c.now)
+	c.run(5 * time.Second)
+	relay.dead = true
+	c.run(time.Second)
+	g.silent = true
+	c.run(2 * time.Second)
+	relay.dead = false
+	c.run(20 * time.Second)
+
+	var last uint32
+	for _, p := range tap.got {
+		if p.Speaker != g.id || p.Video {
+			continue
+		}
+		if last = p.Frame; !p.unsure && p.capture.Sub(p.Captured).Abs() > 10*ms {
+			t.Fatalf("packet %d is stamped %v from its capture", p.Frame, p.capture.Sub(p.Captured))
+		}
+	}
+	if last != g.frames[rtc.Audio]-1 {
+		t.Errorf("the resends ended at packet %d of %d", last, g.frames[rtc.Audio])
+	}
+}
+
 func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
 	c, guests := start(t, clean, clean, clean, clean, clean)
 	listener, talker := guests[0], guests[3]

@@ -126,7 +126,7 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 	}
 	ticks := t.widen(h.Time)
 	media := t.codec.Time(ticks)
-	if h.Seq > t.seq && ticks != t.ticks { // a frame's first packet, and not a resent one
+	if h.Seq > t.seq && ticks != t.ticks { // a frame's first packet, and not a straggler
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
@@ -139,6 +139,14 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		}
 	}
 	return ticks, min(now, media+t.offset)
+}
+
+// stampResent is stamp for a packet that we asked for. It may be the newest, and
+// have left the sender just now, and still say nothing of how late the track is.
+func (l *timeline) stampResent(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
+	t := &l.tracks[kind]
+	ticks := t.widen(h.Time)
+	return ticks, min(now, t.codec.Time(ticks)+t.offset)
 }
 
 // vouch lets a packet that has been placed do as an echo does for the other track. Without

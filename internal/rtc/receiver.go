@@ -61,6 +61,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	if !fresh {
 		return repair
 	}
+	p.Resent = repair
 	deliver(p)
 	if r.recovery != nil {
 		r.recovery.addMedia(p)
@@ -78,7 +79,7 @@ func (r *Receiver) receiveResend(now clock.Time, p Packet, deliver func(Packet))
 	}
 	h := Header{Seq: r.losses.newest.Widen(be.Uint16(p.Payload)), Time: p.Time, SSRC: r.ssrc, Type: r.formats.Media[Video], Marker: p.Marker}
 	if fresh, _ := r.losses.arrived(now, h); fresh {
-		deliver(Packet{Header: h, Payload: p.Payload[2:]})
+		deliver(Packet{Header: h, Payload: p.Payload[2:], Resent: true})
 	}
 }
 

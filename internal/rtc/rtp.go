@@ -61,6 +61,8 @@ type Packet struct {
 	// its place in the numbering.
 	Payload []byte
 	Padding int
+	// Resent is set by a Receiver on what came in answer to a request.
+	Resent bool
 
 	raw []byte
 }
