@@ -42,6 +42,7 @@ each datagram on its own.
 
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
 - [Unmuting](unmuting.md): a keyframe that came too soon, and a request that was lost.
+- [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
 - [A relay that falls behind](falling-behind.md) asks for nothing, and then sheds its newest rooms' pictures.

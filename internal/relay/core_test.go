@@ -290,6 +290,22 @@ func TestASpeakerComesBack(t *testing.T) {
 	}
 }
 
+func TestAListenerWhoComesBackIsResentNothingFromBeforeTheyLeft(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g, left := guests[1], c.now
+	e := g.ends[primary]
+	delete(e.relay.ends, e.addr) // what the primary still sends them is lost
+	g.move(standby)
+	c.run(3500 * ms)
+	e.relay.ends[e.addr], e.got = e, [len(e.got)][]rtc.Packet{}
+	g.move(primary)
+	c.run(time.Second)
+	got := e.got[rtc.Video]
+	if len(got) == 0 || slices.ContainsFunc(got, func(p rtc.Packet) bool { return readStamp(p.Payload).Captured.Sub(left) < time.Second }) {
+		t.Errorf("of %d packets, some are from before they left", len(got))
+	}
+}
+
 func TestAListenerAlwaysHearsFromUs(t *testing.T) {
 	c, guests := start(t, clean)
 	conn := c.relays[primary].core.stages[0].seats[0].conn

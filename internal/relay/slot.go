@@ -148,6 +148,9 @@ func (s *pictureSlot) start(source *stream) bool {
 		return false
 	}
 	s.from, s.next, s.midFrame = source, c.key.seq, false
+	if s.time < rtc.H264.Ticks(c.key.capture.Add(-rtc.Patience)) {
+		s.sending = nil // what they missed before so long a break is not worth resending
+	}
 	if s.sending != source {
 		s.before, s.sending = s.sending, source
 		s.begun, s.switched = s.switched, s.newest+1

@@ -53,7 +53,7 @@ Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other g
 | extra/soak | fadf59f | 12 | A | passed | 300 | 262 / 264 | 768 | 3,375 | 0 | 0 |
 
 The long holds and gaps of `zombies.yaml` fall in a run with six seconds without a majority, and those of `disks.yaml` in its power loss on every store.
-The speaker gap of 8.3 s is the longest that we have seen there. It broke no promise, and we have not looked into it.
+The speaker gap of 8.3 s is the longest that we have seen there. It broke no promise, and was probably [one picture that came 8 s late](../a-late-picture.md).
 
 1. The three ran at once, while the host took 12 of the 32 cores away. Most promises about time broke, and so did `content`: once by a picture that was 1.1 s late.
 2. The host took 4 cores. `content` broke here too, by sound that was up to 369 ms late.
