@@ -56,6 +56,20 @@ func (c *cell) checkCapacity() {
 	}
 }
 
+// checkOpening checks that the request for the room was answered, and that every
+// answer to it says truly whether the ledger came to hold the room.
+func (s *show) checkOpening() {
+	c, opening, held := s.cell, s.asks[0], s.versions != nil
+	if opening.answered == 0 {
+		c.breach(Progress, "room %s: its opening is still not answered", s.id)
+	}
+	for _, r := range opening.answers {
+		if held != (r.Refusal == nil) {
+			c.breach(Capacity, "room %s: the ledger holds it: %v, and its refusal was: %v", s.id, held, r.Refusal)
+		}
+	}
+}
+
 // checkAnswers checks that the answers are linearizable in the ledger's order:
 // each change that was asked for happened at most once, between its asking and
 // its answer; nothing else happened; and each refusal was right at some moment
@@ -63,14 +77,11 @@ func (c *cell) checkCapacity() {
 func (s *show) checkAnswers() {
 	c := s.cell
 	claimed := map[uint64]bool{}
-	for _, a := range s.asks {
+	for _, a := range s.asks[1:] {
 		change := a.request.Change
 		if a.answered == 0 {
 			c.breach(Progress, "room %s: %+v is still not answered", s.id, change)
 			return
-		}
-		if a.request.Open != nil {
-			continue
 		}
 		first := a.answers[0]
 		for _, r := range a.answers {

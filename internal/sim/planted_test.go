@@ -73,6 +73,22 @@ func timeoutsAreRefusals(c *cell) {
 	}
 }
 
+// anOpeningIsLost says that the first room's opening was written, and does not write it.
+func anOpeningIsLost(c *cell) {
+	writesSeats := func(op ledger.Op) bool { return op.Kind == ledger.OpPut && op.Key == ledger.SeatsKey("room-0") }
+	sound := c.kv
+	c.kv = func(t *task) ledger.KV {
+		return kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+			for _, op := range txn.Then {
+				if op.Kind == ledger.OpTxn && slices.ContainsFunc(op.Txn.Then, writesSeats) {
+					op.Txn.Then = nil
+				}
+			}
+			return sound(t).Do(ctx, txn)
+		})
+	}
+}
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, tc := range []struct {
 		name   string
@@ -84,6 +100,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{stores{t, c}} } }, Saved},
 		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved},
 		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity},
+		{"an opening that is acknowledged and lost", anOpeningIsLost, Capacity},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			var tried, found atomic.Int64

@@ -23,7 +23,7 @@ type show struct {
 	id       room.ID
 	guests   []room.Speaker // Those whose invitation was answered.
 	speakers []*speaker
-	asks     []*ask
+	asks     []*ask // The first is for the room itself.
 
 	placement room.Placement
 	versions  []version // The seats, by version.

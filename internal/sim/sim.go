@@ -22,6 +22,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -184,6 +185,9 @@ func (c *cell) run() Result {
 	c.healed = true
 	c.note("all is healed")
 	c.runFor(recoveryTime)
+	for _, id := range slices.Sorted(maps.Keys(c.shows)) {
+		c.shows[id].checkOpening()
+	}
 	for _, s := range c.opened {
 		s.checkAnswers()
 		s.checkSaved()

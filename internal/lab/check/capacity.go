@@ -22,6 +22,17 @@ const (
 	answerWhenWeaker = 5 * time.Second
 )
 
+func asksToEnter(c record.Change) bool { return c.Op == room.Join || c.Op == room.Invite }
+
+// capacity finds the guests who were neither let in nor clearly refused. Their room went on lighter than it should.
+func (s *study) capacity() {
+	for _, c := range s.history.requests {
+		if asksToEnter(c) && c.Outcome == record.Unknown && c.Asked < s.judged.To {
+			s.room.Unanswered = append(s.room.Unanswered, c)
+		}
+	}
+}
+
 // capacity judges the whole run, the ramp included, because that is when most rooms are asked for.
 func (j *judgment) capacity() {
 	for _, r := range j.Rooms {
@@ -29,9 +40,12 @@ func (j *judgment) capacity() {
 		mayRefuse := i >= 0 && j.run.Scenario.Rooms[i].MayBeRefused
 		j.opening(r, mayRefuse)
 		for _, c := range r.Changes {
-			if (c.Op == room.Join || c.Op == room.Invite) && (c.Outcome == record.NoCapacity || c.Outcome == record.Full) {
+			if asksToEnter(c) && (c.Outcome == record.NoCapacity || c.Outcome == record.Full) {
 				j.refusedGuest(r, c, mayRefuse)
 			}
+		}
+		for _, c := range r.Unanswered {
+			j.unansweredGuest(r, c)
 		}
 	}
 	j.report.RoomsPeak = j.mostRooms()
@@ -71,6 +85,16 @@ func (j *judgment) refusedGuest(r *roomTally, c record.Change, mayRefuse bool) {
 		j.broken(capacityEnough, r.Name, c.Asked, "a guest was refused: %s", c.Reason)
 	default:
 		j.broken(capacityClear, r.Name, c.Asked, "%s took %s", describe(c), brief(took))
+	}
+}
+
+// unansweredGuest leaves to seat_order a request that a fault may have held up.
+func (j *judgment) unansweredGuest(r *roomTally, c record.Change) {
+	j.checked(capacityClear, 1)
+	if j.outages.Touches(c.Span()) || j.judged.Has(c.Asked) && j.slowChange(r, c.Request) {
+		j.excused(capacityClear, 1)
+	} else {
+		j.broken(capacityClear, r.Name, c.Asked, "%s had no clear answer after %s", describe(c), brief(c.Span().Length()))
 	}
 }
 

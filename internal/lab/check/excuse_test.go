@@ -172,6 +172,8 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 		{"not later", down(refused(record.NoCapacity, 0, false), 9.999), capacityEnough},
 		{"not slower", down(refused(record.NoCapacity, 5.001, false), 20), capacityClear},
 		{"not a guest", down(guestRefused(0, false), 30), capacityEnough},
+		{"a guest unanswered in an outage", with(guestUnanswered(room.Join, sec(11)), scenario.Kill, "control-0", "control-1"), nothing},
+		{"not for one store", with(guestUnanswered(room.Join, sec(11)), scenario.Kill, "store-0"), capacityClear},
 	})
 }
 

@@ -364,6 +364,15 @@ func guestRefused(took float64, may bool) func(*sample) {
 	}
 }
 
+// guestUnanswered has a guest of the quiet room get neither a seat nor a clear refusal.
+func guestUnanswered(op room.Op, at record.Time) func(*sample) {
+	return func(s *sample) {
+		s.request(room.Change{Op: op, Speaker: 6, By: room.Host}, record.Unknown, 0)
+		c := &s.quiet.Changes[len(s.quiet.Changes)-1]
+		c.Asked, c.Answered = at, at+sec(0.1)
+	}
+}
+
 func TestCapacity(t *testing.T) {
 	capped := func(rooms int) func(*sample) {
 		return func(s *sample) { refused(record.NoCapacity, 0, true)(s); s.Scenario.NodeRooms = rooms }
@@ -376,6 +385,9 @@ func TestCapacity(t *testing.T) {
 		{"a guest's clean refusal", guestRefused(1, true), nothing},
 		{"a guest's slow refusal", guestRefused(1.001, true), capacityClear},
 		{"a guest's refusal that may not be", guestRefused(0, false), capacityEnough},
+		{"a guest's unclear refusal", guestUnanswered(room.Join, sec(20)), capacityClear},
+		{"in the ramp too", guestUnanswered(room.Join, -time.Second), capacityClear},
+		{"and of an invitation", guestUnanswered(room.Invite, -time.Second), capacityClear},
 		{"3 rooms on 2 spare nodes of 1", capped(1), nothing},
 		{"3 rooms on 2 spare nodes of 2", capped(2), capacityFilled},
 	})

@@ -106,7 +106,7 @@ func (s seats) step(c record.Change) (bool, seats) {
 	objections := s.objections(c.Change)
 	switch {
 	case c.Outcome == record.NoCapacity:
-		return c.Op == room.Join || c.Op == room.Invite, s
+		return asksToEnter(c), s
 	case len(objections) > 0:
 		return c.Outcome == record.Unknown || slices.Contains(objections, c.Outcome), s
 	}

@@ -27,6 +27,7 @@ type roomTally struct {
 	Reaches          []reach
 	Freezes          []record.Span // as the probe showed them
 	Bursts           []burst
+	Unanswered       []record.Change // joins and invitations of which nobody was told
 
 	// DateSkew is how much later than their true capture the playlist dates the pictures from good links, at the median.
 	DateSkew time.Duration
@@ -84,6 +85,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.mixComplete()
 	s.freezes()
 	s.calm()
+	s.capacity()
 	s.effort()
 	return found
 }
