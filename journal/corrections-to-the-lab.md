@@ -108,10 +108,21 @@ planted violation.
   its room it broke nothing at all.
 - A node's fault excused a room that came to that node only after the fault was undone, if both fell in one outage.
 
+[A later reading](reading-through.md#the-checkers-the-simulation-and-rtc) found two more. Both changes only add checks, and each has planted violations
+that passed before it.
+
+- A guest who got neither a seat nor a clear refusal broke nothing in the ramp, where most guests join, and was one of
+  `seat_order`'s 1% after it. Their room simply ran lighter. That now breaks `capacity`, as it always did for a room. An outage
+  excuses it, and a request that a fault may have held up in the judged time is still left to `seat_order`.
+- The simulation checked only the rooms that the ledger came to hold, and not the answers to their openings. An opening that was
+  acknowledged and lost went unseen in 200 seeds, and is now found by 115 of them.
+
 ## Readings that we left, and that favour the system
 
 - For `calm`, a speaker is displaced if it had any connection to the node, or was mixed by it. A lost standby costs an
   offer too, but it adds to the allowance as a lost primary does.
+- For `live`, a fault on an edge gives its 7 s to every room that the edge served at any time in the run.
+- For `speaker_delay` in an outage, a relay that is only degraded, or cut in part, is not taken to live.
 - For `capacity`, a node that is degraded, cut in part or drained counts as down.
 - A guest's own join, leave or mute is asked for over a perfect link. That is harder on `absent`, and spares
   `seat_order` one round trip, which is 80 to 120 ms on a good link. Offers and signals do cross the link.

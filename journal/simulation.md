@@ -29,6 +29,7 @@ They are planted between the real code and the ledger or the stores, so the real
 | announce before durable | `saved` | 200 |
 | a timed-out commit taken as failed | `saved`: the pack is disowned and collected, though announced | 75 |
 | no compare of the admissions | `capacity` | 76 |
+| an opening that is acknowledged and lost | `capacity` | 115 |
 | no compare of the stored answers | `seat_order`: one key gets two answers | 2 |
 
 The last is found too rarely to be a steady test, so `go test` plants only the others.
