@@ -156,5 +156,5 @@ part of the link, which is then no good one, and the wide bound holds. The stric
 thought that reports prevent that. They did not, since a bound was never lowered. Now a packet that beats the floor by over 200 ms voids the bound and the last report.
 A smaller jump is still not seen, nor one within a queue's first 2 s, while the floor is that of the empty path.
 
-On this code `odd-links.yaml`, `flapping.yaml` and `moves.yaml` pass. A first run of `moves.yaml` shared six cores with `odd-links.yaml`, and was invalid: the lab
+On this code `odd-links.yaml` and `moves.yaml` passed twice, and `flapping.yaml` and 50 rooms of `failover.yaml` once. A first run of `moves.yaml` shared six cores with `odd-links.yaml`, and was invalid: the lab
 lagged by 66 ms at p99. Several promises broke in it, `content` once, by sound that was stamped 113 ms early just after the ramp.
