@@ -143,7 +143,9 @@ func (m *Member) tend(ctx context.Context, e *etcd) {
 	s := m.survey(ctx)
 	if i := s.successor(m.cfg.Self); i >= 0 {
 		m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
-		e.passLead(s[i].ID)
+		if e.passLead(s[i].ID); e.leads() {
+			m.abdicate(ctx, e)
+		}
 	}
 	for i, peer := range s {
 		if !e.leads() {
@@ -153,6 +155,15 @@ func (m *Member) tend(ctx context.Context, e *etcd) {
 			m.cfg.Log.Debug("a change of the ledger's members will be tried again", "member", m.cfg.Members[i], "err", err)
 		}
 	}
+}
+
+// abdicate falls silent until the others have held an election. A handover waits
+// behind all that a narrow link has not yet carried, and this drops that.
+func (m *Member) abdicate(ctx context.Context, e *etcd) {
+	e.PauseSending()
+	defer e.ResumeSending()
+	m.streams.resetAll()
+	clock.Sleep(ctx, passTimeout)
 }
 
 // handOver passes the lead, if this member has it, to a voter that answers, and

@@ -75,6 +75,14 @@ func (s *streams) hear(now time.Time, addr string, id uint64) {
 	}
 }
 
+func (s *streams) resetAll() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for conn := range s.open {
+		conn.reset()
+	}
+}
+
 // A peerConn is a connection that a peer has made. It has the timeouts by which
 // etcd's end of it notices a peer that fell silent.
 type peerConn struct{ *net.TCPConn }
