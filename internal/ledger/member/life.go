@@ -137,17 +137,10 @@ func (m *Member) run(ctx context.Context, id uint64, e *etcd) error {
 }
 
 // tend brings the leader's roster one step closer to the lives that the members
-// are really in, and gives up the lead if it is holding the others back.
+// are really in.
 func (m *Member) tend(ctx context.Context, e *etcd) {
 	r := e.roster()
-	s := m.survey(ctx)
-	if i := s.successor(m.cfg.Self); i >= 0 {
-		m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
-		if e.passLead(s[i].ID); e.leads() {
-			m.abdicate(ctx, e)
-		}
-	}
-	for i, peer := range s {
+	for i, peer := range m.survey(ctx) {
 		if !e.leads() {
 			return
 		}
@@ -155,15 +148,6 @@ func (m *Member) tend(ctx context.Context, e *etcd) {
 			m.cfg.Log.Debug("a change of the ledger's members will be tried again", "member", m.cfg.Members[i], "err", err)
 		}
 	}
-}
-
-// abdicate falls silent until the others have held an election. A handover waits
-// behind all that a narrow link has not yet carried, and this drops that.
-func (m *Member) abdicate(ctx context.Context, e *etcd) {
-	e.PauseSending()
-	defer e.ResumeSending()
-	m.streams.resetAll()
-	clock.Sleep(ctx, passTimeout)
 }
 
 // handOver passes the lead, if this member has it, to a voter that answers, and

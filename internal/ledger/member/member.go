@@ -84,6 +84,7 @@ type Member struct {
 
 	life    atomic.Pointer[life] // It is nil until the disk has been read.
 	pace    atomic.Pointer[pace]
+	answers []atomic.Pointer[answer] // The last from each member.
 	stop    context.CancelFunc
 	running sync.WaitGroup
 }
@@ -93,6 +94,7 @@ type Member struct {
 func Start(cfg Config) (*Member, error) {
 	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, streams: newStreams()}
 	m.pace.Store(&pace{})
+	m.answers = make([]atomic.Pointer[answer], len(cfg.Members))
 	if err := m.open(); err != nil {
 		return nil, fmt.Errorf("start the ledger's member: %w", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -21,6 +22,8 @@ const (
 	slowCommit = 75 * time.Millisecond
 	// Members of one kind, in one place and under one load, differ by less than this.
 	slowerBy = 4
+	// answerLife is how long a member's pace is believed. It outlasts the samples that find the leader slow.
+	answerLife = 2 * time.Second
 )
 
 // pace is how long a commit would take if a member led, by its last few samples.
@@ -43,31 +46,85 @@ func (s survey) successor(self int) int {
 	return -1
 }
 
-// keepPace keeps the member's pace current until ctx is done.
+// A sample is one timing of a member.
+type sample struct {
+	synced time.Duration
+	asked  time.Time
+	heard  atomic.Pointer[time.Duration] // How long a majority took to answer, once it has.
+}
+
+// took returns how long a commit would have taken, or the least that it can yet take.
+func (s *sample) took() time.Duration {
+	if heard := s.heard.Load(); heard != nil {
+		return syncsPerCommit*s.synced + *heard
+	}
+	return syncsPerCommit*s.synced + time.Since(s.asked)
+}
+
+// keepPace keeps the member's pace current until ctx is done, and gives up the lead
+// if it is holding the others back. It waits for no answer, since on a link that is
+// choked each would take as long as all the samples should.
 func (m *Member) keepPace(ctx context.Context) {
 	f, err := os.Create(filepath.Join(m.cfg.Dir, "pace"))
 	if err != nil {
 		return // etcd will say what is wrong with the disk.
 	}
 	defer func() { _ = f.Close() }()
-	var took [paceSamples]time.Duration
+	var samples []*sample
 	for i := 0; ctx.Err() == nil; i++ {
 		start := time.Now()
-		if _, err := f.WriteAt([]byte{byte(i)}, 0); err == nil && f.Sync() == nil {
-			synced := time.Since(start)
-			took[i%paceSamples] = syncsPerCommit*synced + m.timeMajority(ctx)
-			m.pace.Store(&pace{slices.Min(took[:]), slices.Max(took[:])})
+		if _, err := f.WriteAt([]byte{byte(i)}, 0); err != nil || f.Sync() != nil {
+			clock.Sleep(ctx, paceInterval)
+			continue
 		}
+		s := &sample{synced: time.Since(start), asked: time.Now()}
+		go func() { s.heard.Store(new(m.timeMajority(ctx))) }()
 		clock.Sleep(ctx, paceInterval-time.Since(start))
+
+		samples = append(samples[max(0, len(samples)+1-paceSamples):], s)
+		var took [paceSamples]time.Duration
+		for i, s := range samples {
+			took[i] = s.took()
+		}
+		m.pace.Store(&pace{slices.Min(took[:]), slices.Max(took[:])})
+		if l := m.life.Load(); l.leads() && m.stepAside(ctx, l) {
+			samples = nil
+		}
 	}
+}
+
+// stepAside has a far quicker member lead, and reports whether there was one. It goes
+// by what they last said, since a leader with a bad link may hear no more of them.
+func (m *Member) stepAside(ctx context.Context, l *life) bool {
+	s := make(survey, len(m.peers))
+	for i := range s {
+		if last := m.answers[i].Load(); last != nil && time.Since(last.at) < answerLife {
+			s[i] = last.standing
+		}
+	}
+	s[m.cfg.Self] = l.standing(*m.pace.Load())
+	i := s.successor(m.cfg.Self)
+	if i < 0 {
+		return false
+	}
+	m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", s[m.cfg.Self].Pace.Fastest, "to", m.cfg.Members[i])
+	if l.etcd.passLead(s[i].ID); l.leads() {
+		// The handover is stuck behind all that the link has not yet carried. We drop
+		// that, and fall silent until the others have held an election.
+		l.etcd.PauseSending()
+		m.streams.resetAll()
+		clock.Sleep(ctx, passTimeout)
+		l.etcd.ResumeSending()
+	}
+	return true
 }
 
 // timeMajority returns how long it takes to hear from enough members to commit,
 // or to learn that they do not answer.
 func (m *Member) timeMajority(ctx context.Context) time.Duration {
 	start, answers := time.Now(), make(chan bool, len(m.peers))
-	for i, addr := range m.peers {
-		go func() { answers <- i == m.cfg.Self || m.ask(ctx, addr).ID != 0 }()
+	for i := range m.peers {
+		go func() { answers <- i == m.cfg.Self || m.ask(ctx, i).ID != 0 }()
 	}
 	needed := majority(len(m.peers))
 	for range m.peers {

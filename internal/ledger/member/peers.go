@@ -59,22 +59,31 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 func (m *Member) survey(ctx context.Context) survey {
 	s := make(survey, len(m.peers))
 	var asking sync.WaitGroup
-	for i, addr := range m.peers {
+	for i := range m.peers {
 		if i == m.cfg.Self {
 			s[i] = m.life.Load().standing(*m.pace.Load())
 		} else {
-			asking.Go(func() { s[i] = m.ask(ctx, addr) })
+			asking.Go(func() { s[i] = m.ask(ctx, i) })
 		}
 	}
 	asking.Wait()
 	return s
 }
 
-func (m *Member) ask(ctx context.Context, addr string) standing {
+// An answer is a member's standing, and when it was heard.
+type answer struct {
+	standing
+	at time.Time
+}
+
+func (m *Member) ask(ctx context.Context, member int) standing {
+	addr := m.peers[member]
 	var s standing
 	if body, err := fetch.Get(ctx, m.peerClient, "https://"+addr+standingPath); err != nil || json.Unmarshal(body, &s) != nil {
-		s = standing{}
+		m.streams.hear(time.Now(), addr, 0)
+		return standing{}
 	}
+	m.answers[member].Store(&answer{s, time.Now()})
 	m.streams.hear(time.Now(), addr, s.ID)
 	return s
 }
