@@ -46,7 +46,7 @@ type cell struct {
 func newCell(t testing.TB) *cell {
 	c := &cell{TB: t, now: epoch, random: rand.New(rand.NewPCG(1, 2)), events: map[clock.Time][]func(){}}
 	for i := range c.relays {
-		r := &testRelay{cell: c, ends: map[netip.AddrPort]*end{}}
+		r := &testRelay{cell: c, stepEvery: stepEvery, ends: map[netip.AddrPort]*end{}}
 		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
 		c.relays[i], r.core.lead = r, roomLead
 	}
@@ -69,7 +69,7 @@ func (c *cell) run(d time.Duration) {
 			g.step()
 		}
 		for _, r := range c.relays {
-			if !r.dead && c.now.Sub(epoch)%stepEvery == 0 {
+			if !r.dead && c.now.Sub(epoch)%r.stepEvery == 0 {
 				r.core.step(c.now)
 			}
 		}
@@ -90,16 +90,17 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 
 // A testRelay is a driver.
 type testRelay struct {
-	cell   *cell
-	core   *core
-	writes int
-	ends   map[netip.AddrPort]*end
-	dead   bool
-	spy    func(*end, []byte) // sees what arrives
+	cell          *cell
+	core          *core
+	stepEvery     time.Duration
+	writes, trips int
+	ends          map[netip.AddrPort]*end
+	dead          bool
+	spy           func(*end, []byte) // sees what arrives
 }
 
 func (r *testRelay) write(datagrams []rtc.Datagram) {
-	r.writes++
+	r.writes, r.trips = r.writes+1, r.trips+len(datagrams)
 	for _, d := range datagrams {
 		size := d.Segment
 		if size == 0 {

@@ -36,6 +36,7 @@ type core struct {
 	driver driver
 	lane   uint8
 	tick   time.Duration // how long a room's packets gather before they are sent
+	slip   slip
 	// lead is how far the room clock is ahead of the times that the core is handed.
 	// Those never step, so a room clock that does cannot hold up the speakers.
 	// Times are converted where they meet a trunk.
@@ -243,15 +244,19 @@ func (c *core) detach(s *subscriber) {
 
 // step sends all that is due, the most urgent first.
 func (c *core) step(now clock.Time) {
+	c.slip.observe(now)
 	for _, conn := range c.asking {
-		conn.resend(now)
+		if now < conn.stage.due { // or else the answers share the tick's trains
+			conn.resend(now)
+			conn.depart(now, nil)
+		}
 	}
 	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
 	for _, s := range c.stages {
 		if now >= s.repairs && !c.unread {
 			s.askForRepairs(now)
 		}
-		if now >= s.due {
+		if now.Sub(s.due) >= c.slip.by {
 			s.tick(now)
 		}
 	}

@@ -595,6 +595,52 @@ func FuzzSpeaker(f *testing.F) {
 	})
 }
 
+func TestALoopThatIsBehindMakesFewerTripsAndIsStillInTime(t *testing.T) {
+	c, guests := start(t, lossy, lossy, lossy, lossy, lossy, lossy)
+	r := c.relays[primary]
+	r.core.tick = longTick
+	trips := func(every time.Duration) int {
+		r.stepEvery, r.trips = every, 0
+		c.run(10 * time.Second)
+		return r.trips
+	}
+	prompt, since := trips(stepEvery), c.now
+	behind, until := trips(promptStep+stepEvery), c.now
+	if behind > prompt*3/4 {
+		t.Errorf("it made %d trips while behind, and %d before", behind, prompt)
+	}
+	if trips(stepEvery); r.core.slip.by != 0 {
+		t.Errorf("it has caught up, and its ticks are still %v late", r.core.slip.by)
+	}
+	for _, from := range guests[1:] {
+		if share := guests[0].share(from, true, since, until, 400*ms); share < 0.97 {
+			t.Errorf("%.0f%% of speaker %d's pictures were in time", 100*share, from.id)
+		}
+	}
+}
+
+func TestALateAnswerIsNotGivenTwice(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	core := c.relays[primary].core
+	conn := core.byAddr[guests[0].ends[primary].addr]
+	old := uint16(conn.downlink.pictures[0].newest - 20)
+	answers := func(after time.Duration) uint64 {
+		before := core.counts[countResent]
+		c.run(after)
+		conn.askedToResend(c.now, rtc.SlotSSRC(0, rtc.Video), old)
+		c.run(stepEvery)
+		return core.counts[countResent] - before
+	}
+	trip := 2 * clean.delay
+	conn.askedToResend(c.now.Add(-trip), rtc.SlotSSRC(0, rtc.Video), old) // it has waited in the socket
+	if n := answers(trip / 2); n != copies {
+		t.Errorf("a request, and another that crossed its answer, got %d copies", n)
+	}
+	if n := answers(trip); n != copies {
+		t.Errorf("a request that shows the answer lost got %d copies", n)
+	}
+}
+
 func TestALoopThatFallsBehindShedsItsNewestRooms(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[primary].core

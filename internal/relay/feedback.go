@@ -83,6 +83,7 @@ type reports struct {
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
 func (c *conn) tick(now clock.Time) {
+	c.resend(now)
 	if c.listening = c.listens(now); c.listening {
 		c.deliver(now)
 	} else {

@@ -14,8 +14,7 @@ const (
 	// first request to come gets both copies, in one train. On a long one the two
 	// requests are far apart, and get one each.
 	copies = 2
-	// sameRequest is how long after we answered a request its twin is ignored.
-	// Jitter parts the two, so on a slower link we allow a share of the round trip.
+	// sameRequest is the least time after our answer for which a request's twin is ignored.
 	sameRequest = 30 * time.Millisecond
 
 	// A listener earns a copy for every copyCost packets, and may be maxDebt ahead.
@@ -27,9 +26,9 @@ const (
 
 // resends is one listener's requests for lost packets.
 type resends struct {
-	waiting  []request // since the last step; maxDebt bounds them
+	waiting  []request // maxDebt bounds them
 	debt     int
-	answered [16]request
+	answered [16]request // at is when the answer left, or never if it is waiting
 	turn     uint8
 }
 
@@ -58,12 +57,21 @@ func (p *path) copies() int {
 	return copies
 }
 
+// sameRequest returns how long after our answer left a request is not answered again. On a short
+// path that is until the answer could have arrived: to answer twice would make a late loop later.
+func (p *path) sameRequest() time.Duration {
+	if p.copies() == 1 {
+		return max(sameRequest, p.least/4)
+	}
+	return max(sameRequest, p.least)
+}
+
 func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	d, core, q := c.downlink, c.core(), request{now, ssrc, seq}
 	r := &d.resends
 	slot, kind, ok := rtc.SlotOf(ssrc)
 	n := c.path.copies()
-	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-max(sameRequest, c.path.least/4*time.Duration(n))), q) {
+	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-c.path.sameRequest()), q) {
 		return
 	}
 	// A hole in a speaker's sound is the fault of that speaker's link. To charge for
@@ -72,7 +80,8 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 		return
 	}
 	r.turn++
-	r.answered[int(r.turn)%len(r.answered)] = q
+	answer := &r.answered[int(r.turn)%len(r.answered)]
+	*answer = q
 	d.width.resent += n
 	// Resending pictures into a full queue would only push out something newer.
 	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
@@ -83,7 +92,7 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 		core.asking = append(core.asking, c)
 	}
 	r.debt += n * copyCost
-	r.waiting = append(r.waiting, q)
+	r.waiting, answer.at = append(r.waiting, q), never
 }
 
 // crossed reports whether a request was made before its packet could have arrived.
@@ -97,14 +106,19 @@ func (c *conn) crossed(q request, slot int, kind rtc.Kind) bool {
 	return !n.sentBy(q.at.Add(-c.path.least*3/4), q.seq)
 }
 
-// resend answers the listener's requests, without waiting for the room's tick.
+// resend puts the answers to the listener's requests in the outbox.
 func (c *conn) resend(now clock.Time) {
 	r := &c.downlink.resends
+	if len(r.waiting) == 0 {
+		return
+	}
 	for _, q := range r.waiting {
 		c.resendOne(q)
 	}
 	r.waiting = r.waiting[:0]
-	c.depart(now, nil)
+	for i := range r.answered {
+		r.answered[i].at = min(r.answered[i].at, now)
+	}
 }
 
 func (c *conn) resendOne(q request) {
