@@ -214,23 +214,26 @@ func checkUnforwarded(rec *record, room *roomRecord, v *verdict) {
 			continue
 		}
 		for _, listener := range room.Voices {
-			i := slices.IndexFunc(listener.Heard, func(p packet) bool {
-				return p.Tone == s.Tone && p.Sent > s.from+time.Second && p.Got < s.to
-			})
-			v.require(i < 0, "speaker %d, off the air from %s, reached speaker %d", s.Speaker, clock(s.from), listener.Speaker)
+			leaks := func(p packet) bool { return p.Tone == s.Tone && p.Sent > s.from+time.Second && p.Got < s.to }
+			seen := slices.ContainsFunc(listener.Seen, func(p picture) bool { return leaks(p.packet) })
+			v.require(!seen && !slices.ContainsFunc(listener.Heard, leaks), "speaker %d, off the air from %s, reached speaker %d", s.Speaker, clock(s.from), listener.Speaker)
 		}
 	}
 }
 
 // checkSpeakers wants the host's sound at each guest within 400 ms, through every outage that spares the relays.
-// A packet that never came is infinitely late.
 func checkSpeakers(rec *record, room *roomRecord, v *verdict) {
+	checkDelivery(rec, room, v, packetLength, func(guest *voice) []packet { return guest.Heard })
+}
+
+// checkDelivery judges a track that has a packet every so often. One that never came is infinitely late.
+func checkDelivery(rec *record, room *roomRecord, v *verdict, every time.Duration, got func(guest *voice) []packet) {
 	due, late := 0, 0
 	for _, guest := range room.Voices[min(1, len(room.Voices)):] {
 		delays := map[moment]time.Duration{}
-		for _, p := range guest.Heard {
+		for _, p := range got(guest) {
 			if p.Tone == hostTone {
-				delays[p.Sent/packetLength] = p.Got - p.Sent
+				delays[p.Sent/every] = p.Got - p.Sent
 			}
 		}
 		from, to := max(rec.From, guest.From+5*time.Second), min(rec.To, guest.To)
@@ -240,11 +243,11 @@ func checkSpeakers(rec *record, room *roomRecord, v *verdict) {
 		if rec.inOutage(guest.From, guest.From+5*time.Second) && guest.From > rec.From {
 			from += outageGrace // Nobody can connect in an outage.
 		}
-		for at := from; at < to-1500*time.Millisecond; at += packetLength {
+		for at := from; at < to-1500*time.Millisecond; at += every {
 			if rec.relayExcuses(at) {
 				continue
 			}
-			delay, came := delays[at/packetLength]
+			delay, came := delays[at/every]
 			if due++; !came || delay > 400*time.Millisecond {
 				late++
 			}
@@ -257,7 +260,7 @@ func checkSpeakers(rec *record, room *roomRecord, v *verdict) {
 	}
 }
 
-// relayExcuses reports whether sound captured at a moment may be lost to a relay's fault.
+// relayExcuses reports whether what was captured at a moment may be lost to a relay's fault.
 func (r *record) relayExcuses(at moment) bool {
 	_, failover := r.excuse(at-3*time.Second, at+500*time.Millisecond, "relay")
 	return failover || slices.ContainsFunc(r.Faults, func(f fault) bool {

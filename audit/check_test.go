@@ -35,6 +35,14 @@ func faultless() *record {
 	for at := moment(0); at < 30*second; at += packetLength {
 		room.Voices[1].Heard = append(room.Voices[1].Heard, packet{hostTone, at, at + packetLength})
 	}
+	for at := moment(0); at < 30*second; at += pictureLength {
+		key := at%(30*pictureLength) == 0
+		room.Voices[1].Seen = append(room.Voices[1].Seen, picture{packet{hostTone, at, at + packetLength}, key})
+		if at < 10*second {
+			room.Voices[0].Seen = append(room.Voices[0].Seen, picture{packet{0, at, at + packetLength}, key || at == pictureLength})
+		}
+	}
+	room.Voices[1].Asked = []moment{second, 2 * second, 3 * second, 4 * second}
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
 		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
@@ -91,8 +99,20 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			c.Faults = []fault{{To: 30 * second, Outage: true}}
 			r.Segments[10].Tones[secondPart] |= 1
 		}},
-		"present":     {"a second missing": func(_ rec, r room) { r.Segments[5].Tones = [frames]uint32{} }},
-		"unforwarded": {"leak": func(_ rec, r room) { r.Voices[0].Heard = []packet{{0, 12 * second, 12 * second}} }},
+		"present": {"a second missing": func(_ rec, r room) { r.Segments[5].Tones = [frames]uint32{} }},
+		"unforwarded": {
+			"sound":   func(_ rec, r room) { r.Voices[0].Heard = []packet{{0, 12 * second, 12 * second}} },
+			"picture": func(_ rec, r room) { r.Voices[0].Seen[0].packet = packet{0, 12 * second, 12 * second} },
+		},
+		"pictures": {
+			"a broken chain":  func(_ rec, r room) { r.Voices[1].Seen = slices.Delete(r.Voices[1].Seen, 301, 302) },
+			"a late keyframe": func(_ rec, r room) { r.Voices[1].Seen[300].Got += second },
+		},
+		"unmuted": {
+			"slow":  func(_ rec, r room) { r.Voices[0].Seen = r.Voices[0].Seen[31:] },
+			"never": func(_ rec, r room) { r.Voices[0].Seen = nil },
+		},
+		"calm": {"a fourth request": func(_ rec, r room) { r.Voices[1].Asked[3]-- }},
 		"speakers": {"silent while control is out": func(c rec, r room) {
 			c.Faults = failover("kill", "control")
 			c.Faults[0].Outage = true

@@ -95,16 +95,23 @@ type segment struct {
 	Tones        [frames]uint32 // for each frame, a bit for each tone in the sound
 }
 
-// A voice is a speaker with sound. The host is the first of a room's.
+// A voice is a speaker with sound and pictures. The host is the first of a room's.
 type voice struct {
 	Speaker, Tone int
 	From, To      moment
 	Heard         []packet
+	Seen          []picture
+	Asked         []moment // for a keyframe
 }
 
 type packet struct {
 	Tone      int
 	Sent, Got moment
+}
+
+type picture struct {
+	packet
+	Key bool
 }
 
 // A life is that of a brief room. One that was refused has only answers.

@@ -14,12 +14,13 @@ import (
 	"time"
 
 	"github.com/pion/logging"
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 )
 
 // direct puts a host and two guests on stage, and then mutes, unmutes, kicks and replaces the guests.
-// None of them obeys: a muted guest hums on, and a kicked one for 5 s more.
+// None of them obeys: a muted guest hums on, and a kicked one for 5 s more. Every third unmute comes after a flurry of others.
 func (r *room) direct(ctx context.Context, rng *rand.Rand) {
 	type guest struct {
 		speaker int
@@ -36,7 +37,7 @@ func (r *room) direct(ctx context.Context, rng *rand.Rand) {
 		speakers.Go(func() { r.speak(ctx, v) })
 		return guest{speaker: speaker, hangUp: hangUp}
 	}
-	tones := 0
+	tones, unmutes := 0, 0
 	invite := func() guest {
 		tones++
 		return seat(r.change(host, "invite", 0).Event.Speaker, tones-1)
@@ -46,6 +47,12 @@ func (r *room) direct(ctx context.Context, rng *rand.Rand) {
 	for sleep(ctx, time.Duration(1000+rng.IntN(2500))*time.Millisecond) {
 		switch g := &guests[rng.IntN(2)]; {
 		case g.muted:
+			unmutes++
+			for i := 0; unmutes%3 == 0 && i < 8 && sleep(ctx, 50*time.Millisecond); i++ {
+				r.change(host, "unmute", g.speaker)
+				sleep(ctx, 450*time.Millisecond)
+				r.change(host, "mute", g.speaker)
+			}
 			r.change(host, "unmute", g.speaker)
 			g.muted = false
 		case rng.IntN(4) == 0 && tones < guestTones:
@@ -62,11 +69,21 @@ func (r *room) direct(ctx context.Context, rng *rand.Rand) {
 // A line is a stock pion connection to one relay, on a socket that notes when the relay was last heard.
 type line struct {
 	net.PacketConn
-	peer           *webrtc.PeerConnection
-	microphone     *webrtc.TrackLocalStaticRTP
-	sequence       uint16
-	up             atomic.Bool
-	heard, carried atomic.Int64 // the moments of the last datagram, and of the last SRTP or SRTCP
+	peer            *webrtc.PeerConnection
+	sound, pictures track
+	up              atomic.Bool
+	heard, carried  atomic.Int64 // the moments of the last datagram, and of the last SRTP or SRTCP
+}
+
+type track struct {
+	*webrtc.TrackLocalStaticRTP
+	sequence uint16
+}
+
+func (t *track) send(timestamp uint32, marker bool, payload []byte) {
+	t.sequence++
+	header := rtp.Header{Version: 2, Marker: marker, SequenceNumber: t.sequence, Timestamp: timestamp}
+	_ = t.WriteRTP(&rtp.Packet{Header: header, Payload: payload}) // A dead line is silent.
 }
 
 func (l *line) ReadFrom(b []byte) (int, net.Addr, error) {
@@ -86,13 +103,14 @@ func (l *line) answers() bool {
 	return l != nil && l.up.Load() && since(&l.heard) < 500*time.Millisecond
 }
 
-// speak hums on one of the room's two relays, and moves between them as docs/speakers.md says.
+// speak hums and films on one of the room's two relays, and moves between them as docs/speakers.md says.
 func (r *room) speak(ctx context.Context, v *voice) {
 	var lines sync.Map // by post; nil while there is no connection
 	var holders sync.WaitGroup
 	defer holders.Wait()
 	var current *line
 	var moved moment
+	var cam camera
 	for at := now(); sleep(ctx, at+packetLength-now()); at += packetLength {
 		v.To = at
 		posts := r.relays.Load()
@@ -103,7 +121,7 @@ func (r *room) speak(ctx context.Context, v *voice) {
 		for i, p := range posts {
 			l, held := lines.LoadOrStore(p, (*line)(nil))
 			if offered[i] = l.(*line); !held && p.Node != "" {
-				holders.Go(func() { r.hold(ctx, v, p, &lines) })
+				holders.Go(func() { r.hold(ctx, v, &cam, p, &lines) })
 			}
 		}
 		lost := current == nil || !slices.Contains(offered[:], current) ||
@@ -111,23 +129,26 @@ func (r *room) speak(ctx context.Context, v *voice) {
 		for i, l := range offered {
 			if l != current && l.answers() && (lost || i == 0 && now()-moved > 2*time.Second) {
 				current, moved = l, now()
+				cam.wanted.Store(true)
 				break
 			}
 		}
-		if current != nil {
-			current.sequence++
-			header := rtp.Header{Version: 2, SequenceNumber: current.sequence, Timestamp: uint32(at / (time.Second / sampleRate))}
-			_ = current.microphone.WriteRTP(&rtp.Packet{Header: header, Payload: hum(v.Tone, at)}) // A dead line is silent.
+		if current == nil {
+			continue
+		}
+		current.sound.send(uint32(at/(time.Second/sampleRate)), false, hum(v.Tone, at))
+		if at%pictureLength < packetLength {
+			current.pictures.send(uint32(at/time.Millisecond*90), true, cam.film(v.Tone, at))
 		}
 	}
 }
 
 // hold keeps a line to a post while signaling names it, and offers again after 12 s of silence.
-func (r *room) hold(ctx context.Context, v *voice, p post, lines *sync.Map) {
+func (r *room) hold(ctx context.Context, v *voice, cam *camera, p post, lines *sync.Map) {
 	defer lines.Delete(p)
 	named := func() bool { return slices.Contains(r.relays.Load()[:], p) }
 	for ; ctx.Err() == nil && named(); sleep(ctx, time.Duration(200+rand.IntN(600))*time.Millisecond) {
-		l, err := newLine(v)
+		l, err := newLine(v, cam)
 		if err != nil {
 			log.Print("making a connection: ", err)
 			continue
@@ -144,7 +165,7 @@ func (r *room) hold(ctx context.Context, v *voice, p post, lines *sync.Map) {
 	}
 }
 
-func newLine(v *voice) (*line, error) {
+func newLine(v *voice, cam *camera) (*line, error) {
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -162,16 +183,23 @@ func newLine(v *voice) (*line, error) {
 	l.peer.OnConnectionStateChange(func(s webrtc.PeerConnectionState) { l.up.Store(s == webrtc.PeerConnectionStateConnected) })
 	l.peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
 		for p, _, err := track.ReadRTP(); err == nil; p, _, err = track.ReadRTP() {
-			if len(p.Payload) == packetSize {
+			switch len(p.Payload) {
+			case packetSize:
 				tone, sent := stampOf(p.Payload)
 				note(&v.Heard, packet{tone, sent, now()})
+			case pictureSize:
+				note(&v.Seen, pictureOf(p.Payload))
 			}
 		}
 	})
-	if l.microphone, err = webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypePCMU}, "a", "a"); err != nil {
+	if _, err := l.sound.add(l.peer, webrtc.MimeTypePCMU, ""); err != nil {
 		return nil, err
 	}
-	_, err = l.peer.AddTransceiverFromTrack(l.microphone, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
+	video, err := l.pictures.add(l.peer, webrtc.MimeTypeH264, "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f")
+	if err != nil {
+		return nil, err
+	}
+	go obey(video.Sender(), v, cam)
 	for range 2 {
 		for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
 			_, failed := l.peer.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
@@ -179,6 +207,27 @@ func newLine(v *voice) (*line, error) {
 		}
 	}
 	return l, err
+}
+
+func (t *track) add(peer *webrtc.PeerConnection, codec, parameters string) (_ *webrtc.RTPTransceiver, err error) {
+	t.TrackLocalStaticRTP, err = webrtc.NewTrackLocalStaticRTP(webrtc.RTPCodecCapability{MimeType: codec, SDPFmtpLine: parameters}, codec, "a")
+	if err != nil {
+		return nil, err
+	}
+	return peer.AddTransceiverFromTrack(t.TrackLocalStaticRTP, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
+}
+
+// obey notes each request for a keyframe and passes it to the camera, until the line is closed.
+func obey(video *webrtc.RTPSender, v *voice, cam *camera) {
+	for messages, _, err := video.ReadRTCP(); err == nil; messages, _, err = video.ReadRTCP() {
+		for _, m := range messages {
+			switch m.(type) {
+			case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
+				note(&v.Asked, now())
+				cam.wanted.Store(true)
+			}
+		}
+	}
 }
 
 func (r *room) offer(ctx context.Context, speaker int, p post, peer *webrtc.PeerConnection) error {

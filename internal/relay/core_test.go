@@ -617,6 +617,19 @@ func TestALoopThatIsBehindMakesFewerTripsAndIsStillInTime(t *testing.T) {
 			t.Errorf("%.0f%% of speaker %d's pictures were in time", 100*share, from.id)
 		}
 	}
+	for _, video := range []bool{false, true} {
+		var sum, pairs float64
+		for _, to := range guests {
+			for _, from := range guests {
+				if to != from {
+					sum, pairs = sum+to.share(from, video, since, until, 400*ms), pairs+1
+				}
+			}
+		}
+		if sum < 0.99*pairs {
+			t.Errorf("%.2f%% of all frames were in time (video: %v)", 100*sum/pairs, video)
+		}
+	}
 }
 
 func TestALateAnswerIsNotGivenTwice(t *testing.T) {
@@ -633,7 +646,7 @@ func TestALateAnswerIsNotGivenTwice(t *testing.T) {
 	}
 	trip := 2 * clean.delay
 	conn.askedToResend(c.now.Add(-trip), rtc.SlotSSRC(0, rtc.Video), old) // it has waited in the socket
-	if n := answers(trip / 2); n != copies {
+	if n := answers(trip * 3 / 4); n != copies {
 		t.Errorf("a request, and another that crossed its answer, got %d copies", n)
 	}
 	if n := answers(trip); n != copies {

@@ -105,8 +105,17 @@ func (e excuses) failed(visits []record.Visit, span record.Span) bool {
 	})
 }
 
+// relayDied reports whether, at some moment of span, the relay that was being visited was lost to its speakers.
+func (e excuses) relayDied(visits []record.Visit, span record.Span) bool {
+	spares := func(f fault) bool {
+		return f.Do == scenario.Degrade || len(f.From) > 0 && !slices.Contains(f.From, string(scenario.AllSpeakers))
+	}
+	e.faults = slices.DeleteFunc(slices.Clone(e.faults), spares)
+	return e.failed(visits, span)
+}
+
 // betweenSpeakers returns the capture times that speaker_delay does not judge in the room. An outage excuses
-// nothing here unless the room's relay fails in it.
+// nothing here unless the room's relay dies in it.
 func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
 		if f.on(r.Relays) {
@@ -114,7 +123,7 @@ func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 		}
 	}
 	for _, outage := range e.outages {
-		if e.failed(r.Relays, outage) {
+		if e.relayDied(r.Relays, outage) {
 			spans = append(spans, outage)
 		}
 	}

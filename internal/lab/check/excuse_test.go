@@ -26,6 +26,13 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 	unmixed := func(from, to float64) func(*sample) {
 		return func(s *sample) { unmix(s.quiet, rtc.Video, during(from, to), s.good...) }
 	}
+	// besieged has the room's relay suffer from the start of an outage, and its speakers later in it.
+	besieged := func(do scenario.Action, from ...string) func(*sample) {
+		return func(s *sample) {
+			with(unheard(15, 16), scenario.Kill, "control-0", "control-1")(s)
+			s.fault(10, do, "relay").From = from
+		}
+	}
 	expect(t, []planting{
 		{"a relay, from 500 ms before to 3 s after", with(unheard(9.5, 13), scenario.Kill, "relay"), nothing},
 		{"a relay, not earlier", with(unheard(9.1, 13), scenario.Kill, "relay"), delayGroup},
@@ -49,6 +56,10 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 		{"nor that one earlier", with(unmixed(8.1, 24), scenario.Kill, "store-0", "store-1", "mixer"), mixGroup},
 		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "store-0", "store-1"), mixGroup},
 		{"an outage, not where the relay lives", with(unheard(15, 16), scenario.Kill, "control-0", "control-1"), delayGroup},
+		{"nor where it is degraded", besieged(scenario.Degrade), delayGroup},
+		{"nor where it is cut from a node", besieged(scenario.Cut, "mixer-0"), delayGroup},
+		{"but where it is cut from speakers", besieged(scenario.Cut, "speakers"), nothing},
+		{"or from everyone", besieged(scenario.Cut), nothing},
 		{"nor where it is back before the room comes", func(s *sample) {
 			with(unheard(20, 21), scenario.Kill, "control-0", "control-1", "relay-9")(s)
 			s.quiet.Relays = append(s.quiet.Relays, record.Visit{At: sec(18), Node: "relay-9"})
@@ -78,6 +89,13 @@ func TestAnEndingInAFailoverReachesBackToTheLastAnnouncedPart(t *testing.T) {
 
 func TestWhatAFaultExcusesOfViewers(t *testing.T) {
 	twice := stalls(during(11, 12.5), during(16.5, 18))
+	// beside has one viewer fall behind, in a room of which another is at edge-1 for a time.
+	beside := func(from, to float64) func(*sample) {
+		return func(s *sample) {
+			behind(12, 13, 5)(s)
+			s.audience.AddVisits(&record.Viewer{Stay: during(from, 36), Visits: []record.Visit{{At: sec(from), Node: "edge-1"}, {At: sec(to), Node: "edge-0"}}})
+		}
+	}
 	expect(t, []planting{
 		{"3 s in all, for a mixer", with(twice, scenario.Kill, "mixer"), nothing},
 		{"for a relay", with(twice, scenario.PowerLoss, "relay"), nothing},
@@ -100,6 +118,9 @@ func TestWhatAFaultExcusesOfViewers(t *testing.T) {
 		{"6.9 s behind, for 20 s", with(behind(12, 30, 6.9), scenario.Kill, "mixer"), nothing},
 		{"not over 7 s", with(behind(12, 30, 7.1), scenario.Kill, "mixer"), liveExcused},
 		{"not for longer", with(behind(12, 30.001, 5), scenario.Kill, "mixer"), liveAgain},
+		{"for the edge of any viewer of the room", with(beside(0, 10.5), scenario.Kill, "edge-1"), nothing},
+		{"not for one that all had left", with(beside(0, 9.9), scenario.Kill, "edge-1"), liveBehind},
+		{"nor for one that was back when they came", with(beside(14.1, 20), scenario.Kill, "edge-1"), liveBehind},
 		{"not for a drain", with(behind(12, 13, 5), scenario.Drain, "mixer"), liveBehind},
 		{"any distance in an outage", with(behind(12, 20, 12), scenario.SlowDisk, "store-0", "store-2"), nothing},
 	})

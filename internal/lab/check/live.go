@@ -91,7 +91,7 @@ func (j *judgment) catchUps(r *roomTally) record.Spans {
 	var spans []record.Span
 	for _, f := range j.faults {
 		onEdge := f.excuses() && slices.ContainsFunc(j.audiences[r.Name], func(a *record.Audience) bool {
-			return slices.ContainsFunc(a.Edges, func(edge string) bool { return slices.Contains(f.Nodes, edge) })
+			return slices.ContainsFunc(f.Nodes, func(edge string) bool { return a.Used[edge].Touches(f.lasts().Within(f.failover())) })
 		})
 		if onEdge || f.stalls(r) {
 			spans = append(spans, record.Span{From: f.At, To: f.At + catchUpTime})

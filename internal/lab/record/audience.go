@@ -18,9 +18,9 @@ type Audience struct {
 	Shared bool
 	Probed bool // the room's probe was among these viewers
 
-	Running Time     // when the playlist was first seen to span its hold-back, or Never
-	Edges   []string // those that served anything
-	Failure string   // the last error of any request
+	Running Time             // when the playlist was first seen to span its hold-back, or Never
+	Used    map[string]Spans // when any viewer was at each edge
+	Failure string           // the last error of any request
 
 	Watched time.Duration // the judged time that all viewers but the probe spent
 
@@ -33,6 +33,17 @@ type Audience struct {
 
 	Files  map[File]*Copies
 	Replay *Replay // nil unless this audience read the feed back
+}
+
+// AddVisits notes which edges a viewer used during its stay.
+func (a *Audience) AddVisits(v *Viewer) {
+	if a.Used == nil {
+		a.Used = map[string]Spans{}
+	}
+	until := v.Stay.To
+	for _, visit := range slices.Backward(v.Visits) {
+		a.Used[visit.Node], until = Union(append(a.Used[visit.Node], Span{visit.At, until})...), visit.At
+	}
 }
 
 // The distances at which a viewer's story is worth keeping, because a promise speaks of them.

@@ -168,9 +168,6 @@ func (a *Audience) downloaded(v *viewer, file record.File, body []byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.record.Files[file].Add(got)
-	if !slices.Contains(a.record.Edges, got.Source) {
-		a.record.Edges = append(a.record.Edges, got.Source)
-	}
 	a.noteDistance(v)
 }
 
@@ -191,6 +188,7 @@ func (a *Audience) leave(v *viewer) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.noteDistance(v)
+	a.record.AddVisits(&story)
 	if v.probe == nil {
 		a.record.Watched += story.Stay.Within(judged).Length()
 	}
