@@ -8,7 +8,7 @@ each promise, and how it is checked or why it is not.
 
 The lab reads who is in a frame from the stamps that the mixer writes. The audit believes nothing that the feed says of
 itself. Each guest hums a tone, the host's tone tells the time, ffmpeg decodes the recording, and a filter listens to each
-frame. The price is that it judges sound only.
+frame. The price is that in the feed it judges sound only.
 
 It starts the nodes itself, because `kiteline up` would restart one before its disk could be damaged. Its cuts leave clients
 able to reach the node, since that is when a node could answer from the past.
@@ -30,6 +30,22 @@ The audit had passed a cell with findings 6 to 8, for it asked little of a room 
 now has brief rooms, and five checks of them. To see that those can fail, we ran them on the commit before the fix.
 
 No run lost or changed a part, broke the numbers, let a silenced guest into the feed, or stalled a viewer outside an outage.
+
+### With pictures
+
+Its speakers now send pictures too, and every third unmute follows eight others, half a second apart. The first such run, seed 61 on f2391db, broke
+two promises. Both come from repeating a keyframe request early (a0879ae).
+
+| | the documents said | the cell did |
+|---|---|---|
+| 9 | No speaker gets more than three keyframe requests in 3 s. | One got four in 2.16 s: a pair 0.6 s apart, as its relay was cut off, and another pair a second later. Each relay counts only its own. In virtual time it takes just one slow keyframe after a failover: requests come at 0, 1.55, 2.10 and 2.57 s, and without the early repeat the last is at 3.66. |
+| 10 | An unmute shows within 2 s at p99. | It took up to 2.06 s, after a flurry. A request whose keyframe fell into a mute counts as lost, so two are spent in half a second, and the next is 2.6 s away. The picture came with the camera's own keyframe. Ours makes one every 2.04 s, and none for an unmute, so it is a little harder than the lab's. A browser makes none unasked. |
+
+### By reading
+
+| | the documents said | the cell did |
+|---|---|---|
+| 11 | A mixer's death holds a feed for 3 s at most. | Since 28b3d04, control moves no room while it thinks that no mixer can save. With two stores cut from control alone, the mixers save as ever, and control thinks that they cannot. A mixer that was killed then kept its rooms, whose viewers stalled for 14.7 s. At 511cfa1 the same scenario passed with no stall. |
 
 ## Where the audit was wrong
 
@@ -66,8 +82,9 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 9137ca0 | 5, 23 | 6 + 24, brief | 3 | both passed | 3.77 s | 1.6 ms |
 | 9e6339d | 5, 31, 32 | 6 + 24, brief | 3 | all passed | 3.75 s | 2.6 ms |
 | d4db803 | 47 | 6 + 24, brief | 3 | passed | 3.62 s | 1.7 ms |
+| f2391db | 61 | 6 + 24, brief, pictures | 3 | failed: findings 9 (once) and 10 | 3.66 s | 1.8 ms |
 
-d4db803 is the last fix to the system, and was audited once. That fix concerns the pictures of a sender without reports, and our speakers send
+d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).
 The failed run of seed 22 also admitted only 34 rooms under a cap of 40. We think that the rooms of finding 8 held the rest.
 1ee515c differs from bbbbd61 by an admission limit, since undone. Finding 4 was still true of it: whether a seed shows it depends on where its rooms happen to be.

@@ -88,15 +88,21 @@ A third reader, who wrote none of these, took the last fix and two changes to th
 | 61ea202 | The audit tries a quarter of the refused keys again. | **Stands.** It is stricter: it only adds answers that must equal the first. |
 | 61ea202 | The audit allows a head 90 s to reach the catalog, where its draft allowed 65. | **Stands.** With its 30 s of patience the set-up waits two minutes, which is what `docs/store.md` says. It is not only set-up: brief rooms are also deleted 25 s later, so fewer are within a run. No checker reads it, and deletion at half a minute is still tried on a room of its own. The draft is not in the history, so we read only what landed. |
 
-## Not yet read a second time
+## From 511cfa1 to f2391db
 
-`TestAQueueAfterAMoveMisplacesNothing` was loosened twice more after it failed, before its first commit (5e2ba01), so no diff shows it. A track that has
-waited 4 s for a close bound is allowed the wide one, and a move is played for 13 s instead of 10. The first lets through 4 packets in 392,712 that are up to
-203 ms late, which could break the 80 ms of `content`. Neither was necessary, and **both are undone**:
-[the relay was fixed](capture-times.md#time-proves-nothing). The test plays 10 s, and holds every packet to the close bound, now also those of a sender
-without reports. Its draws are the same. Its `move` has two new settings for other tests, which it leaves at their defaults.
+This reading took every change to a test or a checker in that range. Where it says that a test fails without something, we took that out and ran it.
 
-The check of `TestKeyframeRequestsAreMergedAndPaced` moved, unchanged, into `expectCalm`.
+| commit | what changed | second reading |
+|---|---|---|
+| 7ec5d59 | `TestAQueueAfterAMoveMisplacesNothing` had been loosened twice before its first commit (5e2ba01), so no diff shows it: a track that had waited 4 s was allowed the wide bound, and a move played 13 s, not 10. That let through 4 packets in 392,712, up to 203 ms late. [The relay was fixed](capture-times.md#time-proves-nothing), and both were undone. | **Restored, and stricter.** It plays 10 s with the same draws, and holds every packet to 45 ms, those of a sender without reports too. That bound fails the relay of 511cfa1 at the first seed. |
+| a79b2aa, c4c710c | The checkers and the simulation were restructured. | **Stand.** Read hunk by hunk, every limit, condition and excuse is as before. |
+| ea5fb47 | A guest with no clear answer breaks `capacity`. The simulation checks the answer to an opening. | **Stands.** Both only add checks, and can fail. A correct system meets them: a request that the speakers' events show to have happened is not counted. |
+| a0879ae | The check of `TestKeyframeRequestsAreMergedAndPaced` moved into `expectCalm`. | **Stands**, unchanged. It looks at one relay, so it missed [a burst that spans two](audit.md#with-pictures). |
+| 28b3d04 | `TestADeadMixersRoomsMoveAtOnceUnderNewEpochs` waits 4 s before its mixer dies. | **Stands.** Its bounds are the same, and its set-up did stop all beats for seconds, which is an outage. But the wait that it steps round [was too eager](audit.md#by-reading). |
+| f2391db | `TestALoopThatIsBehindMakesFewerTripsAndIsStillInTime` is new. Its draft allowed 2/3 of the trips, measured 0.68, and was set to 3/4. | **The 3/4 stands.** No promise fixes it, and without the slip it fails at 0.85. **"In time" was too lax:** 97% of the pictures at one listener, where the promise is 99% of all. It now wants that too, of sound and pictures, and fails with a slip of 55 ms. The margin is thin: in three other draws 99.05 to 99.21% of pictures were in time, against 99.66 to 99.81% for a prompt loop. |
+| f2391db | `TestALateAnswerIsNotGivenTwice` is new. | **Half of the change went untested:** it passed with the old window of half a round trip. Its second request now comes after three quarters of one, and it fails without either half. |
+
+The two stricter tests, and the last two entries of the next section, are by that reader, and have had no other.
 
 ## Laxer than the text from the start
 
@@ -117,12 +123,17 @@ that passed before it.
 - The simulation checked only the rooms that the ledger came to hold, and not the answers to their openings. An opening that was
   acknowledged and lost went unseen in 200 seeds, and is now found by 115 of them.
 
+Two readings that we had left were laxer than the text too. Each is closed, with planted violations.
+
+- For `live`, a fault on an edge gave its 7 s to every room that the edge served at any time in the run. It excuses only "its own
+  viewers", so one of the room's must now have been at that edge while the fault lasted, and within its 8 s.
+- For `speaker_delay` in an outage, a relay that was degraded, or cut only from other nodes, was not taken to live. Neither fault touches
+  its speakers' traffic. It now earns the usual 3.5 s, and not the whole outage.
+
 ## Readings that we left, and that favour the system
 
 - For `calm`, a speaker is displaced if it had any connection to the node, or was mixed by it. A lost standby costs an
   offer too, but it adds to the allowance as a lost primary does.
-- For `live`, a fault on an edge gives its 7 s to every room that the edge served at any time in the run.
-- For `speaker_delay` in an outage, a relay that is only degraded, or cut in part, is not taken to live.
 - For `capacity`, a node that is degraded, cut in part or drained counts as down.
 - A guest's own join, leave or mute is asked for over a perfect link. That is harder on `absent`, and spares
   `seat_order` one round trip, which is 80 to 120 ms on a good link. Offers and signals do cross the link.
