@@ -64,13 +64,22 @@ relay's CPU beside admission's own estimate. There were three causes.
 
 All but one ran on 14 cores of a machine whose other cores were busy. [runs/](runs/README.md) has the final code's.
 
-### It still fails now and then
+### It still failed now and then
 
-Of six runs of the last two commits, five passed. Seed 1004 did not, with another run on the machine's other 16 cores. It admitted 315 rooms, and the
+Of the next six runs, five passed. Seed 1004 did not, with another run on the machine's other 16 cores. It admitted 315 rooms, and the
 survivors of the death ran at 70 to 79%, as planned. Then for 8 s the same rooms cost a fifth more, one relay reached 95%, and it shed 39 rooms. 230
-per-speaker floors of `speaker_delay` broke. The feeds stayed whole. **This is not fixed.** We do not know whether the rise came from a neighbour, or
-from the new standbys that are made just then. Two things to try: no new standbys on a relay that is over 85% busy, and a limit of about 62%, which by
-calculation would refuse `main.yaml` from about 600 rooms on.
+per-speaker floors of `speaker_delay` broke. The feeds stayed whole.
+
+We suspected the new standbys that are made just then. But a relay that busy is handed two a second, which is 2% of its core, and the same rise comes
+with no death at all. It is the host's. There were two ways to leave more room for it.
+
+| | more room | the price |
+|---|---|---|
+| a limit of 62% (by calculation) | 13% | an eighth of all rooms, always |
+| **[a loop that gets cheaper when it is behind](falling-behind.md#a-reserve-for-a-bad-moment)** | 16% | 40 ms of delay, while it is behind |
+
+A full cell that has lost a relay now lasts until its rooms cost about 1.6 times what they did when they were let in. That is a margin, not a proof: with the
+machine's other cores busy we once saw one relay's cost double, which it would not have covered. [runs/](runs/README.md) has the runs since.
 
 ### What does a room cost while rooms are opening?
 

@@ -37,3 +37,47 @@ were in its own socket. Every speaker sent them again, twice, which nearly doubl
   rooms and the loop stayed behind, because the trouble was on the way in.
 - **"Shed early."** After half a second, it turned a lapse that would have cost everyone a little into gaps of 8 s for some.
 - **"It is the collector."** A collection takes a full relay 20 ms of CPU, once in many seconds.
+
+## A reserve for a bad moment
+
+[`overload.yaml` still failed now and then](admission.md#it-still-failed-now-and-then). Two profiles of the same rooms, at a cheap moment and at a
+dear one, differ by 1.7 times, and mostly where the loop waits for memory: three times as long in the prefetches and in `recvmmsg`. The mixers beside
+it hardly change. So it is the host's caches or its placing of our cores, it strikes one relay at a time, and no meter can see it coming.
+
+Worse, a loop that reached 100% got *dearer*. Its steps grew to 100 ms, listeners asked again for what had not come, and it answered twice: 22 resends
+for 100 packets instead of 13. We wanted the opposite, a loop that gets cheaper just when it must, and pays with the 90 ms that the promise leaves.
+
+`BenchmarkLoop` on 5% links, all variants at once on one core. The ns are of the median of three cores, and the others agreed within 3 points.
+
+| tick, ms | a resend waits for a tick that is within | trips a packet | ns a packet |
+|---|---|---|---|
+| 80 | | 0.171 | 2,347 |
+| 80 | 40 ms | 0.156 | 2,387 |
+| 100 | 40 ms | 0.132 | 2,262 |
+| 120 | | 0.142 | 2,259 |
+| **120** | **40 ms** | **0.093** | **2,010** |
+| 140 | 60 ms | 0.074 | 1,998 |
+
+Neither a longer tick nor waiting gains much alone, which is why we had [dropped the second](prefetching.md). Together they save a seventh. The
+requests for what a tick lost come a round trip after it: just *after* the next tick if that is 80 ms later, and just *before* it if 120. So the gain
+depends on the link, and is less on one whose round trip is longer. Held there for a whole run, 200 rooms had a video p99 of 350 ms.
+
+**A loop's ticks now slip by as much as it is behind, up to 40 ms, and a resend for a room whose tick is overdue leaves with that tick.** That needs no
+threshold and no estimate, and acts within a few steps. And a request is not answered again before the first answer could have arrived.
+
+We could not measure the whole effect well. We had another process take a share of the relay's core for 8 s, so that it lacked up to a fifth of what it
+had just needed. But the host moved the cost by more than that within each run, and neither version's outcome followed the share.
+
+| | runs that kept every promise |
+|---|---|
+| before; short by 0 to 20% | 1 of 9 |
+| a tick that follows the load from 72 to 88%, with and without the rule against second answers; short by 7 to 17% | 1 of 9 |
+| **slipping by up to 40 ms**; short by 0 to 20% | 4 of 9, one of them at 20% |
+| slipping by up to 100 ms; short by 13 to 17% | 0 of 4. Answers waited so long that they were asked for again |
+| all of `overload.yaml`, and a quarter of both survivors' cores taken: before, and after | 1 of 3, and 1 of 3 |
+
+So the reserve is the benchmark's seventh, and these runs show no more than that it does no harm. Without shedding at all, three runs of five failed,
+and two of those damaged the feeds, so that stays.
+
+Short by a quarter or a third, a loop cannot even read all that comes, and the feeds suffer whatever it sheds. Shedding at every step that leaves
+datagrams unread lost 2.0 to 3.4 s of their pictures, against 1.2 to 5.1, in four runs each. That was no clear gain, and was not kept.
