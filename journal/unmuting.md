@@ -41,3 +41,13 @@ no later than it did. The standby has only one request in that time, and does no
 
 Requests were counted for each stream, and an unmute starts a new one. A browser that was unmuted every 0.7 s was asked each time, which
 would break `calm`. The count now stays with the connection, so a third unmute within 3 s may wait for its picture.
+
+## What the repeat broke
+
+The [audit](audit.md) found two faults in it on its next run.
+
+- A pair of requests from a relay that was about to die, and a pair from its heir, made four in 2.2 s. A new primary now keeps a standby's pace for 3 s.
+- A request whose keyframe fell into a mute counted as lost, so both were spent in half a second and the next unmute waited 2.6 s. A new spell on
+  air now takes the last request as answered, and a muted speaker is not asked.
+
+What is left: a lost request, and then a mute and an unmute at once, can keep a browser's picture away for 2.6 s.

@@ -98,11 +98,12 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 	}
 }
 
-// saves reports whether a mixer is there, and reaches enough stores that are.
+// saves reports whether a mixer is there, and reaches enough stores. It goes by the
+// mixer's word, since a store that we cannot hear may still be taking its packs.
 func (c *Cell) saves(mixer *member) bool {
 	stores, reached := c.roster[ledger.Store], 0
 	for _, store := range stores {
-		if store.State != ledger.Down && !slices.Contains(mixer.beat.Unreachable, store.Name) {
+		if !slices.Contains(mixer.beat.Unreachable, store.Name) {
 			reached++
 		}
 	}

@@ -178,6 +178,11 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 		for _, name := range stores {
 			w.node(name).dead = dead
 		}
+		for _, name := range []string{"mixer-0", "mixer-1"} {
+			if w.node(name).beat.Unreachable = nil; dead {
+				w.node(name).beat.Unreachable = stores
+			}
+		}
 	}
 	for name, outage := range map[string]func(w *world){
 		"although it is the last to reach the stores again": func(w *world) {
@@ -207,6 +212,16 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 			w.want(byMixer, counts{"mixer-1": 10})
 		})
 	}
+}
+
+func TestStoresThatOnlyControlMissesHoldUpNoRescue(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 2)
+	w.open(10, pairs)
+	w.node("store-0").dead, w.node("store-1").dead = true, true
+	w.pass(10 * time.Second)
+	w.node("mixer-0").dead = true
+	w.pass(time.Second)
+	w.want(byMixer, counts{"mixer-1": 10})
 }
 
 func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {

@@ -171,7 +171,8 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	if c.stream == nil || c.stream.ended {
 		next := c.stage.open(seat, c.core().nextStream(seat.Since), true)
 		if c.stream != nil {
-			next.requests.asked = c.stream.requests.asked // it is the same speaker who is asked
+			// It is the same speaker who is asked, and their last answer may have fallen into the mute.
+			next.requests.asked, next.requests.answered = c.stream.requests.asked, true
 		}
 		c.stream = next
 	}

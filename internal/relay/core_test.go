@@ -142,12 +142,59 @@ func TestUnmutesInARowShareTheLimitOnRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]
 	g.keyEvery = 0
-	for range 10 {
+	for range 20 {
 		c.change(room.Mute, g.id)
 		c.change(room.Unmute, g.id)
 		c.run(700 * ms)
 	}
 	expectCalm(t, g)
+}
+
+func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	g.keyEvery = 0
+	c.change(room.Mute, g.id)
+	c.run(time.Second)
+	for range 2 {
+		c.change(room.Unmute, g.id)
+		for asked, until := len(g.keyRequests), c.now.Add(500*ms); len(g.keyRequests) == asked && c.now < until; {
+			c.run(ms)
+		}
+		c.change(room.Mute, g.id)
+		c.run(200 * ms)
+	}
+	c.change(room.Unmute, g.id)
+	since := c.now.Add(requestSpacing)
+	c.run(4 * time.Second)
+	c.expectAll(since, 125*ms, guests...)
+}
+
+func TestANewPrimaryCountsTheLastOnesRequests(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	insist := func(relay int, d time.Duration) {
+		for range d / ms {
+			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+				s.requests.wanted, s.requests.answered = true, false
+			}
+			c.run(ms)
+		}
+	}
+	insist(primary, time.Second)
+	c.relays[primary].dead = true
+	g.move(standby)
+	c.relays[standby].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: true})
+	insist(standby, 8*time.Second)
+	asked := g.keyRequests
+	if len(asked) < 6 {
+		t.Fatalf("only %d requests reached the speaker", len(asked))
+	}
+	for i := range asked[3:] {
+		if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
+			t.Fatalf("four requests came within %v", span)
+		}
+	}
 }
 
 // expectCalm fails unless a guest was often asked for a keyframe, but never three times in 3 s.

@@ -120,7 +120,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
 	}
-	if c.stream != nil && c.takeRequest(now) {
+	if c.stream != nil && !c.stream.ended && c.takeRequest(now) {
 		c.core().counts[countKeyframeAsked]++
 		b = rtc.AppendKeyframeRequest(b, rtc.RelaySSRC, video)
 	}
@@ -131,7 +131,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 // one request may catch up with the last.
 func (c *conn) takeRequest(now clock.Time) bool {
 	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
-	if !c.stage.charge.primary {
+	if !c.stage.charge.primary || now.Sub(c.stage.promoted) < 2*spacing { // the last primary's requests still count
 		spacing, retry = 2*spacing, 2*spacing
 	}
 	return c.stream.requests.take(now, spacing, retry, &c.core().requestPace)

@@ -45,6 +45,7 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
+	promoted clock.Time // from standby to primary
 	shed     bool // its listeners get no pictures
 
 	core          *core
@@ -66,6 +67,9 @@ func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
 		unlink(&s.link)
 		unlink(&s.soundLink)
+	}
+	if s.charge.room != "" && !s.charge.primary && to.primary {
+		s.promoted = now
 	}
 	s.charge = to
 	for i := range s.seats {

@@ -24,7 +24,7 @@ type Bucket interface {
 // A Client is a node's Bucket.
 type Client interface {
 	Bucket
-	// Unreachable names the stores that are up, yet do not answer this node.
+	// Unreachable names the stores that do not answer this node.
 	Unreachable() []string
 }
 

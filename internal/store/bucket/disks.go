@@ -168,7 +168,11 @@ func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 func (d *Disks) Unreachable() []string {
 	var names []string
 	for _, s := range d.mirror.Nodes(ledger.Store) {
-		if _, silent := d.peer(s).standing(); silent && s.State == ledger.Up {
+		p := d.peer(s)
+		if s.State == ledger.Down {
+			p.doubt() // it may only be cut off from control, so we see for ourselves
+		}
+		if _, silent := p.standing(); silent {
 			names = append(names, s.Name)
 		}
 	}
