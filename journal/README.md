@@ -30,6 +30,7 @@ each datagram on its own.
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
+- [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.
@@ -57,6 +58,7 @@ each datagram on its own.
 ## Saving and serving
 
 - [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
+- [The parts in hand](parts-in-hand.md) are the only copy in a long outage, and were lost in two ways.
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.

@@ -158,3 +158,12 @@ A smaller jump is still not seen, nor one within a queue's first 2 s, while the 
 
 On this code `odd-links.yaml` and `moves.yaml` passed twice, and `flapping.yaml` and 50 rooms of `failover.yaml` once. A first run of `moves.yaml` shared six cores with `odd-links.yaml`, and was invalid: the lab
 lagged by 66 ms at p99. Several promises broke in it, `content` once, by sound that was stamped 113 ms early just after the ramp.
+
+## A resend is no witness
+
+In `random-218.yaml` the only relay was paused for 5 s, and four packets of sound were then mixed 3.7 s late. The speaker had fallen
+silent meanwhile, so the relay asked for the packet after the newest, got it, and asked for the next. Each was the newest yet, came behind a
+fresh echo, and was seconds late. After a second of those, the track looked like one whose capture had stalled, and was moved.
+
+That is how we read the record. `TestResendsAreNotTakenForAStalledCapture` does the same, and had a packet stamped 3.0 s late. Now what comes in answer
+to a request is stamped by the track's offset, and moves nothing.

@@ -50,7 +50,7 @@ The database is about 15 s of writes at every size.
 A leader whose syncs take seconds misses its heartbeats and is replaced. One whose syncs take 100 ms is not, and would
 delay every commit for as long as that lasts. The same goes for a bad network. So five times a second each member works out
 what a commit would take if it led, from a small sync and a round trip to a majority. A leader hands over when its last three
-samples are all over 75 ms, and over four times the slowest of a follower's three.
+samples are all over 75 ms, and over four times the slowest of a follower's three. A link that is choked [needed more](the-ledgers-own-links.md).
 
 ## A wrong guess
 

@@ -36,9 +36,31 @@ On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time.
 | seed | what broke | what we know |
 |---|---|---|
 | 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. [A keyframe came too soon, and the request for another was lost](unmuting.md). Fixed, and the file passes. |
-| 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. We suspect that someone left the air during the outage, so that the parts in hand were refused when the relay no longer had that time. |
+| 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. [The parts in hand could be lost in two ways](parts-in-hand.md), and the record of that run was not kept to tell which. Both are fixed, and the file passes. |
+
+## Seeds 200 to 313, and longer faults
+
+We ran each of 114 more seeds once, on seven builds as the fixes came; those from 271 on ran f61cfd8. 101 passed. 307 and 309 were
+invalid, as the lab lagged. Eleven failed. We also ran seeds 1000 to 1036 with each fault of 5 or 7 s made 14 s long, so that faults
+overlap. Their files are called `stretched-N`. 34 passed, and three failed.
+
+| seed | what broke | since |
+|---|---|---|
+| 209, 212, 216, 231, 243, 271, 310; 1009 | One of two stores is down, and every feed stops. | As seed 7. Their files are not kept. |
+| 218 | After a pause of the only relay, sound was mixed 3.7 s late. | [Resends were taken for a stalled capture](capture-times.md#a-resend-is-no-witness). Fixed, and the file passes. |
+| 228 | With the leader on a link of 1 Mbit/s, new viewers waited 2.9 s. | [It noticed too slowly](the-ledgers-own-links.md). Fixed, and the file passes. |
+| 295 | A relay's links to other nodes get 30 ms and jitter for 5 s. A room of nine lacks 0.8 s in the feed, from 3.3 s after that. | **Not fixed.** Control took the room from the limping relay after 4.2 s, and the hole ends just there. We think that the mixer closed its subscription with that much still on the way. |
+| 308 | One control node is cut from one relay. The host of a new room took 3.3 s to connect, where joins have 2. | **Not fixed.** Their signaling was at that node, and they never reached that relay in time. We think that it held their offer while it waited for the relay. |
+| 1030 | A control node is cut from the speakers just as one joins through it. The join took 6.4 s. | **Not fixed.** Their signals came from another node after 2.8 s, but an offer is given 5 s, because a second one must not overtake it. |
+| 1018 | One picture of 98 is missing, taken 33 ms before the end of the last part announced ahead of an outage, in which the room ended. | **Not fixed.** Its nearest frame is the next part's first. The checker excuses from the part's end, and we have left it so. |
+
+Outages written by hand found more: [the parts in hand](parts-in-hand.md), and [a cut that Raft sat out twice](the-ledgers-own-links.md).
+Six others, of 14 s each, passed at once: all relays cut off, or only from the mixers; all mixers; all edges; control from the mixers;
+and every relay, mixer and control node paused.
 
 ## What still fails
+
+**Four of the files above:** 295, 308, 1018 and 1030.
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
 stops instead, and [has to](two-stores.md). Run three.

@@ -33,4 +33,5 @@ the leader cut off it was 0.89 s.
   nodes had been beating for a second. Now a node that beats keeps what it has.
 - **A mixer that cannot reach two stores may be right for everyone.** Its complaint counts
   only against peers that have beaten since it was made. Otherwise the death of two stores
-  would send every room on a tour of the mixers.
+  would send every room on a tour of the mixers. After such an outage, too,
+  [the mixers keep their rooms](parts-in-hand.md) for a while.
