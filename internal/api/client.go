@@ -24,9 +24,11 @@ const (
 	patience = 400 * time.Millisecond
 	// maxPatience keeps a client from sleeping through the end of an outage.
 	maxPatience = 2 * time.Second
-	// offerPatience is long because an offer's try must be given up before the
-	// next is made, and a bad mobile link takes seconds for one.
-	offerPatience = 5 * time.Second
+	// offerPatience is longer, since offers come by the thousand when a relay dies. It
+	// lets a join that met a dead node still show within two seconds.
+	offerPatience = 600 * time.Millisecond
+	// offerLimit allows for a bad mobile link, which takes seconds for one offer.
+	offerLimit = 5 * time.Second
 	// callLimit ends a call well within the time for which its key is remembered.
 	callLimit = 30 * time.Second
 )
@@ -133,18 +135,12 @@ func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
 	return call[Capacity](ctx, c, http.MethodGet, "/v1/capacity", nil)
 }
 
-// Offer passes a seated speaker's SDP offer to one of the room's relays. Each
-// offer that arrives replaces the speaker's connection there, so it goes through
-// one node, once. After a failure, make a fresh offer: it takes the next node.
+// Offer passes a seated speaker's SDP offer to one of the room's relays. It replaces
+// their connection there. After a failure, wait a while and make a fresh offer.
 func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	ctx, cancel := context.WithTimeout(ctx, offerLimit)
 	defer cancel()
-	node := c.node.Load()
-	answer, err := ask[Answer](ctx, c, node, request{method: http.MethodPost, path: roomPath(id) + "/offers", body: Offer{relay, sdp}})
-	if CodeOf(err) == Unavailable {
-		c.node.CompareAndSwap(node, c.after(node))
-	}
-	return answer, err
+	return hedge[Answer](ctx, c, request{method: http.MethodPost, path: roomPath(id) + "/offers", body: Offer{relay, sdp}}, true)
 }
 
 func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(id)) }
@@ -157,12 +153,17 @@ type request struct {
 	header       http.Header
 }
 
-// call asks one node after another, under one idempotency key, until one gives
-// a definite answer. A silent node is not hung up on: it may only be far away.
-func call[T any](ctx context.Context, c *Client, method, path string, body any) (answer T, err error) {
+func call[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	req := request{method, path, body, http.Header{KeyHeader: {cryptorand.Text()}}}
+	return hedge[T](ctx, c, request{method: method, path: path, body: body}, false)
+}
+
+// hedge asks one node after another, under one idempotency key, until one gives a definite
+// answer. A silent node is not hung up on: it may only be far away. If sparing, each
+// is asked at most once, and only while another is silent. The caller must end ctx.
+func hedge[T any](ctx context.Context, c *Client, req request, sparing bool) (answer T, err error) {
+	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
 
 	type reply struct {
 		node   int32
@@ -179,22 +180,30 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 	}
 	next := time.NewTimer(0)
 	defer next.Stop()
-	for node, tries := c.node.Load(), 0; ; {
+	for node, tries, failed := c.node.Load(), 0, 0; ; {
 		select {
 		case <-next.C:
 			go try(node)
-			next.Reset(min(patience*time.Duration(1+tries/len(c.urls)), maxPatience))
+			if !sparing {
+				next.Reset(min(patience*time.Duration(1+tries/len(c.urls)), maxPatience))
+			} else if tries+1 < len(c.urls) {
+				next.Reset(offerPatience)
+			}
 			node, tries = c.after(node), tries+1
 		case r := <-replies:
 			if err = r.err; !passing(err) {
 				c.node.Store(r.node)
 				return r.answer, err
 			}
-			if tries < len(c.urls) {
+			switch failed++; {
+			case sparing && failed == tries:
+				c.node.CompareAndSwap(r.node, c.after(r.node))
+				return answer, err
+			case !sparing && tries < len(c.urls):
 				next.Reset(0)
 			}
 		case <-ctx.Done():
-			return answer, fmt.Errorf("%s %s: no control node answered: %w", method, path, cmp.Or(err, ctx.Err()))
+			return answer, fmt.Errorf("%s %s: no control node answered: %w", req.method, req.path, cmp.Or(err, ctx.Err()))
 		}
 	}
 }

@@ -66,6 +66,36 @@ func TestAChangeGoesFromNodeToNodeUnderOneKey(t *testing.T) {
 	})
 }
 
+func TestAnOfferGoesToTheNextNodeOnlyWhileOneIsSilent(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers map[string]int
+		want    []string // the requests for two offers
+	}{
+		"one is silent":  {map[string]int{"b": 200}, []string{"0s a", "600ms b", "600ms b"}},
+		"all are busy":   {map[string]int{"a": 503, "b": 503}, []string{"0s a", "0s b"}},
+		"all are silent": {nil, []string{"0s a", "600ms b", "1.2s c", "5s a", "5.6s b", "6.2s c"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, client := play(func(r *http.Request) (int, io.Reader) {
+					if status, ok := test.answers[r.Host]; ok {
+						return status, strings.NewReader("{}")
+					}
+					return 0, nil
+				})
+				for range 2 {
+					if _, err := client.Offer(t.Context(), "r", "relay-0", "v=0"); (err == nil) != (test.answers["b"] == 200) {
+						t.Errorf("got the error %v", err)
+					}
+				}
+				if diff := cmp.Diff(test.want, n.log); diff != "" || len(n.keys) != 2 {
+					t.Errorf("two offers used %d keys; requests (-want +got):\n%s", len(n.keys), diff)
+				}
+			})
+		})
+	}
+}
+
 func TestSilenceLeavesTheOutcomeUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, client := play(func(*http.Request) (int, io.Reader) { return 0, nil })

@@ -18,12 +18,12 @@ import (
 // relayPatience is how long a relay may take to answer an offer. A dead one is silent.
 const relayPatience = 3 * time.Second
 
-func (s *server) offer(ctx context.Context, in *inRoomBody[api.Offer]) (*output[api.Answer], error) {
-	return respond(s.connect(ctx, in.Room, in.Body))
+func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[api.Answer], error) {
+	return respond(s.connect(ctx, in.Room, in.Keyed, in.Body))
 }
 
 // connect passes the offer of the request's holder to a relay of the room.
-func (s *server) connect(ctx context.Context, id room.ID, o api.Offer) (api.Answer, *api.Error) {
+func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) (api.Answer, *api.Error) {
 	who := holder(ctx).Speaker
 	postIn := func(r *ledger.Room) room.Post {
 		switch p := &r.Placement; o.Relay {
@@ -47,7 +47,7 @@ func (s *server) connect(ctx context.Context, id room.ID, o api.Offer) (api.Answ
 	ctx, cancel := context.WithTimeout(ctx, relayPatience)
 	defer cancel()
 	relay, _ := s.mirror.Node(post.Node)
-	offer := trunk.Offer{Room: id, Speaker: who, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
+	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
 	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
 }
@@ -73,7 +73,7 @@ func (s *server) whip(ctx context.Context, in *struct {
 	if !joined && refusal.Code != api.Seated {
 		return nil, reply(refusal)
 	}
-	answer, refusal := s.connect(ctx, in.Room, api.Offer{SDP: string(in.RawBody)})
+	answer, refusal := s.connect(ctx, in.Room, Keyed{}, api.Offer{SDP: string(in.RawBody)})
 	if refusal != nil {
 		if joined {
 			// With no session, the encoder would never give the seat back. If this fails too, the host can.

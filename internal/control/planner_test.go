@@ -348,6 +348,22 @@ func BenchmarkTheTarget(b *testing.B) {
 	})
 }
 
+func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 1)
+	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
+		w.node(name).beat.Trip = 2 * time.Millisecond
+	}
+	id := w.open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.pass(5 * time.Second)
+	w.node("relay-0").beat.Trip, w.node("mixer-0").beat.Behind = 100*time.Millisecond, []string{"relay-0"}
+	for _, want := range []bool{true, false} {
+		w.pass(settling * 9 / 10)
+		if state, _ := w.mirror.Room(id); state.Placement.Relay.Node == "relay-0" || (state.Placement.Standby.Node == "relay-0") != want {
+			t.Errorf("it should be the standby (%v) in %+v", want, state.Placement)
+		}
+	}
+}
+
 func TestANodeThatLimpsLosesItsRoomsUntilItsNetworkHeals(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {

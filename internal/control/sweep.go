@@ -69,7 +69,10 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 	primary, standby := c.holder(p.Relay), c.holder(p.Standby)
 	switch {
 	case primary != nil && primary.limping && standby != nil && !c.suspect(standby):
-		p.Relay = p.Standby
+		// It stays on for a moment, since what the speakers last sent is still on its way to the mixer.
+		p.Relay, p.Standby = p.Standby, p.Relay
+		return true
+	case primary != nil && standby != nil && standby.limping && !c.suspect(primary) && t.settled(s.now, settling):
 	case primary != nil && (standby != nil || p.Standby.Vacant() || c.suspect(primary)):
 		return false
 	case primary != nil:

@@ -21,6 +21,9 @@ const (
 	// longestWait is how long a room's feed waits for relays that deliver nothing
 	// new. That gives control time to move the room to a mixer that can hear them.
 	longestWait = 2 * time.Second
+	// lastWords is how late a part may become for the sake of a relay that was primary,
+	// and may have lost that post for being slow. A viewer's buffer is a little longer.
+	lastWords = 1100 * time.Millisecond
 )
 
 // A relay is our trunk to one life of a relay.
@@ -57,6 +60,7 @@ type tap struct {
 	scope trunk.Scope
 	asked time.Time   // when it was subscribed
 	used  atomic.Bool // a speaker has sent through it
+	led   bool        // its relay is the primary, or has been
 }
 
 // taps pull one room's packets from its two relays. Each gives the speakers who
@@ -86,7 +90,9 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 		t.subscribe(tp, trunk.Local, since)
 		return tp
 	}
-	t.primary, t.standby = open(primary), open(standby)
+	if t.primary, t.standby = open(primary), open(standby); t.primary != nil {
+		t.primary.led = true
+	}
 	for _, tp := range old {
 		if tp != nil {
 			tp.sub.Close()
@@ -135,9 +141,9 @@ func (t *taps) delivered(now, due clock.Time) bool {
 		if tp != nil && !tp.relay.silent() {
 			// A slow standby that nobody uses is worth no more waiting than a silent one. But
 			// after a takeover every part is overdue, and only its replay can show who uses it.
-			idle := tp == t.standby && !tp.used.Load() && tp.scope == trunk.Local &&
-				now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
-			heard, behind = true, behind || tp.sub.UpTo() < due && !idle
+			idle := !tp.used.Load() && now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
+			spared := tp == t.standby && tp.scope == trunk.Local && (idle || tp.led && now.Sub(due) > lastWords)
+			heard, behind = true, behind || tp.sub.UpTo() < due && !spared
 		}
 	}
 	if heard && !behind {

@@ -81,7 +81,7 @@ func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 	}
 	for _, tt := range tests {
 		t.Run(tt.name, func(t *testing.T) {
-			withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+			withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
 				ends[0].set(tt.primary)
 				ends[1].set(tt.standby)
 				if waited := wait(); waited < tt.least || waited > tt.most {
@@ -99,8 +99,20 @@ func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 	}
 }
 
+func TestAPartWaitsOnlySoLongForARelayThatWasPrimary(t *testing.T) {
+	for behind, want := range map[time.Duration]time.Duration{800 * time.Millisecond: 800 * time.Millisecond, 5 * time.Second: lastWords} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			ends[0].set(func(f *farEnd) { f.behind = behind })
+			taps.follow(taps.standby.relay, taps.primary.relay, 0)
+			if waited := wait(); waited < want || waited > want+4*round {
+				t.Errorf("waited %v for one that is %v behind, want %v", waited, behind, want)
+			}
+		})
+	}
+}
+
 func TestAFeedGoesOnWithoutRelaysAfterOneLongWait(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
 		for _, end := range ends {
 			end.set(func(f *farEnd) { f.cut = true })
 		}
@@ -111,7 +123,7 @@ func TestAFeedGoesOnWithoutRelaysAfterOneLongWait(t *testing.T) {
 }
 
 func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, wait func() time.Duration) {
+	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
 		for _, cut := range []bool{true, false, false} {
 			ends[0].set(func(f *farEnd) { f.cut = cut })
 			time.Sleep(100 * time.Millisecond)
@@ -126,7 +138,7 @@ func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
 }
 
 // withTaps runs a test in virtual time. wait runs rounds until a part that is due now may be cut.
-func withTaps(t *testing.T, test func(ends [2]*farEnd, wait func() time.Duration)) {
+func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() time.Duration)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Second) // for the trunks to end
@@ -148,7 +160,7 @@ func withTaps(t *testing.T, test func(ends [2]*farEnd, wait func() time.Duration
 		}
 		wait()
 		time.Sleep(10 * time.Millisecond)
-		test(ends, wait)
+		test(ends, &taps, wait)
 	})
 }
 

@@ -283,7 +283,7 @@ func (c *cell) join(link wire) *guest {
 	for i, r := range c.relays {
 		e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
 		e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-		if err := r.core.admit(c.now, testRoom, g.id, testOffer, e.credentials); err != nil {
+		if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
 			c.Fatal(err)
 		}
 		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(i)})

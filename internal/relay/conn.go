@@ -42,6 +42,7 @@ type conn struct {
 	stage *stage
 	seat  int
 
+	offerKey    string
 	credentials rtc.Credentials
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats

@@ -102,26 +102,31 @@ func (c *core) drop(id room.ID) {
 	}
 }
 
-// admit prepares for a speaker to connect with the given credentials. Their
-// present connection lasts until the new one has keys.
-func (c *core) admit(now clock.Time, id room.ID, speaker room.Speaker, offer *rtc.Offer, ours rtc.Credentials) error {
-	s := c.stagesByRoom[id]
+// admit prepares for a speaker to connect, and returns our credentials: the fresh ones,
+// unless the offer has come before. Their present connection lasts until the new one has keys.
+func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.Credentials) (none rtc.Credentials, _ error) {
+	s := c.stagesByRoom[o.Room]
 	if s == nil {
-		return trunk.ErrNotHere
+		return none, trunk.ErrNotHere
 	}
-	i, ok := s.seatOf(speaker)
+	i, ok := s.seatOf(o.Speaker)
 	if !ok {
-		return trunk.ErrNotSeated
+		return none, trunk.ErrNotSeated
 	}
 	seat := &s.seats[i]
+	for _, conn := range [...]*conn{seat.pending, seat.conn} {
+		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
+			return conn.credentials, nil
+		}
+	}
 	if c.close(seat.pending); c.pending == maxPending {
 		c.counts[countOfferRefused]++
-		return trunk.ErrBusy
+		return none, trunk.ErrBusy
 	}
-	seat.pending = newConn(now, s, i, offer, ours)
-	c.byUfrag[ours.Ufrag] = seat.pending
+	seat.pending = newConn(now, s, i, offer, fresh)
+	seat.pending.offerKey, c.byUfrag[fresh.Ufrag] = o.Key, seat.pending
 	c.pending++
-	return nil
+	return fresh, nil
 }
 
 // secure takes the outcome of a handshake: its keys, or nil.

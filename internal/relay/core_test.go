@@ -214,11 +214,30 @@ func expectCalm(t *testing.T, g *guest) {
 func TestOffersNeedASeat(t *testing.T) {
 	c, _ := start(t, clean)
 	admit := func(id room.ID, who room.Speaker) error {
-		return c.relays[primary].core.admit(c.now, id, who, &rtc.Offer{}, rtc.NewCredentials())
+		_, err := c.relays[primary].core.admit(c.now, trunk.Offer{Room: id, Speaker: who}, &rtc.Offer{}, rtc.NewCredentials())
+		return err
 	}
 	if !errors.Is(admit("other", room.Host), trunk.ErrNotHere) || !errors.Is(admit(testRoom, 2), trunk.ErrNotSeated) ||
 		!errors.Is(admit(testRoom, room.Nobody), trunk.ErrNotSeated) || admit(testRoom, room.Host) != nil {
 		t.Error("an offer got the wrong answer")
+	}
+}
+
+func TestAnOfferThatComesAgainReplacesNothing(t *testing.T) {
+	c, _ := start(t, clean)
+	core := c.relays[primary].core
+	admit := func(key string) rtc.Credentials {
+		ours, _ := core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: room.Host, Key: key}, testOffer, rtc.NewCredentials())
+		return ours
+	}
+	first := admit("first")
+	if admit("first") != first || core.byUfrag[first.Ufrag] == nil {
+		t.Fatal("it replaced the connection that it had begun")
+	}
+	_, cipher := rtc.NewCiphers(rtc.Secret{})
+	core.secure(c.now, core.byUfrag[first.Ufrag], cipher)
+	if second := admit("second"); second == first || admit("first") != first || core.byUfrag[second.Ufrag] == nil {
+		t.Error("a late copy of it was taken for a new offer, or a new one for a copy")
 	}
 }
 

@@ -103,7 +103,7 @@ func newBench(b *testing.B, tapes []*tape, tick time.Duration) *bench {
 		for who := room.Host; who <= 6; who++ {
 			socket, ours := n.listen(), rtc.NewCredentials()
 			_, cipher := rtc.NewCiphers(rtc.Secret{byte(who), primary})
-			_ = n.core.admit(epoch, id, who, testOffer, ours)
+			_, _ = n.core.admit(epoch, trunk.Offer{Room: id, Speaker: who}, testOffer, ours)
 			n.core.receive(epoch, rtc.Datagram{Addr: socket.Addr(), Data: rtc.Check(ours, ours, rtc.Transaction{})})
 			n.core.secure(epoch, n.core.byUfrag[ours.Ufrag], cipher)
 			n.speakers[i][who] = socket

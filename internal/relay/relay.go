@@ -308,7 +308,11 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 		return "", trunk.ErrNotHere
 	}
 	credentials, admitted := l.newCredentials(), make(chan error, 1)
-	l.post(func(now clock.Time) { admitted <- l.core.admit(now, o.Room, o.Speaker, offer, credentials) })
+	l.post(func(now clock.Time) {
+		var err error
+		credentials, err = l.core.admit(now, o, offer, credentials)
+		admitted <- err
+	})
 	select {
 	case err = <-admitted:
 	case <-ctx.Done():

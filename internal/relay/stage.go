@@ -46,7 +46,7 @@ type stage struct {
 	ticked   clock.Time
 	tidied   clock.Time
 	promoted clock.Time // from standby to primary
-	shed     bool // its listeners get no pictures
+	shed     bool       // its listeners get no pictures
 
 	core          *core
 	charge        charge

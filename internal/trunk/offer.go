@@ -24,6 +24,8 @@ const maxOffer = 1 << 20
 type Offer struct {
 	Room    room.ID      `json:"room"`
 	Speaker room.Speaker `json:"speaker"`
+	// Key is the same if the offer comes again, through another control node.
+	Key string `json:"key"`
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far.
 	Revision int64  `json:"revision"`
