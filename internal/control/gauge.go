@@ -84,7 +84,17 @@ func (c *Cell) calibrate() {
 func (c *Cell) up(role ledger.Role) []*member { return upOf(c.roster[role]) }
 
 func upOf(nodes []*member) []*member {
-	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.State != ledger.Up })
+	state := working(nodes)
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.State != state })
+}
+
+// working returns the state of those among a role's nodes that may be given work. The last
+// relay or mixer cannot finish draining until there is another, so it need turn nobody away.
+func working(nodes []*member) ledger.State {
+	if slices.ContainsFunc(nodes, func(m *member) bool { return m.State == ledger.Up || !m.carries() }) {
+		return ledger.Up
+	}
+	return ledger.Draining
 }
 
 // weigh returns what a room counts for on a relay or a mixer. Under the

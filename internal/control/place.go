@@ -31,11 +31,11 @@ func (t *tenant) on(name string) bool {
 // mixes reports whether a mixer has the room's engine.
 func (m *member) mixes(t *tenant) bool { return t.placement.Engine != room.Real || m.beat.Real }
 
-// best returns the node of a role that is up and has the least finite cost, or nil.
+// best returns the node of a role that may be given work and has the least finite cost, or nil.
 func (c *Cell) best(role ledger.Role, cost func(*member) float64) (best *member) {
-	least := math.Inf(1)
+	least, state := math.Inf(1), working(c.roster[role])
 	for _, m := range c.roster[role] {
-		if m.State != ledger.Up {
+		if m.State != state {
 			continue
 		}
 		cost := cost(m)

@@ -224,6 +224,19 @@ func TestStoresThatOnlyControlMissesHoldUpNoRescue(t *testing.T) {
 	w.want(byMixer, counts{"mixer-1": 10})
 }
 
+func TestTheLastOfARoleTakesRoomsWhileItWaitsToBeDrained(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	w.open(1, pairs)
+	w.drain("relay-0")
+	w.drain("mixer-0")
+	w.pass(time.Second)
+	w.open(2, pairs)
+	w.want(byMixer, counts{"mixer-0": 3})
+	w.start(ledger.Mixer, 1, "z1")
+	w.pass(5 * time.Second)
+	w.want(byMixer, counts{"mixer-1": 3})
+}
+
 func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 2)
 	id := w.open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
