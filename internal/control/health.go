@@ -116,15 +116,17 @@ func (c *Cell) unsaved(now clock.Time) bool {
 	return now.Sub(c.saving) > longOutage || now.Sub(c.resumed).Abs() < homecoming
 }
 
+// slow reports whether a node's beats take far longer than they once did.
+func (v *vitals) slow() bool { return v.beat.Trip > max(badTrip, slowerBy*v.bestTrip) }
+
 // limps reports whether feeds have fallen behind on a mixer or a relay whose network
 // has turned bad. It still beats and still reaches everyone, but TCP carries too
 // little. It goes on limping when its rooms are gone, until the network is good again.
 func (c *Cell) limps(m *member) bool {
-	trip := m.beat.Trip
-	if trip <= max(badTrip, slowerBy*m.bestTrip) {
+	if !m.slow() {
 		return false
 	}
-	faster := func(other *member) bool { return !c.suspect(other) && other.beat.Trip*slowerBy < trip }
+	faster := func(other *member) bool { return !c.suspect(other) && other.beat.Trip*slowerBy < m.beat.Trip }
 	blames := func(mixer *member) bool { return !c.silent(mixer) && slices.Contains(mixer.beat.Behind, m.Name) }
 	return m.limping || m.beat.Busy < m.beat.Cores*2/3 &&
 		slices.ContainsFunc(c.roster[m.Role], faster) && slices.ContainsFunc(c.roster[ledger.Mixer], blames)

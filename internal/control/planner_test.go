@@ -361,6 +361,22 @@ func BenchmarkTheTarget(b *testing.B) {
 	})
 }
 
+func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 1)
+	w.open(10, pairs)
+	w.start(ledger.Mixer, 1, "z1")
+	newcomer := w.node("mixer-1")
+	newcomer.beat.Trip = 2 * time.Millisecond
+	w.beat(newcomer)
+	newcomer.beat.Trip = 100 * time.Millisecond
+	w.beat(newcomer)
+	w.pass(10 * time.Second)
+	w.want(byMixer, counts{"mixer-0": 10})
+	newcomer.beat.Trip = 2 * time.Millisecond
+	w.pass(10 * time.Second)
+	w.want(byMixer, counts{"mixer-0": 6, "mixer-1": 4})
+}
+
 func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 1)
 	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {

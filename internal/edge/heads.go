@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,6 +51,7 @@ var (
 type view struct {
 	feed.Head
 	live, replay func() []byte
+	readAhead    atomic.Bool // its last parts have been fetched
 }
 
 func newView(head feed.Head) *view {

@@ -27,6 +27,9 @@ const (
 	never   = "no-cache"
 )
 
+// mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
+const mostAhead = 6
+
 var (
 	errNoFile    = errors.New("this feed has no such segment or part")
 	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
@@ -173,14 +176,33 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {
 	v, err := s.holding(ctx, id, first, last)
 	a := newAnswer("video/mp4", forever, nil)
-	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
+	if err == nil {
+		s.readAhead(v, last+1)
+	}
 	for part := first; part <= last && err == nil; part++ {
-		var ref feed.Ref
-		if ref, err = feed.Locate(&v.Head, part, read); err == nil {
-			a.body[part-first], err = read(ref)
-		}
+		a.body[part-first], err = s.part(ctx, v, part)
 	}
 	return a, err
+}
+
+func (s *hls) part(ctx context.Context, v *view, part feed.Part) ([]byte, error) {
+	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
+	ref, err := feed.Locate(&v.Head, part, read)
+	if err != nil {
+		return nil, err
+	}
+	return read(ref)
+}
+
+// readAhead fetches the rest of a live feed for a viewer who is a little behind. They ask
+// for one part at a time, so if each took longer to fetch than to play, they would only fall further.
+func (s *hls) readAhead(v *view, from feed.Part) {
+	if from >= v.Next || v.Next-from > mostAhead || v.Ended || v.readAhead.Load() || v.readAhead.Swap(true) {
+		return
+	}
+	for part := from; part < v.Next; part++ {
+		go func() { _, _ = s.part(context.Background(), v, part) }() // The viewer's own request will try again.
+	}
 }
 
 // holding returns a view in which the parts from first to last are committed. It

@@ -235,6 +235,20 @@ func TestACrowdCostsTheOriginWhatOneViewerDoes(t *testing.T) {
 	}
 }
 
+func TestAViewerWhoIsBehindWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(6)
+		o.storeDelay = 600 * time.Millisecond
+		get, start := o.edge(), time.Now()
+		for _, name := range []string{"1.0", "1.1", "2.0", "2.1"} {
+			o.expect(get("r/"+name+".m4s"), http.StatusOK, "<")
+		}
+		if took, fetches := time.Since(start), o.fetches.Load(); took >= 2*o.storeDelay || fetches != 4 {
+			t.Errorf("four parts took %v and %d fetches", took, fetches)
+		}
+	})
+}
+
 func TestAViewerWhoChangesEdgeSeesNoOlderFeed(t *testing.T) {
 	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=0", "r/replay.m3u8", "r/index.m3u8?_HLS_msn=9&_HLS_part=1"} {
 		withOrigin(t, func(o *origin) {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// silence is how long the relay that we send to may send nothing. It sends at
-	// least every 60 ms, or 90 when it is busy, so this is three to five losses in a row.
+	// least every 60 ms, or 130 when it is very busy, so this is two to five losses in a row.
 	silence = 300 * time.Millisecond
 	// probation is how long the primary must answer before we go back to it, so
 	// that one that comes and goes does not cost a keyframe each time.
