@@ -102,7 +102,22 @@ This reading took every change to a test or a checker in that range. Where it sa
 | f2391db | `TestALoopThatIsBehindMakesFewerTripsAndIsStillInTime` is new. Its draft allowed 2/3 of the trips, measured 0.68, and was set to 3/4. | **The 3/4 stands.** No promise fixes it, and without the slip it fails at 0.85. **"In time" was too lax:** 97% of the pictures at one listener, where the promise is 99% of all. It now wants that too, of sound and pictures, and fails with a slip of 55 ms. The margin is thin: in three other draws 99.05 to 99.21% of pictures were in time, against 99.66 to 99.81% for a prompt loop. |
 | f2391db | `TestALateAnswerIsNotGivenTwice` is new. | **Half of the change went untested:** it passed with the old window of half a round trip. Its second request now comes after three quarters of one, and it fails without either half. |
 
-The two stricter tests, and the last two entries of the next section, are by that reader, and have had no other.
+The two stricter tests, and the last two entries of "Laxer than the text from the start", are by that reader. The next section reads them.
+
+## From f2391db to cc3fb82
+
+A second reading of every change to a test, a checker or the audit in that range, by a reader who wrote none of them. Nothing was run for it.
+
+| what changed | second reading |
+|---|---|
+| f7d8d72: an edge's fault excuses only rooms with a viewer at it, and a relay that its speakers reach lives. | **Stand.** Both follow the text, and have planted cases on each side. An edge that a viewer tried in vain now counts as theirs, where it had to have served something. That viewer did wait for it. |
+| f7d8d72: the audit's speakers send pictures, and it checks `pictures`, `unmuted` and `calm`. | **Stands.** It only adds checks, with the text's limits. `unmuted` is laxer than the text: it skips the 10 s round a fault on any relay or control node, where only the room's relay and the leader should count. |
+| f7d8d72: the two stricter relay tests of the section above. | **Stand.** One adds the promised 99%, and the other asks later within the same round trip. |
+| `TestUnmutesInARowShareTheLimitOnRequests` runs 20 rounds, where it ran 10. With the fix, it had made 4 requests and wanted 5. | **Stands, with a weaker guard.** The first ten rounds are as before, and the same limit is held over twice the time. The 5 only keeps the test from being empty, but half the rate now meets it. That a picture follows the last unmute has a new test. |
+| In `TestAMixerKeepsItsRoomsThroughAnOutage`, the mixers name dead stores as unreachable. | **Stands.** Its expectations are the same, and real mixers now do so, half a second later. No test shows that an idle mixer names a store that is down, on which the fixture now rests. |
+| `TestNoRoomsAreEvenedOutOntoASlowNode` is new. Its draft expected 5 and 5 rooms, and now 6 and 4. | **Stands.** The rule that gives 6 and 4 is older than the test, and no promise asks for more. It is not the quarter that stops it, since 4 is under three quarters of 6, but the margin of two rooms in `evens`. The slow node must still get none. |
+| `TestResendsAreNotTakenForAStalledCapture` went from 8 to 20 s before its first commit. | **Stands.** Every packet is held to the same 10 ms, and the wait only lets the last resend come. It says nothing of how soon they come. The draft is not in the history. |
+| Relay and mixer tests follow new signatures. The other tests are new. | **Stand.** No bound changed. `TestANewPrimaryCountsTheLastOnesRequests` allows three requests in 3 s, as the text does. |
 
 ## Laxer than the text from the start
 
