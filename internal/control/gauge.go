@@ -84,17 +84,16 @@ func (c *Cell) calibrate() {
 func (c *Cell) up(role ledger.Role) []*member { return upOf(c.roster[role]) }
 
 func upOf(nodes []*member) []*member {
-	state := working(nodes)
-	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.State != state })
+	relieved := slices.ContainsFunc(nodes, (*member).isUp)
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return !m.takesWork(relieved) })
 }
 
-// working returns the state of those among a role's nodes that may be given work. The last
-// relay or mixer cannot finish draining until there is another, so it need turn nobody away.
-func working(nodes []*member) ledger.State {
-	if slices.ContainsFunc(nodes, func(m *member) bool { return m.State == ledger.Up || !m.carries() }) {
-		return ledger.Up
-	}
-	return ledger.Draining
+func (m *member) isUp() bool { return m.State == ledger.Up }
+
+// takesWork is told whether any node of the role is up. Until one is, a relay or
+// a mixer that has rooms cannot finish draining, so it need turn nobody away.
+func (m *member) takesWork(relieved bool) bool {
+	return m.isUp() || !relieved && m.State == ledger.Draining && m.rooms > 0
 }
 
 // weigh returns what a room counts for on a relay or a mixer. Under the

@@ -127,7 +127,10 @@ func (c *Cell) limps(m *member) bool {
 		return false
 	}
 	faster := func(other *member) bool { return !c.suspect(other) && other.beat.Trip*slowerBy < m.beat.Trip }
-	blames := func(mixer *member) bool { return !c.silent(mixer) && slices.Contains(mixer.beat.Behind, m.Name) }
+	blames := func(mixer *member) bool {
+		// A trunk that stalls leaves no feed behind, since the mixer goes on without it.
+		return !c.silent(mixer) && (slices.Contains(mixer.beat.Behind, m.Name) || slices.Contains(mixer.beat.Unreachable, m.Name))
+	}
 	return m.limping || m.beat.Busy < m.beat.Cores*2/3 &&
 		slices.ContainsFunc(c.roster[m.Role], faster) && slices.ContainsFunc(c.roster[ledger.Mixer], blames)
 }

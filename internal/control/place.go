@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -33,9 +34,9 @@ func (m *member) mixes(t *tenant) bool { return t.placement.Engine != room.Real 
 
 // best returns the node of a role that may be given work and has the least finite cost, or nil.
 func (c *Cell) best(role ledger.Role, cost func(*member) float64) (best *member) {
-	least, state := math.Inf(1), working(c.roster[role])
+	least, relieved := math.Inf(1), slices.ContainsFunc(c.roster[role], (*member).isUp)
 	for _, m := range c.roster[role] {
-		if m.State != state {
+		if !m.takesWork(relieved) {
 			continue
 		}
 		cost := cost(m)

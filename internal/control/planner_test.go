@@ -377,6 +377,22 @@ func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
 	w.want(byMixer, counts{"mixer-0": 6, "mixer-1": 4})
 }
 
+func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 1)
+	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = 2*time.Millisecond, 2*time.Millisecond
+	id := w.open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.pass(time.Second)
+	w.node("relay-0").beat.Trip, w.node("mixer-0").beat.Unreachable = 100*time.Millisecond, []string{"relay-0"}
+	w.pass(time.Second)
+	if state, _ := w.mirror.Room(id); state.Placement.Relay.Node != "relay-1" {
+		t.Errorf("the room is still on %s", state.Placement.Relay.Node)
+	}
+	w.pass(2 * settling)
+	if state, _ := w.mirror.Room(id); state.Placement.Standby.Vacant() {
+		t.Error("the room lost a poor standby, and there is no better")
+	}
+}
+
 func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 1)
 	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {

@@ -72,7 +72,7 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 		// It stays on for a moment, since what the speakers last sent is still on its way to the mixer.
 		p.Relay, p.Standby = p.Standby, p.Relay
 		return true
-	case primary != nil && standby != nil && standby.limping && !c.suspect(primary) && t.settled(s.now, settling):
+	case primary != nil && standby != nil && standby.limping && !c.suspect(primary) && s.dispensable(t, standby):
 	case primary != nil && (standby != nil || p.Standby.Vacant() || c.suspect(primary)):
 		return false
 	case primary != nil:
@@ -89,6 +89,12 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 	}
 	p.Standby = room.Post{}
 	return true
+}
+
+// dispensable reports whether a room's standby can go: no speaker needs it, and there is a sound one to be had.
+func (s *sweep) dispensable(t *tenant, standby *member) bool {
+	heir := s.cell.bestStandby(t)
+	return t.settled(s.now, settling) && !standby.beat.Shelters && heir != nil && !s.cell.suspect(heir)
 }
 
 func (s *sweep) rescueMixer(t *tenant) bool {

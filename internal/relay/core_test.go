@@ -147,7 +147,9 @@ func TestUnmutesInARowShareTheLimitOnRequests(t *testing.T) {
 		c.change(room.Unmute, g.id)
 		c.run(700 * ms)
 	}
-	expectCalm(t, g)
+	if expectCalm(t, g); len(g.keyRequests) < 8 {
+		t.Errorf("they were asked only %d times in 14 s", len(g.keyRequests))
+	}
 }
 
 func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
