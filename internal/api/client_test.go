@@ -88,6 +88,7 @@ func TestAnOfferGoesToTheNextNodeOnlyWhileOneIsSilent(t *testing.T) {
 						t.Errorf("got the error %v", err)
 					}
 				}
+				synctest.Wait()
 				if diff := cmp.Diff(test.want, n.log); diff != "" || len(n.keys) != 2 {
 					t.Errorf("two offers used %d keys; requests (-want +got):\n%s", len(n.keys), diff)
 				}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -23,6 +24,9 @@ const (
 	pollTick = 40 * time.Millisecond
 	// pollGap keeps a crowd that arrives at once from making a read each.
 	pollGap = 5 * time.Millisecond
+	// parallelReads is how many requests may be under way. One at a time, a ledger that
+	// takes 30 ms could tell us of only a thousand feeds.
+	parallelReads = 8
 	// readTimeout outlasts an election. A ledger that is silent for longer is lost.
 	readTimeout = time.Second
 	// firstLag is the first guess at how long after its capture a part is committed.
@@ -243,20 +247,26 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 
 // read returns the rooms that it could not. A dead mixer makes thousands due at once,
 // so viewers are told after each request, and not after the last.
-func (h *heads) read(ctx context.Context, ids []room.ID) []room.ID {
+func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
+	var requests errgroup.Group
+	requests.SetLimit(parallelReads)
 	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
-		found, current, err := ledger.FindHeads(ctx, h.kv, batch)
-		if err != nil {
-			break
-		}
-		h.mu.Lock()
-		for i, id := range batch {
-			h.take(id, found[i], current.Root)
-		}
-		h.mu.Unlock()
-		ids = ids[len(batch):]
+		requests.Go(func() error {
+			found, current, err := ledger.FindHeads(ctx, h.kv, batch)
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			if err != nil {
+				unread = append(unread, batch...)
+				return err
+			}
+			for i, id := range batch {
+				h.take(id, found[i], current.Root)
+			}
+			return nil
+		})
 	}
-	return ids
+	_ = requests.Wait() // unread says it all
+	return unread
 }
 
 // take gives a room what the ledger has just said of it.

@@ -35,7 +35,7 @@ type origin struct {
 
 	reads, fetches       atomic.Int64
 	ledgerCut, storesCut atomic.Bool
-	storeDelay           time.Duration
+	storeDelay           atomic.Int64
 }
 
 func withOrigin(t *testing.T, test func(*origin)) {
@@ -91,7 +91,7 @@ func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	o.fetches.Add(1)
 	data, _ := o.saved.Load(ref)
-	time.Sleep(o.storeDelay)
+	time.Sleep(time.Duration(o.storeDelay.Load()))
 	return data.([]byte), travel(ctx, &o.storesCut)
 }
 
@@ -238,12 +238,12 @@ func TestACrowdCostsTheOriginWhatOneViewerDoes(t *testing.T) {
 func TestAViewerWhoIsBehindWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		o.mix(6)
-		o.storeDelay = 600 * time.Millisecond
+		o.storeDelay.Store(int64(600 * time.Millisecond))
 		get, start := o.edge(), time.Now()
 		for _, name := range []string{"1.0", "1.1", "2.0", "2.1"} {
 			o.expect(get("r/"+name+".m4s"), http.StatusOK, "<")
 		}
-		if took, fetches := time.Since(start), o.fetches.Load(); took >= 2*o.storeDelay || fetches != 4 {
+		if took, fetches := time.Since(start), o.fetches.Load(); took >= 1200*time.Millisecond || fetches != 4 {
 			t.Errorf("four parts took %v and %d fetches", took, fetches)
 		}
 	})
@@ -305,7 +305,7 @@ func TestStoresThatComeBackSlowAreUsedAgain(t *testing.T) {
 		o.storesCut.Store(true)
 		o.expect(get("r/0.m4s"), http.StatusServiceUnavailable, "try another")
 		o.storesCut.Store(false)
-		o.storeDelay = 2 * lostTimeout
+		o.storeDelay.Store(int64(2 * lostTimeout))
 		get("r/0.m4s")
 		time.Sleep(time.Second)
 		o.expect(get("r/0.m4s"), http.StatusOK, "<0><1>")
@@ -378,15 +378,15 @@ func TestAHeadIsKnownBeforeAllOthersHaveBeenRead(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		h, ctx := newHeads(o, nil, func() clock.Time { return clock.At(time.Now()) }), o.t.Context()
 		var ids []room.ID
-		for i := range 3 * ledger.HeadsPerTxn {
+		for i := range (parallelReads + 1) * ledger.HeadsPerTxn {
 			ids = append(ids, room.ID(fmt.Sprint(i)))
 			_, _ = o.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[i]), o.head.Encode())}})
 			h.watch(ids[i])
 		}
 		go h.read(ctx, ids)
 		time.Sleep(1500 * time.Microsecond)
-		if h.known(ids[0]) == nil || h.known(ids[len(ids)-1]) != nil {
-			o.t.Error("after one request, the first room is unknown or the last is known")
+		if h.known(ids[0]) == nil || h.known(ids[len(ids)-1-ledger.HeadsPerTxn]) == nil || h.known(ids[len(ids)-1]) != nil {
+			o.t.Error("after one round trip, a room of the first requests is unknown or the last is known")
 		}
 	})
 }

@@ -114,10 +114,10 @@ func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
 }
 
 // hurry sets the room to the loop's tick, as there is something to send. A thin room
-// has the long one, since a shorter would send each of its few packets alone.
+// keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
-	if s.due = s.ticked.Add(s.core.tick); s.thin() {
-		s.due = s.ticked.Add(longTick)
+	if !s.thin() {
+		s.due = s.ticked.Add(s.core.tick)
 	}
 }
 
