@@ -21,6 +21,9 @@ const (
 	// longestWait is how long a room's feed waits for relays that deliver nothing
 	// new. That gives control time to move the room to a mixer that can hear them.
 	longestWait = 2 * time.Second
+	// longestReplay is how long it waits for a replay from a relay that it hears. In a storm
+	// that only has to wait its turn, and to go on without it would hold the picture for longer.
+	longestReplay = 4 * time.Second
 	// lastWords is how late a part may become for the sake of a relay that was primary,
 	// and may have lost that post for being slow. A viewer's buffer is a little longer.
 	lastWords = 1100 * time.Millisecond
@@ -136,7 +139,7 @@ func (t *taps) reroute(now, since clock.Time) {
 // delivered reports whether a part that is due may be cut: every relay that we
 // hear has delivered up to then, or we have waited for as long as we will.
 func (t *taps) delivered(now, due clock.Time) bool {
-	heard, behind := false, false
+	heard, behind, patience := false, false, longestWait
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {
 			// A slow standby that nobody uses is worth no more waiting than a silent one. But
@@ -144,6 +147,9 @@ func (t *taps) delivered(now, due clock.Time) bool {
 			idle := !tp.used.Load() && now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
 			spared := tp == t.standby && tp.scope == trunk.Local && (idle || tp.led && now.Sub(due) > lastWords)
 			heard, behind = true, behind || tp.sub.UpTo() < due && !spared
+			if tp == t.primary && tp.sub.UpTo() == 0 {
+				patience = longestReplay
+			}
 		}
 	}
 	if heard && !behind {
@@ -153,7 +159,7 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	if t.waitingSince == 0 {
 		t.waitingSince = now
 	}
-	return now.Sub(t.waitingSince) > longestWait
+	return now.Sub(t.waitingSince) > patience
 }
 
 // requestKeyframe asks both relays, since only the stream's own will act on it.

@@ -21,6 +21,7 @@ type farEnd struct {
 	cut     bool
 	behind  time.Duration
 	talking bool
+	queued  bool // its replay has not been sent
 	id      uint32
 	scopes  []trunk.Scope // of the subscriptions so far
 }
@@ -57,7 +58,9 @@ func (f *farEnd) batch() (b []byte) {
 	if f.talking {
 		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
 	}
-	b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
+	if !f.queued {
+		b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
+	}
 	return trunk.Message{Kind: trunk.Tick, UpTo: clock.At(time.Now().Add(-f.behind))}.Append(b)
 }
 
@@ -106,6 +109,19 @@ func TestAPartWaitsOnlySoLongForARelayThatWasPrimary(t *testing.T) {
 			taps.follow(taps.standby.relay, taps.primary.relay, 0)
 			if waited := wait(); waited < want || waited > want+4*round {
 				t.Errorf("waited %v for one that is %v behind, want %v", waited, behind, want)
+			}
+		})
+	}
+}
+
+func TestAPartWaitsLongerForAReplayThatIsWaitingItsTurn(t *testing.T) {
+	for delay, want := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, 5 * time.Second: longestReplay} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			ends[0].set(func(f *farEnd) { f.queued = true })
+			defer time.AfterFunc(delay, func() { ends[0].set(func(f *farEnd) { f.queued = false }) }).Stop()
+			taps.subscribe(taps.primary, trunk.Local, 0)
+			if waited := wait(); waited < want || waited > want+4*round {
+				t.Errorf("waited %v for a replay that takes %v, want %v", waited, delay, want)
 			}
 		})
 	}
