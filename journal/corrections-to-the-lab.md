@@ -119,6 +119,19 @@ A second reading of every change to a test, a checker or the audit in that range
 | `TestResendsAreNotTakenForAStalledCapture` went from 8 to 20 s before its first commit. | **Stands.** Every packet is held to the same 10 ms, and the wait only lets the last resend come. It says nothing of how soon they come. The draft is not in the history. |
 | Relay and mixer tests follow new signatures. The other tests are new. | **Stand.** No bound changed. `TestANewPrimaryCountsTheLastOnesRequests` allows three requests in 3 s, as the text does. |
 
+## From cc3fb82 to 464c375
+
+Read in the same way, and again nothing was run. No test is laxer than it was at cc3fb82, and no checker or scenario changed.
+
+| what changed | second reading |
+|---|---|
+| `TestAHeadIsKnownBeforeAllOthersHaveBeenRead` has nine batches, where it had three. | **Stands.** Eight are now read at once, so three would all be known after one round trip. At the same 1.5 ms the first room must be known and the last not, and now the eighth batch must be known too. |
+| The edge fixture's `storeDelay` is atomic, after the race detector failed it. | **Stands.** The race was the fixture's: a test set the delay while a fetch read it. The delays are the same, and the bound of 1,200 ms is the old twice 600. |
+| `TestAnOfferGoesToTheNextNodeOnlyWhileOneIsSilent` calls `synctest.Wait`, after the race detector failed it. | **Stands.** The test read its own log without the lock. The wait moves no clock, and can only bring more requests into an exact comparison. |
+| `TestUnmutesInARowShareTheLimitOnRequests` wants 8 requests in 14 s, where it wanted 5. | **Stricter.** That is still under the first rate of 5 in 7 s, but the test's own limit allows only about 10. |
+| `TestASlowRelayWhoseTrunkStallsLimps` is new. | **Stands.** It has two relays, so it does not show what becomes of a room that keeps a limping standby and then loses its primary, with a sound relay to spare. |
+| `TestAPartWaitsLongerForAReplayThatIsWaitingItsTurn` is new. | **Stands.** The fixture's new switch is off in the older tests. It covers only the primary's replay, and its 4 s is the code's own limit, which is longer than the 3 s of `hold`. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
