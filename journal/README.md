@@ -10,10 +10,10 @@ each datagram on its own.
 
 | run alternately | the baseline | now |
 |---|---|---|
-| `steady.yaml` | passes; video p99 105 to 115 ms; servers take 4.5 to 4.8 cores | passes; 97 ms; 3.5 to 3.6 cores |
-| `forward.yaml` | fails, with its relay 84% busy; 8.4 to 9.1 µs a packet | passes; 3.0 to 3.1 µs |
+| `steady.yaml` | passes; video p99 101 to 111 ms; servers take 4.5 to 4.7 cores | passes; 97 ms; 3.4 to 3.7 cores |
+| `forward.yaml` | fails, with its relay 84% busy; 8.3 to 8.6 µs a packet | passes; 2.9 to 3.1 µs |
 
-[runs/bench.md](runs/bench.md) has each run. One more of the baseline was invalid.
+[runs/bench.md](runs/bench.md) has each run.
 
 ## The five trade-offs
 
@@ -46,7 +46,7 @@ each datagram on its own.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
-- [A relay that falls behind](falling-behind.md) asks for nothing, and then sheds its newest rooms' pictures.
+- [A relay that falls behind](falling-behind.md) first gets cheaper, then asks for nothing, and then sheds its newest rooms' pictures.
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.

@@ -47,6 +47,8 @@ two promises. Both come from repeating a keyframe request early (a0879ae).
 |---|---|---|
 | 11 | A mixer's death holds a feed for 3 s at most. | Since 28b3d04, control moves no room while it thinks that no mixer can save. With two stores cut from control alone, the mixers save as ever, and control thinks that they cannot. A mixer that was killed then kept its rooms, whose viewers stalled for 14.7 s. At 511cfa1 the same scenario passed with no stall. |
 
+All three are fixed in f737c81: [9 and 10](unmuting.md#what-the-repeat-broke) at the relay, and 11 by going by the mixers' own word on which stores they reach (`blind.yaml`).
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -83,6 +85,9 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 9e6339d | 5, 31, 32 | 6 + 24, brief | 3 | all passed | 3.75 s | 2.6 ms |
 | d4db803 | 47 | 6 + 24, brief | 3 | passed | 3.62 s | 1.7 ms |
 | f2391db | 61 | 6 + 24, brief, pictures | 3 | failed: findings 9 (once) and 10 | 3.66 s | 1.8 ms |
+| f737c81 | 61 | the same | 3 | passed | 3.68 s | 1.5 ms |
+| 01606a7 | 62 | the same | 3 | passed | 3.62 s | |
+| 464c375, the final code | 63 | the same | 3 | passed | 3.79 s | |
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).

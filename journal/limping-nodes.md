@@ -49,3 +49,18 @@ A link that loses packets and adds under 15 ms each way does not slow the quicke
 them. In a run of `storm.yaml` that overloaded its machine, a starved relay lost all its rooms without ever having gone
 silent, which only this rule explains. The run had failed before that, but a mass failover is no cure for a lack of CPU.
 The kernel's own round trip on the connection to the ledger would be a sign that no scheduler can fake.
+
+## What more runs found
+
+One pass had proved little. `degraded.yaml` failed two runs of three on d4db803, and two of four just after the first change below.
+
+| what happened | now |
+|---|---|
+| A limping relay lost its post with 0.8 s still on the way to the mixer (`random-295.yaml`). | It changes places with the standby, and goes 2 s later if there is a better one. A part waits for it until it is 1.1 s late. |
+| At a degraded edge each part took longer to fetch than to play, but not the 750 ms after which a viewer leaves. So viewers fell behind until they stalled. | The parts that such a viewer lacks are fetched together. We did not have the edge refuse, since a stock player would have nowhere to go. |
+| Rooms were evened out onto a slow mixer that had just lost its own. | Not onto a node whose beats are slow. |
+| A relay was found to limp only after 4.3 s. We think that its trunk had stalled, and the mixer had gone on without it, so that no feed was late. | A mixer that cannot reach a slow relay blames it too. |
+
+After the second change 7 runs of 8 passed, and after the third 4 of 5; the two that failed showed the next row. After the last, it has run once, and passed.
+
+A review found a gap that is not mended. A limping standby stays if any of its rooms shelters speakers, and a room whose primary then dies waits for it to heal, even with a third relay free.

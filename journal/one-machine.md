@@ -7,7 +7,7 @@ A run is invalid if the lab is more than 20 ms late at p99. `storm.yaml` asks it
 
 ## Where it stands
 
-`crowd.yaml` passes, with the lab at 8 cores and 13 ms late. **On a Zen 5, `storm.yaml` [passes three runs of three](runs/README.md)**, with no stall,
+`crowd.yaml` passes, with the lab at 8 cores and 13 ms late. **`storm.yaml` passes [only on a quiet host](#on-a-busier-host).** At d4db803 it [passed three runs of three](runs/earlier.md) on a Zen 5, with no stall,
 speaker gaps of at most 1,248 ms, 22 cores in use, and the lab 7 ms late. **On a Zen 3 it passed two of three, and missed the target of no stall**: players
 stalled for up to 410 ms, which the promise of 3 s allows. On both, the relays go before the other roles on a shared core.
 
@@ -69,3 +69,28 @@ waited 533 s, one packet was mixed 301 ms from its capture.
 
 What is left is flat. Opening 55 rooms a second costs about 5 cores, across control, the relays and the lab, and Go's
 scheduler about 2.5.
+
+## On a busier host
+
+Hours after its three passes, the same Zen 5 needed 25 to 29 cores for the storm, and d4db803 itself no longer gave a valid run.
+
+| commit | seed | stall, ms | verdict |
+|---|---|---|---|
+| f737c81, beside other work; and alone | 8, 8 | | both invalid |
+| d4db803; 9db0d67 | 8, 8 | | both invalid, with the lab 30 and 68 ms late |
+| cc3fb82 | 8 | 300 | failed: stalls at the ramp's end |
+| thin rooms tick every 80 ms (01606a7, and just before it) | 8, 8, 9, 10 | 381, 690, 2,496, 207 | three failed at the ramp's end, one of them at the mixer's death too; 10 passed |
+| and edges read heads in parallel | 8 | 416 | failed after the relay's death: two speakers missing from the feed, a bystander at 94.8% |
+| 015afdf, with a tick of 50 ms again | 8, 9, 10 | 1,356, 844, 1,322 | all failed: holds of 3.0 to 5.1 s at the mixer's death. In 10, a bystander was missing from the feed for 0.9 s |
+| **464c375**, which waits longer for a replay | 8, 9, 10 | 276, 289, 550 | 8 and 9 failed after the relay's death; 10 passed |
+
+- **The ramp's end was the edges.** We took it for a lack of CPU, but five cores were idle. A mixer cut its parts 80 ms after they were due, and yet they were
+  announced 400 ms later than usual. An edge read its heads one request after another, 32 a second, and the ledger had come to take 33 ms for each. It now has
+  eight under way, and none of the seven runs since has broken a promise there.
+- **A longer tick for thin rooms** saved the relays 0.6 cores, for 28 ms at p99. That is too near the limit when a relay dies, so we went back.
+- **The holds at the mixer's death** were mostly of a feed that ran on with nobody moving. By our reading the successor gave up on its replay after 2 s, when that had
+  only to wait its turn. With 4 s, none of three runs broke a promise there. A review found that the longer wait is not given to a standby's replay, and is given
+  to a relay that does not know the room. Neither is mended.
+- **What is left comes after the relay's death, and is not explained.** In four of the last seven runs, a speaker or two were missing from the feed for about a second, or were
+  mixed out of step. No valid run of d4db803 showed that, but those had a quieter host. We suspect [the stricter capture times](capture-times.md), which take a relay
+  or a lab that is late for a queue on the link. We have not tested that.

@@ -37,3 +37,12 @@ HTTP/2, and 570 MB for a full node did not call for it.
 The ping was to come every 1.5 s. It comes every second, with 2.5 s of patience, so that a
 speaker whose node has been cut off from the ledger hears of a kick in time: the node pings
 on for at most a second, and the speaker then waits 2.5 s and up to 0.4 s of jitter.
+
+## An offer that meets silence
+
+An offer replaces a connection, so it went through one control node, once, and was given 5 s. Two random scenarios showed the price: a join took 3.3 s through a
+node that was cut from the relay, and 6.4 s through one that was cut from the speakers. A shorter limit would fail the bad links that need seconds for one offer.
+
+An offer now carries a key, and a relay answers a key that it knows as it did before. So after 600 ms of silence the next node is asked too, each at most once. A refusal is
+not followed up, since a busy relay should not get three offers for one. Both files pass. The relay remembers only the keys of a speaker's present and pending
+connections, so a very late copy of an older offer can still cost a newer one a retry. The browser's client does not do this yet.

@@ -1,69 +1,55 @@
 # The last runs
 
-d4db803 is the final code. 9e6339d lacks five lines of it, which act only on a sender who has sent no report for 4 s. Every run of the two is here,
-or in [bench.md](bench.md) (`forward.yaml` and `steady.yaml` against the baseline), or in [odd-scenarios.md](../odd-scenarios.md) (36 random files).
-[earlier.md](earlier.md) has older runs, and [many-machines.md](../many-machines.md) explains the `peak-*.json` files.
+464c375 is the final code. **`storm.yaml` passed only one of its three runs on it.** Every run of that commit is here, or in [bench.md](bench.md) (`forward.yaml` and
+`steady.yaml` against the baseline), or in [odd-scenarios.md](../odd-scenarios.md) (30 random files). [earlier.md](earlier.md) has older runs, and
+[many-machines.md](../many-machines.md) explains the `peak-*.json` files.
 
-Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other guests. A is a Zen 5, and ran nothing else during `forward`, `main`,
-`storm`, `crowd` and `overload`. B is a fresh Zen 3 each time. The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms.
+Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other guests. A is a Zen 5, and B a fresh Zen 3 each time. A's host was busier than for
+[the runs before](earlier.md): the same code needed 27 cores for the storm, where it had needed 22. The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms.
 
-| scenario | commit | seed | on | verdict | rooms | p99, audio / video | speaker gap | behind live | hold | stall |
-|---|---|---|---|---|---|---|---|---|---|---|
-| steady | d4db803 | 2 | A | passed | 100 | 96 / 96 | 84 | 3,199 | 0 | 0 |
-| forward | d4db803 | 2 | A | passed | 300 | 120 / 120 | 118 | 2,744 | 0 | 0 |
-| lossy | d4db803 | 6 | A | passed | 300 | 251 / 258 | 549 | 3,161 | 0 | 0 |
-| failover | 9e6339d | 3 | A | passed | 150 | 208 / 207 | 697 | 3,667 | 533 | 0 |
-| failover | 9e6339d | 311 | A | passed | 150 | 207 / 206 | 683 | 3,681 | 534 | 0 |
-| failover | d4db803 | 312 | B | **invalid** (1) | 150 | over 10,000 / over 10,000 | 44,349 | 9,982 | 36,534 | 6,723 |
-| failover | d4db803 | 312 | A | passed | 150 | 208 / 208 | 720 | 3,822 | 600 | 0 |
-| zombies | 9e6339d | 4 | A | passed | 120 | 208 / 208 | 2,651 | 10,484 | 7,876 | 7,876 |
-| zombies | 9e6339d | 411 | A | passed | 120 | 208 / 208 | 8,338 | 10,993 | 8,314 | 8,314 |
-| zombies | d4db803 | 412 | B | **invalid** (1) | 120 | over 10,000 / over 10,000 | 35,051 | 15,244 | 16,600 | 12,064 |
-| zombies | d4db803 | 412 | A | passed | 120 | 208 / 208 | 1,706 | 10,521 | 7,873 | 7,873 |
-| disks | 9e6339d | 5 | A | passed | 100 | 97 / 96 | 94 | 5,839 | 1,636 | 1,636 |
-| disks | 9e6339d | 511 | A | passed | 100 | 96 / 96 | 91 | 5,959 | 1,585 | 1,585 |
-| disks | d4db803 | 512 | B | **invalid** (1) | 100 | over 10,000 / over 10,000 | 26,624 | 11,042 | 20,867 | 7,768 |
-| disks | d4db803 | 512 | A | passed | 100 | 99 / 99 | 214 | 6,079 | 1,848 | 1,848 |
-| main, 640 | d4db803 | 7 | A | passed | 640 | 303 / 306 | 958 | 3,534 | 600 | 0 |
-| main, 640 | d4db803 | 73 | A | passed | 640 | 308 / 311 | 910 | 3,494 | 534 | 0 |
-| main, 640 | d4db803 | 74 | A | passed | 640 | 298 / 303 | 987 | 3,555 | 534 | 0 |
-| main, 640 | 9e6339d | 71 | B | **invalid** (2) | 556 | over 10,000 / over 10,000 | 9,217 | 57,739 | 53,033 | 53,033 |
-| main, 640 | 9e6339d | 72 | B | passed | 640 | 320 / 322 | 997 | 3,514 | 534 | 0 |
-| main, 640 | 9e6339d | 73 | B | **failed** (3) | 635 | 346 / 368 | 1,285 | 6,389 | 3,337 | 3,337 |
-| main, 160 | d4db803 | 7 | A | passed | 160 | 249 / 258 | 851 | 3,311 | 534 | 0 |
-| main, 160 | 9e6339d | 71 | B | passed | 160 | 253 / 260 | 855 | 3,548 | 0 | 0 |
-| storm | d4db803 | 8 | A | passed | 2,200 | 304 / 307 | 1,168 | 3,250 | 0 | 0 |
-| storm | d4db803 | 9 | A | passed | 2,200 | 303 / 307 | 1,248 | 3,210 | 0 | 0 |
-| storm | d4db803 | 10 | A | passed | 2,200 | 303 / 307 | 1,236 | 3,228 | 0 | 0 |
-| crowd | d4db803 | 9 | A | passed | 201 | 150 / 150 | 289 | 3,298 | 0 | 0 |
-| crowd | d4db803 | 101 | A | passed | 201 | 151 / 152 | 292 | 3,368 | 0 | 0 |
-| crowd | d4db803 | 102 | A | passed | 201 | 151 / 151 | 279 | 3,446 | 0 | 0 |
-| crowd | 9e6339d | 9 | B | passed | 201 | 153 / 153 | 292 | 3,682 | 0 | 0 |
-| crowd | 9e6339d | 98 | B | passed | 201 | 153 / 153 | 295 | 3,499 | 0 | 0 |
-| crowd | 9e6339d | 99 | B | passed | 201 | 153 / 152 | 281 | 3,588 | 0 | 0 |
-| overload | d4db803 | 10 | A | passed | 248 | 304 / 311 | 972 | 3,153 | 0 | 0 |
-| overload | d4db803 | 1003 | A | passed | 249 | 310 / 318 | 904 | 3,173 | 0 | 0 |
-| overload | d4db803 | 1004 | A | **failed** (4) | 272 | 317 / 368 | 4,767 | 3,168 | 533 | 0 |
-| overload | 9e6339d | 10 | B | passed | 212 | 306 / 313 | 1,025 | 3,144 | 534 | 0 |
-| overload | 9e6339d | 1001 | B | passed | 230 | 306 / 313 | 942 | 3,174 | 0 | 0 |
-| overload | 9e6339d | 1002 | B | passed | 248 | 307 / 318 | 1,135 | 3,167 | 534 | 0 |
-| extra/capped | 9e6339d | 1 | A | passed | 77 | 207 / 208 | 712 | 3,163 | 0 | 0 |
-| extra/capped | d4db803 | 2 | B | passed | 77 | 212 / 212 | 734 | 3,142 | 0 | 0 |
-| extra/together | 9e6339d | 14 | A | passed | 30 | 238 / 238 | 787 | 2,728 | 1,267 | 0 |
-| extra/soak | fadf59f | 12 | A | passed | 300 | 262 / 264 | 768 | 3,375 | 0 | 0 |
+| scenario | seed | on | verdict | rooms | p99, audio / video | speaker gap | behind live | hold | stall |
+|---|---|---|---|---|---|---|---|---|---|
+| steady, the worst of three | 1 | B | all passed | 100 | 97 / 97 | 105 | 3,220 | 0 | 0 |
+| forward, the worst of three | 2 | B | all passed | 300 | 127 / 126 | 126 | 2,767 | 0 | 0 |
+| lossy | 6 | B | passed | 300 | 260 / 269 | 554 | 3,176 | 0 | 0 |
+| failover | 3 | A | passed | 150 | 211 / 211 | 723 | 4,087 | 1,134 | 0 |
+| zombies | 4 | A | passed | 120 | 211 / 211 | 5,024 | 13,047 | 10,373 | 10,373 |
+| disks | 5 | B | passed | 100 | 98 / 98 | 164 | 5,756 | 1,820 | 1,820 |
+| main, 500 | 7 | A | passed | 500 | 295 / 301 | 1,035 | 3,688 | 534 | 0 |
+| main, 500 | 75 | A | passed | 500 | 301 / 306 | 987 | 3,615 | 534 | 0 |
+| main, 500 | 76 | A | passed | 500 | 305 / 307 | 944 | 3,567 | 0 | 0 |
+| storm | 8 | A | **failed** (1) | 2,200 | 326 / 337 | 1,467 | 3,280 | 276 | 276 |
+| storm | 9 | A | **failed** (2) | 2,200 | 321 / 331 | 1,538 | 3,319 | 1,600 | 289 |
+| storm | 10 | A | passed | 2,200 | 314 / 324 | 1,573 | 3,277 | 2,200 | 550 |
+| crowd | 9 | B | passed | 201 | 153 / 153 | 312 | 3,435 | 0 | 0 |
+| crowd | 103 | B | passed | 201 | 153 / 153 | 289 | 3,434 | 0 | 0 |
+| crowd | 105 | B | passed | 201 | 153 / 153 | 308 | 3,617 | 0 | 0 |
+| overload | 10 | A | passed | 242 | 324 / 341 | 914 | 3,145 | 533 | 0 |
+| overload | 1004 | A | passed | 227 | 316 / 333 | 898 | 3,166 | 0 | 0 |
+| overload | 1005 | A | passed | 170 | 310 / 317 | 931 | 3,151 | 0 | 0 |
+| extra/capped | 12 | B | passed | 77 | 209 / 210 | 714 | 3,117 | 0 | 0 |
 
-The long holds and gaps of `zombies.yaml` fall in a run with six seconds without a majority, and those of `disks.yaml` in its power loss on every store.
-The speaker gap of 8.3 s is the longest that we have seen there. It broke no promise, and was probably [one picture that came 8 s late](../a-late-picture.md).
+The long holds of `zombies.yaml` fall in its seconds without a majority, and those of `disks.yaml` in its power loss on every store. The overloads ran beside
+other work: 1004 and 1005 beside each other, as when 1004 had failed.
 
-1. The three ran at once, while the host took 12 of the 32 cores away. Most promises about time broke, and so did `content`: once by a picture that was 1.1 s late.
-2. The host took 4 cores. `content` broke here too, by sound that was up to 369 ms late.
-3. The host took 2 cores, but the lab was on time, so it counts. Five rooms were refused, and at least `live`, `seat_order`, `speaker_delay` and `mix_complete` broke
-   after the relay's death. **640 rooms need the cores that they are given.** The pass of that seed on A followed no fix for it, and does not undo it.
-4. Seeds 1003 and 1004 ran at the same time, on 16 cores each. The run was valid, and [broke `speaker_delay`](../admission.md#it-still-fails-now-and-then).
+1. One speaker's sound was missing from the feed for 1.4 s, from 3 s after the relay's death.
+2. `content` broke 22 times, by sound that was mixed 154 ms apart, just after the relay's death. And one bystander had 92% in time.
+
+Neither is explained. [one-machine.md](../one-machine.md#on-a-busier-host) has every storm on the way, and what we suspect.
+
+## The commits just before
+
+| commit | runs |
+|---|---|
+| 015afdf | **`main.yaml` failed twice at 640 rooms** on A: admission refused from room 533, and from 562. In the second, two answers also took too long. No other promise broke. So the final runs are at 500. On B, `main` at 160 rooms, `lossy`, `disks`, `capped`, `unmutes` and `joins` passed. |
+| 01606a7 | `failover`, `zombies` and three overloads passed on A. Of 37 files of `scenarios/extra` on B, on three cores each, 30 passed. `joins`, `unmutes` and `standby` were invalid. `random-7` and `two-stores` failed [as they must](../two-stores.md), and `stretched-1018` [as before](../odd-scenarios.md). **`degraded-badly` failed**, by one join or unmute of 2.2 s. |
+| f2391db, f737c81 | Three overloads passed, and `failover`, `zombies` and `disks`. |
+
+The soak last ran at fadf59f.
 
 ## How many rooms, and what stops it
 
-`main.yaml` passes three times out of three with **640 rooms, 40 for each allotted core**, on A. The target was 400, and the goal 800. These ran on B on the way:
+`main.yaml` passes three times out of three with **500 rooms, 31 for each allotted core**, on A. At d4db803, when its host was quieter, it did so with 640. The target was 400, and the goal 800. These ran on B on the way:
 
 | commit | rooms | admission | what happened |
 |---|---|---|---|
@@ -74,8 +60,8 @@ The speaker gap of 8.3 s is the longest that we have seen there. It broke no pro
 | 7ca557d | 680 | on | Refused the last room. All else held, with no stall. |
 | 7ca557d | 720 | on | Refused from room 683 on, and reached 703. All else held, with no stall. |
 
-Admission now stops at about 680, for the relays' sake, with a quarter of their time to spare. The mixers stop at about 730: three quarters of their time is the
+On a quiet host admission stops at about 680, for the relays' sake, with a quarter of their time to spare. The mixers stop at about 730: three quarters of their time is the
 fixed work, which for 800 rooms is over 70% of three cores before anything else is done. So the goal needs both a mixer with half [the overhead](../mixer-cpu.md) and a
 relay that makes [fewer trips through the kernel](../prefetching.md).
 
-On A, the servers together spend 13.8 ms a second on each of 640 rooms, which is 0.53 of what they spend on each of 160.
+At d4db803 on A, the servers together spent 13.8 ms a second on each of 640 rooms, which is 0.53 of what they spend on each of 160.

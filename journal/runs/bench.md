@@ -2,6 +2,15 @@
 
 ## The final code against the baseline
 
+464c375 and the baseline ran alternately on a Zen 3, in the same way as below. The bare loop's figures were lost; on the next such machine it took 5.76 µs.
+
+| commit | `forward.yaml` | relay, µs a packet | video p99, ms | MB a speaker | `steady.yaml` | video p99, ms | relay cores |
+|---|---|---|---|---|---|---|---|
+| baseline | **failed** three times | 8.32, 8.62, 8.54 | 383, 736, over 10,000 | 0.39, 0.36, 0.41 | passed three times | 101, 103, 111 | 1.72, 1.80, 1.75 |
+| 464c375 | passed three times | 2.95, 3.12, 2.93 | 124, 126, 124 | 0.36 | passed three times | 97 | 1.01, 1.06, 0.95 |
+
+## d4db803 against the baseline
+
 The two commits ran alternately, on a Zen 3 of 32 cores. The two scenarios ran at the same time, on 22 and 10 cores, and the bare loop after each pair. Each
 commit was judged by its own lab, and the final one's [spares the relay about a tenth](../a-cheaper-lab.md) of what it pays for its receivers on one machine.
 

@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 295`. It fails: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 295`. It once failed: see journal/odd-scenarios.md.
 name: random-295
 seed: 295
 profile: standard

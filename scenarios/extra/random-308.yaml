@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 308`. It fails: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 308`. It once failed: see journal/odd-scenarios.md.
 name: random-308
 seed: 308
 profile: standard

@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 1030`, with its longer faults made 14 s. It fails: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 1030`, with its longer faults made 14 s. It once failed: see journal/odd-scenarios.md.
 name: stretched-1030
 seed: 1030
 profile: standard
