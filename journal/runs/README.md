@@ -15,6 +15,8 @@ Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other g
 | failover | 3 | A | passed | 150 | 211 / 211 | 723 | 4,087 | 1,134 | 0 |
 | zombies | 4 | A | passed | 120 | 211 / 211 | 5,024 | 13,047 | 10,373 | 10,373 |
 | disks | 5 | B | passed | 100 | 98 / 98 | 164 | 5,756 | 1,820 | 1,820 |
+| main, as written | 7 | A | passed | 400 | 294 / 300 | 951 | 3,468 | 533 | 0 |
+| main, 640 | 7 | A | **failed** (3) | 580 | 321 / 324 | 1,147 | 4,234 | 534 | 0 |
 | main, 500 | 7 | A | passed | 500 | 295 / 301 | 1,035 | 3,688 | 534 | 0 |
 | main, 500 | 75 | A | passed | 500 | 301 / 306 | 987 | 3,615 | 534 | 0 |
 | main, 500 | 76 | A | passed | 500 | 305 / 307 | 944 | 3,567 | 0 | 0 |
@@ -34,8 +36,10 @@ other work: 1004 and 1005 beside each other, as when 1004 had failed.
 
 1. One speaker's sound was missing from the feed for 1.4 s, from 3 s after the relay's death.
 2. `content` broke 22 times, by sound that was mixed 154 ms apart, just after the relay's death. And one bystander had 92% in time.
+3. Admission refused from room 565 on, and nothing else broke. We chose 500 after 640 had failed, so its passes do not undo that. We blame the host, since the
+   relay's cost on `forward.yaml` is unchanged, but d4db803 was not run at 640 beside it.
 
-Neither is explained. [one-machine.md](../one-machine.md#on-a-busier-host) has every storm on the way, and what we suspect.
+The first two are not explained. [one-machine.md](../one-machine.md#on-a-busier-host) has every storm on the way, and what we suspect.
 
 ## The commits just before
 
@@ -43,6 +47,7 @@ Neither is explained. [one-machine.md](../one-machine.md#on-a-busier-host) has e
 |---|---|
 | 015afdf | **`main.yaml` failed twice at 640 rooms** on A: admission refused from room 533, and from 562. In the second, two answers also took too long. No other promise broke. So the final runs are at 500. On B, `main` at 160 rooms, `lossy`, `disks`, `capped`, `unmutes` and `joins` passed. |
 | 01606a7 | `failover`, `zombies` and three overloads passed on A. Of 37 files of `scenarios/extra` on B, on three cores each, 30 passed. `joins`, `unmutes` and `standby` were invalid. `random-7` and `two-stores` failed [as they must](../two-stores.md), and `stretched-1018` [as before](../odd-scenarios.md). **`degraded-badly` failed**, by one join or unmute of 2.2 s. |
+| 9db0d67 | Ten files of `scenarios/extra` on B were all invalid, while its host took 7 cores. On A, `flapping` was invalid on four cores, and was not run again. |
 | f2391db, f737c81 | Three overloads passed, and `failover`, `zombies` and `disks`. |
 
 The soak last ran at fadf59f.
