@@ -237,6 +237,15 @@ func TestTheLastOfARoleTakesRoomsWhileItWaitsToBeDrained(t *testing.T) {
 	w.want(byMixer, counts{"mixer-1": 3})
 }
 
+func TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	w.drain("mixer-0")
+	w.pass(time.Second)
+	if code := codeOf(w.rush(1, pairs)[0]); code == "" {
+		t.Error("a room opened on a mixer that is about to stop")
+	}
+}
+
 func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 2)
 	id := w.open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
@@ -406,6 +415,25 @@ func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
 		if state, _ := w.mirror.Room(id); state.Placement.Relay.Node == "relay-0" || (state.Placement.Standby.Node == "relay-0") != want {
 			t.Errorf("it should be the standby (%v) in %+v", want, state.Placement)
 		}
+	}
+}
+
+func TestARoomWhosePrimaryDiesDoesNotWaitForAStandbyThatLimps(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 1)
+	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
+		w.node(name).beat.Trip = 2 * time.Millisecond
+	}
+	id := w.open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.pass(time.Second)
+	before, _ := w.mirror.Room(id)
+	standby := w.node(before.Placement.Standby.Node)
+	standby.beat.Trip, standby.beat.Shelters, w.node("mixer-0").beat.Behind = 100*time.Millisecond, true, []string{standby.Name}
+	w.pass(2 * settling)
+	w.node("relay-0").dead = true
+	w.pass(time.Second)
+	after, _ := w.mirror.Room(id)
+	if p := after.Placement; p.Relay.Node == "relay-0" || p.Relay.Node == standby.Name || p.Standby != before.Placement.Standby {
+		t.Errorf("the third relay should be primary, and the standby stay, in %+v", p)
 	}
 }
 

@@ -76,6 +76,10 @@ func (s *sweep) rescueRelays(t *tenant) bool {
 	case primary != nil && (standby != nil || p.Standby.Vacant() || c.suspect(primary)):
 		return false
 	case primary != nil:
+	case standby != nil && standby.limping && s.canRescue(c.bestRelay(t)):
+		// It keeps its post, since the speakers have nowhere else to send until they have connected anew.
+		p.Relay = c.bestRelay(t).post(p.Version)
+		return true
 	case standby != nil && c.suspect(standby):
 		return false
 	case standby != nil:
