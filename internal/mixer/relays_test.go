@@ -22,6 +22,7 @@ type farEnd struct {
 	behind  time.Duration
 	talking bool
 	queued  bool // its replay has not been sent
+	unknown bool // it does not know the room
 	id      uint32
 	scopes  []trunk.Scope // of the subscriptions so far
 }
@@ -58,7 +59,9 @@ func (f *farEnd) batch() (b []byte) {
 	if f.talking {
 		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
 	}
-	if !f.queued {
+	if f.unknown {
+		b = trunk.Message{Kind: trunk.Unknown, ID: f.id}.Append(b)
+	} else if !f.queued {
 		b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
 	}
 	return trunk.Message{Kind: trunk.Tick, UpTo: clock.At(time.Now().Add(-f.behind))}.Append(b)
@@ -122,6 +125,27 @@ func TestAPartWaitsLongerForAReplayThatIsWaitingItsTurn(t *testing.T) {
 			taps.subscribe(taps.primary, trunk.Local, 0)
 			if waited := wait(); waited < want || waited > want+4*round {
 				t.Errorf("waited %v for a replay that takes %v, want %v", waited, delay, want)
+			}
+		})
+	}
+}
+
+func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
+	tests := []struct {
+		name             string
+		primary, standby func(*farEnd)
+		want             time.Duration
+	}{
+		{"a standby's, for a silent primary", func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.queued = true }, longestReplay},
+		{"one from a relay that does not know the room", func(f *farEnd) { f.unknown = true }, func(*farEnd) {}, longestWait},
+	}
+	for _, tt := range tests {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			ends[0].set(tt.primary)
+			ends[1].set(tt.standby)
+			taps.subscribe(taps.primary, trunk.Local, 0)
+			if waited := wait(); waited < tt.want || waited > tt.want+4*round {
+				t.Errorf("waited %v for %s, want %v", waited, tt.name, tt.want)
 			}
 		})
 	}

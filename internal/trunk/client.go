@@ -103,6 +103,10 @@ func (s *Subscription) UpTo() clock.Time {
 	return 0
 }
 
+// Queued reports whether the first replay has yet to end, and the relay has not
+// said that it does not know the room.
+func (s *Subscription) Queued() bool { return s.lane.Load() == nil }
+
 // RequestKeyframe asks the sender of a stream for a keyframe. The relay merges
 // and paces such requests, so ask again if none has come after a second.
 func (s *Subscription) RequestKeyframe(stream Stream) {
