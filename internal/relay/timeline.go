@@ -42,6 +42,9 @@ const (
 	// A queue that every echo has met for standingTime is part of the link. Such a link
 	// is not a good one, and its speaker would rather be out of step than left out.
 	standingTime = 10 * time.Second
+	// What comes within firstBurst of a track's first packet may all have been held up in the
+	// sender, where an echo passes it without meeting any queue.
+	firstBurst = 150 * time.Millisecond
 	// steadyFrames in a row that come within leeway of their floor show that
 	// nothing overtakes on the uplink.
 	steadyFrames = 10
@@ -80,7 +83,8 @@ type timeline struct {
 
 type trackClock struct {
 	codec rtc.Codec
-	heard clock.Time // when the newest packet came; 0 before the first
+	began clock.Time // when the first packet came
+	heard clock.Time // and the newest; 0 before the first
 	seq   rtc.Seq    // its number
 	ticks int64      // its timestamp, widened
 
@@ -112,6 +116,11 @@ func (t *trackClock) widen(wire uint32) int64 { return t.ticks + int64(int32(wir
 
 func (t *trackClock) floor() clock.Time { return min(t.floors[0], t.floors[1]) }
 
+// goesByReport reports whether only the sender's own word can show that the track is prompt.
+func (t *trackClock) goesByReport(now clock.Time) bool {
+	return t.reported != 0 && now.Sub(t.began) < firstBurst
+}
+
 // stamp returns a packet's widened timestamp and its capture time.
 func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, clock.Time) {
 	t := &l.tracks[kind]
@@ -121,7 +130,7 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 	if t.heard == 0 {
 		transit := now - t.codec.Time(int64(h.Time))
 		t.heard, t.seq, t.ticks, t.floors = now, h.Seq, int64(h.Time), [2]clock.Time{transit, transit}
-		t.earliest = transit.Add(-unknown)
+		t.began, t.earliest = now, transit.Add(-unknown)
 		l.place(now, kind, 0)
 	}
 	ticks := t.widen(h.Time)
@@ -165,7 +174,7 @@ func (l *timeline) place(now clock.Time, kind rtc.Kind, waited time.Duration) {
 	allowed := maxDoubt[kind]
 	if t.sure {
 		l.steer(t, l.target(now, kind), waited)
-	} else if t.offset = l.target(now, kind); !l.cleared(now, waited) {
+	} else if t.offset = l.target(now, kind); !l.cleared(now, waited) || t.goesByReport(now) {
 		allowed = min(allowed, l.flight+max(l.flight/2, leeway))
 	}
 	t.sure = t.offset.Sub(t.earliest) <= allowed
@@ -180,7 +189,9 @@ func (l *timeline) cleared(now clock.Time, waited time.Duration) bool {
 // bound brings a track's earliest offset up to date.
 func (l *timeline) bound(now clock.Time, t *trackClock, waited time.Duration) {
 	floor := t.floor()
-	t.earliest = max(t.earliest.Add(-waited/driftDivisor), floor.Add(-now.Sub(l.left)))
+	if t.earliest = t.earliest.Add(-waited / driftDivisor); !t.goesByReport(now) {
+		t.earliest = max(t.earliest, floor.Add(-now.Sub(l.left)))
+	}
 	if t.reported != 0 {
 		skew := t.skew.Add(-now.Sub(t.reported) / driftDivisor)
 		// A report by which packets came before they were captured is lying.

@@ -240,6 +240,43 @@ func TestTimestampsThatJumpBehindAQueueMisplaceNothing(t *testing.T) {
 	}
 }
 
+// A sender that stalls sends what it captured meanwhile all at once, and its report among that.
+// If the speaker has fallen silent by then, no prompt packet follows to put the others right.
+func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
+	const flight, stall = 40 * ms, 240 * ms
+	for echoAfter := range 3 {
+		line, way := timeline{}, path{}
+		echo := func(sent time.Duration) {
+			now := epoch.Add(sent + flight)
+			line.tracks[rtc.Audio].note(now, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(sent)), Time: uint32(8 * sent / ms)})
+			way.measure(2 * flight)
+			line.measure(now, &way, time.Minute)
+			line.endReports()
+		}
+		var seq rtc.Seq
+		packet := func(captured, sent time.Duration) (sure bool) {
+			seq++
+			_, capture := line.stamp(epoch.Add(sent+flight), rtc.Audio, rtc.Header{Seq: seq, Time: uint32(8 * captured / ms)})
+			if sure = line.tracks[rtc.Audio].sure; sure && capture.Sub(epoch.Add(captured)).Abs() > leeway {
+				t.Errorf("with the echo after %d packets, number %d is stamped %v late", echoAfter, seq, capture.Sub(epoch.Add(captured)))
+			}
+			return sure
+		}
+		for i := range time.Duration(probeTrips) {
+			echo(i * 100 * ms)
+		}
+		for i := range time.Duration(3) {
+			if int(i) == echoAfter {
+				echo(time.Second + stall + i*ms)
+			}
+			packet(time.Second+i*60*ms, time.Second+stall+i*ms)
+		}
+		if !packet(1500*ms, 1500*ms) {
+			t.Errorf("with the echo after %d packets, the next word is not placed", echoAfter)
+		}
+	}
+}
+
 func TestOnAnEmptyPathAMoveCostsNoSound(t *testing.T) {
 	for seed := range uint64(100) {
 		m, first := move{up: empty, down: empty, talks: time.Duration(seed) * 60 * ms}, time.Hour

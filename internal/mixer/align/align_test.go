@@ -138,6 +138,33 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			guest: guest{link: moves(during, 290*ms)},
 		},
 		{
+			name: "a move to a relay that is unsure for 3 s, and guesses late", worst: inStep,
+			guest: guest{link: func(s *sending, random *rand.Rand) {
+				if moves(during, 0)(s, random); between(10*second, 13*second)(s.truth.At) {
+					s.Capture, s.Unsure = s.Capture.Add(150*ms), true
+				}
+			}},
+		},
+		{
+			name: "the same, by a sender whose clock steps at the move", audio: 150, video: 45, worst: inStep,
+			guest: guest{link: func(s *sending, random *rand.Rand) {
+				if moves(during, 0)(s, random); between(10*second, 13*second)(s.truth.At) {
+					s.Capture, s.Unsure = s.Capture.Add(150*ms), true
+				}
+				if s.truth.At >= 10*second {
+					s.Spoken += 1000
+				}
+			}},
+		},
+		{
+			name: "a relay that is unsure because the sender's times have jumped", audio: 200, video: 60, worst: inStep,
+			guest: guest{link: func(s *sending, _ *rand.Rand) {
+				if during(s.truth.At) {
+					s.Capture, s.Spoken, s.Unsure = s.Capture.Add(350*ms), s.Spoken+350, true
+				}
+			}},
+		},
+		{
 			name: "talk that begins shortly before a move", audio: 100 + 1, worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {
 				if moves(during, 0)(s, random); !s.Video && between(7900*ms, 9900*ms)(s.truth.At) {

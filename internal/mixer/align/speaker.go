@@ -70,6 +70,8 @@ type speaker struct {
 	pictures []picture
 	sounds   []sound
 
+	pictureBearing, soundBearing bearing
+
 	credit   int
 	lateness int
 	late     bool

@@ -44,9 +44,10 @@ func (t *tray) put(run trunk.Run) bool {
 // sortTray puts each packet in its track's inbox.
 func (a *Aligner) sortTray() {
 	for _, run := range a.tray.runs {
-		s := a.speaker(run.Speaker).stream(run.Stream, a.engine)
+		from := a.speaker(run.Speaker)
+		s := from.stream(run.Stream, a.engine)
 		for p := range run.Packets() {
-			a.report.Overflowed += s.receive(&p)
+			a.report.Overflowed += s.receive(from, &p)
 		}
 	}
 	clear(a.tray.runs)
