@@ -37,7 +37,12 @@ type audience struct {
 func (s *show) attract(ctx context.Context) <-chan []record.Part {
 	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, Cell: s.cell, At: s.clock.Now()})
 	probed := make(chan []record.Part, 1)
-	go func() { probed <- a.Probe(a.watching) }()
+	go func() {
+		// Other viewers give up on an ended room whose end an outage hides. The probe must see all that was saved.
+		ctx, cancel := s.until(ctx, s.clock.Duration+lastCall+endLimit)
+		defer cancel()
+		probed <- a.Probe(ctx)
+	}()
 	return probed
 }
 
