@@ -36,7 +36,7 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 		}
 		wait := s.within(offerSpread)
 		if first && post == relays.Primary {
-			wait = 0
+			s.firstChoice, wait = post, 0
 		}
 		c := newConnection(s, post, now.Add(wait))
 		c.urgentAt = now.Add(wait / urgentShare)
@@ -74,8 +74,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	switch {
 	case s.mayTake(primary, now) && (stranded || primary.trusted()):
 		s.move(now, primary)
-	case s.mayTake(standby, now) && stranded && (s.active != nil || now.Sub(standby.steadySince) > probation):
-		// At the start the standby may merely have won the race to connect.
+	case s.mayTake(standby, now) && stranded && !s.premature(standby, now):
 		s.move(now, standby)
 	}
 	if s.active != nil && s.silentAt() > now {
@@ -87,6 +86,12 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 		}
 	}
 	return now.Add(probeInterval) // an answer from any relay wakes us sooner
+}
+
+// premature reports whether a standby may merely have won the race to connect. One that
+// was primary when we came had a head start, and the other's offer may not even have left.
+func (s *speaker) premature(standby *connection, now clock.Time) bool {
+	return s.active == nil && standby.post != s.firstChoice && now.Sub(standby.steadySince) <= probation
 }
 
 // silentAt returns when the active relay counts as silent. It can't know of a

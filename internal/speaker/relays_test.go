@@ -62,12 +62,24 @@ func TestWhichRelayASpeakerSendsTo(t *testing.T) {
 			return "ab", "a"
 		}
 	}
+	swapped := func(t time.Duration) (string, string) {
+		switch {
+		case t < 100*ms:
+			return "", "a"
+		case t < 400*ms:
+			return "", "b"
+		case t < 1600*ms:
+			return "a", "b"
+		}
+		return "ab", "b"
+	}
 	for name, c := range map[string]struct{ got, want string }{
 		"a short silence is sat out":  {choices(between(1000, 1280, "b", "a")), "a at 0s"},
 		"a dead primary":              {choices(between(1000, 9000, "b", "a")), "a at 0s, b at 1.3s"},
 		"a primary that returns":      {choices(between(1000, 3000, "b", "a")), "a at 0s, b at 1.3s, a at 5.11s"},
 		"our own outage":              {choices(between(1000, 3000, "", "a")), "a at 0s, b at 1.3s, a at 5.11s"},
 		"a drain swaps them at once":  {choices(between(1000, 9000, "ab", "b")), "a at 0s, b at 1.01s"},
+		"a swap while we connect":     {choices(swapped), "a at 400ms, b at 1.7s"},
 		"a primary that never worked": {choices(between(-1, 9000, "b", "a")), "b at 2.01s"},
 	} {
 		if c.got != c.want {

@@ -32,9 +32,9 @@ type speaker struct {
 	control *api.Client
 	random  *rand.Rand
 
-	seats room.Seats
-	gone  []room.Speaker // the last few who left or were kicked
-
+	seats       room.Seats
+	gone        []room.Speaker // the last few who left or were kicked
+	firstChoice room.Post      // the primary when we came
 }
 
 // A listener is the part of a speaker that each packet from a relay needs.

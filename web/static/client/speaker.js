@@ -67,6 +67,8 @@ export class Speaker extends EventTarget {
   /** @type {Connection | undefined} */
   #active;
   #movedAt = 0;
+  /** The connection to the relay that was primary when we came. @type {Connection | undefined} */
+  #firstChoice;
 
   /**
    * @param {import("./control.js").Control} control With a host's or a guest's token.
@@ -179,7 +181,8 @@ export class Speaker extends EventTarget {
       const connection = new Connection(post);
       const lost = () => this.#active === connection && this.#move(undefined);
       this.#connections.push(connection);
-      setTimeout(() => connection.keep(this.#control, this.#configuration, lost), first && post === relays.primary ? 0 : Math.random() * SPREAD_MS);
+      if (first && post === relays.primary) this.#firstChoice = connection;
+      setTimeout(() => connection.keep(this.#control, this.#configuration, lost), connection === this.#firstChoice ? 0 : Math.random() * SPREAD_MS);
     }
   }
 
@@ -213,8 +216,8 @@ export class Speaker extends EventTarget {
     const usable = (/** @type {Connection} */ c) => c !== active && c.ready && c.heardAt > c.leftAt && now - c.heardAt < ALIVE_MS;
     const trusted = (/** @type {Connection} */ c) => c.heardAt - c.steadySince > PROBATION_MS;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
-    // At the start, the standby may merely have won the race to connect.
-    else if (standby && usable(standby) && stranded && (this.#movedAt || trusted(standby))) this.#move(standby);
+    // At the start, the standby may merely have won the race to connect, unless it had a head start.
+    else if (standby && usable(standby) && stranded && (this.#movedAt || standby === this.#firstChoice || trusted(standby))) this.#move(standby);
   }
 
   /** @param {Connection | undefined} to */
