@@ -9,3 +9,5 @@ func coreSet() string {
 	machine, _ := os.Hostname()
 	return machine
 }
+
+func slackenTimers() {}
