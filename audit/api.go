@@ -260,6 +260,7 @@ func (r *room) follow(ctx context.Context, told *[]event) {
 					last = fmt.Sprint(signal.Seats.Version)
 				case signal.Relays != nil:
 					r.relays.Store(&[2]post{signal.Relays.Primary, signal.Relays.Standby})
+					note(&r.log.Relays, posting{now(), signal.Relays.Primary.Node})
 				}
 			}
 			_ = resp.Body.Close()

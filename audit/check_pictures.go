@@ -32,12 +32,12 @@ func checkPictures(rec *record, room *roomRecord, v *verdict) {
 }
 
 // checkUnmuted wants a guest's picture at the host within 2 s of a join or an unmute at p99, and always within 5 s.
+// The room's own failover excuses both. An offer through a control node with a fault excuses a join only the 2 s.
 func checkUnmuted(rec *record, v *verdict) {
 	var waits []time.Duration
 	for _, room := range rec.Rooms {
 		for _, s := range stretches(room) {
-			_, excused := rec.excuse(s.from-8*time.Second, s.from+2*time.Second, "relay", "control")
-			if !s.onAir || s.Tone == hostTone || excused || rec.inOutage(s.from, s.from+2*time.Second) {
+			if !s.onAir || s.Tone == hostTone || rec.inOutage(s.from, s.from+2*time.Second) {
 				continue
 			}
 			// One who is silenced again before they show has waited at least until then.
@@ -48,9 +48,15 @@ func checkUnmuted(rec *record, v *verdict) {
 			} else if wait <= 2*time.Second {
 				continue
 			}
+			due := s.from + min(wait, 2*time.Second)
+			if rec.inFailover(room, s.from, due) {
+				continue
+			}
 			v.require(wait <= 5*time.Second, "room %s: speaker %d, on the air from %s, was not seen for %v", room.ID, s.Speaker, clock(s.from), wait)
 			v.measure("longest wait", wait)
-			waits = append(waits, wait)
+			if wait <= 2*time.Second || !s.joins || !rec.heldUp(s.voice, due) {
+				waits = append(waits, wait)
+			}
 		}
 	}
 	if p99(waits) > 2*time.Second {

@@ -137,8 +137,8 @@ func checkChangeDelay(rec *record, v *verdict) {
 // to the asking of the next.
 type stretch struct {
 	*voice
-	onAir    bool
-	from, to moment
+	onAir, joins bool
+	from, to     moment
 }
 
 // stretches relies on a stage's changes being asked one at a time.
@@ -146,7 +146,7 @@ func stretches(room *roomRecord) (all []stretch) {
 	for _, v := range room.Voices {
 		own := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.Speaker != v.Speaker })
 		for i, c := range own {
-			s := stretch{v, c.Op == "join" || c.Op == "unmute", c.Return, v.To}
+			s := stretch{v, c.Op == "join" || c.Op == "unmute", c.Op == "join", c.Return, v.To}
 			if i+1 < len(own) {
 				s.to = own[i+1].Call
 			} else if !s.onAir {

@@ -164,6 +164,39 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 	}
 }
 
+func TestOnlyItsOwnFailoverExcusesASlowJoin(t *testing.T) {
+	const slow, never = 31, 150 // pictures that are lost
+	for name, c := range map[string]struct {
+		do, node, op string
+		at           moment
+		lost         int
+		excused      bool
+	}{
+		"its relay":                     {"kill", "relay-0", "join", second, never, true},
+		"its relay, drained":            {"drain", "relay-0", "join", second, slow, false},
+		"its relay, when already late":  {"kill", "relay-0", "join", 3 * second, slow, false},
+		"its relay, long before":        {"kill", "relay-0", "join", -9 * second, slow, false},
+		"a relay that it had left":      {"kill", "relay-1", "join", second, slow, false},
+		"a relay that it gets later":    {"kill", "relay-2", "join", second, slow, false},
+		"the leader":                    {"pause", "control-0", "join", second, never, true},
+		"the offer's node":              {"cut", "control-1", "join", 0, slow, true},
+		"the offer's node, for 10 s":    {"cut", "control-1", "join", 0, never, false},
+		"the offer's node, afterwards":  {"cut", "control-1", "join", 2 * second, slow, false},
+		"the offer's node, and no join": {"cut", "control-1", "unmute", 0, slow, false},
+		"another control node":          {"cut", "control-2", "join", 0, slow, false},
+	} {
+		rec, v := faultless(), verdict{}
+		room := rec.Rooms[0]
+		rec.Faults = []fault{{From: c.at, To: c.at + faultLength, Blows: []blow{{Do: c.do, Node: c.node}}, Leader: "control-0"}}
+		room.Relays = []posting{{-20 * second, "relay-1"}, {-10 * second, "relay-0"}, {9 * second, "relay-2"}}
+		room.Changes[2].Op, room.Voices[1].Offers = c.op, []offer{{0, second, "control-1"}}
+		room.Voices[0].Seen = room.Voices[0].Seen[c.lost:]
+		if checkUnmuted(rec, &v); (len(v.broken) == 0) != c.excused {
+			t.Errorf("a fault on %s: excused should be %v, and the findings are %q", name, c.excused, v.broken)
+		}
+	}
+}
+
 // The quietest guest who matters is one who sounds for a single packet, in the middle of a frame.
 func TestOnePacketIsHeardAndNoOtherTone(t *testing.T) {
 	for tone := range guestTones {

@@ -79,7 +79,11 @@ func (c *cell) torment(ctx context.Context, rng *rand.Rand, rounds int) error {
 
 // inflict strikes all at once, undoes it, and waits until the cell should be well again.
 func (c *cell) inflict(ctx context.Context, outage bool, strikes []strike) error {
-	f := fault{From: now(), Outage: outage}
+	f := fault{Outage: outage}
+	if slices.ContainsFunc(strikes, func(s strike) bool { return s.node.role == "control" }) {
+		f.Leader = c.leader().name
+	}
+	f.From = now()
 	var group errgroup.Group
 	for _, s := range strikes {
 		if s.do == "cut" && !c.isolated {

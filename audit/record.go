@@ -45,13 +45,21 @@ type roomRecord struct {
 	Segments  []segment
 	Undecoded string // what ffmpeg had to say about the recording
 	Voices    []*voice
+	Relays    []posting
+}
+
+// A posting is signaling's word of which relay is a room's primary.
+type posting struct {
+	At   moment
+	Node string
 }
 
 // A fault is what was done to some nodes at once, until they were ready again.
 type fault struct {
 	From, To moment
 	Blows    []blow
-	Outage   bool // more than a cell is built to ride out
+	Outage   bool   // more than a cell is built to ride out
+	Leader   string // of the ledger, just before a control node was struck
 }
 
 type blow struct{ Do, Role, Node string }
@@ -102,6 +110,13 @@ type voice struct {
 	Heard         []packet
 	Seen          []picture
 	Asked         []moment // for a keyframe
+	Offers        []offer
+}
+
+// An offer is one try at connecting to a relay, through a control node.
+type offer struct {
+	From, To moment
+	Via      string
 }
 
 type packet struct {
@@ -177,6 +192,36 @@ func (r *record) excuse(from, to moment, roles ...string) (fault, bool) {
 		}
 	}
 	return fault{}, false
+}
+
+// strikes reports whether the fault is on the node, and is no drain.
+func (f fault) strikes(node string) bool {
+	return slices.ContainsFunc(f.Blows, func(b blow) bool { return b.Node == node && b.Do != "drain" })
+}
+
+// strikesRelay reports whether the fault is on the room's primary, or on one that it was given before anyone could know.
+func (f fault) strikesRelay(room *roomRecord) bool {
+	for i, p := range room.Relays {
+		replaced := i+1 < len(room.Relays) && room.Relays[i+1].At < f.From
+		if !replaced && p.At <= f.From+faultLength && f.strikes(p.Node) {
+			return true
+		}
+	}
+	return false
+}
+
+// inFailover reports whether the span touches the 8 s after a fault on the room's relay or on the leader.
+func (r *record) inFailover(room *roomRecord, from, to moment) bool {
+	return slices.ContainsFunc(r.Faults, func(f fault) bool {
+		return f.From >= from-8*time.Second && f.From <= to && (f.strikes(f.Leader) || f.strikesRelay(room))
+	})
+}
+
+// heldUp reports whether an offer that the speaker made by some moment went through a control node with a fault.
+func (r *record) heldUp(v *voice, by moment) bool {
+	return slices.ContainsFunc(v.Offers, func(o offer) bool {
+		return o.From <= by && slices.ContainsFunc(r.Faults, func(f fault) bool { return o.To >= f.From && o.From <= f.To && f.strikes(o.Via) })
+	})
 }
 
 // p99 returns the 99th percentile, or zero of nothing.

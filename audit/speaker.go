@@ -153,7 +153,7 @@ func (r *room) hold(ctx context.Context, v *voice, cam *camera, p post, lines *s
 			log.Print("making a connection: ", err)
 			continue
 		}
-		if r.offer(ctx, v.Speaker, p, l.peer) == nil {
+		if r.offer(ctx, v, p, l.peer) == nil {
 			l.heard.Store(int64(now()))
 			lines.Store(p, l)
 			for ctx.Err() == nil && named() && since(&l.heard) < 12*time.Second {
@@ -230,21 +230,23 @@ func obey(video *webrtc.RTPSender, v *voice, cam *camera) {
 	}
 }
 
-func (r *room) offer(ctx context.Context, speaker int, p post, peer *webrtc.PeerConnection) error {
-	offer, err := peer.CreateOffer(nil)
+func (r *room) offer(ctx context.Context, v *voice, p post, peer *webrtc.PeerConnection) error {
+	local, err := peer.CreateOffer(nil)
 	if err != nil {
 		return err
 	}
-	if err := peer.SetLocalDescription(offer); err != nil {
+	if err := peer.SetLocalDescription(local); err != nil {
 		return err
 	}
-	body, err := json.Marshal(map[string]string{"relay": p.Node, "sdp": offer.SDP})
+	body, err := json.Marshal(map[string]string{"relay": p.Node, "sdp": local.SDP})
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	resp := r.request(speaker, "POST", "/offers", string(body)).send(ctx, r.api(rand.IntN(3)))
+	via, asked := rand.IntN(3), now()
+	resp := r.request(v.Speaker, "POST", "/offers", string(body)).send(ctx, r.api(via))
+	note(&v.Offers, offer{asked, now(), r.role("control")[via].name})
 	if resp.status != 200 {
 		return fmt.Errorf("offering to %s: %d %s", p.Node, resp.status, resp.body)
 	}

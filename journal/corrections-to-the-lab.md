@@ -132,6 +132,24 @@ Read in the same way, and again nothing was run. No test is laxer than it was at
 | `TestASlowRelayWhoseTrunkStallsLimps` is new. | **Stands.** It has two relays, so it does not show what becomes of a room that keeps a limping standby and then loses its primary, with a sound relay to spare. |
 | `TestAPartWaitsLongerForAReplayThatIsWaitingItsTurn` is new. | **Stands.** The fixture's new switch is off in the older tests. It covers only the primary's replay, and its 4 s is the code's own limit, which is longer than the 3 s of `hold`. |
 
+## From 464c375 to 4771113
+
+Read in the same way. No scenario was run, and where it says that a test fails without its fix, that is by reading. No checker, limit or scenario changed.
+
+| what changed | second reading |
+|---|---|
+| dc9cdf0: a probe watches until its feed ends, or the run does. It gave up 12 s after its room's end, and `stretched-1018.yaml` failed by one picture. | **Stands.** The text has a probe "from the feed's start to its end". The only edge was down for 14 s, so the old one could leave with saved parts unread, and count their frames as missing. The same frames are due as before, since that rests on what was announced when the room ended. More parts are now checked, and a stall counts for longer. A last part may come over 12 s late and still count for `mix_complete`, but in the judged time, outside an outage, that wait breaks `hold`. The change has no test, and no checker asks that the probe did see the end. |
+| Three new cases of `TestAGuestIsMixedAsWellAsTheirTroubleAllows`. | **Stand, with a gap.** Each fails without its own rule: the bearing, its limit of 400 ms, and its keeping to other streams. But the sender's clock steps by 1 s, which that limit catches. A step of 300 to 400 ms would be believed, and no case has one. |
+| `TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced` is new. | **Stands.** It holds every sure packet to 25 ms, and wants the next word placed, so it cannot pass by doubting all. Its burst takes 3 ms, and says nothing of one that outlasts the 150. |
+| `TestOnlyAReplayThatMayComeIsWaitedForLonger` is new. | **Stands.** Both cases fail the old rule, and the fixture's new switch is off in the older tests. It has no relay that learns of the room late and then queues the replay, which now gets 2 s. |
+| `TestARoomWhosePrimaryDiesDoesNotWaitForAStandbyThatLimps` is new. | **Stands.** The old rule left the room on the dead relay. It is the case that the section above missed. |
+| `TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast` is new. | **Stands.** It pins what was already so, and takes a refusal of any code. |
+| `TestWhichRelayASpeakerSendsTo` has a swap during the first connection. | **Stands.** It is exact, and the other cases are unchanged. The browser's client has the same change, and no test of it. |
+
+This reader then narrowed the audit's `unmuted`, so that change awaits a second reading of its own. The record now has each room's primary, the leader at each
+fault, and the control node of each offer. Only a fault on the room's relay or on the leader excuses a wait, and only if it came before the wait was over or
+already too long. A join whose offer met another control node's fault has 5 s. A mixer's fault still excuses nothing there, which is stricter than the text.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
