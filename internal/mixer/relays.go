@@ -146,8 +146,8 @@ func (t *taps) delivered(now, due clock.Time) bool {
 			// after a takeover every part is overdue, and only its replay can show who uses it.
 			idle := !tp.used.Load() && now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
 			spared := tp == t.standby && tp.scope == trunk.Local && (idle || tp.led && now.Sub(due) > lastWords)
-			awaited := tp.sub.UpTo() < due && !spared
-			if heard, behind = true, behind || awaited; awaited && tp.sub.Queued() {
+			heard, behind = true, behind || tp.sub.UpTo() < due && !spared
+			if (tp == t.primary || tp.scope == trunk.Everything) && tp.sub.Queued() {
 				patience = longestReplay
 			}
 		}

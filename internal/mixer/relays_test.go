@@ -137,6 +137,7 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 		want             time.Duration
 	}{
 		{"a standby's, for a silent primary", func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.queued = true }, longestReplay},
+		{"a standby's, beside a sound primary", func(*farEnd) {}, func(f *farEnd) { f.queued, f.talking = true, true }, longestWait},
 		{"one from a relay that does not know the room", func(f *farEnd) { f.unknown = true }, func(*farEnd) {}, longestWait},
 	}
 	for _, tt := range tests {
@@ -144,6 +145,7 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 			ends[0].set(tt.primary)
 			ends[1].set(tt.standby)
 			taps.subscribe(taps.primary, trunk.Local, 0)
+			taps.subscribe(taps.standby, trunk.Local, 0)
 			if waited := wait(); waited < tt.want || waited > tt.want+4*round {
 				t.Errorf("waited %v for %s, want %v", waited, tt.name, tt.want)
 			}

@@ -56,7 +56,9 @@ type Node struct {
 // Run joins the cell and plays a role until ctx ends or the role returns. It
 // waits for as long as it takes the ledger to have a majority.
 func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.Context, *Node) error) error {
-	slackenTimers()
+	if role != ledger.Store && role != ledger.Control {
+		slackenTimers() // the monitor is also what frees a core that waits for a disk
+	}
 	if role == ledger.Relay || role == ledger.Edge {
 		heap.UseHugePages() // the other roles gained nothing by it
 	}

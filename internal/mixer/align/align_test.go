@@ -210,6 +210,21 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 	}
 }
 
+func TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise(t *testing.T) {
+	for _, profile := range []feed.Profile{feed.Standard, feed.Thin} {
+		for step := -second; step <= second; step += 20 * ms {
+			g := guest{phase: 85 * ms, link: func(s *sending, _ *rand.Rand) {
+				if s.truth.At >= 4*second {
+					s.stream, s.Unsure, s.Spoken = s.stream+room.MaxSeats, true, s.Spoken+uint32(step/ms)
+				}
+			}}
+			if newRig(t, profile, &g).runTo(7 * second); g.worst > 300*ms {
+				t.Errorf("%v: after a step of %v, something is mixed %v off", profile, step, g.worst)
+			}
+		}
+	}
+}
+
 // On saturated links, speakers flap between relays whose estimates are seconds out.
 // Little can be mixed well then, but the rig still fails on a frame out of order.
 func TestNothingRunsBackwardHoweverWrongTheRelaysAre(t *testing.T) {

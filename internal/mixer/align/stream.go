@@ -17,8 +17,8 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
-	// hindsight is the most that a capture time is corrected by another packet's. A larger
-	// difference is more likely a step in the sender's times.
+	// hindsight is the most that a capture time is corrected by a later one. A larger
+	// difference is more likely a step in the sender's timestamps.
 	hindsight = 400 * time.Millisecond
 	// keyframeSpacing is the least time between two requests for one stream. The
 	// relay paces them too, and a keyframe takes a round trip to come.
@@ -74,16 +74,10 @@ func (in *inbox) retime() {
 		if p.Spoken == 0 && newest.Spoken != 0 {
 			p.Spoken = newest.Spoken - uint32(before.Milliseconds())
 		}
-		if better := newest.Capture.Add(-before); (better < p.Capture || p.Unsure) && len(newest.Payload) > 0 && !newest.Unsure {
-			p.correct(better)
+		better := newest.Capture.Add(-before)
+		if (better < p.Capture || p.Unsure) && p.Capture.Sub(better).Abs() <= hindsight && len(newest.Payload) > 0 && !newest.Unsure {
+			p.Capture, p.Unsure = better, false
 		}
-	}
-}
-
-// correct gives a packet a better capture time, unless that is too far from the relay's.
-func (p *packet) correct(better clock.Time) {
-	if p.Capture.Sub(better).Abs() <= hindsight {
-		p.Capture, p.Unsure = better, false
 	}
 }
 
@@ -138,7 +132,7 @@ func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 // decodeSound decodes the packets that begin within the part, or before it.
 func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 	s.audio.retime()
-	to.soundBearing.guide(s.id, &s.audio)
+	to.soundBearing.guide(s.id, &s.audio, soundBearingLife)
 	due := s.audio.due(g.at.Add(g.length() + soundSlack))
 	for _, p := range s.audio.packets[:due] {
 		if len(p.Payload) == 0 || p.Unsure || p.Capture < g.at.Add(-stale) {
@@ -158,7 +152,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 // behind a hole stay, until it is filled or a keyframe passes them.
 func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
 	s.video.retime()
-	to.pictureBearing.guide(s.id, &s.video)
+	to.pictureBearing.guide(s.id, &s.video, pictureBearingLife)
 	s.skipStale(g.at.Add(-stale))
 	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
