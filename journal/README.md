@@ -42,6 +42,7 @@ each datagram on its own.
 ## Media
 
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
+- [After a move](after-a-move.md), the mixer places a speaker by what their last relay knew.
 - [Unmuting](unmuting.md): a keyframe that came too soon, and a request that was lost.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
@@ -54,6 +55,7 @@ each datagram on its own.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
+- [Timer slack](timer-slack.md) of 1 ms takes 4% off relays and mixers.
 
 ## Saving and serving
 

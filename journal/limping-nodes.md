@@ -63,4 +63,5 @@ One pass had proved little. `degraded.yaml` failed two runs of three on d4db803,
 
 After the second change 7 runs of 8 passed, and after the third 4 of 5; the two that failed showed the next row. After the last, it has run once, and passed.
 
-A review found a gap that is not mended. A limping standby stays if any of its rooms shelters speakers, and a room whose primary then dies waits for it to heal, even with a third relay free.
+A review found another gap. A limping standby stays if any of its rooms shelters speakers, and a room whose primary then died waited for it to heal, even with a third relay free.
+That relay now becomes the primary, and the standby stays until the speakers have left it.

@@ -52,7 +52,7 @@ overlap. Their files are called `stretched-N`. 34 passed, and three failed.
 | 295 | A relay's links to other nodes get 30 ms and jitter for 5 s. A room of nine lacks 0.8 s in the feed, from 3.3 s after that. | Control took the room from the limping relay with that much still on the way. [Fixed](limping-nodes.md#what-more-runs-found), and the file passes. |
 | 308 | One control node is cut from one relay. The host of a new room took 3.3 s to connect, where joins have 2. | That node held their offer while it waited for the relay. [Fixed](signaling.md#an-offer-that-meets-silence), and the file passes. |
 | 1030 | A control node is cut from the speakers just as one joins through it. The join took 6.4 s. | An offer was given 5 s at one node. Fixed with 308, and the file passes. |
-| 1018 | One picture of 98 is missing, taken 33 ms before the end of the last part announced ahead of an outage, in which the room ended. | **Not fixed.** Its nearest frame is the next part's first. The checker excuses from the part's end, and we have left it so. The only edge was down, so the picture may be in a saved part that no viewer ever saw; we have not looked. |
+| 1018 | One picture of 98 is missing, taken 33 ms before the end of the last part announced ahead of an outage, in which the room ended. | It was in the next part, which was saved. The only edge was down, and the probe gave up 12 s after the room's end. [The probe now watches to the feed's end](corrections-to-the-lab.md), and the file passes. |
 
 Outages written by hand found more: [the parts in hand](parts-in-hand.md), and [a cut that Raft sat out twice](the-ledgers-own-links.md).
 Six others, of 14 s each, passed at once: all relays cut off, or only from the mixers; all mixers; all edges; control from the mixers;
@@ -65,11 +65,10 @@ and every relay, mixer and control node paused.
 | 400 to 439 | 9db0d67 | 36 | 425 and 433 have two stores. 413 and 414 drain the only mixer or relay, which then refused every new room for good, since it could never finish. It now takes rooms until there is another, and both files pass. |
 | 500 to 539 | 01606a7 | 35 | 511, 513, 520, 529 and 535 have two stores. |
 | 600 to 629 | 015afdf | 30 | |
-| 700 to 729 | 464c375, the final code | 30 | |
+| 700 to 729 | 464c375 | 30 | |
+| 800 to 829 | 177099a | 29 | 824 has two stores. |
 
 ## What still fails
-
-**`stretched-1018.yaml`**, by one picture, and now and then [the degraded files](runs/README.md#the-commits-just-before).
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
 stops instead, and [has to](two-stores.md). Run three.

@@ -89,8 +89,7 @@ Hours after its three passes, the same Zen 5 needed 25 to 29 cores for the storm
   eight under way, and none of the seven runs since has broken a promise there.
 - **A longer tick for thin rooms** saved the relays 0.6 cores, for 28 ms at p99. That is too near the limit when a relay dies, so we went back.
 - **The holds at the mixer's death** were mostly of a feed that ran on with nobody moving. By our reading the successor gave up on its replay after 2 s, when that had
-  only to wait its turn. With 4 s, none of three runs broke a promise there. A review found that the longer wait is not given to a standby's replay, and is given
-  to a relay that does not know the room. Neither is mended.
-- **What is left comes after the relay's death, and is not explained.** In four of the last seven runs, a speaker or two were missing from the feed for about a second, or were
-  mixed out of step. No valid run of d4db803 showed that, but those had a quieter host. We suspect [the stricter capture times](capture-times.md), which take a relay
-  or a lab that is late for a queue on the link. We have not tested that.
+  only to wait its turn. With 4 s, none of three runs broke a promise there. A review found that the longer wait was not given to a standby's replay, and was given
+  to a relay that does not know the room. Both are mended.
+- **The rest came after the relay's death.** In four of the last seven runs, a speaker or two were missing from the feed for about a second, or were
+  mixed out of step. Those were [two bugs](after-a-move.md) that a stalling core brings out.

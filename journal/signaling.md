@@ -46,3 +46,10 @@ node that was cut from the relay, and 6.4 s through one that was cut from the sp
 An offer now carries a key, and a relay answers a key that it knows as it did before. So after 600 ms of silence the next node is asked too, each at most once. A refusal is
 not followed up, since a busy relay should not get three offers for one. Both files pass. The relay remembers only the keys of a speaker's present and pending
 connections, so a very late copy of an older offer can still cost a newer one a retry. The browser's client does not do this yet.
+
+## A join that races a swap
+
+`degraded-badly.yaml` failed two runs of four, each by one join of 2.1 or 2.3 s. We had blamed the bad links. The records showed that control had swapped the room's relays for
+balance, while the guest was connecting. They reached the relay that had been primary, and would not use it: a standby "may merely have won the race". And their offer to the new
+primary was still sitting out the random wait that spreads a storm. Both clients now start at the relay that was primary when they came, and move on when the other is ready.
+The next six runs passed.

@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 1018`, with its longer faults made 14 s. It fails: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 1018`, with its longer faults made 14 s. Its probe once gave up too soon: see journal/odd-scenarios.md.
 name: stretched-1018
 seed: 1018
 profile: thin
