@@ -49,6 +49,23 @@ two promises. Both come from repeating a keyframe request early (a0879ae).
 
 All three are fixed in f737c81: [9 and 10](unmuting.md#what-the-repeat-broke) at the relay, and 11 by going by the mixers' own word on which stores they reach (`blind.yaml`).
 
+### With scenarios of our own
+
+At e8aa60b we also aimed the lab at what had changed lately, with 24 to 40 standard rooms.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 12 | A drain or an undoing excuses nothing, and a planned move loses nothing. | A speaker who is moved between relays just after an unmute is missing from the feed, sound and picture, until 600 ms after they were first mixed. One fell to 86% of their sound, and another to 93%. The mixer's `admits` takes another stream only once the last one's stretch is 600 ms old, even where the sender's clock shows the order. Sound may take the picture's word, but after an unmute both stretches are new. The rule dates from 94c1035, and by reading a join meets it too. |
+
+| scenario | result |
+|---|---|
+| A standby is degraded, and then the primary killed | Failed: 560 ms of one speaker's sound, while rooms were evened out after the restart. We kept no whole record, so that this is finding 12 is inferred from the times. |
+| The same again, only to get a record | Passed, which clears nothing. |
+| The same with 40 rooms and more joins | Invalid: the lab lagged 31 ms, beside another run and the audit. |
+| Joins race four drains | Passed. |
+| Relays are killed and paused, with jitter, narrow links and wrong clocks | Passed. |
+| Unmutes race four drains (`unmutes-and-drains.yaml`) | Failed: finding 12. The record has three such gaps, of 180 to 320 ms, and each begins at a move. |
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -87,7 +104,8 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | f2391db | 61 | 6 + 24, brief, pictures | 3 | failed: findings 9 (once) and 10 | 3.66 s | 1.8 ms |
 | f737c81 | 61 | the same | 3 | passed | 3.68 s | 1.5 ms |
 | 01606a7 | 62 | the same | 3 | passed | 3.62 s | |
-| 464c375, the final code | 63 | the same | 3 | passed | 3.79 s | |
+| 464c375 | 63 | the same | 3 | passed | 3.79 s | |
+| e8aa60b | 71 | the same | 3 | passed, with the lab on the same cores | 3.76 s | 15.9 ms |
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).
