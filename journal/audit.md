@@ -66,6 +66,16 @@ At e8aa60b we also aimed the lab at what had changed lately, with 24 to 40 stand
 | Relays are killed and paused, with jitter, narrow links and wrong clocks | Passed. |
 | Unmutes race four drains (`unmutes-and-drains.yaml`) | Failed: finding 12. The record has three such gaps, of 180 to 320 ms, and each begins at a move. |
 
+### With a stricter `unmuted`
+
+Seed 72 at e8aa60b failed. The old check passes the same record, since a control node that did not lead had been wiped 3 s before.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 13 | An unmute shows within 2 s at p99, and a drain excuses nothing. | One took 2.04 s. A drain had swapped the room's relays at 128.57 s, during a flurry. The new primary asked for a keyframe at 128.97, and the answer fell into the mute that ended at 129.03. It then kept a standby's pace, which is the fix of finding 9, and could not ask again until 131.67. The picture came with the camera's own keyframe. A browser would have waited about 2.7 s. |
+
+It was one wait in exactly 100, and the audit's p99 of 100 is the longest. By nearest rank it would have held. We left the check as it is.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -106,6 +116,7 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 01606a7 | 62 | the same | 3 | passed | 3.62 s | |
 | 464c375 | 63 | the same | 3 | passed | 3.79 s | |
 | e8aa60b | 71 | the same | 3 | passed, with the lab on the same cores | 3.76 s | 15.9 ms |
+| e8aa60b | 72 | the same | 3 | failed: finding 13 | 3.54 s | 3.3 ms |
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).

@@ -146,9 +146,13 @@ Read in the same way. No scenario was run, and where it says that a test fails w
 | `TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast` is new. | **Stands.** It pins what was already so, and takes a refusal of any code. |
 | `TestWhichRelayASpeakerSendsTo` has a swap during the first connection. | **Stands.** It is exact, and the other cases are unchanged. The browser's client has the same change, and no test of it. |
 
-This reader then narrowed the audit's `unmuted`, so that change awaits a second reading of its own. The record now has each room's primary, the leader at each
+This reader then narrowed the audit's `unmuted`, so that change needed a second reading of its own. The record now has each room's primary, the leader at each
 fault, and the control node of each offer. Only a fault on the room's relay or on the leader excuses a wait, and only if it came before the wait was over or
 already too long. A join whose offer met another control node's fault has 5 s. A mixer's fault still excuses nothing there, which is stricter than the text.
+
+A reader who did not write it has since read 5e2e46b, and run it: it **stands**, follows the text, and in one record judged 100 waits where the old check judged 46, and
+[failed one](audit.md#with-a-stricter-unmuted). It is laxer in one corner, which no run met: a join that is already 2 s late leaves the p99 if an offer of its own, to either relay, is still
+under way when that control node fails.
 
 ## Laxer than the text from the start
 
