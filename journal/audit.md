@@ -117,6 +117,7 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 464c375 | 63 | the same | 3 | passed | 3.79 s | |
 | e8aa60b | 71 | the same | 3 | passed, with the lab on the same cores | 3.76 s | 15.9 ms |
 | e8aa60b | 72 | the same | 3 | failed: finding 13 | 3.54 s | 3.3 ms |
+| e8aa60b | 73 | the same | 3 | passed | 3.80 s | 2.0 ms |
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).
