@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
 // The files of a feed, beside its segments, N.m4s, and its parts, N.P.m4s.
@@ -30,8 +34,18 @@ const (
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
 const mostAhead = 6
 
+const (
+	// A feed whose end is overdue has missed a part.
+	overdue = 1200 * time.Millisecond
+	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
+	farBehind = 3700 * time.Millisecond
+	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
+	catchUpTime = 450 * time.Millisecond
+)
+
 var (
 	errNoFile    = errors.New("this feed has no such segment or part")
+	errHalted    = errors.New("the feed has halted, for want of a mixer or of stores; ask again")
 	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
 )
 
@@ -78,6 +92,7 @@ func (a answer) writeTo(w http.ResponseWriter) {
 type hls struct {
 	heads *heads
 	cache *cache
+	cell  *ledger.Mirror // of its nodes
 	// served and refused count answers. blocked counts the requests that wait, and
 	// downloads the recordings being sent.
 	served, refused, blocked, downloads atomic.Int64
@@ -142,8 +157,10 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 		return answer{}, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
+	case s.behind(v) > overdue && s.halted():
+		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
-	return playlist(v.live(), never), nil
+	return playlist(s.caughtUp(ctx, id, v).live(), never), nil
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.
@@ -169,7 +186,43 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	return playlist(v.live(), briefly), nil
+	return playlist(s.caughtUp(ctx, id, v).live(), briefly), nil
+}
+
+// caughtUp gives a feed that is far behind a moment to come nearer. After an outage it
+// does so in a few quick commits, and a player that started on the first would stay behind.
+func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view) *view {
+	if s.behind(v) <= farBehind {
+		return v
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	for s.behind(v) > farBehind {
+		next, err := s.block(ctx, id, v.Next)
+		if err != nil {
+			break
+		}
+		v = next
+	}
+	return v
+}
+
+// behind returns how long ago the last part of a live feed ended.
+func (s *hls) behind(v *view) time.Duration {
+	if v.Ended || v.Next == 0 {
+		return 0
+	}
+	return s.heads.now().Sub(v.End())
+}
+
+// halted reports whether so many nodes are down that no feed can go on.
+func (s *hls) halted() bool {
+	lacks := func(role ledger.Role, need int) bool {
+		nodes := s.cell.Nodes(role)
+		need = min(need, len(nodes))
+		return len(slices.DeleteFunc(nodes, func(n ledger.Node) bool { return n.State == ledger.Down })) < need
+	}
+	return lacks(ledger.Mixer, 1) || lacks(ledger.Store, bucket.Quorum)
 }
 
 // media answers with a part, or with a segment, which is its parts joined.

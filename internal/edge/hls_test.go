@@ -29,6 +29,7 @@ import (
 type origin struct {
 	t      *testing.T
 	ledger *memory.Ledger
+	cell   *ledger.Mirror
 	head   feed.Head
 	saved  sync.Map // feed.Ref to []byte
 	packs  uint64
@@ -41,7 +42,7 @@ type origin struct {
 func withOrigin(t *testing.T, test func(*origin)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // lets what is in flight end
-		o := &origin{t: t, ledger: memory.New()}
+		o := &origin{t: t, ledger: memory.New(), cell: ledger.NewMirror()}
 		o.head = feed.Head{Profile: feed.Standard, Anchors: []feed.Anchor{{At: clock.At(time.Now())}}, Init: o.save([]byte("init"))}
 		o.commit()
 		test(o)
@@ -103,10 +104,10 @@ type reply struct {
 // routes starts an edge.
 func (o *origin) routes() http.Handler {
 	parts := newCache(1<<20, o.fetch)
-	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts}
+	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
-	return s.routes(ledger.NewMirror())
+	return s.routes()
 }
 
 // edge starts an edge, and returns a way to get files from under /live/.
@@ -247,6 +248,50 @@ func TestAViewerWhoIsBehindWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
 			t.Errorf("four parts took %v and %d fetches", took, fetches)
 		}
 	})
+}
+
+func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
+	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=3&_HLS_part=0"} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.mix(6)
+			time.Sleep(7 * time.Second)
+			o.mix(6)
+			if r := get(path); r.took > catchUpTime+pollTick || !strings.Contains(r.Body.String(), "\n5.m4s") {
+				t.Errorf("a feed that stays behind was served after %v as:\n%s", r.took, r.Body)
+			}
+			time.AfterFunc(300*time.Millisecond, func() { o.mix(8) })
+			o.expect(get(path), 200, "\n9.m4s")
+		})
+	}
+}
+
+func TestANewViewerIsTurnedAwayOnlyFromAFeedThatHasHalted(t *testing.T) {
+	up, down := ledger.Up, ledger.Down
+	for _, tt := range []struct {
+		mixers, stores []ledger.State
+		pause          time.Duration
+		want           int
+	}{
+		{[]ledger.State{down, up}, []ledger.State{down, up, up}, 2 * time.Second, http.StatusOK},
+		{[]ledger.State{down, down}, nil, 2 * time.Second, http.StatusServiceUnavailable},
+		{[]ledger.State{up}, []ledger.State{down, down, up}, 2 * time.Second, http.StatusServiceUnavailable},
+		{[]ledger.State{up}, []ledger.State{down, down, up}, 0, http.StatusOK},
+	} {
+		withOrigin(t, func(o *origin) {
+			for role, states := range map[ledger.Role][]ledger.State{ledger.Mixer: tt.mixers, ledger.Store: tt.stores} {
+				for i, state := range states {
+					_, _ = o.ledger.Do(t.Context(), ledger.SetState(ledger.Node{Name: fmt.Sprint(role, i), Role: role}, state))
+				}
+			}
+			o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
+			get := o.edge()
+			o.mix(6)
+			time.Sleep(tt.pause)
+			o.expect(get("r/index.m3u8"), tt.want, "")
+			o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
+		})
+	}
 }
 
 func TestAViewerWhoChangesEdgeSeesNoOlderFeed(t *testing.T) {
