@@ -157,6 +157,14 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			}},
 		},
 		{
+			name: "a first word that is over before the relay is sure of it", audio: 100, worst: inStep,
+			guest: guest{phase: 5010 * ms, link: func(s *sending, _ *rand.Rand) {
+				if s.Unsure = s.truth.At < 5130*ms; !s.Video && between(5130*ms, 7130*ms)(s.truth.At) {
+					s.copies = 0
+				}
+			}},
+		},
+		{
 			name: "a relay that is unsure because the sender's times have jumped", audio: 200, video: 60, worst: inStep,
 			guest: guest{link: func(s *sending, _ *rand.Rand) {
 				if during(s.truth.At) {
@@ -164,6 +172,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 				}
 			}},
 		},
+		{name: "a move just after the start, and back", guest: guest{phase: 9810 * ms, link: moves(during, 0)}, worst: inStep},
 		{
 			name: "talk that begins shortly before a move", audio: 100 + 1, worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {

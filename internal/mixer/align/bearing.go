@@ -34,15 +34,29 @@ func (b *bearing) take(from trunk.Stream, p *trunk.Packet) {
 	}
 }
 
-// guide places the unsure packets of another stream. Within its own, the relay
-// knew as much as we do, and may be unsure because the sender's times have jumped.
-func (b *bearing) guide(of trunk.Stream, in *inbox, life time.Duration) {
-	if b.stream == of || b.spoken == 0 {
+// guideSound places the unsure sound of a stream whose relay has never been sure of any. Once it
+// has, it knows as much as we do, and may be unsure because the sender's times have jumped.
+// The pictures help too: a first word may be over before the relay has had its first echo.
+func (s *speaker) guideSound(st *stream) {
+	if s.soundBearing.stream != st.id {
+		s.soundBearing.guide(&st.audio, soundBearingLife)
+		s.pictureBearing.guide(&st.audio, pictureBearingLife)
+	}
+}
+
+func (s *speaker) guidePictures(st *stream) {
+	if s.pictureBearing.stream != st.id {
+		s.pictureBearing.guide(&st.video, pictureBearingLife)
+	}
+}
+
+func (b *bearing) guide(in *inbox, life time.Duration) {
+	if b.spoken == 0 {
 		return
 	}
 	for i := range in.packets {
 		p := &in.packets[i]
-		since := time.Duration(int32(p.Spoken-b.spoken)) * time.Millisecond
+		since := spokenSince(p.Spoken, b.spoken)
 		move := b.capture.Add(since).Sub(p.Capture)
 		if p.Unsure && p.Spoken != 0 && since.Abs() <= life && move <= mostLater && -move <= mostEarlier {
 			p.Capture, p.Unsure = p.Capture.Add(move), false

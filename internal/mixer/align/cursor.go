@@ -15,7 +15,8 @@ import (
 // One is the sender's own clock, which no queue can mislead, but which may step, or
 // go unreported. The other is the relays' estimates of capture time, which differ.
 // But a speaker sends on one stream at a time, so the frame lies either before or
-// after the whole stretch that we are in, and they need only tell which.
+// after the whole stretch that we are in, and they need only tell which. A stretch
+// too short for that is left if the two witnesses name much the same distance.
 const (
 	// unreported is how long a stream that came with no sender reports must have
 	// stopped before one that has them is believed. Queues have held frames for 3 s.
@@ -23,6 +24,8 @@ const (
 	// disagreement is the most by which two estimates may differ: each is promised
 	// to be within 300 ms.
 	disagreement = 600 * time.Millisecond
+	// concord is how near the witnesses come when both are right.
+	concord = 80 * time.Millisecond
 	// stretchGap ends a stretch. It is more than a frame's interval, and less than
 	// a speaker ever spends on the other stream.
 	stretchGap = 250 * time.Millisecond
@@ -65,8 +68,17 @@ func (c *cursor) admits(last *mark, p place) bool {
 	}
 	// Sound comes in short stretches, so it also takes the picture's word for a move.
 	moved := p.capture > last.began.Add(disagreement) || p.stream == c.picture.stream && c.picture.began > last.began
-	later := moved && p.capture > last.capture || last.outOfAge(p)
+	later := (moved || last.concurs(p)) && p.capture > last.capture || last.outOfAge(p)
 	return later && last.spokenBefore(p) && p.stream.Within(c.since) && p.capture >= c.from
+}
+
+// concurs reports whether the sender's clock and the relays put p equally far from m.
+func (m *mark) concurs(p place) bool {
+	return m.spoken != 0 && p.spoken != 0 && (spokenSince(p.spoken, m.spoken)-p.capture.Sub(m.capture)).Abs() <= concord
+}
+
+func spokenSince(spoken, earlier uint32) time.Duration {
+	return time.Duration(int32(spoken-earlier)) * time.Millisecond
 }
 
 // spokenBefore reports whether the sender's clock allows that p comes after m.
@@ -78,7 +90,7 @@ func (m *mark) spokenBefore(p place) bool {
 		return p.capture.Sub(m.capture).Abs() > unreported
 	}
 	// No frame is so old. The sender's clock has stepped back.
-	after := time.Duration(int32(p.spoken-m.spoken)) * time.Millisecond
+	after := spokenSince(p.spoken, m.spoken)
 	return after > 0 || after < -memory
 }
 

@@ -132,7 +132,7 @@ func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 // decodeSound decodes the packets that begin within the part, or before it.
 func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 	s.audio.retime()
-	to.soundBearing.guide(s.id, &s.audio, soundBearingLife)
+	to.guideSound(s)
 	due := s.audio.due(g.at.Add(g.length() + soundSlack))
 	for _, p := range s.audio.packets[:due] {
 		if len(p.Payload) == 0 || p.Unsure || p.Capture < g.at.Add(-stale) {
@@ -152,7 +152,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 // behind a hole stay, until it is filled or a keyframe passes them.
 func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
 	s.video.retime()
-	to.pictureBearing.guide(s.id, &s.video, pictureBearingLife)
+	to.guidePictures(s)
 	s.skipStale(g.at.Add(-stale))
 	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
