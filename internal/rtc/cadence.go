@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -18,6 +19,8 @@ type cadence struct {
 }
 
 const (
+	// firstInterval is assumed until two steps have been seen. It is the thin profile's, the slowest that we expect.
+	firstInterval  = 200 * time.Millisecond
 	firstDeviation = 10 * time.Millisecond
 	// slack keeps a perfectly steady stream from being suspected over a tick's delay.
 	slack = 5 * time.Millisecond
@@ -51,13 +54,11 @@ func (c *cadence) observe(now clock.Time, codec Codec, rtpTime uint32, consecuti
 
 func (c *cadence) margin() time.Duration { return 3*c.deviation + slack }
 
-func (c *cadence) interval() time.Duration { return min(c.steps[0], c.steps[1]) }
+func (c *cadence) interval() time.Duration {
+	return cmp.Or(min(c.steps[0], c.steps[1]), firstInterval)
+}
 
 // overdue returns when to suspect that the next frame was lost.
 func (c *cadence) overdue(now clock.Time) clock.Time {
-	interval := c.interval()
-	if interval == 0 {
-		return never
-	}
-	return max(c.arrival.Add(interval+c.margin()), now.Add(c.margin()))
+	return max(c.arrival.Add(c.interval()+c.margin()), now.Add(c.margin()))
 }
