@@ -130,6 +130,7 @@ type tap struct {
 	stalled    bool
 	current    bool
 	upTo       clock.Time
+	insisted   clock.Time
 	got        []tapped
 }
 
@@ -156,7 +157,8 @@ func (t *tap) ask(r trunk.Request) {
 	t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, r) })
 }
 
-func (t *tap) UpTo() clock.Time               { return t.upTo }
+func (t *tap) UpTo() clock.Time               { return t.upTo.Add(t.relay.core.lead) }
+func (t *tap) Insisted() clock.Time           { return t.insisted }
 func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 
@@ -174,6 +176,8 @@ func (t *tap) send(batch []byte) []byte {
 			switch batch = batch[size:]; {
 			case m.Kind == trunk.Packets:
 				t.deliver(m.Run)
+			case m.Kind == trunk.Insisted:
+				t.insisted = m.UpTo
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			default:

@@ -172,6 +172,39 @@ func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
 	c.expectAll(since, 125*ms, guests...)
 }
 
+func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
+	for before, within := range map[time.Duration]time.Duration{0: time.Second, 200 * ms: time.Second, time.Second: 4 * time.Second} {
+		c, guests := start(t, clean, clean)
+		c.run(4 * time.Second)
+		g := guests[1]
+		insist := func(relay int, d time.Duration) {
+			for range d / ms {
+				if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+					s.requests.wanted, s.requests.answered = true, false
+				}
+				c.run(ms)
+			}
+		}
+		g.keyRequests = nil
+		insist(primary, before)
+		for i, r := range c.relays {
+			r.core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: i == standby, peer: relayNames[1-i]})
+		}
+		g.move(standby)
+		swapped, earlier := c.now, len(g.keyRequests)
+		insist(standby, 8*time.Second)
+		asked := g.keyRequests
+		if second := asked[earlier+1].Sub(swapped); second > within {
+			t.Errorf("after %d requests of the old primary, the new one's second took %v", earlier, second)
+		}
+		for i := range asked[3:] {
+			if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
+				t.Errorf("after %d requests of the old primary, four came within %v", earlier, span)
+			}
+		}
+	}
+}
+
 func TestANewPrimaryCountsTheLastOnesRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]

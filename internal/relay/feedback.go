@@ -131,10 +131,23 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 // one request may catch up with the last.
 func (c *conn) takeRequest(now clock.Time) bool {
 	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
-	if !c.stage.charge.primary || now.Sub(c.stage.promoted) < 2*spacing { // the last primary's requests still count
-		spacing, retry = 2*spacing, 2*spacing
+	s, r, window := c.stage, &c.stream.requests, 2*spacing
+	if !s.charge.primary || now.Sub(s.promoted) < window && s.peerMayHaveInsisted(now.Add(-window), r.asked[0].Add(videoPause)) {
+		spacing, retry = window, window
 	}
-	return c.stream.requests.take(now, spacing, retry, &c.core().requestPace)
+	if !r.take(now, spacing, retry, &c.core().requestPace) {
+		return false
+	}
+	if now.Sub(r.asked[1]) < window {
+		s.insisted = now
+	}
+	return true
+}
+
+// peerMayHaveInsisted reports whether the room's last primary may have made two requests
+// in a row between these times, which still count. Only a live one can say that it has not.
+func (s *stage) peerMayHaveInsisted(from, to clock.Time) bool {
+	return s.link == nil || s.link.UpTo() < to.Add(s.core.lead) || s.link.Insisted() > from.Add(s.core.lead)
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {

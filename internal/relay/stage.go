@@ -34,6 +34,7 @@ type charge struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
+	Insisted() clock.Time
 	RequestKeyframe(trunk.Stream)
 	Close()
 }
@@ -46,6 +47,7 @@ type stage struct {
 	ticked   clock.Time
 	tidied   clock.Time
 	promoted clock.Time // from standby to primary
+	insisted clock.Time // when a speaker was last asked for a second keyframe in a row
 	shed     bool       // its listeners get no pictures
 
 	core          *core

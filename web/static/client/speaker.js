@@ -31,6 +31,8 @@ const SPREAD_MS = 1500;
 // A browser sends keyframes only on request. With one this often, a relay always
 // holds one to start a new listener from, or a mixer that takes over.
 const KEYFRAME_MS = 2000;
+// A relay drops what may have been captured before it knew of an unmute.
+const AIR_LEAD_MS = 50;
 const ACTIVITY_MS = 300;
 
 /**
@@ -169,6 +171,7 @@ export class Speaker extends EventTarget {
     if (op === "spotlight") this.#spotlight = speaker;
     if (op === "mute" && this.#seats[seat].muted_by !== HOST) this.#seats[seat].muted_by = by;
     if (op === "unmute") this.#seats[seat].muted_by = 0;
+    if (op === "unmute" && speaker === this.#control.speaker) setTimeout(() => this.#active?.sendKeyframe(), AIR_LEAD_MS);
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
   }
 
