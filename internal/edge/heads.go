@@ -56,6 +56,7 @@ type view struct {
 	feed.Head
 	live, replay func() []byte
 	readAhead    atomic.Bool // its last parts have been fetched
+	stocked      sync.Once   // and all that a new viewer needs
 }
 
 func newView(head feed.Head) *view {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -160,7 +161,24 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case s.behind(v) > overdue && s.halted():
 		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
-	return playlist(s.caughtUp(ctx, id, v).live(), never), nil
+	v = s.caughtUp(ctx, id, v)
+	v.stocked.Do(func() { s.stock(v) })
+	return playlist(v.live(), never), nil
+}
+
+// stock fetches, all at once, what a player that starts on a live view asks for first. It would
+// forgive a slow edge three waits in a row, and so be late. One long wait sends it to another.
+func (s *hls) stock(v *view) {
+	if v.Ended {
+		return
+	}
+	// The player's own requests will meet any error again.
+	var fetches sync.WaitGroup
+	fetches.Go(func() { _, _ = s.cache.read(context.Background(), v.Init) })
+	for part := v.Next - min(v.Next, mostAhead); part < v.Next; part++ {
+		fetches.Go(func() { _, _ = s.part(context.Background(), v, part) })
+	}
+	fetches.Wait()
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.

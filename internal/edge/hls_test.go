@@ -294,6 +294,20 @@ func TestANewViewerIsTurnedAwayOnlyFromAFeedThatHasHalted(t *testing.T) {
 	}
 }
 
+func TestANewViewerWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(8)
+		o.storeDelay.Store(int64(600 * time.Millisecond))
+		get, start := o.edge(), time.Now()
+		for _, name := range []string{"index.m3u8", "init.mp4", "1.1.m4s", "2.0.m4s"} {
+			o.expect(get("r/"+name), http.StatusOK, "")
+		}
+		if took := time.Since(start); took > 700*time.Millisecond {
+			t.Errorf("the first picture took %v", took)
+		}
+	})
+}
+
 func TestAViewerWhoChangesEdgeSeesNoOlderFeed(t *testing.T) {
 	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=0", "r/replay.m3u8", "r/index.m3u8?_HLS_msn=9&_HLS_part=1"} {
 		withOrigin(t, func(o *origin) {
@@ -311,7 +325,7 @@ func TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce(t *testing.T) {
 		withOrigin(t, func(o *origin) {
 			get := o.edge()
 			o.mix(4)
-			o.expect(get("r/index.m3u8"), 200, "")
+			o.expect(get("r/index.m3u8?_HLS_msn=1"), 200, "") // a reload, which fetches no part
 			o.ledgerCut.Store(true)
 			o.storesCut.Store(true)
 			o.mix(1)
