@@ -76,6 +76,16 @@ Seed 72 at e8aa60b failed. The old check passes the same record, since a control
 
 It was one wait in exactly 100, and the audit's p99 of 100 is the longest. By nearest rank it would have held. We left the check as it is.
 
+### By reading their fixes
+
+Finding 12 was fixed in e8488ca, and 13 in c559b5a. Each fix broke something else. We showed both on c559b5a in virtual time, with the packages' own
+rigs, and saw neither with the old rule put back. No run of the audit met them.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 14 | No speaker's frames repeat or run backward. | They do if a sender's clock steps back at a move, by more than a packet and no whole number of them. We tried up to 163 ms. The bearing places the new stream's unsure packets by that clock, so the two witnesses of `concurs` are one, and always agree. The mixer takes the new stream, and then goes back to the old one's tail. After a step of 97 ms, sound went from packet 202 to 198. A sure relay that is early by about the step does the same. |
+| 15 | No speaker gets more than three keyframe requests in 3 s. | A new primary asks its present peer whether it has insisted, and that need not be the last primary. One asked twice and died. Its standby asked once, was promoted, and 1.1 s later was given a new standby, which had nothing to tell. Requests came at 0.05, 0.52, 1.05 and 2.76 s. Also, if the old primary has not heard of a swap and the speaker goes back to it, each asks twice: four came in 1.47 s. |
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -118,6 +128,14 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | e8aa60b | 71 | the same | 3 | passed, with the lab on the same cores | 3.76 s | 15.9 ms |
 | e8aa60b | 72 | the same | 3 | failed: finding 13 | 3.54 s | 3.3 ms |
 | e8aa60b | 73 | the same | 3 | passed | 3.80 s | 2.0 ms |
+| c559b5a | 72 | the same | 3 | passed, with a few unit tests on one of its cores | 3.80 s | 2.1 ms |
+| c559b5a | 74 | the same | 3 | passed | 3.71 s | 1.5 ms |
+| c559b5a | 75 | the same | 3 | passed | 3.77 s | 1.4 ms |
+
+c559b5a is the final code that was audited. A later change to the edge (47da469) is in none of these runs. Findings 12 and 13 were fixed in e8488ca and c559b5a.
+Seed 72, which showed 13, now passes, and the longest wait of the three runs is 1.57 s, in 283 checks. A seed fixes the faults but not their timing against
+the unmutes, so the firmer evidence is the relay's new test, which fails without the fix. The runs say little of 12: the audit never saw it, and we did
+not run `unmutes-and-drains.yaml` again. Its unit test too fails without the fix. Findings 14 and 15 are true of c559b5a.
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).

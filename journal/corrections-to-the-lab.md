@@ -154,6 +154,21 @@ A reader who did not write it has since read 5e2e46b, and run it: it **stands**,
 [failed one](audit.md#with-a-stricter-unmuted). It is laxer in one corner, which no run met: a join that is already 2 s late leaves the p99 if an offer of its own, to either relay, is still
 under way when that control node fails.
 
+## From 4771113 to c559b5a
+
+Read by a reader who wrote none of these. Where it says that a test fails without something, we took that out and ran it. No limit changed, and no checker
+but the audit's `unmuted`, which is read above. Four scenarios are new, and an old one has a new comment.
+
+| what changed | second reading |
+|---|---|
+| 3d1120a: four expectations of `TestWhatIsAskedForAndWhen` were changed after they failed. | **Stand.** The receiver now asks for an overdue second frame, on purpose. Each case has the same arrivals, is still compared exactly, and keeps every old request at its old time. It gains only a pair for the packet after the newest, 235 ms after a frame. The outage's case gains two such pairs, and still wants no other packet of the outage asked for. The new rule has a case of its own. |
+| c559b5a: the relay's test tap gives `UpTo` in room time. | **Right, with a slip.** The real link does so, and the tests' own bounds read the field, which is unchanged. But before its first tick it now gives the lead, where the real one gives 0, so in these tests a replay never waits for the link. With the 0 put back they pass. Those with a replay pass without that wait too, with either tap, so no check was lost, and the wait has none. |
+| `TestAfterASwapTheTwoRelaysShareTheLimitOnRequests` is new. | **Stands, with a gap.** It has the text's limit, and fails without the fix. But both relays learn of the swap at once, and no third comes. Either change [breaks the limit](audit.md#by-reading-their-fixes). `TestANewPrimaryCountsTheLastOnesRequests` never gives its room a new standby. |
+| Two new cases of `TestAGuestIsMixedAsWellAsTheirTroubleAllows`. | **Stand.** Each fails without its own rule. |
+| `TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise` is new. | **Stands, with a gap.** It holds the promised 300 ms. But every step is a whole number of sound packets. With one that is not, [sound runs backward](audit.md#by-reading-their-fixes). |
+| `TestOnlyAReplayThatMayComeIsWaitedForLonger` has a third case, and subscribes to the standby anew in each. | **Stands.** The new case needs that. The old two keep their bounds, and pass with it or without. |
+| The edge's fixture has a mirror of the nodes, and two new tests. | **Stand.** The mirror is empty in the older tests, as it was. Neither has stores that are down only to control. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
