@@ -157,7 +157,13 @@ func (t *tap) ask(r trunk.Request) {
 	t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, r) })
 }
 
-func (t *tap) UpTo() clock.Time               { return t.upTo.Add(t.relay.core.lead) }
+func (t *tap) UpTo() clock.Time {
+	if t.upTo == 0 {
+		return 0
+	}
+	return t.upTo.Add(t.relay.core.lead)
+}
+
 func (t *tap) Insisted() clock.Time           { return t.insisted }
 func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }

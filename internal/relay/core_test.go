@@ -172,64 +172,88 @@ func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
 	c.expectAll(since, 125*ms, guests...)
 }
 
+// insist keeps a relay wanting a keyframe of the second guest.
+func (c *cell) insist(relay int, d time.Duration) {
+	for range d / ms {
+		if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+			s.requests.wanted, s.requests.answered = true, false
+		}
+		c.run(ms)
+	}
+}
+
+func (c *cell) appoint(relay int, primary bool, peer string) {
+	c.relays[relay].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: primary, peer: peer})
+}
+
+func (c *cell) expectCalm(asked []clock.Time) {
+	c.Helper()
+	for i := range asked[3:] {
+		if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
+			c.Fatalf("four requests came within %v", span)
+		}
+	}
+}
+
 func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
 	for before, within := range map[time.Duration]time.Duration{0: time.Second, 200 * ms: time.Second, time.Second: 4 * time.Second} {
 		c, guests := start(t, clean, clean)
 		c.run(4 * time.Second)
 		g := guests[1]
-		insist := func(relay int, d time.Duration) {
-			for range d / ms {
-				if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-					s.requests.wanted, s.requests.answered = true, false
-				}
-				c.run(ms)
-			}
-		}
 		g.keyRequests = nil
-		insist(primary, before)
-		for i, r := range c.relays {
-			r.core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: i == standby, peer: relayNames[1-i]})
-		}
+		c.insist(primary, before)
+		c.appoint(primary, false, relayNames[standby])
+		c.appoint(standby, true, relayNames[primary])
 		g.move(standby)
 		swapped, earlier := c.now, len(g.keyRequests)
-		insist(standby, 8*time.Second)
-		asked := g.keyRequests
-		if second := asked[earlier+1].Sub(swapped); second > within {
+		c.insist(standby, 8*time.Second)
+		if second := g.keyRequests[earlier+1].Sub(swapped); second > within {
 			t.Errorf("after %d requests of the old primary, the new one's second took %v", earlier, second)
 		}
-		for i := range asked[3:] {
-			if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
-				t.Errorf("after %d requests of the old primary, four came within %v", earlier, span)
-			}
-		}
+		c.expectCalm(g.keyRequests)
 	}
+}
+
+func TestANewStandbyCannotSpeakForADeadPrimarysRequests(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.run(4 * time.Second)
+	c.insist(primary, 600*ms)
+	c.relays[primary].dead = true
+	guests[1].move(standby)
+	c.insist(standby, time.Second)
+	c.appoint(standby, true, "")
+	c.insist(standby, time.Second)
+	c.relays[primary] = newCell(t).relays[primary]
+	c.relays[primary].cell = c
+	c.appoint(primary, false, relayNames[standby])
+	c.appoint(standby, true, relayNames[primary])
+	c.insist(standby, 4*time.Second)
+	c.expectCalm(guests[1].keyRequests)
+}
+
+func TestAPrimaryThatMissedASwapCountsTheOthersRequests(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.run(4 * time.Second)
+	c.appoint(standby, true, relayNames[primary])
+	guests[1].move(standby)
+	c.insist(standby, time.Second)
+	guests[1].move(primary)
+	c.insist(primary, 5*time.Second)
+	c.expectCalm(guests[1].keyRequests)
 }
 
 func TestANewPrimaryCountsTheLastOnesRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]
-	insist := func(relay int, d time.Duration) {
-		for range d / ms {
-			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-				s.requests.wanted, s.requests.answered = true, false
-			}
-			c.run(ms)
-		}
-	}
-	insist(primary, time.Second)
+	c.insist(primary, time.Second)
 	c.relays[primary].dead = true
 	g.move(standby)
-	c.relays[standby].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: true})
-	insist(standby, 8*time.Second)
-	asked := g.keyRequests
-	if len(asked) < 6 {
-		t.Fatalf("only %d requests reached the speaker", len(asked))
+	c.appoint(standby, true, "")
+	c.insist(standby, 8*time.Second)
+	if len(g.keyRequests) < 6 {
+		t.Fatalf("only %d requests reached the speaker", len(g.keyRequests))
 	}
-	for i := range asked[3:] {
-		if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
-			t.Fatalf("four requests came within %v", span)
-		}
-	}
+	c.expectCalm(g.keyRequests)
 }
 
 // expectCalm fails unless a guest was often asked for a keyframe, but never three times in 3 s.

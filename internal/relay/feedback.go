@@ -132,7 +132,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 func (c *conn) takeRequest(now clock.Time) bool {
 	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
 	s, r, window := c.stage, &c.stream.requests, 2*spacing
-	if !s.charge.primary || now.Sub(s.promoted) < window && s.peerMayHaveInsisted(now.Add(-window), r.asked[0].Add(videoPause)) {
+	if !s.charge.primary || s.othersMayHaveInsisted(now.Add(-window), r.asked[0].Add(videoPause)) {
 		spacing, retry = window, window
 	}
 	if !r.take(now, spacing, retry, &c.core().requestPace) {
@@ -144,10 +144,14 @@ func (c *conn) takeRequest(now clock.Time) bool {
 	return true
 }
 
-// peerMayHaveInsisted reports whether the room's last primary may have made two requests
-// in a row between these times, which still count. Only a live one can say that it has not.
-func (s *stage) peerMayHaveInsisted(from, to clock.Time) bool {
-	return s.link == nil || s.link.UpTo() < to.Add(s.core.lead) || s.link.Insisted() > from.Add(s.core.lead)
+// othersMayHaveInsisted reports whether another relay may have made two requests in a row
+// between these times, which still count. Only the last primary itself can say that it has not.
+func (s *stage) othersMayHaveInsisted(from, to clock.Time) bool {
+	if s.link == nil {
+		return s.promoted > from
+	}
+	informed := s.paired < s.promoted && s.link.UpTo() >= to.Add(s.core.lead)
+	return s.promoted > from && !informed || s.link.Insisted() > from.Add(s.core.lead)
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {

@@ -47,6 +47,7 @@ type stage struct {
 	ticked   clock.Time
 	tidied   clock.Time
 	promoted clock.Time // from standby to primary
+	paired   clock.Time // with the present peer
 	insisted clock.Time // when a speaker was last asked for a second keyframe in a row
 	shed     bool       // its listeners get no pictures
 
@@ -67,6 +68,7 @@ type stage struct {
 // their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
+		s.paired = now
 		unlink(&s.link)
 		unlink(&s.soundLink)
 	}

@@ -234,6 +234,20 @@ func TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise(t *testing.T) {
 	}
 }
 
+// The rig fails on a packet out of order.
+func TestAClockThatStepsBackAtAMoveRunsNothingBackward(t *testing.T) {
+	away := between(4100*ms, time.Hour)
+	for step := time.Duration(0); step < 400*ms; step += 7 * ms {
+		for _, unsure := range []bool{true, false} {
+			newRig(t, feed.Standard, &guest{phase: 85 * ms, link: func(s *sending, random *rand.Rand) {
+				if moves(away, -step/2)(s, random); away(s.truth.At) {
+					s.Unsure, s.Spoken = unsure, s.Spoken-uint32(step/ms)
+				}
+			}}).runTo(6 * second)
+		}
+	}
+}
+
 // On saturated links, speakers flap between relays whose estimates are seconds out.
 // Little can be mixed well then, but the rig still fails on a frame out of order.
 func TestNothingRunsBackwardHoweverWrongTheRelaysAre(t *testing.T) {
