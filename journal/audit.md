@@ -86,6 +86,23 @@ rigs, and saw neither with the old rule put back. No run of the audit met them.
 | 14 | No speaker's frames repeat or run backward. | They do if a sender's clock steps back at a move, by more than a packet and no whole number of them. We tried up to 163 ms. The bearing places the new stream's unsure packets by that clock, so the two witnesses of `concurs` are one, and always agree. The mixer takes the new stream, and then goes back to the old one's tail. After a step of 97 ms, sound went from packet 202 to 198. A sure relay that is early by about the step does the same. |
 | 15 | No speaker gets more than three keyframe requests in 3 s. | A new primary asks its present peer whether it has insisted, and that need not be the last primary. One asked twice and died. Its standby asked once, was promoted, and 1.1 s later was given a new standby, which had nothing to tell. Requests came at 0.05, 0.52, 1.05 and 2.76 s. Also, if the old primary has not heard of a swap and the speaker goes back to it, each asks twice: four came in 1.47 s. |
 
+### After the fixes of 14 and 15
+
+Both were addressed in 65ce940. The sequences above now pass, and each new test fails with the old rule put back. But seed 72 failed on 65ce940,
+and it is the system that was wrong. We showed the rest in virtual time, on that code and with the old rules.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 16 | An unmute shows within 2 s at p99, and a drain excuses nothing. | One of 99 took 2.03 s, so finding 13 is partly back. A drain swapped the room's relays at 128.46 s, during a flurry. The new primary asked at 129.46, and the answer fell into the mute that ended at 129.52. It could have asked again at 131.01. But at 130.63 the drained relay was replaced as standby, as it is in every drain, 2 s after the swap. `paired` is then later than `promoted`, so the primary forgets what the old one had told it, and keeps a standby's pace until 3.1 s after the swap. The picture came with the camera's own keyframe. In virtual time the second request comes 3.15 s after the swap, and with c559b5a's rule 2.61. |
+| 17 | A planned move loses nothing. | The fix of 14 gives back a little of 12. A speaker who moves just after an unmute, and is back within 500 ms, loses up to 420 ms of sound, and their pictures. That takes a silence of each relay in turn. One who moves only once loses up to 120 ms if their packets take 250 ms, and nothing at 150. With c559b5a's rule neither loses any. |
+| 18 | A new viewer has a picture within 2 s. | Since 47da469 a playlist waits for its parts, and does not say that they failed. An edge that has just lost the stores answers 200 after 1.5 s, where it took 1 ms. If every fetch takes 800 ms, so does every new playlist, which is past a player's patience. Such a viewer was late before too, and no wrong bytes are served. |
+
+What is left of 14: sound still runs backward, from packet 202 to 198, if the sender's clock steps back at a move and the speaker returns to the first
+relay within 500 ms. The old stream is then the one that runs on. After a stay of 700 ms it does not.
+
+What is left of 15: if the old primary has missed a swap and cannot hear the new one either, as in a cut, a speaker who goes there and back
+still gets four requests in 1.47 s. And a primary that restarts within 3 s, and is still the room's standby, speaks for requests that it has forgotten: four came in 2.62 s.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -131,11 +148,15 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | c559b5a | 72 | the same | 3 | passed, with a few unit tests on one of its cores | 3.80 s | 2.1 ms |
 | c559b5a | 74 | the same | 3 | passed | 3.71 s | 1.5 ms |
 | c559b5a | 75 | the same | 3 | passed | 3.77 s | 1.4 ms |
+| 65ce940 | 72 | the same | 3 | failed: finding 16, with a few unit tests on two of its cores | 3.80 s | 2.1 ms |
+| 65ce940 | 76 | the same | 3 | passed | 3.76 s | 1.9 ms |
 
-c559b5a is the final code that was audited. A later change to the edge (47da469) is in none of these runs. Findings 12 and 13 were fixed in e8488ca and c559b5a.
-Seed 72, which showed 13, now passes, and the longest wait of the three runs is 1.57 s, in 283 checks. A seed fixes the faults but not their timing against
+65ce940 is the final code. Findings 14 and 15 were addressed in it, and [a corner of each is left](#after-the-fixes-of-14-and-15). Findings 16 to 18 are true of it.
+
+Findings 12 and 13 were fixed in e8488ca and c559b5a.
+At c559b5a seed 72, which showed 13, passed, and the longest wait of the three runs was 1.57 s, in 283 checks. A seed fixes the faults but not their timing against
 the unmutes, so the firmer evidence is the relay's new test, which fails without the fix. The runs say little of 12: the audit never saw it, and we did
-not run `unmutes-and-drains.yaml` again. Its unit test too fails without the fix. Findings 14 and 15 are true of c559b5a.
+not run `unmutes-and-drains.yaml` again. Its unit test too fails without the fix.
 
 d4db803 was audited once. That fix concerns the pictures of a sender without reports, and our speakers then sent
 no pictures, so the run shows only that it broke nothing that we check. It has [a second reading](corrections-to-the-lab.md#after-the-last-fix).

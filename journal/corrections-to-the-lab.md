@@ -169,6 +169,19 @@ but the audit's `unmuted`, which is read above. Four scenarios are new, and an o
 | `TestOnlyAReplayThatMayComeIsWaitedForLonger` has a third case, and subscribes to the standby anew in each. | **Stands.** The new case needs that. The old two keep their bounds, and pass with it or without. |
 | The edge's fixture has a mirror of the nodes, and two new tests. | **Stand.** The mirror is empty in the older tests, as it was. Neither has stores that are down only to control. |
 
+## From c559b5a to 65ce940
+
+Read by a reader who wrote none of these. We ran each test with the old rules put back, too. No limit changed, and no checker.
+
+| what changed | second reading |
+|---|---|
+| 47da469: `TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce` was changed after it failed, and warms the edge with a reload. | **Stands, with a gap.** A new viewer's playlist now fetches parts, so the old warming left the segment in the cache, and 200 was the right answer. The reload leaves the edge as the old warming did, with a head and no part. The three paths, the 503 and the 200 ms are unchanged, and it passes on the old code too. It never cuts the stores alone, and [a playlist now waits for them](audit.md#after-the-fixes-of-14-and-15). |
+| `TestANewViewerWaitsForOneSlowFetchAndNotForEach` is new. | **Stands.** It fails without the fix, at 1.2 s. |
+| 65ce940: `TestAfterASwapTheTwoRelaysShareTheLimitOnRequests` and `TestANewPrimaryCountsTheLastOnesRequests` share their steps with the new tests. | **Stand.** Each has the same steps in the same order, the same times and the same bounds. The first now stops at its first breach. It keeps the old primary as standby for 8 s, where a drain keeps it for 2, and so misses [finding 16](audit.md#after-the-fixes-of-14-and-15). |
+| The relay's test tap gives 0 before its first tick. | **Right.** So does the real link. It mends the slip above. |
+| `TestANewStandbyCannotSpeakForADeadPrimarysRequests` and `TestAPrimaryThatMissedASwapCountsTheOthersRequests` are new. | **Stand, with a gap.** Each fails without the fix. In the second the relays still hear each other, and it fails if they do not. |
+| `TestAClockThatStepsBackAtAMoveRunsNothingBackward` is new. | **Stands, with a gap.** It fails without the fix. Its speaker never moves back, and sound runs backward if they do so within 500 ms. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
