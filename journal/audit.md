@@ -150,6 +150,7 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | c559b5a | 75 | the same | 3 | passed | 3.77 s | 1.4 ms |
 | 65ce940 | 72 | the same | 3 | failed: finding 16, with a few unit tests on two of its cores | 3.80 s | 2.1 ms |
 | 65ce940 | 76 | the same | 3 | passed | 3.76 s | 1.9 ms |
+| 65ce940 | 77 | the same | 3 | passed | 3.78 s | 1.9 ms |
 
 65ce940 is the final code. Findings 14 and 15 were addressed in it, and [a corner of each is left](#after-the-fixes-of-14-and-15). Findings 16 to 18 are true of it.
 
