@@ -214,6 +214,21 @@ func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
 	}
 }
 
+func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.run(4 * time.Second)
+	c.appoint(primary, false, relayNames[standby])
+	c.appoint(standby, true, relayNames[primary])
+	g := guests[1]
+	g.move(standby)
+	c.run(2 * time.Second)
+	c.appoint(standby, true, "")
+	g.keyRequests = nil
+	if c.insist(standby, 800*ms); len(g.keyRequests) != 2 {
+		t.Errorf("a lost request and its repeat made %d", len(g.keyRequests))
+	}
+}
+
 func TestANewStandbyCannotSpeakForADeadPrimarysRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	c.run(4 * time.Second)

@@ -68,6 +68,9 @@ type stage struct {
 // their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
+		if !s.othersMayHaveInsisted(s.promoted.Add(-2*requestSpacing), s.promoted.Add(time.Second)) {
+			s.promoted = 0 // the last primary goes, and has left no requests that count
+		}
 		s.paired = now
 		unlink(&s.link)
 		unlink(&s.soundLink)

@@ -236,12 +236,17 @@ func TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise(t *testing.T) {
 
 // The rig fails on a packet out of order.
 func TestAClockThatStepsBackAtAMoveRunsNothingBackward(t *testing.T) {
-	away := between(4100*ms, time.Hour)
+	for _, back := range []time.Duration{4200 * ms, 4300 * ms, 4400 * ms, 4600 * ms, time.Hour} {
+		stepBack(t, between(4100*ms, back))
+	}
+}
+
+func stepBack(t *testing.T, away func(time.Duration) bool) {
 	for step := time.Duration(0); step < 400*ms; step += 7 * ms {
 		for _, unsure := range []bool{true, false} {
 			newRig(t, feed.Standard, &guest{phase: 85 * ms, link: func(s *sending, random *rand.Rand) {
-				if moves(away, -step/2)(s, random); away(s.truth.At) {
-					s.Unsure, s.Spoken = unsure, s.Spoken-uint32(step/ms)
+				if moves(away, -step/2)(s, random); s.truth.At >= 4100*ms {
+					s.Unsure, s.Spoken = unsure && away(s.truth.At), s.Spoken-uint32(step/ms)
 				}
 			}}).runTo(6 * second)
 		}

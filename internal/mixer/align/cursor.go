@@ -16,7 +16,7 @@ import (
 // go unreported. The other is the relays' estimates of capture time, which differ.
 // But a speaker sends on one stream at a time, so the frame lies either before or
 // after the whole stretch that we are in, and they need only tell which. A stretch
-// too short for that is left only for the stream that is still running, and only if
+// too short for that is left only for a new stream that is still running, and only if
 // the two witnesses name much the same distance.
 const (
 	// unreported is how long a stream that came with no sender reports must have
@@ -67,8 +67,9 @@ func (c *cursor) admits(last *mark, p place, running trunk.Stream) bool {
 	if p.stream == last.stream && last.capture != 0 {
 		return p.seq > last.seq
 	}
-	// Sound comes in short stretches, so it also takes the picture's word for a move.
-	moved := p.capture > last.began.Add(disagreement) || p.stream == c.picture.stream && c.picture.began > last.began
+	// Sound comes in short stretches, so from a move on it also takes the picture's word.
+	moved := p.capture > last.began.Add(disagreement) ||
+		p.stream == c.picture.stream && c.picture.began > last.began && p.capture.Add(pictureSlack) >= c.picture.began
 	later := (moved || p.stream == running && last.concurs(p)) && p.capture > last.capture || last.outOfAge(p)
 	return later && last.spokenBefore(p) && p.stream.Within(c.since) && p.capture >= c.from
 }

@@ -93,10 +93,12 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 	return s.streams[len(s.streams)-1]
 }
 
-// running returns the stream that has clearly outlasted all the others, or 0.
+// running returns the stream that began after all the others and has clearly outlasted them, or 0.
 func (s *speaker) running() trunk.Stream {
 	for _, st := range s.streams {
-		rival := func(other *stream) bool { return other != st && st.latest.Sub(other.latest) < outlasting }
+		rival := func(other *stream) bool {
+			return other != st && (st.first <= other.first || st.latest.Sub(other.latest) < outlasting)
+		}
 		if !slices.ContainsFunc(s.streams, rival) {
 			return st.id
 		}

@@ -1,6 +1,7 @@
 package align
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -94,7 +95,8 @@ func (in *inbox) due(by clock.Time) int {
 // A stream is what a speaker sends over one connection.
 type stream struct {
 	id     trunk.Stream
-	latest clock.Time // the capture time of the last packet to come
+	first  clock.Time // the capture time of the first packet to come
+	latest clock.Time // and of the last
 
 	audio, video inbox
 	ear          media.AudioDecoder
@@ -119,7 +121,7 @@ func newStream(id trunk.Stream, engine media.Engine) *stream {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.latest = p.Capture
+		s.first, s.latest = cmp.Or(s.first, p.Capture), p.Capture
 	}
 	if p.Video {
 		from.pictureBearing.take(s.id, p)
