@@ -8,7 +8,7 @@ results of the scenarios.
 Commit **`7ce7194`**, tagged `baseline`, is the first that passed `steady.yaml`. It already had failover and repair, and sent
 each datagram on its own.
 
-| run alternately | the baseline | now |
+| run alternately | the baseline | 464c375 |
 |---|---|---|
 | `steady.yaml` | passes; video p99 101 to 111 ms; servers take 4.5 to 4.7 cores | passes; 97 ms; 3.4 to 3.7 cores |
 | `forward.yaml` | fails, with its relay 84% busy; 8.3 to 8.6 µs a packet | passes; 2.9 to 3.1 µs |
@@ -66,6 +66,7 @@ each datagram on its own.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
+- [Newcomers](newcomers.md) are not started on a feed that has halted, or is about to catch up.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
 ## Knowing that it works

@@ -58,7 +58,7 @@ Outages written by hand found more: [the parts in hand](parts-in-hand.md), and [
 Six others, of 14 s each, passed at once: all relays cut off, or only from the mixers; all mixers; all edges; control from the mixers;
 and every relay, mixer and control node paused.
 
-## Seeds 400 to 729
+## Seeds 400 to 1229
 
 | seeds | commit | passed | failed |
 |---|---|---|---|
@@ -67,8 +67,19 @@ and every relay, mixer and control node paused.
 | 600 to 629 | 015afdf | 30 | |
 | 700 to 729 | 464c375 | 30 | |
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
+| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, which is not explained. |
+| 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](newcomers.md#three-waits-in-a-row), and has passed since. |
+| 1200 to 1229 | 47da469 | 27 | 1215 has two stores. 1203 is below. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 
 ## What still fails
+
+**`random-1203.yaml`**, in two runs of two. A relay is cut from the speakers alone, so it stays primary, and a join takes 3.1 s. By our reading the guest waits up to 1.5 s to offer to the
+standby, and then 2 s more in case that has only won a race. A primary that has answered an offer and no check for half a second should end both waits.
+
+**`random-119.yaml`**, in two runs of four, by one packet of sound. In the one that we looked into, the last announced part cuts it in two and its speaker is muted in the outage. The 7 ms that are due are in the feed, and the
+checker wants half. We think that the checker asks more than the text, and have not changed it.
+
+**`degraded-badly.yaml`**, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded. It is not explained.
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
 stops instead, and [has to](two-stores.md). Run three.

@@ -57,3 +57,6 @@ The whole file then ran at fadf59f, on ten cores. **It is valid (lag 6 ms), and 
 | mixer | 326, 334 | 142, 142 | 69, 69 |
 | store | 296, 300 | 257, 261 | 185, 189 |
 | edge | 191, 192 | 962, 959 | 997, 992 |
+
+At 47da469 it ran on six cores, of which it used 4.8, beside other loads. **It was invalid** (lag 83 ms), and broke `content`, `hold`, `mix_complete` and `speaker_delay`. Two runs before
+that were stopped for newer code, after 21 and 15 minutes. So the last valid soak is that of fadf59f.

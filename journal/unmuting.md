@@ -51,3 +51,10 @@ The [audit](audit.md) found two faults in it on its next run.
   air now takes the last request as answered, and a muted speaker is not asked.
 
 What is left: a lost request, and then a mute and an unmute at once, can keep a browser's picture away for 2.6 s.
+Our own browser client now opens an unmute with a keyframe, so that is left only to stock encoders.
+
+## After a planned swap
+
+A new primary's slow pace made an unmute wait 2.04 s (finding 13). It need be slow only if the last primary made two requests in a row, and in a planned swap that one is alive to say.
+So it tells the time of its last such pair on the trunk, once for a room. We got two things wrong. The present peer need not be the last primary (15), and that one's word must outlast
+its post, since a drain replaces it after 2 s (16). Four requests in 3 s are still possible if an old primary misses the swap and cannot hear the new one, or restarts within 3 s.

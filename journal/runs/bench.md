@@ -1,6 +1,16 @@
 # Runs on a quiet machine
 
-## The final code against the baseline
+## 65ce940 against the baseline
+
+They ran alternately on a Zen 3, in the same way as below. Its host took up to two cores, which made several runs invalid. The relay's cost is a tenth above that of 464c375, but so is
+the baseline's.
+
+| commit | `forward.yaml` | relay, µs a packet | the bare loop | video p99, ms | MB a speaker | `steady.yaml` | video p99, ms | relay cores |
+|---|---|---|---|---|---|---|---|---|
+| baseline | **invalid** twice, **failed** | 9.95, 13.63, 9.44 | 5.84, 7.91, 5.74 | over 10,000 | 0.57, 0.61, 0.47 | **invalid** three times | 1,085, over 10,000, 300 | 1.98, 1.91, 1.87 |
+| 65ce940 | passed three times | 3.33, 3.40, 3.24 | 6.27, 6.13, 5.49 | 137, 171, 136 | 0.36 | passed, **invalid**, passed | 98, 395, 98 | 0.96, 1.12, 0.97 |
+
+## 464c375 against the baseline
 
 464c375 and the baseline ran alternately on a Zen 3, in the same way as below. The bare loop's figures were lost; on the next such machine it took 5.76 µs.
 
