@@ -153,8 +153,14 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 65ce940 | 72 | the same | 3 | failed: finding 16, with a few unit tests on two of its cores | 3.80 s | 2.1 ms |
 | 65ce940 | 76 | the same | 3 | passed | 3.76 s | 1.9 ms |
 | 65ce940 | 77 | the same | 3 | passed | 3.78 s | 1.9 ms |
+| 999335a | 72 | the same | 3 | passed | 3.69 s | 2.0 ms |
+| 999335a | 78 | the same | 3 | passed | 3.81 s | 1.4 ms |
 
-65ce940 is the final code. Findings 14 and 15 were addressed in it, and [a corner of each is left](#after-the-fixes-of-14-and-15). Findings 16 to 18 are true of it.
+999335a is the final code. Seed 72, which showed 16, passed on it, and the longest wait of 89 unmutes was 1.54 s. That is weak evidence, as a seed does not fix
+the faults' timing against the unmutes. By reading only, part of 16 is left: if the old primary asked twice in a row in the 3.1 s before the swap, as it may in a flurry,
+the new one still falls back to a standby's pace when its peer is replaced, until 3.1 s after the swap. And 17 may be wider, since a speaker's older stream no longer counts as running.
+
+Findings 14 and 15 were addressed in 65ce940, and [a corner of each is left](#after-the-fixes-of-14-and-15). Findings 16 to 18 are true of 65ce940.
 
 Findings 12 and 13 were fixed in e8488ca and c559b5a.
 At c559b5a seed 72, which showed 13, passed, and the longest wait of the three runs was 1.57 s, in 283 checks. A seed fixes the faults but not their timing against

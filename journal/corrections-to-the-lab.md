@@ -182,6 +182,12 @@ Read by a reader who wrote none of these. We ran each test with the old rules pu
 | `TestANewStandbyCannotSpeakForADeadPrimarysRequests` and `TestAPrimaryThatMissedASwapCountsTheOthersRequests` are new. | **Stand, with a gap.** Each fails without the fix. In the second the relays still hear each other, and it fails if they do not. |
 | `TestAClockThatStepsBackAtAMoveRunsNothingBackward` is new. | **Stands, with a gap.** It fails without the fix. Its speaker never moves back, and sound runs backward if they do so within 500 ms. |
 
+## From 65ce940 to 999335a
+
+A reader who wrote none of this read the tests, and did not run them; no limit changed, and no checker.
+`TestAClockThatStepsBackAtAMoveRunsNothingBackward` is stricter: its case of a speaker who never returns is the old test exactly, and it adds four returns, after 100 to 500 ms.
+`TestTheLastPrimarysWordOutlastsItsPost` is new and stands, with a gap: its old primary has made no requests, so it misses [what is left of finding 16](audit.md#every-run).
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
