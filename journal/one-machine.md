@@ -7,8 +7,8 @@ A run is invalid if the lab is more than 20 ms late at p99. `storm.yaml` asks it
 
 ## Where it stands
 
-`crowd.yaml` passes, with the lab at 8 cores and 13 ms late. **`storm.yaml` passes [only on a quiet host](#on-a-busier-host).** At d4db803 it [passed three runs of three](runs/earlier.md) on a Zen 5, with no stall,
-speaker gaps of at most 1,248 ms, 22 cores in use, and the lab 7 ms late. **On a Zen 3 it passed two of three, and missed the target of no stall**: players
+`crowd.yaml` passes, with the lab at 8 cores and 13 ms late. **`storm.yaml` passes [only on a quiet host](#on-a-busier-host).** At 999335a it [passed its three valid runs](runs/README.md) on a Zen 5, with no stall,
+speaker gaps of at most 1,333 ms, 22 to 25 cores in use, and the lab 7 to 11 ms late. **On a Zen 3 an earlier commit passed two of three, and missed the target of no stall**: players
 stalled for up to 410 ms, which the promise of 3 s allows. On both, the relays go before the other roles on a shared core.
 
 On the Zen 3 the load takes 24 cores, and 28 at the end of the ramp, where about 26 can be used without waiting. So the end of the ramp and

@@ -8,7 +8,7 @@ of 20 µs, and our nodes are idle hundreds of times a second. The monitor of an 
 ## What we tried
 
 The kernel lets a thread's timers be late by its *slack*, which is 50 µs unless it asks. That can be changed in a running process. So we ran `main.yaml` at 700 rooms with no
-faults, and changed it every 4 s, six times round. These are the cores of each role, with the range of the six.
+faults, and changed it every 4 s, six times round. The two sides are one process, so this was not also timed as two builds. These are the cores of each role, with the range of the six.
 
 | slack | relays | mixers | control | edges | stores |
 |---|---|---|---|---|---|
