@@ -33,6 +33,7 @@ Both machines are virtual, with 32 cores of AMD EPYC, on hosts that have other g
 | lossy | 6 | A | passed | 300 | 255 / 263 | 515 | 3,173 | 0 | 0 |
 | steady | 1 | A | passed | 100 | 98 / 98 | 92 | 3,213 | 0 | 0 |
 | zombies | 4 | A | passed | 120 | 208 / 208 | 3,437 | 11,019 | 8,410 | 8,410 |
+| extra/unmutes-and-drains | 712 | A | passed | 30 | 207 / 209 | 302 | 3,178 | 0 | 0 |
 
 1. Six promises broke, nearly all in the 9 s after the relay's death. **`content` broke 38 times**, in one room whose sound was mixed 153 ms early. The lab lagged 19 ms, where it had lagged 3 and
    20 is invalid. The mixers cost a quarter more for each room, and the bare loop had just taken 7.9 µs. Minutes later we saw the host take up to 3.8 cores, but we did not measure that during the run. We
