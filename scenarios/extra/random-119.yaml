@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 119`. It fails now and then, by a packet that the last part before an outage cuts in two: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 119`. It failed now and then, by a packet that the last part before an outage cuts in two: see journal/odd-scenarios.md.
 name: random-119
 seed: 119
 profile: standard

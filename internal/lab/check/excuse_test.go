@@ -1,11 +1,13 @@
 package check
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -68,16 +70,21 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 	})
 }
 
+// announceNoMore holds back the busy room's parts after last, until a change has been answered.
+func (s *sample) announceNoMore(last *record.Part, until *record.Change) {
+	for i := range s.busy.Feed {
+		if part := &s.busy.Feed[i]; part.Captured.From > last.Captured.From {
+			part.Announced = max(part.Announced, until.Answered)
+		}
+	}
+}
+
 func TestAnEndingInAFailoverReachesBackToTheLastAnnouncedPart(t *testing.T) {
 	kicked := func(failover bool) func(*sample) {
 		return func(s *sample) {
 			kick := s.change(room.Kick)
 			last := partAt(s.busy, kick.Asked-sec(3.5))
-			for i := range s.busy.Feed {
-				if part := &s.busy.Feed[i]; part.Captured.From > last.Captured.From {
-					part.Announced = max(part.Announced, kick.Answered)
-				}
-			}
+			s.announceNoMore(last, kick)
 			unmix(s.busy, rtc.Video, record.Span{From: last.Captured.To, To: record.Never}, speakerOf(s.busy, kick.Speaker))
 			if failover {
 				s.fault(kick.Asked.Seconds()-2, scenario.Kill, "control-0")
@@ -85,6 +92,44 @@ func TestAnEndingInAFailoverReachesBackToTheLastAnnouncedPart(t *testing.T) {
 		}
 	}
 	expect(t, []planting{{"in one", kicked(true), nothing}, {"outside one", kicked(false), mixGroup}})
+}
+
+func TestOfAPacketThatTheLastAnnouncedPartCutsOnlyTheStartIsDue(t *testing.T) {
+	// missed kicks a guest 3.5 s after the last announced part, whose end comes 7 ms into one of their packets. That
+	// is 56 samples. The feed has those from one to another, and none of so many packets before.
+	missed := func(failover bool, from, to uint16, before uint32) int {
+		s := loadSample(t)
+		kick := s.change(room.Kick)
+		who, last := speakerOf(s.busy, kick.Speaker), partAt(s.busy, kick.Asked-sec(3.5))
+		s.announceNoMore(last, kick)
+		unmix(s.busy, rtc.Audio, always, who)
+		who.Captured[rtc.Audio] = record.Timeline{}
+		for number := range before + 1 {
+			who.Captured[rtc.Audio].Set(before-number, last.Captured.To-sec(0.007+0.02*float64(number)))
+		}
+		at := who.Captured[rtc.Audio].At(before) - last.Captured.From
+		last.Sounds = append(last.Sounds, record.Sound{Input: record.Input{Speaker: who.ID, Frame: before, At: at}, From: from, To: to})
+		if failover {
+			s.fault(kick.Asked.Seconds()-2, scenario.Kill, "control-0")
+		}
+		group := slices.IndexFunc(s.Scenario.Rooms, func(g scenario.Group) bool { return g.Name == s.busy.Group })
+		delivery := s.judge(t).Groups[group].Delivery
+		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool { return d.Path == goodToFeed.String() && d.Kind == "audio" })].Missed
+	}
+	others := missed(true, 0, 160, 0) // of the sample's other speakers
+	for name, c := range map[string]struct{ got, want int }{
+		"all that is due":           {missed(true, 0, 56, 0), 0},
+		"over half of it":           {missed(true, 0, 30, 0), 0},
+		"under half of it":          {missed(true, 0, 25, 0), 1},
+		"none of it":                {missed(true, 0, 0, 0), 1},
+		"only what is not due":      {missed(true, 60, 130, 0), 1},
+		"not the packets before it": {missed(true, 0, 56, 2), 2},
+		"not outside a failover":    {missed(false, 0, 56, 0), 1},
+	} {
+		if c.got-others != c.want {
+			t.Errorf("%s: %d packets missed; want %d", name, c.got-others, c.want)
+		}
+	}
 }
 
 func TestWhatAFaultExcusesOfViewers(t *testing.T) {

@@ -25,6 +25,15 @@ type flow struct {
 	Shown []record.Time
 	// Missed holds the frames that would count if no fault excused them, and that came late or not at all.
 	Missed [rtc.Kinds]frames
+	// Cuts holds those of its missed packets that are in the feed as far as the last announced part reaches.
+	Cuts []cut
+}
+
+// A cut is a packet of sound that the end of a spell's last announced part divides. If the spell ends in a failover,
+// only its samples before that count.
+type cut struct {
+	Around record.Span // its time of capture, and no other packet's
+	Ended  record.Time // the spell
 }
 
 const theFeed = -1
@@ -82,6 +91,16 @@ func (r *roomTally) counted(f *flow, judged record.Span, troubles record.Spans) 
 		rebinding = append(rebinding, r.Speakers[f.To].rebinding()...)
 	}
 	return record.Union(spans...).Without(rebinding...)
+}
+
+// forgiven returns the capture times of the flow's missed packets that lack only samples which do not count.
+func (f *flow) forgiven(troubles record.Spans) (spans []record.Span) {
+	for _, c := range f.Cuts {
+		if troubles.Has(c.Ended) {
+			spans = append(spans, c.Around)
+		}
+	}
+	return spans
 }
 
 // rebinding returns the times after the speaker's changes of port.

@@ -61,7 +61,33 @@ func (s *study) mixComplete() {
 			}
 			f.Missed[kind] = missed.frames()
 		}
+		for _, spell := range s.room.spells(&f) {
+			s.noteCut(&f, spell)
+		}
 		s.room.Mixes = append(s.room.Mixes, f)
+	}
+}
+
+// noteCut looks for a missed packet that was being captured as the spell's last announced part ended. The feed must
+// have half of its samples up to then, as it must of a whole packet.
+func (s *study) noteCut(f *flow, spell spell) {
+	sender := s.record.Speakers[f.From]
+	length := record.Time(synthetic.PacketSamples(s.profile)) * sampleTime
+	for number, at := range sender.Captured[rtc.Audio].All() {
+		if at >= spell.Announced || at+length <= spell.Announced || s.mixed[sender.ID][rtc.Audio].At(number) != record.Never {
+			continue
+		}
+		due, heard := int((spell.Announced-at+sampleTime-1)/sampleTime), 0
+		for _, part := range s.record.Feed {
+			for _, in := range part.Sounds {
+				if in.Speaker == sender.ID && in.Frame == number {
+					heard += max(0, min(int(in.To), due)-int(in.From))
+				}
+			}
+		}
+		if 2*heard >= due {
+			f.Cuts = append(f.Cuts, cut{record.Span{From: at - length/2, To: at + length/2}, spell.To})
+		}
 	}
 }
 
