@@ -86,3 +86,30 @@ func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	browsers[0].until(`speaker.seats.length === 5`)
 	c.expectSpeakers(c.demo, 5)
 }
+
+func TestChromiumStartsAtTheStandbyIfThePrimaryIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	primary := must(c.operator.Room(t.Context(), c.demo)).Relay
+	b := openBrowser(t, c.API[0]+"/openapi.json")
+	// The primary's answer names a port where nobody listens, and the standby's offer draws the longest wait.
+	eval[any](b, `
+		const {Control} = await import(%q);
+		const offer = Control.prototype.offer;
+		Control.prototype.offer = async function (relay, sdp) {
+			const answer = await offer.call(this, relay, sdp);
+			if (relay !== %q) return answer;
+			window.answeredAt ??= performance.now();
+			return {sdp: answer.sdp.replaceAll(/\d+ typ host/g, "1024 typ host")};
+		};
+		Math.random = () => 0.99;`, c.Edges[0]+"/static/client/kiteline.js", primary)
+	c.joinWith(b, must(c.operator.Invite(t.Context(), c.demo)).Token)
+	took := eval[float64](b, `
+		while (!speaker.relay) await new Promise((done) => setTimeout(done, 10));
+		return performance.now() - answeredAt`)
+	relay := eval[string](b, "return speaker.relay")
+	if t.Logf("started at %s after %.0f ms", relay, took); relay == primary || took > 1200 {
+		t.Error("want the standby within 1200 ms of the primary's answer")
+	}
+	c.expectSpeakers(c.demo, 5)
+}

@@ -71,27 +71,42 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 
 	stranded := s.active == nil || s.silentAt() <= now || !s.placed(s.active)
 	primary, standby := s.connection(s.relays.Primary), s.connection(s.relays.Standby)
+	giveUpAt := outOfReachAt(primary, standby)
 	switch {
 	case s.mayTake(primary, now) && (stranded || primary.trusted()):
 		s.move(now, primary)
-	case s.mayTake(standby, now) && stranded && !s.premature(standby, now):
+	case s.mayTake(standby, now) && stranded && (giveUpAt <= now || !s.premature(standby, now)):
 		s.move(now, standby)
 	}
 	if s.active != nil && s.silentAt() > now {
 		return s.silentAt()
 	}
+	next = now.Add(probeInterval) // an answer from any relay wakes us sooner
+	if s.active == nil && giveUpAt > now {
+		return min(next, giveUpAt)
+	}
 	for _, c := range s.conns {
-		if s.active != nil && c.offerAt != never {
+		if c.offerAt != never {
 			c.offerAt = c.urgentAt
 		}
 	}
-	return now.Add(probeInterval) // an answer from any relay wakes us sooner
+	return next
 }
 
 // premature reports whether a standby may merely have won the race to connect. One that
 // was primary when we came had a head start, and the other's offer may not even have left.
 func (s *speaker) premature(standby *connection, now clock.Time) bool {
 	return s.active == nil && standby.post != s.firstChoice && now.Sub(standby.steadySince) <= probation
+}
+
+// outOfReachAt returns when a join stops waiting for a primary that has answered its offer and no
+// check. Control may well hear that relay, so nobody else will tell us. The standby, once it has
+// answered one, shows how long our link takes.
+func outOfReachAt(primary, standby *connection) clock.Time {
+	if primary == nil || standby == nil || !primary.bound || primary.handshake != nil {
+		return never
+	}
+	return primary.heard.Add(standby.roundTrip + silence)
 }
 
 // silentAt returns when the active relay counts as silent. It can't know of a

@@ -87,3 +87,61 @@ func TestWhichRelayASpeakerSendsTo(t *testing.T) {
 		}
 	}
 }
+
+// A route is how a relay looks to a speaker who joins: how long its answer to the offer
+// takes, how long after that it answers a check, and how long the handshake then lasts.
+type route struct{ offer, check, handshake time.Duration }
+
+// joins runs a join to the primary a and the standby b in virtual time, and returns where
+// it starts and when. The speaker chooses only when it has asked to, or something has come.
+func joins(seed uint64, trip time.Duration, a, b route) (relay string, at time.Duration) {
+	l := &loop{wakes: []clock.Time{never}}
+	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Seed: seed})
+	s.place(epoch, api.Relays{Primary: room.Post{Node: "a"}, Standby: room.Post{Node: "b"}})
+	var offered [2]clock.Time
+	for next := epoch; s.active == nil; at += ms {
+		l.now = epoch.Add(at)
+		for i, r := range [...]route{a, b} {
+			switch c, since := s.conns[i], l.now.Sub(offered[i]); {
+			case c.offerAt != never:
+			case since == r.offer:
+				c.bound, c.heard, c.steadySince, next = true, l.now, l.now, l.now
+			case since == r.offer+r.check:
+				c.handshake, c.roundTrip, c.heard, next = new(rtc.Handshake), trip, l.now, l.now
+			case since == r.offer+r.check+r.handshake:
+				c.cipher, c.heard, next = new(rtc.Cipher), l.now, l.now
+			}
+		}
+		if next <= l.now {
+			next = s.chooseRelay(l.now)
+		}
+		for i, c := range s.conns {
+			if c.offerAt <= l.now {
+				c.offerAt, offered[i] = never, l.now
+			}
+		}
+	}
+	return s.active.post.Node, at - ms
+}
+
+func TestAJoinTakesTheStandbyEarlyOnlyIfThePrimaryIsOutOfReach(t *testing.T) {
+	for seed := range uint64(50) {
+		for _, trip := range []time.Duration{2 * ms, 80 * ms, 120 * ms, 340 * ms, 500 * ms} {
+			clean := route{2 * trip, trip, 2 * trip}
+			limit := clean.offer + silence + 5*trip
+			if relay, at := joins(seed, trip, route{clean.offer, time.Hour, 0}, clean); relay != "b" || at > limit {
+				t.Errorf("seed %d, round trip %v, a primary out of reach: %s at %v; want b by %v", seed, trip, relay, at, limit)
+			}
+			spare := probation - 3*trip
+			for name, slow := range map[string]route{
+				"a late answer":    {clean.offer + spare, trip, clean.handshake},
+				"four lost checks": {clean.offer, trip + 4*firstChecks, clean.handshake},
+				"a slow handshake": {clean.offer, trip, clean.handshake + spare},
+			} {
+				if relay, at := joins(seed, trip, slow, clean); relay != "a" {
+					t.Errorf("seed %d, round trip %v, %s: %s at %v; want a", seed, trip, name, relay, at)
+				}
+			}
+		}
+	}
+}

@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 1203`. It fails: see journal/odd-scenarios.md.
+# Drawn by `kitelab random --seed 1203`. A guest who could not reach the primary relay took 3 s to join: see journal/odd-scenarios.md.
 name: random-1203
 seed: 1203
 profile: thin

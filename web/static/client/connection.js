@@ -26,6 +26,9 @@ export class Connection {
   #peer;
   #counts = { bytes: 0, answers: 0 };
   #closed = false;
+  /** When the relay answered the present offer. */
+  #answeredAt = Infinity;
+  #endWait = () => {};
   /** @type {Promise<unknown>} */
   #configuring = Promise.resolve();
 
@@ -38,12 +41,24 @@ export class Connection {
     return this.#peer?.connectionState === "connected";
   }
 
+  /** For how long the relay has answered our offer and no check. @param {number} now */
+  unreachedMs(now) {
+    return ["new", "checking"].includes(this.#peer?.iceConnectionState ?? "") ? Math.max(0, now - this.#answeredAt) : 0;
+  }
+
+  /** Makes the first offer now, if it is still waiting. */
+  hurry() {
+    this.#endWait();
+  }
+
   /**
-   * Connects, and connects again whenever the connection fails, until close.
+   * Connects after a wait, and connects again whenever the connection fails, until close.
    * @param {import("./control.js").Control} control @param {RTCConfiguration} configuration
    * @param {() => void} lost Called when a connection is given up.
+   * @param {number} waitMs
    */
-  async keep(control, configuration, lost) {
+  async keep(control, configuration, lost, waitMs) {
+    await new Promise((done) => setTimeout((this.#endWait = () => done(null)), waitMs));
     for (let failures = 0; !this.#closed; await backOff(failures++)) {
       const peer = this.#open(configuration);
       try {
@@ -52,6 +67,7 @@ export class Connection {
         await peer.setLocalDescription({ type: "offer", sdp: offer });
         const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
         await peer.setRemoteDescription({ type: "answer", sdp });
+        this.#answeredAt = performance.now();
         if (await lifetime(peer)) failures = 0;
       } catch (error) {
         if (!this.#closed) console.warn(`kiteline: connecting to ${this.post.node}:`, error);
@@ -68,6 +84,7 @@ export class Connection {
     // All the slots are agreed now, so a change of seats needs no new offer.
     this.slots = Array.from({ length: SLOTS }, () => new MediaStream(KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver.track)));
     this.#counts = { bytes: 0, answers: 0 };
+    this.#answeredAt = Infinity;
     return (this.#peer = peer);
   }
 

@@ -185,7 +185,7 @@ export class Speaker extends EventTarget {
       const lost = () => this.#active === connection && this.#move(undefined);
       this.#connections.push(connection);
       if (first && post === relays.primary) this.#firstChoice = connection;
-      setTimeout(() => connection.keep(this.#control, this.#configuration, lost), connection === this.#firstChoice ? 0 : Math.random() * SPREAD_MS);
+      connection.keep(this.#control, this.#configuration, lost, connection === this.#firstChoice ? 0 : Math.random() * SPREAD_MS);
     }
   }
 
@@ -218,9 +218,13 @@ export class Speaker extends EventTarget {
     // One that we left must have been heard since: when our own link is out, moving to and fro is no use.
     const usable = (/** @type {Connection} */ c) => c !== active && c.ready && c.heardAt > c.leftAt && now - c.heardAt < ALIVE_MS;
     const trusted = (/** @type {Connection} */ c) => c.heardAt - c.steadySince > PROBATION_MS;
+    // Control may well hear a primary that we cannot reach, so nobody else will tell us.
+    const unreachedMs = primary?.unreachedMs(now) ?? 0;
+    if (!active && unreachedMs > SILENCE_MS) standby?.hurry();
+    // At the start, the standby may merely have won the race to connect, unless it had a head start or the primary is out of reach.
+    const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
-    // At the start, the standby may merely have won the race to connect, unless it had a head start.
-    else if (standby && usable(standby) && stranded && (this.#movedAt || standby === this.#firstChoice || trusted(standby))) this.#move(standby);
+    else if (standby && usable(standby) && stranded && !premature(standby)) this.#move(standby);
   }
 
   /** @param {Connection | undefined} to */
