@@ -14,7 +14,7 @@ invalid, since the lab is late. But they broke the same promises, in the same wa
 | eight times, the lab stops for 260 ms | `content` broke in two runs of two, by sound that was 244 and 275 ms late | it held in four of four |
 
 They were two bugs. (Six more runs at e8aa60b had ten cores each and not sixteen, on a busier host, and the lab lagged in the ramp too. Five broke `content`, mostly by sound that was
-stamped 80 to 130 ms early: [every probe of a new connection had met a queue](capture-times.md#a-round-trip-speaks-only-for-what-came-with-it). That is not mended.)
+stamped 80 to 130 ms early: [every probe of a new connection had met a queue](capture-times.md#a-round-trip-that-is-long-from-the-start). That was mended later.)
 
 ## A relay that never sees an empty path
 

@@ -167,3 +167,30 @@ fresh echo, and was seconds late. After a second of those, the track looked like
 
 That is how we read the record. `TestResendsAreNotTakenForAStalledCapture` does the same, and had a packet stamped 3.0 s late. Now what comes in answer
 to a request is stamped by the track's offset, and moves nothing.
+
+## A round trip that is long from the start
+
+`main.yaml` once failed on a busy host, with one speaker's sound mixed 153 ms early for most of a second. Half of the longest round trip that we use is 200 ms, and the uplink took 45. So that
+connection's least round trip was 400 ms or more: its first echo had met a stall, and one echo was enough to be sure. We had written above that no observer can tell such a link from a long one.
+That is true of one moment. But a stall ends, and a long path does not.
+
+To see it at will we ran 250 thin rooms, and from the ramp on stopped the relays, or the lab's worker, for 100 to 330 ms at a time and nearly half of all the time. No such run could pass. We count the breaches of `content`, in about 300,000 checks.
+
+| | the relays stop | the lab stops, on ten cores | the lab stops, on five, and is late by up to 1.3 s |
+|---|---|---|---|
+| as it was | 136, 95, 89, 27 | 700, 689 | 2,567, 1,458 |
+| What a round trip has over 200 ms is a queue, until it has stood for 6 s. | | | 146, 222 |
+| And the relay goes on probing for those 6 s, and our speaker echoes at once. | 0 | | 550, 4 |
+| And an echo of up to 250 ms is prompt (kept). | 5, 9, 0, 0, 0, 0, 0, 0 | 0, 0 | |
+| And arrivals are timed as below (kept). | 0, 0, 0, 0, 3 | | |
+
+We first meant to leave a track out until its long round trip had stood. That would have cost every poor link its first second or two. To halve no more than 200 ms costs a poor link little, since its round trip is about that, and
+it keeps a good one within 60 ms of early. With the worst poor link and no sender reports, the last unsure packet of 400 joins came after 368 ms at the median and 1.09 s at p99. The second row's rule made
+that 454 ms and 2.13 s, and what we kept makes it 413 ms and 1.40 s.
+
+The price is paid by a speaker whose round trip is always over 250 ms. The other speakers have them at once, but the feed only after 4.5 s.
+
+**Our own stall was in the arrival times.** The kernel stamps each datagram, and we bound that by when the socket was last empty, in case the wall clock steps. We took that time *after* the read. A relay that
+was stopped between the two dated everything that came meanwhile to the end of its stall. We found this by reading, when one run above mixed sound 178 ms late; the runs are too few to show that it was the cause. The bound is now taken before the read.
+
+**What is left.** A queue of 125 to 170 ms that every packet of a new uplink meets looks like a poor link, and is stamped up to 115 ms late. A queue that lasts from a connection's start for over 6 s is still halved. And two errors that are each allowed may add up to more than 80 ms.

@@ -63,6 +63,9 @@ func New() *Clock {
 // Now returns the time on the room clock.
 func (c *Clock) Now() Time { return c.course.Load().at(time.Since(c.born)) }
 
+// When returns what the clock showed at a recent reading of time.Now.
+func (c *Clock) When(t time.Time) Time { return c.course.Load().at(t.Sub(c.born)) }
+
 // steer moves the clock by step at once, and by slew over time.
 func (c *Clock) steer(step, slew time.Duration) {
 	age := time.Since(c.born)

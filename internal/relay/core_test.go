@@ -547,6 +547,8 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 		"a link of 900 ms":       {link: wire{delay: 900 * ms, jitter: 200 * ms}, unsure: time.Hour},
 		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
 		"a start in one down":    {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
+		"or in a shallow one":    {clean, []func(*guest){queue(0, 260*ms), queue(0, 0)}, 65 * ms, 4500 * ms},
+		"a long path":            {link: wire{delay: 160 * ms}, acts: []func(*guest){func(*guest) {}}, tolerance: 10 * ms, unsure: longPathTime},
 		"a move into a queue":    {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
 		"and one much later":     {clean, append(slices.Repeat([]func(*guest){queue(0, 0)}, 7), moving(queue(s, 0)), queue(0, 0)), 10 * ms, 33 * s},
 		"a queue that gets deep": {clean, []func(*guest){queue(0, 0), queue(s, 0), queue(3*s, s)}, 10 * ms, 400 * ms},
@@ -567,6 +569,18 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 				t.Errorf("of %d packets, some are still unsure after %v", len(got), test.unsure)
 			}
 		})
+	}
+}
+
+func TestAnIdleStandbyIsProbedUntilAQueueHasGone(t *testing.T) {
+	c, _ := start(t, clean)
+	g := c.join(clean)
+	g.down.delay += 260 * ms
+	c.run(4 * time.Second)
+	g.down = clean
+	c.run(time.Second)
+	if least := c.relays[standby].core.byUfrag[g.ends[standby].credentials.Ufrag].path.least; least > 2*clean.delay+leeway {
+		t.Errorf("the least round trip is %v", least)
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 	probeTrips = 5
 	probeTime  = 3 * time.Second
 	// One whose capture times are in doubt gets them at doubtEvery, unless its path is choked.
+	// So does one that has yet to show a round trip under longTrip, until longPathTime.
 	doubtEvery = 150 * time.Millisecond
 
 	// usualTrip stands in for a round trip that has not been measured.
@@ -103,7 +104,8 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
 	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
 	since := now.Sub(r.sender)
-	doubting := since >= doubtEvery && c.path.latest <= maxTrip && c.timeline.wantsEcho(now)
+	searching := c.path.least > longTrip && now.Sub(c.secured) < longPathTime
+	doubting := since >= doubtEvery && (searching || c.path.latest <= maxTrip && c.timeline.wantsEcho(now))
 	if probing && since >= probeEvery || doubting || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 	}

@@ -55,7 +55,7 @@ type loop struct {
 	clock   *clock.Clock // its own, which nothing steers
 	socket  *rtc.Socket
 	batch   *rtc.Batch
-	emptied clock.Time // when the socket last was
+	emptied clock.Time // all that is in the socket came after this
 	public  netip.AddrPort
 	mailbox chan func(now clock.Time)
 	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
@@ -151,10 +151,12 @@ func (l *loop) step(began clock.Time) {
 	l.core.step(l.clock.Now())
 }
 
+// read takes in what waits in the socket. We may be stopped between any two lines, and no
+// arrival time must show it.
 func (l *loop) read(began clock.Time) {
 	for now := began; now.Sub(began) < longestRead; {
-		datagrams := l.socket.Read(l.batch)
-		if now = l.clock.Now(); now.Sub(began) > longPause {
+		before, datagrams := now, l.socket.Read(l.batch)
+		if now = l.clock.When(l.batch.Taken); now.Sub(began) > longPause {
 			return
 		}
 		l.core.warm(datagrams)
@@ -164,7 +166,7 @@ func (l *loop) read(began clock.Time) {
 			l.core.receive(max(now.Add(-d.Waited), l.emptied), d)
 		}
 		if len(datagrams) < readBatch {
-			l.emptied = now
+			l.emptied = before
 			return
 		}
 	}

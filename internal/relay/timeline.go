@@ -42,6 +42,11 @@ const (
 	// A queue that every echo has met for standingTime is part of the link. Such a link
 	// is not a good one, and its speaker would rather be out of step than left out.
 	standingTime = 10 * time.Second
+	// If every echo so far has met a queue, the least round trip does not show it. So what one has
+	// over longTrip counts as a queue too, until it has stood for longPathTime. That keeps a good
+	// link's stamps within 60 ms of early, and does not keep a poor link waiting.
+	longTrip     = 200 * time.Millisecond
+	longPathTime = 6 * time.Second
 	// What comes within firstBurst of a track's first packet may all have been held up in the
 	// sender, where an echo passes it without meeting any queue.
 	firstBurst = 150 * time.Millisecond
@@ -274,13 +279,17 @@ func (l *timeline) wantsEcho(now clock.Time) bool {
 
 // measure takes in what an echo that has just come shows of a path of some age.
 func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
-	if l.queued += min(now.Sub(l.echoed), boundLife); p.latest <= p.least+leeway {
+	prompt, longest := p.latest <= p.least+leeway, longTrip
+	if l.queued += min(now.Sub(l.echoed), boundLife); prompt && p.latest <= longTrip+tripJitter {
 		l.queued = 0
 	}
-	if l.queued == 0 || l.queued > standingTime {
+	if l.queued == 0 || prompt && l.queued > longPathTime || l.queued > standingTime {
 		l.clear = now
 	}
-	l.flight, l.echoed, l.echoDue = min(p.least, maxTrip)/2, now, now.Add(echoPatience)
+	if l.queued > longPathTime {
+		longest = maxTrip
+	}
+	l.flight, l.echoed, l.echoDue = min(p.least, longest)/2, now, now.Add(echoPatience)
 	left, reports := now.Add(-p.latest), false
 	for kind := range l.tracks {
 		t := &l.tracks[kind]

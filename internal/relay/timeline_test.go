@@ -137,6 +137,7 @@ type move struct {
 	noReport bool
 	length   time.Duration // 10 s by default
 	jump     time.Duration // of the timestamps, half way through
+	probed   time.Duration // the queue that the probes met
 }
 
 // play sends thin media over a good link, and calls stamped with the error of each packet that is sure.
@@ -148,7 +149,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 	line, way := timeline{}, path{}
 	line.tracks[rtc.Video].codec = rtc.H264
 	for range probeTrips {
-		way.measure(leg() + leg())
+		way.measure(leg() + leg() + m.probed)
 		line.measure(epoch.Add(-idle), &way, time.Second)
 	}
 	var now clock.Time
@@ -205,6 +206,42 @@ func TestAQueueAfterAMoveMisplacesNothing(t *testing.T) {
 }
 
 func empty(time.Duration) time.Duration { return 0 }
+
+// Half of such a round trip is too much if the queue was on the way down, and too little if on the way up.
+func TestAQueueThatEveryProbeMetMisplacesNothing(t *testing.T) {
+	for seed := range uint64(2000) {
+		depth, lasts := time.Duration(seed%100)*10*ms, time.Duration(seed%7)*400*ms
+		queue := func(age time.Duration) time.Duration { return when(age < lasts, depth) }
+		m, late := move{up: empty, down: queue, probed: depth, noReport: seed/100%4 == 0}, 45*ms
+		if seed >= 1000 {
+			m.up, m.down, late = queue, empty, 115*ms // it may pass for a poor link
+		}
+		var placed [rtc.Kinds]bool
+		m.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+			if placed[kind] = true; miss > late || miss < -60*ms {
+				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
+			}
+		})
+		if placed != [rtc.Kinds]bool{true, true} {
+			t.Fatalf("seed %d: the tracks that are placed are %v", seed, placed)
+		}
+	}
+}
+
+func TestALongPathIsPlacedInTheMiddleOnceItHasStood(t *testing.T) {
+	for seed := range uint64(120) {
+		extra := time.Duration(seed) * ms
+		leg := func(time.Duration) time.Duration { return extra }
+		first, last := [rtc.Kinds]time.Duration{time.Hour, time.Hour}, [rtc.Kinds]time.Duration{}
+		move{up: leg, down: leg, probed: 2 * extra}.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+			first[kind], last[kind] = min(first[kind], age), miss
+		})
+		wait := max(time.Second/2, when(extra > 50*ms, longPathTime)) // a poor link is not kept waiting
+		if max(first[rtc.Audio], first[rtc.Video]) > wait || max(last[rtc.Audio].Abs(), last[rtc.Video].Abs()) > leeway {
+			t.Errorf("with %v more each way, the tracks are placed from %v, and end %v from their capture", extra, first, last)
+		}
+	}
+}
 
 func TestAQueueThatNeverDrainsIsTakenForTheLink(t *testing.T) {
 	standing := func(time.Duration) time.Duration { return 100 * ms }

@@ -33,7 +33,7 @@ type Datagram struct {
 	// Segment, if not 0, makes Data a train of datagrams of this size, of which
 	// only the last may be shorter. A train takes one trip through the kernel.
 	Segment int
-	// Waited is how long it lay in the socket, by the wall clock. See TimeArrivals.
+	// Waited is how long before Batch.Taken it came, by the wall clock. See TimeArrivals.
 	Waited time.Duration
 }
 

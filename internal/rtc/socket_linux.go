@@ -81,8 +81,7 @@ func (m messages) transfer(call uintptr, fd, n int) int {
 
 // native is the part of a Socket that only Linux has.
 type native struct {
-	out   messages // for Write
-	timed bool     // see TimeArrivals
+	out messages // for Write
 }
 
 func (s *Socket) tune() {
@@ -112,11 +111,14 @@ func ListenEverywhere() (*Socket, error) {
 
 // TimeArrivals has Read say how long each datagram waited, where the system can tell.
 func (s *Socket) TimeArrivals() {
-	s.timed = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
+	// Taken is when the last Read had its datagrams.
+	Taken time.Time
+
 	in        messages
 	buffers   []byte
 	datagrams []Datagram
@@ -142,10 +144,7 @@ func (b *Batch) buffer(i int) []byte { return b.buffers[i*bufferStride:][:buffer
 func (s *Socket) Read(b *Batch) []Datagram {
 	b.datagrams = b.datagrams[:0]
 	b.filled = b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers))
-	var wall int64
-	if s.timed {
-		wall = time.Now().UnixNano()
-	}
+	b.Taken = time.Now()
 	for i := range b.filled {
 		h, e := &b.in.headers[i], &b.in.envelopes[i]
 		d, segment := Datagram{Addr: e.address()}, bufferStride
@@ -153,7 +152,7 @@ func (s *Socket) Read(b *Batch) []Datagram {
 			c := e.controlAt(offset)
 			switch c.Level {
 			case unix.SOL_SOCKET:
-				d.Waited = max(0, time.Duration(wall-valueOf[unix.Timespec](c).Nano()))
+				d.Waited = max(0, time.Duration(b.Taken.UnixNano()-valueOf[unix.Timespec](c).Nano()))
 			case unix.IPPROTO_IP:
 				d.Local = netip.AddrFrom4(valueOf[unix.Inet4Pktinfo](c).Addr)
 			case unix.IPPROTO_UDP:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,6 +25,9 @@ func (*Socket) TimeArrivals() {}
 
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
+	// Taken is when the last Read had its datagrams.
+	Taken time.Time
+
 	buffers   []byte
 	datagrams []Datagram
 }
@@ -45,6 +49,7 @@ func (s *Socket) Read(b *Batch) []Datagram {
 		}
 		b.datagrams = append(b.datagrams, Datagram{Addr: addrPort(from), Data: buffer[:n]})
 	}
+	b.Taken = time.Now()
 	return b.datagrams
 }
 

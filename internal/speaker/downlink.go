@@ -1,15 +1,17 @@
 package speaker
 
 import (
+	"time"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// promptEchoes is how many of a connection's first sender reports are answered at
-// once. The relay needs three round trips to place our stream in time, and some are lost.
-const promptEchoes = 8
+// A connection's first promptEchoes sender reports are answered at once, and so are any more within
+// promptTime. To place our stream in time the relay needs a round trip that met no queue, and asks until it has one.
+const promptEchoes, promptTime = 8, 6 * time.Second
 
 // A downlink is what one connection receives.
 type downlink struct {
@@ -17,6 +19,7 @@ type downlink struct {
 	tracks []*track
 	dues   dues
 	echoes int
+	began  clock.Time // when the first sender report came
 }
 
 // dues says when each of a downlink's tracks has something to ask for.
@@ -108,8 +111,12 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	}
 	l, receiver := c.speaker.loop, &c.track(slot, kind).receiver
 	receiver.NoteReport(now, m)
-	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && c.downlink.echoes < promptEchoes {
-		c.downlink.echoes++
+	d := &c.downlink
+	if d.echoes == 0 {
+		d.began = now
+	}
+	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
+		d.echoes++
 		l.plain = rtc.AppendReceiverReport(l.plain[:0], rtc.AudioSSRC, receiver.Report(now))
 		c.sendRTCP(l.plain)
 	}
