@@ -13,10 +13,32 @@ A viewer who sits an outage out is held for over 3 s, and rejoins at the live en
 
 We did not refuse by the feed's age alone. That would have to begin 1 s into any pause, and a failover that takes 3 s would then cost a new viewer the first picture's 2 s.
 
-With the outages made 5.7 s, the store's still broke it in two runs of two, for 1 and 3 viewers, by up to 0.4 s. They had come in its second second, we think before control's verdict. That is not mended.
+With the outages made 5.7 s, the store's still broke it in two runs of two, for 1 and 3 viewers, by up to 0.4 s. They had come in its second second, before control's verdict.
+
+## Between catching up and rejoining
+
+A store's verdict takes over 2 s, and none comes at all when it is the mixers that have lost the stores. So we did the sum instead. A player that goes on L seconds behind needs 5 (L - 4) s to be
+within 4 s, and the feed's end was at least half a second old at the fault. It is late from L = 6.75 s. Past 7 s [it rejoins](../docs/scenarios.md). Only the quarter of a second between is trouble, whichever role failed.
+
+| option | |
+|---|---|
+| A quicker verdict, or the edge's own | It would have to come half a second after the fault. On the old code `newcomers-shorter.yaml` also broke in the mixer's outage, whose verdict is the quickest. Not built. |
+| The mixer skips sooner | It drops 3 s of a recording that it could have kept, and a viewer who has not rejoined plays on with an empty buffer. Not built. |
+| **The edge gives no answer that leaves a player there.** | A reload for a part that began 6.2 to 7.1 s ago waits until 7.1 s. So does a first playlist that would start a player from 6.7 s behind. It needs no verdict and no state, so every edge does the same. |
+
+An outage of about 6 s is thus up to 0.9 s longer for its viewers, who are then live at once. A failover that holds a viewer for under 3 s is over before either wait begins to matter. **This leans on the player's
+rejoining at 7 s behind.** The lab's does. One that rejoins only after a stall of 3 s, or never, as hls.js by default, gains nothing, and is up to 0.9 s further behind.
+
+We ran the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s in steps of 50 ms, one edge and three, and the stores readable or not. None was late. The test keeps eight of those pauses, and fails without either wait.
 
 ## Three waits in a row
 
 In `random-1113.yaml` an edge has 1 Mbit/s towards the other nodes, and a first picture took 2.008 s. A viewer forgives an edge 750 ms for each request, and needs three: the playlist, the
-initialization and a part. We kept no record, and the next run passed, so that cause is inferred. A new viewer's playlist now waits until the other two are in hand, fetched together. The price
-is [finding 18](audit.md): an edge whose every fetch takes over 750 ms starts nobody at the first try.
+initialization and a part. We kept no record, and the next run passed, so that cause is inferred. At first we had the playlist wait until the other two were in hand, fetched together. The price
+was [finding 18](audit.md): it hid their failure, and an edge whose every fetch takes over 750 ms started nobody at the first try.
+
+Now the playlist begins the fetches, and waits until 250 ms after it was asked for. The initialization waits for the rest, and either answers 503 if they fail. So there is still only one long wait, and fetches of up to 1 s
+start a viewer at the first try. A playlist that the ledger has already made late waits to the end, so no edge keeps a viewer for over 1 s without the first picture's parts in hand. Nobody waits for the newest part.
+
+Stores that were lost a moment ago cannot be told from slow ones. Until the edge knows, after 1.5 s, it answers 200 after 250 ms, and the viewer leaves at the initialization. A 503 there instead would send
+a viewer round the edges for as long as the stores are slow for all of them.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -56,7 +57,8 @@ type view struct {
 	feed.Head
 	live, replay func() []byte
 	readAhead    atomic.Bool // its last parts have been fetched
-	stocked      sync.Once   // and all that a new viewer needs
+	stocked      atomic.Bool // and all that a new viewer needs
+	stocking     singleflight.Group
 }
 
 func newView(head feed.Head) *view {

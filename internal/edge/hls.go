@@ -7,10 +7,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -42,6 +44,18 @@ const (
 	farBehind = 3700 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
 	catchUpTime = 450 * time.Millisecond
+	// stockTime outlasts lostTimeout, and leaves a viewer who then has to change edge a second to start in.
+	stockTime = 250 * time.Millisecond
+)
+
+// A viewer has 20 s from a fault to be within 4 s of live again, and wins back a second in five.
+// One that is over 7 s behind rejoins at the live end instead. Between the two, it would be late.
+const (
+	// latestResume is how far behind a player that has stalled may go on.
+	latestResume = 6200 * time.Millisecond
+	// latestStart is how far behind one may start. It is more, since that is earlier in the outage.
+	latestStart = 6700 * time.Millisecond
+	rejoinsAt   = 7100 * time.Millisecond
 )
 
 var (
@@ -132,12 +146,7 @@ func (s *hls) find(ctx context.Context, id room.ID, file, query string) (answer,
 	case file == liveName, file == replayName:
 		return s.current(ctx, id, file)
 	case file == initName:
-		v, err := s.holding(ctx, id, 0, 0)
-		if err != nil {
-			return answer{}, err
-		}
-		data, err := s.cache.read(ctx, v.Init)
-		return newAnswer("video/mp4", forever, data), err
+		return s.initialization(ctx, id)
 	}
 	first, last, ok := parseName(file)
 	if !ok {
@@ -149,6 +158,7 @@ func (s *hls) find(ctx context.Context, id room.ID, file, query string) (answer,
 // current answers with the playlist as it is now. Players take an empty one for
 // an error, so a feed that is about to begin is waited for.
 func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, error) {
+	asked := s.heads.now()
 	v, err := s.heads.fresh(ctx, id)
 	if firstSegment := feed.FirstPart(1) - 1; err == nil && v.Next <= firstSegment {
 		v, err = s.block(ctx, id, firstSegment)
@@ -162,23 +172,67 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
 	v = s.caughtUp(ctx, id, v)
-	v.stocked.Do(func() { s.stock(v) })
-	return playlist(v.live(), never), nil
+	if !v.Ended {
+		s.outwait(ctx, v.End().Add(-holdBack), latestStart)
+	}
+	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
+	// One that is late has used up that allowance.
+	var enough <-chan time.Time
+	if left := stockTime - s.heads.now().Sub(asked); left > 0 {
+		enough = time.After(left)
+	}
+	return playlist(v.live(), never), s.stock(v, enough)
 }
 
-// stock fetches, all at once, what a player that starts on a live view asks for first. It would
-// forgive a slow edge three waits in a row, and so be late. One long wait sends it to another.
-func (s *hls) stock(v *view) {
-	if v.Ended {
-		return
+// initialization answers once the parts that a new viewer asks for next are in hand too. It would
+// forgive a slow edge a wait for each, and so be late. One long wait sends it to another.
+func (s *hls) initialization(ctx context.Context, id room.ID) (answer, error) {
+	v, err := s.holding(ctx, id, 0, 0)
+	if err == nil {
+		err = s.stock(v, nil)
 	}
-	// The player's own requests will meet any error again.
-	var fetches sync.WaitGroup
-	fetches.Go(func() { _, _ = s.cache.read(context.Background(), v.Init) })
-	for part := v.Next - min(v.Next, mostAhead); part < v.Next; part++ {
-		fetches.Go(func() { _, _ = s.part(context.Background(), v, part) })
+	if err != nil {
+		return answer{}, err
 	}
-	fetches.Wait()
+	data, err := s.cache.read(ctx, v.Init)
+	return newAnswer("video/mp4", forever, data), err
+}
+
+// stock fetches, all at once, what a player that starts on a live view asks for first.
+// It waits for the outcome, or until enough fires.
+func (s *hls) stock(v *view, enough <-chan time.Time) error {
+	if v.Ended || v.stocked.Load() {
+		return nil
+	}
+	outcome := v.stocking.DoChan("", func() (any, error) {
+		err := s.fetchOpening(context.Background(), v)
+		v.stocked.Store(err == nil)
+		return nil, err
+	})
+	select {
+	case o := <-outcome:
+		return o.Err
+	case <-enough:
+		return nil
+	}
+}
+
+// fetchOpening does not wait for the newest part, which no first picture needs. Where
+// a fetch takes longer than a part lasts, one is always under way.
+func (s *hls) fetchOpening(ctx context.Context, v *view) error {
+	var fetches errgroup.Group
+	fetches.Go(func() error {
+		_, err := s.cache.read(ctx, v.Init)
+		return err
+	})
+	for part := v.Next - min(v.Next, mostAhead); part+1 < v.Next; part++ {
+		fetches.Go(func() error {
+			_, err := s.part(ctx, v, part)
+			return err
+		})
+	}
+	s.readAhead(v, v.Next-1)
+	return fetches.Wait()
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.
@@ -204,7 +258,21 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	return playlist(s.caughtUp(ctx, id, v).live(), briefly), nil
+	if v = s.caughtUp(ctx, id, v); !v.Ended {
+		s.outwait(ctx, v.CapturedAt(part), latestResume)
+	}
+	return playlist(v.live(), briefly), nil
+}
+
+// outwait keeps a player that would play on from a time too long ago waiting
+// until it gives up that place, which takes under a second.
+func (s *hls) outwait(ctx context.Context, from clock.Time, latest time.Duration) {
+	if behind := s.heads.now().Sub(from); latest < behind && behind < rejoinsAt {
+		select {
+		case <-time.After(rejoinsAt - behind):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // caughtUp gives a feed that is far behind a moment to come nearer. After an outage it

@@ -37,6 +37,7 @@ type origin struct {
 	reads, fetches       atomic.Int64
 	ledgerCut, storesCut atomic.Bool
 	storeDelay           atomic.Int64
+	storeGap             atomic.Int64 // each fetch takes this much longer than the one before
 }
 
 func withOrigin(t *testing.T, test func(*origin)) {
@@ -90,9 +91,9 @@ func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 }
 
 func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
-	o.fetches.Add(1)
+	n := o.fetches.Add(1)
 	data, _ := o.saved.Load(ref)
-	time.Sleep(time.Duration(o.storeDelay.Load()))
+	time.Sleep(time.Duration(o.storeDelay.Load() + n*o.storeGap.Load()))
 	return data.([]byte), travel(ctx, &o.storesCut)
 }
 

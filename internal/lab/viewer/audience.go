@@ -46,8 +46,9 @@ type Config struct {
 // An Audience is those viewers of one room that this process plays.
 type Audience struct {
 	Config
+	// Dial is how viewers with a perfect link reach an edge.
+	Dial         dialer
 	live, replay *url.URL
-	dial         dialer
 	scout        chan struct{} // held by whoever is finding out whether the feed runs
 
 	mu         sync.Mutex
@@ -73,7 +74,7 @@ func NewAudience(cfg Config) *Audience {
 		Config:     cfg,
 		live:       &url.URL{Path: folder + "/index.m3u8"},
 		replay:     &url.URL{Path: folder + "/replay.m3u8"},
-		dial:       (&net.Dialer{KeepAlive: -1}).DialContext,
+		Dial:       (&net.Dialer{KeepAlive: -1}).DialContext,
 		scout:      make(chan struct{}, 1),
 		paths:      map[record.File]string{},
 		partCounts: map[int]int{},

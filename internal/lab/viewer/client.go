@@ -39,7 +39,7 @@ type client struct {
 }
 
 func (a *Audience) newClient(number int) *client {
-	c := &client{audience: a, dial: a.dial, rand: rand.New(rand.NewPCG(a.Seed, uint64(number)))}
+	c := &client{audience: a, dial: a.Dial, rand: rand.New(rand.NewPCG(a.Seed, uint64(number)))}
 	c.visit(c.rand.IntN(len(a.Edges)))
 	return c
 }

@@ -117,7 +117,7 @@ func (s *stage) audience(t *testing.T, edges ...string) *Audience {
 	t.Cleanup(func() { _ = server.Close() })
 
 	a := NewAudience(cfg)
-	a.dial = func(context.Context, string, string) (net.Conn, error) {
+	a.Dial = func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		listener <- far
 		return near, nil

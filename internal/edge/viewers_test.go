@@ -1,0 +1,154 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/viewer"
+)
+
+// A socket, unlike a pipe, needs no reader for a write of nothing.
+type socket struct{ net.Conn }
+
+func (s socket) Write(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	return s.Conn.Write(b)
+}
+
+// audience starts some edges, and returns the lab's viewers for them. Their clock counts from now.
+func (o *origin) audience(edges int) *viewer.Audience {
+	config := viewer.Config{Clock: record.Clock{Zero: time.Now(), Duration: time.Hour}, ID: "r"}
+	routes := map[string]http.Handler{}
+	for i := range edges {
+		name := fmt.Sprint("edge-", i)
+		config.Edges, routes[name] = append(config.Edges, viewer.Edge{Name: name, Addr: name}), o.routes()
+	}
+	a := viewer.NewAudience(config)
+	a.Dial = func(_ context.Context, _, addr string) (net.Conn, error) {
+		client, conn := net.Pipe()
+		_ = http.Serve(&once{socket{conn}}, routes[addr])
+		return client, nil
+	}
+	return a
+}
+
+// watch has a viewer arrive at each step up to last, and returns once they have all left, at end.
+func (o *origin) watch(a *viewer.Audience, step, last, end time.Duration) *record.Audience {
+	ctx, cancel := context.WithDeadline(o.t.Context(), a.Clock.Zero.Add(end))
+	defer cancel()
+	var viewers sync.WaitGroup
+	for at := time.Duration(0); at <= last && a.Clock.Reach(ctx, at); at += step {
+		viewers.Go(func() { a.Watch(ctx) })
+	}
+	viewers.Wait()
+	return a.Record()
+}
+
+// resume goes on after an outage as a mixer does: it commits the six parts that it has in
+// hand, and then fills the rest in, or skips it if that is over 4 s.
+func (o *origin) resume(parts int) {
+	o.mix(6 + o.head.Next.Index())
+	time.Sleep(150 * time.Millisecond)
+	if behind := clock.At(time.Now()).Sub(o.head.End()); behind > 4*time.Second {
+		at := o.head.End().Add((behind - time.Second).Truncate(time.Second))
+		o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: o.head.Next.Segment(), At: at})
+	}
+	o.mix(parts)
+}
+
+// Control gives no verdict here, as when it is the mixers that have lost the stores.
+func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
+	const fault = time.Second // just after a commit, which leaves the least time
+	for _, tenths := range []time.Duration{30, 50, 55, 58, 60, 62, 64, 80} {
+		pause := tenths * time.Second / 10
+		for _, tt := range []struct {
+			edges     int
+			storesCut bool
+		}{{1, false}, {3, false}, {1, true}, {3, true}} {
+			withOrigin(t, func(o *origin) {
+				o.mix(8 + tt.edges/2)
+				go func() {
+					o.mix(2)
+					o.storesCut.Store(tt.storesCut)
+					time.Sleep(pause)
+					o.storesCut.Store(false)
+					o.resume(40)
+				}()
+				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
+				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+time.Second, fault+21*time.Second).Troubled {
+					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
+					if wait := v.FirstPicture - v.Stay.From; failover && (wait > record.MaxFirstPicture || len(v.Jumps) > 0) {
+						t.Errorf("%s waited %v, and skipped %d times", who, wait, len(v.Jumps))
+					}
+					if n := len(v.Excursions); n > 0 && v.Excursions[n-1].To > fault+20*time.Second {
+						t.Errorf("%s was behind until %v", who, v.Excursions[n-1].To)
+					}
+					if n := len(v.Stalls); n > 0 && v.Stalls[n-1].To > fault+pause+3*time.Second {
+						t.Errorf("%s was held until %v", who, v.Stalls[n-1].To)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {
+	for delay := 100 * time.Millisecond; delay < time.Second; delay += 110 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			o.mix(8)
+			o.storeDelay.Store(int64(delay))
+			go o.mix(20)
+			seen := o.watch(o.audience(3), 330*time.Millisecond, 5*time.Second, 8*time.Second)
+			if wait := seen.FirstPicture.Quantile(1); wait > delay+pollTick || len(seen.Troubled) > 0 {
+				t.Errorf("with fetches of %v, a first picture took %v, and %d viewers had trouble", delay, wait, len(seen.Troubled))
+			}
+		})
+	}
+}
+
+func TestAnEdgeThatHasLostTheStoresDoesNotKeepANewViewer(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(8)
+		o.storesCut.Store(true)
+		if first := get("r/index.m3u8"); first.took > stockTime {
+			t.Errorf("before the loss could be known, a playlist took %v", first.took)
+		}
+		o.expect(get("r/init.mp4"), http.StatusServiceUnavailable, "stores")
+		o.expect(get("r/index.m3u8"), http.StatusServiceUnavailable, "stores")
+		o.storesCut.Store(false)
+		o.expect(get("r/index.m3u8"), http.StatusOK, "")
+	})
+}
+
+func TestANewViewerOnANarrowLinkHasOneLongWait(t *testing.T) {
+	for _, ledgerDelay := range []time.Duration{0, 2 * stockTime} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.mix(8)
+			o.storeGap.Store(int64(200 * time.Millisecond))
+			o.ledgerCut.Store(true)
+			time.AfterFunc(ledgerDelay, func() { o.ledgerCut.Store(false) })
+			var long []string
+			for _, name := range []string{"index.m3u8", "init.mp4", "1.0.m4s", "1.1.m4s", "2.0.m4s", "2.1.m4s", "3.0.m4s"} {
+				r := get("r/" + name)
+				if o.expect(r, http.StatusOK, ""); r.took > stockTime || r.took > 0 && name != liveName {
+					long = append(long, name)
+				}
+			}
+			if len(long) != 1 {
+				t.Errorf("with a ledger that took %v, the viewer waited for %v", ledgerDelay, long)
+			}
+		})
+	}
+}
