@@ -16,8 +16,8 @@ import (
 // go unreported. The other is the relays' estimates of capture time, which differ.
 // But a speaker sends on one stream at a time, so the frame lies either before or
 // after the whole stretch that we are in, and they need only tell which. A stretch
-// too short for that is left only for a new stream that is still running, and only if
-// the two witnesses name much the same distance.
+// too short for that is left only for a stay that begins after its own has ended, and only
+// if the two witnesses name much the same distance.
 const (
 	// unreported is how long a stream that came with no sender reports must have
 	// stopped before one that has them is believed. Queues have held frames for 3 s.
@@ -42,12 +42,23 @@ type place struct {
 
 func (p place) is(q place) bool { return p.stream == q.stream && p.seq == q.seq }
 
+// discord returns how much further after p the sender's clock puts q than the relays do.
+func (p place) discord(q place) time.Duration {
+	return spokenSince(q.spoken, p.spoken) - q.capture.Sub(p.capture)
+}
+
+func (p place) concurs(q place) bool {
+	return p.spoken != 0 && q.spoken != 0 && p.discord(q).Abs() <= concord
+}
+
 // A cursor is what the feed has had of one seat's spell.
 type cursor struct {
 	since uint64     // which spell
 	from  clock.Time // see spell
 
 	picture, sound mark
+	// moved is when the picture last went from one stream to another, if it has.
+	moved clock.Time
 	// showing says that the last frame had the picture, so the next may hold it.
 	showing bool
 	// The last sound ends at this sample of the feed, and at this RTP time.
@@ -63,20 +74,16 @@ type mark struct {
 }
 
 // admits reports whether p is surely later than last, and within the spell.
-func (c *cursor) admits(last *mark, p place, running trunk.Stream) bool {
+func (c *cursor) admits(last *mark, p place, s *speaker) bool {
 	if p.stream == last.stream && last.capture != 0 {
 		return p.seq > last.seq
 	}
 	// Sound comes in short stretches, so from a move on it also takes the picture's word.
+	// A picture that has not moved has shown nothing of the streams' order.
 	moved := p.capture > last.began.Add(disagreement) ||
-		p.stream == c.picture.stream && c.picture.began > last.began && p.capture.Add(pictureSlack) >= c.picture.began
-	later := (moved || p.stream == running && last.concurs(p)) && p.capture > last.capture || last.outOfAge(p)
+		p.stream == c.picture.stream && c.moved > last.began && p.capture.Add(pictureSlack) >= c.moved
+	later := p.capture > last.capture && (moved || s.succeeds(p, last.place)) || last.outOfAge(p)
 	return later && last.spokenBefore(p) && p.stream.Within(c.since) && p.capture >= c.from
-}
-
-// concurs reports whether the sender's clock and the relays put p equally far from m.
-func (m *mark) concurs(p place) bool {
-	return m.spoken != 0 && p.spoken != 0 && (spokenSince(p.spoken, m.spoken)-p.capture.Sub(m.capture)).Abs() <= concord
 }
 
 func spokenSince(spoken, earlier uint32) time.Duration {
@@ -110,6 +117,13 @@ func (m *mark) advance(to place) {
 	m.place = to
 }
 
+func (c *cursor) showNext(p place) {
+	last := c.picture
+	if c.picture.advance(p); p.stream != last.stream && last.capture != 0 {
+		c.moved = c.picture.capture
+	}
+}
+
 // Cursors returns what the parts composed so far have had of each speaker. They
 // are committed twice a second for every room, so they are kept small.
 func (a *Aligner) Cursors() []byte {
@@ -132,7 +146,7 @@ func (a *Aligner) Cursors() []byte {
 			showing = 1
 		}
 		for _, v := range [...]int64{
-			millis(c.from), showing, c.soundEnd, c.soundEndRTP,
+			millis(c.from), millis(c.moved), showing, c.soundEnd, c.soundEndRTP,
 			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), int64(c.picture.spoken), millis(c.picture.began),
 			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), int64(c.sound.spoken), millis(c.sound.began),
 		} {
@@ -160,7 +174,7 @@ func (a *Aligner) Rewind(cursors []byte) {
 	for seat := range room.MaxSeats {
 		c := cursor{since: uint64(next())}
 		if c.since != 0 {
-			c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
+			c.from, c.moved, c.showing, c.soundEnd, c.soundEndRTP = moment(), moment(), next() == 1, next(), next()
 			c.picture = mark{place{trunk.Stream(next()), next(), moment(), uint32(next())}, moment()}
 			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment(), uint32(next())}, moment()}
 		}

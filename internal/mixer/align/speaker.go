@@ -23,8 +23,6 @@ const (
 
 	// maxStreams is a connection to each relay, and the two that those replaced.
 	maxStreams = 4
-	// outlasting is about how far a stream has gone on beyond a part when that is composed.
-	outlasting = 200 * time.Millisecond
 	// A speaker earns credit to have 64 frames a second decoded, and may save up for
 	// a replay from an old keyframe. Frames beyond that are dropped.
 	creditPerPart, maxCredit = 32, 512
@@ -79,11 +77,18 @@ type speaker struct {
 	late     bool
 }
 
-func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
+func (s *speaker) find(id trunk.Stream) *stream {
 	for _, st := range s.streams {
 		if st.id == id {
 			return st
 		}
+	}
+	return nil
+}
+
+func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
+	if st := s.find(id); st != nil {
+		return st
 	}
 	if len(s.streams) == maxStreams {
 		slices.SortStableFunc(s.streams, func(a, b *stream) int { return cmp.Compare(b.latest, a.latest) })
@@ -91,19 +96,6 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 	}
 	s.streams = append(s.streams, newStream(id, engine))
 	return s.streams[len(s.streams)-1]
-}
-
-// running returns the stream that began after all the others and has clearly outlasted them, or 0.
-func (s *speaker) running() trunk.Stream {
-	for _, st := range s.streams {
-		rival := func(other *stream) bool {
-			return other != st && (st.first <= other.first || st.latest.Sub(other.latest) < outlasting)
-		}
-		if !slices.ContainsFunc(s.streams, rival) {
-			return st.id
-		}
-	}
-	return 0
 }
 
 // decode brings pictures and sounds up to the end of a part.
@@ -130,12 +122,12 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture.place) }); cur.showing && i >= 0 {
 		image, s.pictures[i].shown = s.pictures[i].image, true
 	}
-	rest, running := s.pictures, s.running()
+	rest := s.pictures
 	for i := range c.Frames {
 		held := true
 		for at := g.frame(i); held && len(rest) > 0 && rest[0].capture <= at.Add(g.window); rest = rest[1:] {
-			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place, running) {
-				cur.picture.advance(p.place)
+			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place, s) {
+				cur.showNext(p.place)
 				image, held, p.shown = p.image, false, true
 			}
 		}
@@ -160,10 +152,10 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 	if i := slices.IndexFunc(s.sounds, func(snd sound) bool { return snd.is(cur.sound.place) }); end > 0 && i >= 0 {
 		lay(&s.sounds[i], end-len(s.sounds[i].PCM), 0)
 	}
-	slack, running := g.samplesIn(soundSlack), s.running()
+	slack := g.samplesIn(soundSlack)
 	for i := range s.sounds {
 		snd := &s.sounds[i]
-		if !cur.admits(&cur.sound, snd.place, running) {
+		if !cur.admits(&cur.sound, snd.place, s) {
 			continue
 		}
 		start := g.samplesIn(snd.capture.Sub(g.at))

@@ -1,7 +1,6 @@
 package align
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -95,8 +94,9 @@ func (in *inbox) due(by clock.Time) int {
 // A stream is what a speaker sends over one connection.
 type stream struct {
 	id     trunk.Stream
-	first  clock.Time // the capture time of the first packet to come
-	latest clock.Time // and of the last
+	latest clock.Time // the capture time of the last packet to come
+	stays  stays
+	sure   place // the last packet that its relay was sure of
 
 	audio, video inbox
 	ear          media.AudioDecoder
@@ -121,7 +121,11 @@ func newStream(id trunk.Stream, engine media.Engine) *stream {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.first, s.latest = cmp.Or(s.first, p.Capture), p.Capture
+		s.latest = p.Capture
+		s.stays.note(p.Spoken)
+		if !p.Unsure {
+			s.sure = place{s.id, p.Seq, p.Capture, p.Spoken}
+		}
 	}
 	if p.Video {
 		from.pictureBearing.take(s.id, p)

@@ -1,0 +1,82 @@
+package align
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// A trip is a speaker who begins to send, soon moves to the other relay, and may come back.
+type trip struct {
+	start, first, away time.Duration
+	transit            time.Duration
+	takeOvers          bool
+}
+
+func trips(transits ...time.Duration) (all []trip) {
+	for start := second; start < 1500*ms; start += 70 * ms {
+		for _, first := range []time.Duration{30 * ms, 90 * ms, 170 * ms, 215 * ms, 260 * ms, 310 * ms, 560 * ms} {
+			for _, away := range []time.Duration{340 * ms, 410 * ms, 490 * ms, 700 * ms, time.Hour} {
+				for _, transit := range transits {
+					all = append(all, trip{start, first, away, transit, len(all)%3 == 0})
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (tr trip) String() string {
+	return fmt.Sprintf("from %v, moving after %v for %v, with packets that take %v", tr.start, tr.first, tr.away, tr.transit)
+}
+
+// run has the other relay guess wrong by off, and lets the test alter what is sent.
+func (tr trip) run(t *testing.T, off time.Duration, alter func(s *sending, moved, away bool)) *guest {
+	left := tr.start + tr.first
+	away := between(left, left+tr.away)
+	g := &guest{phase: tr.start, link: func(s *sending, random *rand.Rand) {
+		s.arrives = s.truth.At + tr.transit
+		moves(away, off)(s, random)
+		alter(s, s.truth.At >= left, away(s.truth.At))
+	}}
+	r := newRig(t, feed.Standard, g)
+	for end := 600 * ms; end < 4*second; end += 500 * ms {
+		if r.runTo(end); tr.takeOvers {
+			r.takeOver()
+		}
+	}
+	return g
+}
+
+func TestAMoveJustAfterTheStartLosesNothing(t *testing.T) {
+	for _, tr := range trips(10*ms, 60*ms, 100*ms) {
+		g := tr.run(t, 0, func(*sending, bool, bool) {})
+		if audio, video := g.missed(); audio+video > 0 || g.lastMixed < 3*second {
+			t.Errorf("%v: left out %d packets and %d frames", tr, audio, video)
+		}
+	}
+}
+
+// The rig fails on a packet out of order. Sound that comes in short words, and a speaker
+// without a camera, make short stays that are no moves.
+func TestAClockThatStepsOnAShortTripRunsNothingBackward(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, tr := range trips(40*ms, 250*ms) {
+		for range 12 {
+			step := (upTo(random, 800*ms) - 400*ms).Truncate(ms)
+			off := []time.Duration{0, step / 2, max(-190*ms, min(step, 190*ms))}[random.IntN(3)]
+			unsure, camera, word := random.IntN(2) == 0, random.IntN(4) > 0, []time.Duration{70 * ms, 300 * ms, time.Hour}[random.IntN(3)]
+			tr.run(t, off, func(s *sending, moved, away bool) {
+				if moved {
+					s.Unsure, s.Spoken = unsure && away, s.Spoken+uint32(step/ms)
+				}
+				if s.Video && !camera || !s.Video && s.truth.At/word%2 == 1 {
+					s.copies = 0
+				}
+			})
+		}
+	}
+}
