@@ -41,8 +41,6 @@ type cell struct {
 	seats  room.Seats
 	relays [2]*testRelay
 	guests []*guest
-	lead   int  // which relay is the primary
-	alone  bool // it has no standby
 }
 
 func newCell(t testing.TB) *cell {
@@ -84,19 +82,10 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 		c.Fatal(err)
 	}
 	c.seats = seats
-	c.announce()
-	return event
-}
-
-// announce tells both relays what the ledger says.
-func (c *cell) announce() {
 	for i, r := range c.relays {
-		ch := charge{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, thin: c.thin}
-		if !c.alone {
-			ch.peer = relayNames[1-i]
-		}
-		r.core.carry(c.now, ch)
+		r.core.carry(c.now, charge{room: testRoom, seats: seats.Seat, primary: i == primary, thin: c.thin, peer: relayNames[1-i]})
 	}
+	return event
 }
 
 // A testRelay is a driver.
@@ -141,6 +130,7 @@ type tap struct {
 	stalled    bool
 	current    bool
 	upTo       clock.Time
+	insisted   clock.Time
 	got        []tapped
 }
 
@@ -174,6 +164,7 @@ func (t *tap) UpTo() clock.Time {
 	return t.upTo.Add(t.relay.core.lead)
 }
 
+func (t *tap) Insisted() clock.Time           { return t.insisted }
 func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 
@@ -191,6 +182,8 @@ func (t *tap) send(batch []byte) []byte {
 			switch batch = batch[size:]; {
 			case m.Kind == trunk.Packets:
 				t.deliver(m.Run)
+			case m.Kind == trunk.Insisted:
+				t.insisted = m.UpTo
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			default:
@@ -259,7 +252,6 @@ type guest struct {
 	phase    time.Duration
 
 	silent      bool
-	obeys       bool   // sends reports, and nothing else while muted
 	protected   bool   // by parity
 	spread      int    // how far a frame's size may be from the mean
 	keyEvery    uint32 // frames; 0 for only on request, like a browser
@@ -298,33 +290,25 @@ func (c *cell) join(link wire) *guest {
 		g.id = c.change(room.Invite, 0).Speaker
 	}
 	c.change(room.Join, g.id)
-	g.connect(primary)
-	g.connect(standby)
+	for i, r := range c.relays {
+		e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
+		e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
+		if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
+			c.Fatal(err)
+		}
+		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(i)})
+		conn := r.core.byUfrag[e.credentials.Ufrag]
+		g.ends[i], e.cipher, conn.greeted = e, client, c.now.Add(-2*link.delay)
+		e.rebind()
+		r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
+		r.core.secure(c.now, conn, server)
+	}
 	c.after(link.delay, func() { g.move(primary) })
 	c.guests = append(c.guests, g)
 	return g
 }
 
-func (g *guest) connect(relay int) {
-	c, r := g.cell, g.cell.relays[relay]
-	e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
-	e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
-		c.Fatal(err)
-	}
-	client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(relay)})
-	conn := r.core.byUfrag[e.credentials.Ufrag]
-	g.ends[relay], e.cipher, conn.greeted = e, client, c.now.Add(-2*g.up.delay)
-	e.rebind()
-	r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
-	r.core.secure(c.now, conn, server)
-}
-
-func (g *guest) move(to int) {
-	if g.active, g.keyWanted = g.ends[to], true; g.obeys {
-		g.active.report(g.cell.now)
-	}
-}
+func (g *guest) move(to int) { g.active, g.keyWanted = g.ends[to], true }
 
 func (e *end) check() []byte { return rtc.Check(e.credentials, e.credentials, rtc.Transaction{}) }
 
@@ -354,14 +338,10 @@ func (e *end) sendRTCP(b []byte) {
 
 func (g *guest) step() {
 	age := g.cell.now.Sub(epoch) + g.phase
-	if g.obeys && age%time.Second == 0 {
-		g.active.report(g.cell.now)
-	}
-	sends := g.active != nil && (!g.obeys || g.cell.seats.Seat[slices.Index(g.cell.guests, g)].Live())
-	if sends && age%(20*ms) == 0 && !g.silent {
+	if g.active != nil && age%(20*ms) == 0 && !g.silent {
 		g.sendFrame(rtc.Audio, nalDelta, 160)
 	}
-	if sends && age%(66*ms) == 0 {
+	if g.active != nil && age%(66*ms) == 0 {
 		nal, size := uint8(nalDelta), 1880-g.spread+g.cell.random.IntN(2*g.spread+1)
 		if g.keyWanted || g.keyEvery > 0 && g.frames[rtc.Video]%g.keyEvery == 0 {
 			nal, size, g.keyWanted = nalKey, 4*size, false

@@ -59,7 +59,6 @@ type conn struct {
 	mediaAt   clock.Time // RTP, muted or not
 	elsewhere bool       // the other relay has had media since
 	listening bool
-	stay      stay
 
 	mediaLimit, feedbackLimit, setupLimit allowance
 
@@ -75,7 +74,6 @@ type conn struct {
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
-	c.stay.seen = now
 	c.downlink = &downlink{slots: offer.Slots, width: width{pictures: room.Slots}}
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
@@ -145,7 +143,6 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	receiver := c.receivers[kind]
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
-		c.stay.see(now, c.stage.seats[c.seat].Live())
 	}
 	c.stage.planRepair(c.seat, kind, receiver.Due())
 	if !c.listening {
@@ -233,7 +230,6 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 	}
 	if !c.stage.seats[c.seat].Live() {
 		c.mediaAt = now // a muted speaker has no other way to show where they listen
-		c.stay.see(now, false)
 	}
 }
 

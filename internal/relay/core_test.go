@@ -172,13 +172,11 @@ func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
 	c.expectAll(since, 125*ms, guests...)
 }
 
-// insist keeps relays wanting a keyframe of the second guest.
-func (c *cell) insist(d time.Duration, relays ...int) {
+// insist keeps a relay wanting a keyframe of the second guest.
+func (c *cell) insist(relay int, d time.Duration) {
 	for range d / ms {
-		for _, relay := range relays {
-			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-				s.requests.wanted, s.requests.answered = true, false
-			}
+		if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+			s.requests.wanted, s.requests.answered = true, false
 		}
 		c.run(ms)
 	}
@@ -190,7 +188,7 @@ func (c *cell) appoint(relay int, primary bool, peer string) {
 
 func (c *cell) expectCalm(asked []clock.Time) {
 	c.Helper()
-	for i := range len(asked) - 3 {
+	for i := range asked[3:] {
 		if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
 			c.Fatalf("four requests came within %v", span)
 		}
@@ -203,12 +201,12 @@ func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
 		c.run(4 * time.Second)
 		g := guests[1]
 		g.keyRequests = nil
-		c.insist(before, primary)
+		c.insist(primary, before)
 		c.appoint(primary, false, relayNames[standby])
 		c.appoint(standby, true, relayNames[primary])
 		g.move(standby)
 		swapped, earlier := c.now, len(g.keyRequests)
-		c.insist(8*time.Second, standby)
+		c.insist(standby, 8*time.Second)
 		if second := g.keyRequests[earlier+1].Sub(swapped); second > within {
 			t.Errorf("after %d requests of the old primary, the new one's second took %v", earlier, second)
 		}
@@ -226,7 +224,7 @@ func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
 	c.run(2 * time.Second)
 	c.appoint(standby, true, "")
 	g.keyRequests = nil
-	if c.insist(800*ms, standby); len(g.keyRequests) != 2 {
+	if c.insist(standby, 800*ms); len(g.keyRequests) != 2 {
 		t.Errorf("a lost request and its repeat made %d", len(g.keyRequests))
 	}
 }
@@ -234,17 +232,17 @@ func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
 func TestANewStandbyCannotSpeakForADeadPrimarysRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	c.run(4 * time.Second)
-	c.insist(600*ms, primary)
+	c.insist(primary, 600*ms)
 	c.relays[primary].dead = true
 	guests[1].move(standby)
-	c.insist(time.Second, standby)
+	c.insist(standby, time.Second)
 	c.appoint(standby, true, "")
-	c.insist(time.Second, standby)
+	c.insist(standby, time.Second)
 	c.relays[primary] = newCell(t).relays[primary]
 	c.relays[primary].cell = c
 	c.appoint(primary, false, relayNames[standby])
 	c.appoint(standby, true, relayNames[primary])
-	c.insist(4*time.Second, standby)
+	c.insist(standby, 4*time.Second)
 	c.expectCalm(guests[1].keyRequests)
 }
 
@@ -253,20 +251,20 @@ func TestAPrimaryThatMissedASwapCountsTheOthersRequests(t *testing.T) {
 	c.run(4 * time.Second)
 	c.appoint(standby, true, relayNames[primary])
 	guests[1].move(standby)
-	c.insist(time.Second, standby)
+	c.insist(standby, time.Second)
 	guests[1].move(primary)
-	c.insist(5*time.Second, primary)
+	c.insist(primary, 5*time.Second)
 	c.expectCalm(guests[1].keyRequests)
 }
 
 func TestANewPrimaryCountsTheLastOnesRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]
-	c.insist(time.Second, primary)
+	c.insist(primary, time.Second)
 	c.relays[primary].dead = true
 	g.move(standby)
 	c.appoint(standby, true, "")
-	c.insist(8*time.Second, standby)
+	c.insist(standby, 8*time.Second)
 	if len(g.keyRequests) < 6 {
 		t.Fatalf("only %d requests reached the speaker", len(g.keyRequests))
 	}

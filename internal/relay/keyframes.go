@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// requestSpacing is the time between two requests for a stream, and what each costs of a stay.
+	// requestSpacing lets a speaker have two requests from the primary in any three
+	// seconds. The standby waits twice as long, which makes the promised three.
 	requestSpacing = 1550 * time.Millisecond
 	// A request may be lost. One that has brought no keyframe in two round trips and
-	// answerTime is made again, if the stay can pay for it.
+	// answerTime is made again, in the place of the next.
 	answerTime = 300 * time.Millisecond
 	// requestPace and requestBurst hold a loop to 200 requests a second, so that a
 	// storm's keyframes arrive spread out.
@@ -30,11 +31,11 @@ const (
 // keyframeRequests merges the wishes of listeners, mixers and the relay itself
 // for a keyframe of one stream.
 type keyframeRequests struct {
-	wanted   bool       // until a keyframe comes
-	answered bool       // one has come since the last request
-	asked    clock.Time // the last request
-	heard    clock.Time // the last video packet
-	useful   clock.Time // when the stream last yielded a frame, or started afresh
+	wanted   bool          // until a keyframe comes
+	answered bool          // one has come since the last request
+	asked    [2]clock.Time // the last request, and the one before
+	heard    clock.Time    // the last video packet
+	useful   clock.Time    // when the stream last yielded a frame, or started afresh
 }
 
 // observe notes a video packet. If showing, the stream is its seat's picture, and
@@ -51,22 +52,13 @@ func (r *keyframeRequests) observe(now clock.Time, p *trunk.Packet, showing, gre
 
 // take reports whether to send a request now. Only a stream that is running is
 // asked: the speaker of one that is not has stopped, or is at the other relay.
-// Requests are requestSpacing apart, but one without an answer is followed after retry.
-func (r *keyframeRequests) take(now clock.Time, retry time.Duration, pace *allowance) bool {
-	since := now.Sub(r.asked)
-	due := since >= requestSpacing || !r.answered && since >= retry
+// Requests are spacing apart on average, but one without an answer is followed after retry.
+func (r *keyframeRequests) take(now clock.Time, spacing, retry time.Duration, pace *allowance) bool {
+	since := now.Sub(r.asked[0])
+	due := now.Sub(r.asked[1]) >= 2*spacing && (since >= spacing || !r.answered && since >= retry)
 	if !r.wanted || !due || now.Sub(r.heard) > videoPause || !pace.take(now, requestPace, requestBurst) {
 		return false
 	}
-	r.answered, r.asked = false, now
-	return true
-}
-
-// takeRequest reports whether to ask the speaker for a keyframe now.
-func (c *conn) takeRequest(now clock.Time) bool {
-	if !c.stay.affords() || !c.stream.requests.take(now, answerTime+2*c.path.roundTrip(), &c.core().requestPace) {
-		return false
-	}
-	c.stay.pay(now, c.path.queue())
+	r.answered, r.asked = false, [2]clock.Time{now, r.asked[0]}
 	return true
 }

@@ -34,6 +34,7 @@ type charge struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
+	Insisted() clock.Time
 	RequestKeyframe(trunk.Stream)
 	Close()
 }
@@ -45,7 +46,10 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	shed     bool // its listeners get no pictures
+	promoted clock.Time // from standby to primary
+	paired   clock.Time // with the present peer
+	insisted clock.Time // when a speaker was last asked for a second keyframe in a row
+	shed     bool       // its listeners get no pictures
 
 	core          *core
 	charge        charge
@@ -64,8 +68,15 @@ type stage struct {
 // their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
+		if !s.othersMayHaveInsisted(s.promoted.Add(-2*requestSpacing), s.promoted.Add(time.Second)) {
+			s.promoted = 0 // the last primary goes, and has left no requests that count
+		}
+		s.paired = now
 		unlink(&s.link)
 		unlink(&s.soundLink)
+	}
+	if s.charge.room != "" && !s.charge.primary && to.primary {
+		s.promoted = now
 	}
 	s.charge = to
 	for i := range s.seats {
@@ -80,9 +91,6 @@ func (s *stage) update(now clock.Time, to charge) {
 		}
 		if !next.Live() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
-		}
-		if next.Live() != seat.Live() && seat.conn != nil {
-			seat.conn.stay.expect(now, next.Live())
 		}
 		seat.Seat = next
 	}
@@ -184,7 +192,7 @@ func (s *stage) tick(now clock.Time) {
 		seat := &s.seats[i]
 		seat.sounds = seat.sounds[:0]
 		for _, st := range seat.streams {
-			if !st.local && s.link != nil && st.requests.take(now, requestSpacing, &s.core.requestPace) {
+			if !st.local && s.link != nil && st.requests.take(now, requestSpacing, requestSpacing, &s.core.requestPace) {
 				s.link.RequestKeyframe(st.id)
 			}
 		}

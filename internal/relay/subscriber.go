@@ -61,7 +61,8 @@ type subscription struct {
 	stage        *stage
 	cursors      []cursor
 	asked, since clock.Time
-	ready        bool // for its replay
+	insisted     clock.Time // the stage's, as last told
+	ready        bool       // for its replay
 	ended        bool
 }
 
@@ -217,6 +218,10 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 
 func (s *subscription) export(to *subscriber, replay bool) {
 	core := s.stage.core
+	if s.scope == trunk.Peer && s.insisted != s.stage.insisted {
+		s.insisted = s.stage.insisted
+		to.say(trunk.Message{Kind: trunk.Insisted, ID: s.id, UpTo: s.insisted.Add(core.lead)})
+	}
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	for i := range s.cursors {
 		c := &s.cursors[i]
