@@ -41,12 +41,14 @@ type cell struct {
 	seats  room.Seats
 	relays [2]*testRelay
 	guests []*guest
+	lead   int  // which relay is the primary
+	alone  bool // it has no standby
 }
 
 func newCell(t testing.TB) *cell {
 	c := &cell{TB: t, now: epoch, random: rand.New(rand.NewPCG(1, 2)), events: map[clock.Time][]func(){}}
 	for i := range c.relays {
-		r := &testRelay{cell: c, stepEvery: stepEvery, ends: map[netip.AddrPort]*end{}}
+		r := &testRelay{cell: c, epoch: firstEpoch, stepEvery: stepEvery, ends: map[netip.AddrPort]*end{}}
 		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
 		c.relays[i], r.core.lead = r, roomLead
 	}
@@ -82,16 +84,26 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 		c.Fatal(err)
 	}
 	c.seats = seats
-	for i, r := range c.relays {
-		r.core.carry(c.now, charge{room: testRoom, seats: seats.Seat, primary: i == primary, thin: c.thin, peer: relayNames[1-i]})
-	}
+	c.announce()
 	return event
+}
+
+// announce tells both relays what the ledger says.
+func (c *cell) announce() {
+	for i, r := range c.relays {
+		ch := charge{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin}
+		if !c.alone {
+			ch.peer = relayNames[1-i]
+		}
+		r.core.carry(c.now, ch)
+	}
 }
 
 // A testRelay is a driver.
 type testRelay struct {
 	cell          *cell
 	core          *core
+	epoch         uint64
 	stepEvery     time.Duration
 	writes, trips int
 	ends          map[netip.AddrPort]*end
@@ -252,6 +264,7 @@ type guest struct {
 	phase    time.Duration
 
 	silent      bool
+	obeys       bool   // sends reports, and nothing else while muted
 	protected   bool   // by parity
 	spread      int    // how far a frame's size may be from the mean
 	keyEvery    uint32 // frames; 0 for only on request, like a browser
@@ -290,25 +303,37 @@ func (c *cell) join(link wire) *guest {
 		g.id = c.change(room.Invite, 0).Speaker
 	}
 	c.change(room.Join, g.id)
-	for i, r := range c.relays {
-		e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
-		e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-		if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
-			c.Fatal(err)
-		}
-		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(i)})
-		conn := r.core.byUfrag[e.credentials.Ufrag]
-		g.ends[i], e.cipher, conn.greeted = e, client, c.now.Add(-2*link.delay)
-		e.rebind()
-		r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
-		r.core.secure(c.now, conn, server)
-	}
+	g.connect(primary)
+	g.connect(standby)
 	c.after(link.delay, func() { g.move(primary) })
 	c.guests = append(c.guests, g)
 	return g
 }
 
-func (g *guest) move(to int) { g.active, g.keyWanted = g.ends[to], true }
+func (g *guest) connect(relay int) {
+	c, r := g.cell, g.cell.relays[relay]
+	e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
+	e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
+	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
+		c.Fatal(err)
+	}
+	client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(relay)})
+	conn := r.core.byUfrag[e.credentials.Ufrag]
+	g.ends[relay], e.cipher, conn.greeted = e, client, c.now.Add(-2*g.up.delay)
+	e.rebind()
+	r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
+	r.core.secure(c.now, conn, server)
+}
+
+func (g *guest) move(to int) {
+	if g.active, g.keyWanted = g.ends[to], true; g.obeys {
+		g.active.report(g.cell.now)
+	}
+}
+
+func (e *end) report(now clock.Time) {
+	e.sendRTCP(rtc.AppendSenderReport(nil, rtc.VideoSSRC, rtc.Reading{NTP: rtc.NTPAt(now), Time: uint32(rtc.H264.Ticks(now))}))
+}
 
 func (e *end) check() []byte { return rtc.Check(e.credentials, e.credentials, rtc.Transaction{}) }
 
@@ -338,10 +363,14 @@ func (e *end) sendRTCP(b []byte) {
 
 func (g *guest) step() {
 	age := g.cell.now.Sub(epoch) + g.phase
-	if g.active != nil && age%(20*ms) == 0 && !g.silent {
+	if g.obeys && age%time.Second == 0 {
+		g.active.report(g.cell.now)
+	}
+	sends := g.active != nil && (!g.obeys || g.cell.seats.Seat[slices.Index(g.cell.guests, g)].Live())
+	if sends && age%(20*ms) == 0 && !g.silent {
 		g.sendFrame(rtc.Audio, nalDelta, 160)
 	}
-	if g.active != nil && age%(66*ms) == 0 {
+	if sends && age%(66*ms) == 0 {
 		nal, size := uint8(nalDelta), 1880-g.spread+g.cell.random.IntN(2*g.spread+1)
 		if g.keyWanted || g.keyEvery > 0 && g.frames[rtc.Video]%g.keyEvery == 0 {
 			nal, size, g.keyWanted = nalKey, 4*size, false

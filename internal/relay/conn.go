@@ -143,6 +143,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	receiver := c.receivers[kind]
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
+		c.stage.seats[c.seat].tally.see(now)
 	}
 	c.stage.planRepair(c.seat, kind, receiver.Due())
 	if !c.listening {

@@ -172,18 +172,20 @@ func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
 	c.expectAll(since, 125*ms, guests...)
 }
 
-// insist keeps a relay wanting a keyframe of the second guest.
-func (c *cell) insist(relay int, d time.Duration) {
+// insist keeps relays wanting a keyframe of the second guest.
+func (c *cell) insist(d time.Duration, relays ...int) {
 	for range d / ms {
-		if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-			s.requests.wanted, s.requests.answered = true, false
+		for _, relay := range relays {
+			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+				s.requests.wanted, s.requests.answered = true, false
+			}
 		}
 		c.run(ms)
 	}
 }
 
 func (c *cell) appoint(relay int, primary bool, peer string) {
-	c.relays[relay].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: primary, peer: peer})
+	c.relays[relay].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
 }
 
 func (c *cell) expectCalm(asked []clock.Time) {
@@ -201,12 +203,12 @@ func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
 		c.run(4 * time.Second)
 		g := guests[1]
 		g.keyRequests = nil
-		c.insist(primary, before)
+		c.insist(before, primary)
 		c.appoint(primary, false, relayNames[standby])
 		c.appoint(standby, true, relayNames[primary])
 		g.move(standby)
 		swapped, earlier := c.now, len(g.keyRequests)
-		c.insist(standby, 8*time.Second)
+		c.insist(8*time.Second, standby)
 		if second := g.keyRequests[earlier+1].Sub(swapped); second > within {
 			t.Errorf("after %d requests of the old primary, the new one's second took %v", earlier, second)
 		}
@@ -224,7 +226,7 @@ func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
 	c.run(2 * time.Second)
 	c.appoint(standby, true, "")
 	g.keyRequests = nil
-	if c.insist(standby, 800*ms); len(g.keyRequests) != 2 {
+	if c.insist(800*ms, standby); len(g.keyRequests) != 2 {
 		t.Errorf("a lost request and its repeat made %d", len(g.keyRequests))
 	}
 }
@@ -232,17 +234,17 @@ func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
 func TestANewStandbyCannotSpeakForADeadPrimarysRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	c.run(4 * time.Second)
-	c.insist(primary, 600*ms)
+	c.insist(600*ms, primary)
 	c.relays[primary].dead = true
 	guests[1].move(standby)
-	c.insist(standby, time.Second)
+	c.insist(time.Second, standby)
 	c.appoint(standby, true, "")
-	c.insist(standby, time.Second)
+	c.insist(time.Second, standby)
 	c.relays[primary] = newCell(t).relays[primary]
-	c.relays[primary].cell = c
+	c.relays[primary].cell, c.relays[primary].epoch = c, firstEpoch+1
 	c.appoint(primary, false, relayNames[standby])
 	c.appoint(standby, true, relayNames[primary])
-	c.insist(standby, 4*time.Second)
+	c.insist(4*time.Second, standby)
 	c.expectCalm(guests[1].keyRequests)
 }
 
@@ -251,20 +253,20 @@ func TestAPrimaryThatMissedASwapCountsTheOthersRequests(t *testing.T) {
 	c.run(4 * time.Second)
 	c.appoint(standby, true, relayNames[primary])
 	guests[1].move(standby)
-	c.insist(standby, time.Second)
+	c.insist(time.Second, standby)
 	guests[1].move(primary)
-	c.insist(primary, 5*time.Second)
+	c.insist(5*time.Second, primary)
 	c.expectCalm(guests[1].keyRequests)
 }
 
 func TestANewPrimaryCountsTheLastOnesRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]
-	c.insist(primary, time.Second)
+	c.insist(time.Second, primary)
 	c.relays[primary].dead = true
 	g.move(standby)
 	c.appoint(standby, true, "")
-	c.insist(standby, 8*time.Second)
+	c.insist(8*time.Second, standby)
 	if len(g.keyRequests) < 6 {
 		t.Fatalf("only %d requests reached the speaker", len(g.keyRequests))
 	}

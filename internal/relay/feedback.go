@@ -129,33 +129,6 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	return b
 }
 
-// takeRequest reports whether to ask for a keyframe now. It allows for a path on which
-// one request may catch up with the last.
-func (c *conn) takeRequest(now clock.Time) bool {
-	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
-	s, r, window := c.stage, &c.stream.requests, 2*spacing
-	if !s.charge.primary || s.othersMayHaveInsisted(now.Add(-window), r.asked[0].Add(videoPause)) {
-		spacing, retry = window, window
-	}
-	if !r.take(now, spacing, retry, &c.core().requestPace) {
-		return false
-	}
-	if now.Sub(r.asked[1]) < window {
-		s.insisted = now
-	}
-	return true
-}
-
-// othersMayHaveInsisted reports whether another relay may have made two requests in a row
-// between these times, which still count. Only the last primary itself can say that it has not.
-func (s *stage) othersMayHaveInsisted(from, to clock.Time) bool {
-	if s.link == nil {
-		return s.promoted > from
-	}
-	informed := s.paired < s.promoted && s.link.UpTo() >= to.Add(s.core.lead)
-	return s.promoted > from && !informed || s.link.Insisted() > from.Add(s.core.lead)
-}
-
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 	receptions := make([]rtc.Reception, 0, rtc.Kinds)
 	for _, receiver := range c.receivers {

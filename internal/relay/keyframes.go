@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// requestSpacing lets a speaker have two requests from the primary in any three
-	// seconds. The standby waits twice as long, which makes the promised three.
+	// requestSpacing lets a speaker have two requests from one relay in any three seconds.
 	requestSpacing = 1550 * time.Millisecond
 	// A request may be lost. One that has brought no keyframe in two round trips and
 	// answerTime is made again, in the place of the next.
@@ -26,16 +25,19 @@ const (
 	// videoPause is the silence after which a stream's picture counts as stopped.
 	// It is over a frame interval of the thin profile.
 	videoPause = 300 * time.Millisecond
+	// handover is how long after a speaker has come the other relay may still take them for
+	// its own: a pause, and what the way to it may be longer.
+	handover = videoPause + 150*time.Millisecond
 )
 
 // keyframeRequests merges the wishes of listeners, mixers and the relay itself
 // for a keyframe of one stream.
 type keyframeRequests struct {
-	wanted   bool          // until a keyframe comes
-	answered bool          // one has come since the last request
-	asked    [2]clock.Time // the last request, and the one before
-	heard    clock.Time    // the last video packet
-	useful   clock.Time    // when the stream last yielded a frame, or started afresh
+	wanted   bool       // until a keyframe comes
+	answered bool       // one has come since the last request
+	asked    clock.Time // the last request
+	heard    clock.Time // the last video packet
+	useful   clock.Time // when the stream last yielded a frame, or started afresh
 }
 
 // observe notes a video packet. If showing, the stream is its seat's picture, and
@@ -52,13 +54,75 @@ func (r *keyframeRequests) observe(now clock.Time, p *trunk.Packet, showing, gre
 
 // take reports whether to send a request now. Only a stream that is running is
 // asked: the speaker of one that is not has stopped, or is at the other relay.
-// Requests are spacing apart on average, but one without an answer is followed after retry.
+// Requests are spacing apart, but one without an answer is followed after retry.
 func (r *keyframeRequests) take(now clock.Time, spacing, retry time.Duration, pace *allowance) bool {
-	since := now.Sub(r.asked[0])
-	due := now.Sub(r.asked[1]) >= 2*spacing && (since >= spacing || !r.answered && since >= retry)
+	since := now.Sub(r.asked)
+	due := since >= spacing || !r.answered && since >= retry
 	if !r.wanted || !due || now.Sub(r.heard) > videoPause || !pace.take(now, requestPace, requestBurst) {
 		return false
 	}
-	r.answered, r.asked = false, [2]clock.Time{now, r.asked[0]}
+	r.answered, r.asked = false, now
+	return true
+}
+
+// A tally keeps a speaker to three requests in any three seconds, from both relays together.
+//
+// Each relay may make one without asking anybody. It may make a second only if it knows that
+// the other has made one at most. Of four requests, the last would break that rule. It does not
+// matter which relay is the primary, or thinks so, and one that knows nothing just waits.
+//
+// A relay knows it of the time that the speaker has been sending to it, since they send to one at
+// a time, and only that one asks. The other relay's word can reach further back.
+type tally struct {
+	asked [2]clock.Time // our last request, and the one before
+	seen  clock.Time    // the speaker's last packet that was no repair, or the start of their spell
+	away  clock.Time    // when they last came, or their spell began
+	clear clock.Time    // since when other relays have made one request at most
+}
+
+func (t *tally) see(now clock.Time) {
+	if now.Sub(t.seen) > videoPause {
+		t.away, t.clear = now, now
+	}
+	t.seen = now
+}
+
+// turn notes the start or the end of a spell. No relay asks a speaker who is off air.
+func (t *tally) turn(now clock.Time, wasLive bool) {
+	if wasLive {
+		t.see(now)
+	}
+	t.seen, t.away = now, now
+}
+
+// hear takes the other relay's word, if it is from after the last request that it can have made.
+func (t *tally) hear(insisted, upTo clock.Time) {
+	if upTo >= t.away.Add(handover) {
+		t.clear = min(t.clear, insisted)
+	}
+}
+
+// allows reports whether there is room for another request, beside those since a time. A
+// second waits until the speaker has been here for so long that the other relay has missed them.
+func (t *tally) allows(now, since clock.Time) bool {
+	second := t.asked[1] <= since && t.clear <= since && t.seen.Sub(t.away) >= handover
+	return now.Sub(t.seen) <= videoPause && (t.asked[0] <= since || second)
+}
+
+// takeRequest reports whether to ask for a keyframe now. It allows for a path on which
+// one request may catch up with the last.
+func (c *conn) takeRequest(now clock.Time) bool {
+	s, core := c.stage, c.core()
+	t := &s.seats[c.seat].tally
+	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
+	since := now.Add(-2 * spacing)
+	if s.link != nil && t.clear > since {
+		upTo := s.link.UpTo() // first, as it vouches only for what came before it
+		t.hear(s.link.Insisted().Add(-core.lead), upTo.Add(-core.lead))
+	}
+	if s.inherited > since || !t.allows(now, since) || !c.stream.requests.take(now, spacing, retry, &core.requestPace) {
+		return false
+	}
+	t.asked, s.insisted = [2]clock.Time{now, t.asked[0]}, max(s.insisted, t.asked[0])
 	return true
 }

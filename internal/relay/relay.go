@@ -247,14 +247,17 @@ func (r *relay) chargeOf(id room.ID, state ledger.Room) (ch charge, ours bool) {
 	n, placement := r.node, state.Placement
 	ch = charge{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	ch.thin = placement.Profile == feed.Thin
-	other := placement.Relay
+	post, other := placement.Standby, placement.Relay
 	if ch.primary {
-		other = placement.Standby
+		post, other = other, post
+	}
+	if ours = post.HeldBy(n.Name, n.Run); ours {
+		ch.epoch = post.Epoch
 	}
 	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
 		ch.peer = peer.Addr
 	}
-	return ch, !state.Seats.Ended && (ch.primary || placement.Standby.HeldBy(n.Name, n.Run))
+	return ch, ours && !state.Seats.Ended
 }
 
 func (r *relay) updatePeers() {

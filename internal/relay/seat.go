@@ -28,6 +28,7 @@ type seat struct {
 	pending *conn // the one that is being set up, and will replace it
 	streams []*stream
 	spellAt clock.Time // when we learned of the spell
+	tally   tally
 
 	picture *stream    // the one with the latest whole keyframe
 	sound   *stream    // the one with the latest sound

@@ -19,6 +19,8 @@ const (
 	// peerLinger keeps the other relay's streams coming for a while after the last
 	// one here needed them, since a speaker on a bad link soon comes back.
 	peerLinger = 3 * time.Second
+	// firstEpoch is that of the posts with which a room opens.
+	firstEpoch = 1
 )
 
 // A charge is what the ledger says of a room, as far as it concerns this relay.
@@ -27,6 +29,7 @@ type charge struct {
 	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
 	primary bool
+	epoch   uint64 // of our post, if we hold one
 	thin    bool   // its profile is
 	peer    string // the mesh address of the room's other relay, if it has one
 }
@@ -46,10 +49,11 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	promoted clock.Time // from standby to primary
-	paired   clock.Time // with the present peer
-	insisted clock.Time // when a speaker was last asked for a second keyframe in a row
-	shed     bool       // its listeners get no pictures
+	shed     bool // its listeners get no pictures
+
+	// inherited is when we got a post that another relay may have held, whose keyframe requests
+	// we know nothing of. Since insisted, neither it nor we have asked any speaker twice.
+	inherited, insisted clock.Time
 
 	core          *core
 	charge        charge
@@ -68,15 +72,11 @@ type stage struct {
 // their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to charge) {
 	if to.peer != s.charge.peer {
-		if !s.othersMayHaveInsisted(s.promoted.Add(-2*requestSpacing), s.promoted.Add(time.Second)) {
-			s.promoted = 0 // the last primary goes, and has left no requests that count
-		}
-		s.paired = now
 		unlink(&s.link)
 		unlink(&s.soundLink)
 	}
-	if s.charge.room != "" && !s.charge.primary && to.primary {
-		s.promoted = now
+	if to.epoch > max(s.charge.epoch, firstEpoch) {
+		s.inherited, s.insisted = now, now
 	}
 	s.charge = to
 	for i := range s.seats {
@@ -84,6 +84,10 @@ func (s *stage) update(now clock.Time, to charge) {
 		if next.Speaker != seat.Speaker {
 			s.core.close(seat.conn)
 			s.core.close(seat.pending)
+			seat.tally.asked = [2]clock.Time{}
+		}
+		if next.Live() != seat.Live() || next.Since != seat.Since {
+			seat.tally.turn(now, seat.Live())
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })

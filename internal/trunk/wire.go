@@ -91,8 +91,8 @@ const (
 	Unknown
 	// Tick says that all the packets that Lane had at time UpTo have been sent.
 	Tick
-	// Insisted tells the other relay that at time UpTo a speaker of ID's room was asked
-	// for a second keyframe in a row.
+	// Insisted tells the other relay that since time UpTo no speaker of ID's room has been
+	// asked for more than one keyframe, by this relay or one that held its post.
 	Insisted
 )
 

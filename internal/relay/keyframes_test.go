@@ -1,0 +1,137 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// seeded returns a cell and its second guest, who makes keyframes only on request and at a move.
+func seeded(t *testing.T, seed uint64, link wire) (*cell, *guest) {
+	c := newCell(t)
+	c.random = rand.New(rand.NewPCG(seed, 3))
+	c.join(clean).silent = true
+	g := c.join(link)
+	g.keyEvery, g.silent = 0, seed%2 == 0
+	c.run(4 * time.Second)
+	return c, g
+}
+
+func (c *cell) upTo(d time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(d/ms))) * ms
+}
+
+// restart gives a relay a new core, and each guest a new connection to it.
+func (c *cell) restart(relay int) {
+	r := c.relays[relay]
+	r.core, r.dead = newCore(r, 0, trunk.Stream(c.now.Sub(epoch)/ms)<<16), false
+	r.core.lead, r.epoch = roomLead, r.epoch+1
+	c.appoint(relay, false, relayNames[1-relay])
+	for _, g := range c.guests {
+		g.connect(relay)
+	}
+}
+
+// Both relays want a keyframe, all the time or in fits. Each hears of swaps late or never,
+// and may have no word of the other.
+func TestNoMovesSwapsOrRestartsBringFourRequestsInThreeSeconds(t *testing.T) {
+	for seed := range uint64(100) {
+		c, g := seeded(t, seed, []wire{clean, lossy, {delay: 90 * ms, jitter: 80 * ms}}[seed%3])
+		g.obeys = seed%4 < 2
+		at, muted := primary, false
+		for range 30 {
+			switch relay := c.random.IntN(2); c.random.IntN(8) {
+			case 0, 1:
+				c.appoint(relay, c.random.IntN(3) > 0, []string{relayNames[1-relay], ""}[c.random.IntN(2)])
+			case 2:
+				c.restart(1 - at)
+			case 3:
+				c.change(room.Mute, g.id)
+				muted = true
+			default:
+				at = 1 - at
+				g.move(at)
+			}
+			stay := 350*ms + c.upTo([]time.Duration{400 * ms, 2 * time.Second, 5 * time.Second}[c.random.IntN(3)])
+			rest := c.upTo(stay) * time.Duration(c.random.IntN(2))
+			if c.run(rest); muted {
+				c.change(room.Unmute, g.id)
+				muted = false
+			}
+			c.insist(stay-rest, primary, standby)
+		}
+		if len(g.keyRequests) < 5 {
+			t.Fatalf("seed %d: only %d requests reached the speaker", seed, len(g.keyRequests))
+		}
+		c.expectCalm(g.keyRequests)
+	}
+}
+
+// drain swaps the relays' posts. The guests follow as they hear of it, and 2 s later the old primary is let go.
+func (c *cell) drain() {
+	c.lead = standby
+	c.announce()
+	for _, g := range c.guests {
+		c.after(g.down.delay+c.upTo(200*ms), func() { g.move(standby) })
+	}
+	c.after(2*time.Second, func() {
+		c.alone, c.relays[primary].dead = true, true
+		c.announce()
+	})
+}
+
+// unmuteWait returns how long the last of some unmutes took to show, with a drain from 3 s before it to 1 s after.
+func unmuteWait(t *testing.T, seed uint64, link wire, unmutes int) time.Duration {
+	c, g := seeded(t, seed, link)
+	g.obeys = seed%4 < 2
+	c.change(room.Mute, g.id)
+	spell := 200*ms + c.upTo(400*ms)
+	last := 3*time.Second + time.Duration(unmutes-1)*2*spell + c.upTo(time.Second)
+	c.after(last-3*time.Second+c.upTo(4*time.Second), c.drain)
+	c.run(last - time.Duration(unmutes-1)*2*spell)
+	for range unmutes - 1 {
+		c.change(room.Unmute, g.id)
+		c.run(spell)
+		c.change(room.Mute, g.id)
+		c.run(spell)
+	}
+	c.change(room.Unmute, g.id)
+	asked, shown := c.now, c.now.Add(time.Hour)
+	c.run(5 * time.Second)
+	for id, at := range c.guests[0].whole {
+		if id.speaker == g.id && id.video && g.captured[id] > asked {
+			shown = min(shown, at)
+		}
+	}
+	if len(g.keyRequests) > 3 {
+		c.expectCalm(g.keyRequests)
+	}
+	return shown.Sub(asked)
+}
+
+func TestAnUnmuteShowsInTimeAroundADrain(t *testing.T) {
+	const seeds = 200
+	for name, tt := range map[string]struct {
+		link          wire
+		unmutes, late int
+	}{
+		"one": {clean, 1, 0}, "the last of a flurry": {clean, 5, 0},
+		"one, with loss": {lossy, 1, 0}, "the last of a flurry, with loss": {lossy, 5, seeds / 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var late []uint64
+			for seed := range uint64(seeds) {
+				if unmuteWait(t, seed, tt.link, tt.unmutes) > 2*time.Second {
+					late = append(late, seed)
+				}
+			}
+			if len(late) > tt.late {
+				t.Errorf("it took over 2 s with the seeds %v", late)
+			}
+		})
+	}
+}
