@@ -194,3 +194,18 @@ The price is paid by a speaker whose round trip is always over 250 ms. The other
 was stopped between the two dated everything that came meanwhile to the end of its stall. We found this by reading, when one run above mixed sound 178 ms late; the runs are too few to show that it was the cause. The bound is now taken before the read.
 
 **What is left.** A queue of 125 to 170 ms that every packet of a new uplink meets looks like a poor link, and is stamped up to 115 ms late. A queue that lasts from a connection's start for over 6 s is still halved. And two errors that are each allowed may add up to more than 80 ms.
+
+## One lucky echo, again
+
+The first run of `flapping.yaml` after that, an invalid one on three cores, mixed a guest's first picture 328 ms late. Four valid runs passed. So we played that link in virtual time, with 1.2 s of jitter and our speaker's reports.
+The hole was old: 11 of 60,000 connections had a sure picture beyond its bound before the change above, and 12 after. We had let a single short round trip count as a quick path if the connection was 1.5 s old, since "a slow one would have come by now".
+On such a link it need not have, and the lucky echo had overtaken the first picture.
+
+| on a connection of 1.5 s, a path is quick after | connections with a sure picture beyond its bound, of 200,000 |
+|---|---|
+| one short round trip and no long one | 51 |
+| two | 11 |
+| three | 6 |
+| four, as at any age (kept) | 3 |
+
+The exception was there for a browser, which echoes once a second and is slow with its sound's first report. Ten steady frames now do that job, with reports or without. The three that remain began with four lucky echoes in a row.

@@ -236,9 +236,8 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 
 func (c *conn) measure(now clock.Time, trip time.Duration) {
 	c.path.measure(trip)
-	age := now.Sub(c.secured)
-	c.timeline.measure(now, &c.path, age)
-	if trip <= maxTrip && !c.path.quick(age) {
+	c.timeline.measure(now, &c.path)
+	if trip <= maxTrip && !c.path.quick() {
 		c.reports.sender = 0 // ask again at once whether it was luck
 	}
 	c.reviewWidth(now)

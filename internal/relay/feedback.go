@@ -57,12 +57,9 @@ func (p *path) measure(trip time.Duration) {
 	}
 }
 
-// quick reports whether packets take a short time on a path of this age, as a rule
-// and just now. The first echoes to come are the quickest, so a few prove nothing, unless
-// a slow one would have come by now.
-func (p *path) quick(age time.Duration) bool {
-	return p.latest <= maxTrip && (p.quickness >= probeTrips-1 || p.quickness == p.trips && age > boundLife)
-}
+// quick reports whether packets take a short time on the path, as a rule and just now.
+// The first echoes to come are the quickest, so a few prove nothing.
+func (p *path) quick() bool { return p.latest <= maxTrip && p.quickness >= probeTrips-1 }
 
 // forget starts afresh, on a new network.
 func (p *path) forget() { p.trips = 0 }

@@ -277,8 +277,8 @@ func (l *timeline) wantsEcho(now clock.Time) bool {
 	return false
 }
 
-// measure takes in what an echo that has just come shows of a path of some age.
-func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
+// measure takes in what an echo that has just come shows of the path.
+func (l *timeline) measure(now clock.Time, p *path) {
 	prompt, longest := p.latest <= p.least+leeway, longTrip
 	if l.queued += min(now.Sub(l.echoed), boundLife); prompt && p.latest <= longTrip+tripJitter {
 		l.queued = 0
@@ -298,9 +298,9 @@ func (l *timeline) measure(now clock.Time, p *path, age time.Duration) {
 		}
 	}
 	// On an unsteady path the echo may have overtaken older packets. A sender
-	// without reports has no other witness, so there it need only be quick, or their frames steady.
-	quick, steady := p.quick(age), l.steady >= steadyFrames && p.latest <= maxTrip
-	if quick && p.queue() == 0 || !reports && (quick || steady) {
+	// without reports has no other witness, so theirs counts even if it met a queue.
+	steady := p.quick() || l.steady >= steadyFrames && p.latest <= maxTrip
+	if steady && (p.queue() == 0 || !reports) {
 		l.left = max(l.left, left)
 	}
 }

@@ -99,7 +99,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 							line.tracks[kind].note(echoed, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time})
 						}
 						way.measure(2*flight + m.queue)
-						line.measure(echoed, &way, age)
+						line.measure(echoed, &way)
 						line.endReports()
 					}
 					_, capture := line.stamp(now, m.kind, h)
@@ -150,7 +150,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 	line.tracks[rtc.Video].codec = rtc.H264
 	for range probeTrips {
 		way.measure(leg() + leg() + m.probed)
-		line.measure(epoch.Add(-idle), &way, time.Second)
+		line.measure(epoch.Add(-idle), &way)
 	}
 	var now clock.Time
 	var seq [rtc.Kinds]rtc.Seq
@@ -176,7 +176,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 				}
 			}
 			way.measure(now.Sub(epoch.Add(age)) + leg() + m.down(age))
-			line.measure(now, &way, idle+age)
+			line.measure(now, &way)
 			line.endReports()
 		}
 	}
@@ -287,7 +287,7 @@ func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
 			now := epoch.Add(sent + flight)
 			line.tracks[rtc.Audio].note(now, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(sent)), Time: uint32(8 * sent / ms)})
 			way.measure(2 * flight)
-			line.measure(now, &way, time.Minute)
+			line.measure(now, &way)
 			line.endReports()
 		}
 		var seq rtc.Seq
@@ -311,6 +311,20 @@ func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
 		if !packet(1500*ms, 1500*ms) {
 			t.Errorf("with the echo after %d packets, the next word is not placed", echoAfter)
 		}
+	}
+}
+
+// With a second of jitter, the first echoes may be lucky ones that have overtaken the first picture.
+func TestAFewQuickEchoesVouchForNothing(t *testing.T) {
+	line, way := timeline{}, path{}
+	line.tracks[rtc.Video].codec = rtc.H264
+	now := epoch.Add(2 * time.Second)
+	for range probeTrips - 2 {
+		way.measure(150 * ms)
+		line.measure(now, &way)
+	}
+	if line.stamp(now.Add(ms), rtc.Video, rtc.Header{}); line.tracks[rtc.Video].sure {
+		t.Error("the picture is sure")
 	}
 }
 
