@@ -21,6 +21,13 @@ const (
 type freshness struct {
 	promptAt atomic.Int64 // when a beat last came promptly
 	behind   atomic.Bool  // another control node has been hearing promptly since
+	outrun   func() bool  // if set, whether the node's own disk or network is far slower than another's
+}
+
+// lags reports whether the node's speakers should go elsewhere. The beat that puts it behind
+// comes by the bad link itself, and can take seconds; its own timing of that link is sooner.
+func (f *freshness) lags(now clock.Time) bool {
+	return f.behind.Load() || now.Sub(clock.Time(f.promptAt.Load())) > stalePatience && f.outrun != nil && f.outrun()
 }
 
 // prompt is what this node says of itself in its beat.

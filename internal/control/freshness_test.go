@@ -35,3 +35,21 @@ func TestOnlyANodeThatHearsLaterThanAnotherIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHearsNothingLagsOnlyWhileItIsOutrun(t *testing.T) {
+	heard := clock.Time(time.Hour)
+	for name, c := range map[string]struct {
+		silence      time.Duration
+		outrun, lags bool
+	}{
+		"a slow disk, with prompt news":    {stalePatience, true, false},
+		"a ledger that is stopped for all": {time.Minute, false, false},
+		"our own bad network":              {stalePatience + time.Millisecond, true, true},
+	} {
+		f := freshness{outrun: func() bool { return c.outrun }}
+		f.hear(heard, ledger.Beat{At: heard})
+		if got := f.lags(heard.Add(c.silence)); got != c.lags {
+			t.Errorf("%s: lags is %v", name, got)
+		}
+	}
+}

@@ -139,7 +139,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	w.Header().Set("X-Accel-Buffering", "no")
 	ping := time.NewTimer(0)
 	defer ping.Stop()
-	for !s.freshness.behind.Load() {
+	for !s.freshness.lags(s.clock.Now()) {
 		var text []byte
 		var last bool
 		select {

@@ -201,6 +201,9 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 	}
 }
 
+// Outrun reports whether this node has a member of the ledger, and that is far slower than another.
+func (n *Node) Outrun() bool { return n.member != nil && n.member.Outrun() }
+
 // Draining is closed when the operator asks this node to hand over and stop.
 func (n *Node) Draining() <-chan struct{} { return n.draining }
 

@@ -28,6 +28,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 )
@@ -82,11 +83,12 @@ type Member struct {
 	peerClient     *http.Client
 	streams        *streams
 
-	life    atomic.Pointer[life] // It is nil until the disk has been read.
-	pace    atomic.Pointer[pace]
-	answers []atomic.Pointer[answer] // The last from each member.
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	life     atomic.Pointer[life] // It is nil until the disk has been read.
+	pace     atomic.Pointer[pace]
+	answers  []atomic.Pointer[answer] // The last from each member.
+	outrunAt atomic.Pointer[time.Time]
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // Start opens the member's ports and returns. The member joins the others in

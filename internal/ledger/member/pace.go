@@ -30,16 +30,18 @@ const (
 // It is zero until one has been taken.
 type pace struct{ Fastest, Slowest time.Duration }
 
+// outruns reports whether another member is slow, and this one far quicker.
+func (p pace) outruns(other pace) bool {
+	return p != (pace{}) && other.Fastest >= slowCommit && p.Slowest*slowerBy < other.Fastest
+}
+
 // successor returns a voter to which the leader, self, should hand over because
 // its own disk or network is far slower, or -1. Raft replaces a leader that has
 // stopped, but keeps one that only delays every commit.
 func (s survey) successor(self int) int {
-	own, r := s[self].Pace.Fastest, s[self].Roster
-	if own < slowCommit || r == nil {
-		return -1
-	}
+	r := s[self].Roster
 	for i, peer := range s {
-		if peer.Pace != (pace{}) && peer.Pace.Slowest*slowerBy < own && r.trusts(i, peer.ID) {
+		if r != nil && peer.Pace.outruns(s[self].Pace) && r.trusts(i, peer.ID) {
 			return i
 		}
 	}
@@ -86,22 +88,42 @@ func (m *Member) keepPace(ctx context.Context) {
 		for i, s := range samples {
 			took[i] = s.took()
 		}
-		m.pace.Store(&pace{slices.Min(took[:]), slices.Max(took[:])})
+		m.setPace(pace{slices.Min(took[:]), slices.Max(took[:])})
 		if l := m.life.Load(); l.leads() && m.stepAside(ctx, l) {
 			samples = nil
 		}
 	}
 }
 
-// stepAside has a far quicker member lead, and reports whether there was one. It goes
-// by what they last said, since a leader with a bad link may hear no more of them.
-func (m *Member) stepAside(ctx context.Context, l *life) bool {
+// lastSaid returns what the others have lately said. A member with a bad link may hear no more of them.
+func (m *Member) lastSaid() survey {
 	s := make(survey, len(m.peers))
 	for i := range s {
 		if last := m.answers[i].Load(); last != nil && time.Since(last.at) < answerLife {
 			s[i] = last.standing
 		}
 	}
+	return s
+}
+
+// setPace records the member's pace, and whether another outruns it.
+func (m *Member) setPace(own pace) {
+	m.pace.Store(&own)
+	if slices.ContainsFunc(m.lastSaid(), func(peer standing) bool { return peer.Pace.outruns(own) }) {
+		m.outrunAt.Store(new(time.Now()))
+	}
+}
+
+// Outrun reports whether this member's disk or network has lately been slow, and another's
+// far quicker. That outlasts a handover, in which the member takes no samples.
+func (m *Member) Outrun() bool {
+	at := m.outrunAt.Load()
+	return at != nil && time.Since(*at) < answerLife
+}
+
+// stepAside has a far quicker member lead, and reports whether there was one.
+func (m *Member) stepAside(ctx context.Context, l *life) bool {
+	s := m.lastSaid()
 	s[m.cfg.Self] = l.standing(*m.pace.Load())
 	i := s.successor(m.cfg.Self)
 	if i < 0 {

@@ -1,7 +1,9 @@
 package member
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -105,4 +107,32 @@ func TestSuccessor(t *testing.T) {
 			t.Errorf("%s: member %d succeeds, want %d", tc.name, got, tc.want)
 		}
 	}
+}
+
+func TestAMemberIsOutrunForAWhileAfterAnotherWasFarQuicker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		quick, slow := pace{ms, 3 * ms}, pace{300 * ms, 500 * ms}
+		m := &Member{peers: make([]string, 3), answers: make([]atomic.Pointer[answer], 3)}
+		for _, step := range []struct {
+			what      string
+			after     time.Duration
+			own, peer pace // A zero peer says nothing.
+			outrun    bool
+		}{
+			{"all are quick", 0, quick, quick, false},
+			{"all are slow", 0, slow, slow, false},
+			{"it alone is slow", 0, slow, quick, true},
+			{"it takes new samples after a handover", answerLife - ms, pace{}, pace{}, true},
+			{"it has long heard nobody", ms, slow, pace{}, false},
+		} {
+			time.Sleep(step.after)
+			if step.peer != (pace{}) {
+				m.answers[2].Store(&answer{standing{ID: 3, Pace: step.peer}, time.Now()})
+			}
+			if m.setPace(step.own); m.Outrun() != step.outrun {
+				t.Errorf("when %s, outrun is %v", step.what, m.Outrun())
+			}
+		}
+	})
 }
