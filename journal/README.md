@@ -79,6 +79,7 @@ each datagram on its own.
 - [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.
 - [The simulation](simulation.md), and what 20,000 seeds found.
 - [Odd and random scenarios](odd-scenarios.md).
+- [A late mute](a-late-mute.md): a control node with a bad link sends its speakers away sooner.
 - [The independent audit](audit.md).
 - [The soak](soak.md), and what a burst left behind.
 - [Fuzzing](fuzzing.md).

@@ -188,6 +188,24 @@ A reader who wrote none of this read the tests, and did not run them; no limit c
 `TestAClockThatStepsBackAtAMoveRunsNothingBackward` is stricter: its case of a speaker who never returns is the old test exactly, and it adds four returns, after 100 to 500 ms.
 `TestTheLastPrimarysWordOutlastsItsPost` is new and stands, with a gap: its old primary has made no requests, so it misses [what is left of finding 16](audit.md#every-run).
 
+## A packet cut in two
+
+This is its author's account, and awaits a second reading. `random-119.yaml` failed two runs of four by one packet of sound. The last part announced before
+an outage ended 7 ms into it, and its speaker was muted in the outage. Those 7 ms were in the feed.
+
+| | |
+|---|---|
+| The text | The time before a mute does not count, "in a failover, back to the last announced part". It says nothing of halves. |
+| The checker | It counted the packet by its first sample, and wanted half of all its samples. So it asked for 3 ms of sound from time that does not count. |
+| Now | Of that one packet, it wants half of the samples that were captured before the part's end, and only if the spell ends in a failover or an outage. The packet is still due, and is reported as excused. |
+| Not taken | Leaving the packet out, which would forgive up to a whole packet that is due. Going by where the feed puts it, which would let the mixer move the line. |
+
+`TestOfAPacketThatTheLastAnnouncedPartCutsOnlyTheStartIsDue` has both sides: of 56 samples that are due, 30 pass and 25 do not. Nor do samples from after the cut, the
+packets before it, or the same cut outside a failover. Its three cases that forgive fail on the old checker. The test before it shares a step with it, and is otherwise unchanged.
+
+A picture taken just before the part's end belongs to the next part, and [still counts as missed](parts-in-hand.md#the-runs). The file passed two runs before the change and two after, so
+the runs prove little. The records of the first two hold four such packets, each with all its due samples in the feed.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

@@ -36,7 +36,7 @@ On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time.
 | seed | what broke | what we know |
 |---|---|---|
 | 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. [A keyframe came too soon, and the request for another was lost](unmuting.md). Fixed, and the file passes. |
-| 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. [The parts in hand could be lost in two ways](parts-in-hand.md), and the record of that run was not kept to tell which. Both are fixed, and the file passes. |
+| 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. [The parts in hand could be lost in two ways](parts-in-hand.md), and the record of that run was not kept to tell which. Both are fixed. It then failed two runs of four by one packet, of which [the checker asked too much](corrections-to-the-lab.md#a-packet-cut-in-two). |
 
 ## Seeds 200 to 313, and longer faults
 
@@ -69,17 +69,12 @@ and every relay, mixer and control node paused.
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
 | 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, which is not explained. |
 | 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](newcomers.md#three-waits-in-a-row), and has passed since. |
-| 1200 to 1229 | 47da469 | 27 | 1215 has two stores. 1203 is below. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
+| 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 
 ## What still fails
 
-**`random-1203.yaml`**, in two runs of two. A relay is cut from the speakers alone, so it stays primary, and a join takes 3.1 s. By our reading the guest waits up to 1.5 s to offer to the
-standby, and then 2 s more in case that has only won a race. A primary that has answered an offer and no check for half a second should end both waits.
-
-**`random-119.yaml`**, in two runs of four, by one packet of sound. In the one that we looked into, the last announced part cuts it in two and its speaker is muted in the outage. The 7 ms that are due are in the feed, and the
-checker wants half. We think that the checker asks more than the text, and have not changed it.
-
-**`degraded-badly.yaml`**, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded. It is not explained.
+**`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
+By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.
 
 **Two stores.** One store down excuses nothing, so a cell of two would have to announce what only one disk holds. It
 stops instead, and [has to](two-stores.md). Run three.

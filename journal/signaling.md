@@ -53,3 +53,22 @@ connections, so a very late copy of an older offer can still cost a newer one a 
 balance, while the guest was connecting. They reached the relay that had been primary, and would not use it: a standby "may merely have won the race". And their offer to the new
 primary was still sitting out the random wait that spreads a storm. Both clients now start at the relay that was primary when they came, and move on when the other is ready.
 The next six runs passed.
+
+## A primary that only the speakers cannot reach
+
+Control hears such a relay, so it stays primary. In `random-1203.yaml` a join then took 3.1 s: up to 1.5 s before the offer to the standby, and 2 s more in case the
+standby had only won a race. Now a primary that has answered the offer, and for 300 ms no check, ends the first wait. A round trip later, as the standby measures it, it ends the second.
+
+We had sketched half a second for both. But a healthy join makes its second offer about three round trips after the first answer anyway, so 300 ms adds little haste, and no
+request. And a fixed half second is less than a slow link's round trip. A primary whose answer or handshake is slow, as in a storm, is waited for as before.
+
+Thirty thin rooms whose guests keep changing, half on links with 5% loss and half on the worst poor link, one run each:
+
+| | before | after |
+|---|---|---|
+| no fault: joins that start at the standby | 0 of 431 | 0 of 429 |
+| and a join's reach between good links, p50 and p99 | 977, 1,295 ms | 976, 1,220 ms |
+| the primary is cut from the speakers | 3,188, 4,107 ms: failed | 1,370, 1,597 ms |
+| Chromium, from the primary's answer to its start, with the longest wait drawn | 4,541 ms | 552 ms |
+
+The file failed once more before the change, and passed twice after it.

@@ -60,7 +60,7 @@ The long holds of `zombies.yaml` fall in its seconds without a majority, and tho
 
 | commit | runs |
 |---|---|
-| 65ce940 | One storm and one overload passed. Of 51 more files of `scenarios/extra`, 47 passed. `random-119` [failed by one packet](../odd-scenarios.md#what-still-fails). `degraded-badly` failed, with holds of 4.6 s, probably because another run was on its cores by mistake. |
+| 65ce940 | One storm and one overload passed. Of 51 more files of `scenarios/extra`, 47 passed. `random-119` [failed by one packet](../corrections-to-the-lab.md#a-packet-cut-in-two). `degraded-badly` failed, with holds of 4.6 s, probably because another run was on its cores by mistake. |
 | 47da469 | Three crowds and three overloads passed. Of 49 files, 45 passed. `degraded-badly` [failed](../odd-scenarios.md#what-still-fails), and so did `overload-mixers`, with stalls of 13 s, in the same mistake. [The soak](../soak.md) was invalid. |
 | c559b5a | Three crowds and `failover` passed. Of 47 files, 44 passed, and `random-119` failed. |
 | e8aa60b | Of 39 files, 36 passed, and `alone` [failed](../newcomers.md). |

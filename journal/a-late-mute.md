@@ -1,0 +1,45 @@
+# Why did a speaker go unheard for a second while the leader was degraded?
+
+## The problem
+
+At 47da469, `degraded-badly.yaml` lost 1.1 s of one guest's sound at their host, from 3.5 s after the leader's links turned bad. That run's
+record was not kept. But the seed draws nearly the same changes each time, and another run shows what that room does just then:
+
+| | asked for | the host, on the degraded node, is told |
+|---|---|---|
+| the guest joins, and is muted | 66.8 s | 68.9 and 69.4 s |
+| and unmuted | 68.4 s | 69.4 s |
+
+A client discards a seat once it is told to, and cannot know that the news is old. Had the unmute come a second after the mute, the host would have
+thrown away a second of someone who was back on air. We infer that this is what happened.
+
+A node [already sent its speakers away](odd-scenarios.md#a-control-node-with-a-very-bad-network) when another said that it was hearing
+promptly. But that word comes in a beat, behind everything else on the bad link. The speakers left after 2 to 6 s.
+
+## What we chose
+
+A member of the ledger times its own link five times a second, so that a slow leader can step aside. Now a node also closes its streams
+when it has had no prompt news for half a second, *and* its member has lately been far slower than another. Either alone would be wrong: a
+slow disk does not delay the news, and a ledger that is stopped for all leaves nowhere better to go.
+
+We counted the events that reached a speaker over 0.5 s after they had reached the first in the room, and took the longest such wait. One figure is one run, and all of them passed.
+
+| | `degraded-badly.yaml`, of about 1,470 | 20 thin rooms, many mutes, the leader degraded four times, of about 2,770 |
+|---|---|---|
+| as it was | 24, 22, 18, 20; by 2.4, 3.0, 2.5, 2.0 s | 191; by 5.0 s |
+| while the member is outrun | 9; by 2.2 s | 24; by 0.9 s |
+| **and for 2 s after** | 1, 5, 1, 7; by 1.0, 0.7, 0.5, 3.0 s | 14; by 1.0 s |
+
+The first try had a hole, by our reading: a leader that hands over throws its samples away, and for a while is not slow by them.
+
+## The price, and what is left
+
+A node cannot tell its own dead links from the death of both the others. So the survivor of such an outage turns its speakers away too, for
+up to 4 s. In two short outages that made 174 and 144 signaling requests, where there had been 67 and 71. Speakers were told as promptly as before: 134 events
+were late, by up to 2.3 s, against 126, by 3.4 s.
+
+The failure is rarer, and not impossible. In one run of four, some speakers still stayed for up to 5 s, and we do not know why. With an etcd of the operator's
+own there is no member to ask, and only the old rule applies.
+
+`degraded-control`, `small-zombies` and `frozen` pass. `splits`, `harmless`, `narrow-leader`, `outage-of-ledger` and the first two of those passed with the first try.
+We ran nothing larger than 20 rooms.
