@@ -76,13 +76,14 @@ func (r *keyframeRequests) take(now clock.Time, spacing, retry time.Duration, pa
 type tally struct {
 	asked [2]clock.Time // our last request, and the one before
 	seen  clock.Time    // the speaker's last packet that was no repair, or the start of their spell
-	away  clock.Time    // when they last came, or their spell began
+	away  clock.Time    // when they may last have been sending to another relay
+	here  clock.Time    // that, or the start of their spell if it is later
 	clear clock.Time    // since when other relays have made one request at most
 }
 
 func (t *tally) see(now clock.Time) {
 	if now.Sub(t.seen) > videoPause {
-		t.away, t.clear = now, now
+		t.away, t.here, t.clear = now, now, now
 	}
 	t.seen = now
 }
@@ -92,7 +93,7 @@ func (t *tally) turn(now clock.Time, wasLive bool) {
 	if wasLive {
 		t.see(now)
 	}
-	t.seen, t.away = now, now
+	t.seen, t.here = now, now
 }
 
 // hear takes the other relay's word, if it is from after the last request that it can have made.
@@ -105,7 +106,7 @@ func (t *tally) hear(insisted, upTo clock.Time) {
 // allows reports whether there is room for another request, beside those since a time. A
 // second waits until the speaker has been here for so long that the other relay has missed them.
 func (t *tally) allows(now, since clock.Time) bool {
-	second := t.asked[1] <= since && t.clear <= since && t.seen.Sub(t.away) >= handover
+	second := t.asked[1] <= since && t.clear <= since && t.seen.Sub(t.here) >= handover
 	return now.Sub(t.seen) <= videoPause && (t.asked[0] <= since || second)
 }
 
