@@ -206,6 +206,12 @@ packets before it, or the same cut outside a failover. Its three cases that forg
 A picture taken just before the part's end belongs to the next part, and [still counts as missed](parts-in-hand.md#the-runs). The file passed two runs before the change and two after, so
 the runs prove little. The records of the first two hold four such packets, each with all its due samples in the feed.
 
+## For viewers who come in an outage
+
+Not yet read by anyone else. No limit changed, no checker, and no test that was there. The lab's `Audience` exports its `Dial`, so that the edge's tests can run the lab's viewers in virtual time.
+`internal/edge/viewers_test.go` is new, and so are `newcomers-shorter.yaml`, `newcomers-stores.yaml` and `newcomers-cuts.yaml`. Its sweep's own bound on a stall, 3 s past the pause, grew by the mixer's gap when that was added.
+Two of its tests run on one thread, after a crash inside the race detector.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

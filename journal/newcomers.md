@@ -31,6 +31,10 @@ rejoining at 7 s behind.** The lab's does. One that rejoins only after a stall o
 
 We ran the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s in steps of 50 ms, one edge and three, and the stores readable or not. None was late. The test keeps eight of those pauses, and fails without either wait.
 
+That model was too kind. `newcomers-cuts.yaml` then broke `live` for one viewer, by 0.8 s, who had started 6.7 s behind and 1.5 s after the cut healed. We infer that the mixer committed what it had in hand, and then
+nothing for longer than the 450 ms that a playlist waits. With such a gap, of 0.6 to 1.6 s, the model had 31 of 125 cases with late viewers. Now, for 2 s after a feed leaps forward from over 6.2 s behind, a playlist that is over
+3.7 s behind waits on, and the model has none. An edge that did not see the feed stand still waits only the 450 ms.
+
 ## Three waits in a row
 
 In `random-1113.yaml` an edge has 1 Mbit/s towards the other nodes, and a first picture took 2.008 s. A viewer forgives an edge 750 ms for each request, and needs three: the playlist, the

@@ -44,6 +44,8 @@ const (
 	farBehind = 3700 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
 	catchUpTime = 450 * time.Millisecond
+	// recoveryTime takes its place after an outage, when a mixer's connections may still be backing off.
+	recoveryTime = 2 * time.Second
 	// stockTime outlasts lostTimeout, and leaves a viewer who then has to change edge a second to start in.
 	stockTime = 250 * time.Millisecond
 )
@@ -258,33 +260,33 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	if v = s.caughtUp(ctx, id, v); !v.Ended {
-		s.outwait(ctx, v.CapturedAt(part), latestResume)
+	if v = s.caughtUp(ctx, id, v); !v.Ended && s.outwait(ctx, v.CapturedAt(part), latestResume) {
+		v = s.caughtUp(ctx, id, v)
 	}
 	return playlist(v.live(), briefly), nil
 }
 
 // outwait keeps a player that would play on from a time too long ago waiting
-// until it gives up that place, which takes under a second.
-func (s *hls) outwait(ctx context.Context, from clock.Time, latest time.Duration) {
-	if behind := s.heads.now().Sub(from); latest < behind && behind < rejoinsAt {
-		select {
-		case <-time.After(rejoinsAt - behind):
-		case <-ctx.Done():
-		}
+// until it gives up that place, which takes under a second. It reports whether it did.
+func (s *hls) outwait(ctx context.Context, from clock.Time, latest time.Duration) bool {
+	behind := s.heads.now().Sub(from)
+	if behind <= latest || behind >= rejoinsAt {
+		return false
 	}
+	select {
+	case <-time.After(rejoinsAt - behind):
+	case <-ctx.Done():
+	}
+	return true
 }
 
 // caughtUp gives a feed that is far behind a moment to come nearer. After an outage it
 // does so in a few quick commits, and a player that started on the first would stay behind.
 func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view) *view {
-	if s.behind(v) <= farBehind {
-		return v
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
-	defer cancel()
-	for s.behind(v) > farBehind {
-		next, err := s.block(ctx, id, v.Next)
+	for until := s.heads.now().Add(catchUpTime); s.behind(v) > farBehind; {
+		wait, cancel := context.WithTimeout(ctx, max(until, v.recovers).Sub(s.heads.now()))
+		next, err := s.block(wait, id, v.Next)
+		cancel()
 		if err != nil {
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +24,12 @@ func (s socket) Write(b []byte) (int, error) {
 		return 0, nil
 	}
 	return s.Conn.Write(b)
+}
+
+// onOneThread spares a test the race detector's own crash, which it met when many viewers' timers fired at once in virtual time.
+func onOneThread(t *testing.T) {
+	threads := runtime.GOMAXPROCS(1)
+	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 }
 
 // audience starts some edges, and returns the lab's viewers for them. Their clock counts from now.
@@ -55,26 +62,29 @@ func (o *origin) watch(a *viewer.Audience, step, last, end time.Duration) *recor
 }
 
 // resume goes on after an outage as a mixer does: it commits the six parts that it has in
-// hand, and then fills the rest in, or skips it if that is over 4 s.
-func (o *origin) resume(parts int) {
+// hand, and a gap later fills the rest in, or skips it if that is over 4 s.
+func (o *origin) resume(gap time.Duration, parts int) {
 	o.mix(6 + o.head.Next.Index())
-	time.Sleep(150 * time.Millisecond)
 	if behind := clock.At(time.Now()).Sub(o.head.End()); behind > 4*time.Second {
 		at := o.head.End().Add((behind - time.Second).Truncate(time.Second))
 		o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: o.head.Next.Segment(), At: at})
 	}
+	time.Sleep(gap)
 	o.mix(parts)
 }
 
 // Control gives no verdict here, as when it is the mixers that have lost the stores.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
+	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
+	const quick, slow = 150 * time.Millisecond, 1200 * time.Millisecond
 	for _, tenths := range []time.Duration{30, 50, 55, 58, 60, 62, 64, 80} {
 		pause := tenths * time.Second / 10
 		for _, tt := range []struct {
 			edges     int
+			gap       time.Duration
 			storesCut bool
-		}{{1, false}, {3, false}, {1, true}, {3, true}} {
+		}{{1, quick, false}, {3, quick, false}, {1, quick, true}, {3, quick, true}, {1, slow, false}, {2, slow, false}} {
 			withOrigin(t, func(o *origin) {
 				o.mix(8 + tt.edges/2)
 				go func() {
@@ -82,10 +92,10 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.storesCut.Store(tt.storesCut)
 					time.Sleep(pause)
 					o.storesCut.Store(false)
-					o.resume(40)
+					o.resume(tt.gap, 40)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
-				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+time.Second, fault+21*time.Second).Troubled {
+				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
 					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
 					if wait := v.FirstPicture - v.Stay.From; failover && (wait > record.MaxFirstPicture || len(v.Jumps) > 0) {
 						t.Errorf("%s waited %v, and skipped %d times", who, wait, len(v.Jumps))
@@ -93,7 +103,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					if n := len(v.Excursions); n > 0 && v.Excursions[n-1].To > fault+20*time.Second {
 						t.Errorf("%s was behind until %v", who, v.Excursions[n-1].To)
 					}
-					if n := len(v.Stalls); n > 0 && v.Stalls[n-1].To > fault+pause+3*time.Second {
+					if n := len(v.Stalls); n > 0 && v.Stalls[n-1].To > fault+pause+tt.gap+3*time.Second {
 						t.Errorf("%s was held until %v", who, v.Stalls[n-1].To)
 					}
 				}
@@ -103,6 +113,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 }
 
 func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {
+	onOneThread(t)
 	for delay := 100 * time.Millisecond; delay < time.Second; delay += 110 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			o.mix(8)
