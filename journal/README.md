@@ -44,6 +44,7 @@ each datagram on its own.
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
 - [After a move](after-a-move.md), the mixer places a speaker by what their last relay knew.
 - [Unmuting](unmuting.md): a keyframe that came too soon, and a request that was lost.
+- [The third keyframe request](the-third-request.md) goes to whichever relay knows that there is room for it.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.

@@ -52,8 +52,32 @@ those 150 ms, and the mixer then corrects them by what follows.
   name the same distance. That was wrong twice. A bearing makes the two witnesses one, so a clock that stepped back ran sound backward (14). And asking that the stream be still
   running did not help when the speaker came back. It must now also have begun last. The test for that found an older hole: sound took the picture's word for a move even for packets from before it.
 
+## Stays
+
+That last patch lost what a speaker said on a short trip to the other relay (17). This time we wrote a sweep first: a speaker begins, moves after 30 to 560 ms, and comes back after
+340 to 700 ms or never. For order, their clock also steps by up to 400 ms at the move, the new relay is wrong by up to 190 ms the same way, and they may talk in short words or have no camera.
+
+It showed that finding 14 was not closed. A step back of 57 ms ran sound backward with a single move. Sound took the picture's word that a stream was the later, though
+the picture had never left that stream, and had only begun after the sound. It now takes the word only of a picture that has moved.
+
+And we had been asking the wrong question, which stream is running. A stream is a series of *stays*, and two stays cannot overlap. So a short stay is left for one that begins when it is over, and outlasts it by 200 ms
+by both witnesses. A stay counts both tracks, and packets that have come but are not yet due.
+
+| | the running stream (999335a) | stays (907cb72) |
+|---|---|---|
+| trips that run backward, of 168,000 | 3,237 | 0 |
+| trips that lose anything, of 840 with packets that take up to 100 ms and relays that agree | 530 | 0 |
+| the most sound lost on a trip there and back, with packets that take 150 or 250 ms | 920 ms, 920 ms | 40 ms, 180 ms |
+| the same with one move | 20 ms, 100 ms | the same |
+
+Two drafts failed the sweep. One asked only that the two stays together last 200 ms. The other measured the 200 ms by the sender's clock alone.
+
+No rule can both lose nothing and be safe against any error. A stay that a step and a wrong relay have carried right past another looks just like one that came before it, and the deadline
+shows us only 260 ms ahead. We chose the bound that the old rule meant to have.
+
 ## What is left
 
 - A sender's clock that steps forward at a move, while a queue is as long as the step, looks like no queue and no step. What the new relay is unsure of is then mixed late by the step.
-- A speaker who moves just after an unmute, and is back within 500 ms, loses that time.
+- In a stream's first 600 ms, order can be wrong if the sender's clock steps back by over 200 ms at a move, and a relay is as wrong the same way. We saw that at 242 ms, with a draft.
+- If the relays differ by over 80 ms, or the sender never reports, a move in those 600 ms loses the rest of them, as it did.
 - A stall of half a second can still cost a quiet speaker their 95% of `speaker_delay`. No system can deliver in 400 ms what is sent 500 ms late.

@@ -212,6 +212,15 @@ Not yet read by anyone else. No limit changed, no checker, and no test that was 
 `internal/edge/viewers_test.go` is new, and so are `newcomers-shorter.yaml`, `newcomers-stores.yaml` and `newcomers-cuts.yaml`. Its sweep's own bound on a stall, 3 s past the pause, grew by the mixer's gap when that was added.
 Two of its tests run on one thread, after a crash inside the race detector.
 
+## Keyframe requests and stays: 907cb72 to 7097231
+
+These are the author's notes, for a second reader. No limit, timing or checker changed.
+
+- The relay's rig gives each post an epoch, as control does. `TestANewStandbyCannotSpeakForADeadPrimarysRequests` gives its new relay a later one, without which it would pass for a founder of the room.
+- `insist` takes several relays, `join` is split so that a guest can connect again, and a guest may obey a mute. The old tests take the same steps.
+- Four sweeps are new, in `relay/keyframes_test.go` and `align/stay_test.go`. The old rules break each one's bound, that of the unmutes in a run of 1,500 seeds. The files run fewer seeds than the journal's figures had.
+- The sweep of order keeps a relay's error to 190 ms. A first form went to 290, which both the old rule and the drafts failed, and [no rule that loses nothing can pass](after-a-move.md#stays).
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

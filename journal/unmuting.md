@@ -57,4 +57,5 @@ Our own browser client now opens an unmute with a keyframe, so that is left only
 
 A new primary's slow pace made an unmute wait 2.04 s (finding 13). It need be slow only if the last primary made two requests in a row, and in a planned swap that one is alive to say.
 So it tells the time of its last such pair on the trunk, once for a room. We got two things wrong. The present peer need not be the last primary (15), and that one's word must outlast
-its post, since a drain replaces it after 2 s (16). Four requests in 3 s are still possible if an old primary misses the swap and cannot hear the new one, or restarts within 3 s.
+its post, since a drain replaces it after 2 s (16). Four requests in 3 s were still possible if an old primary missed the swap and could not hear the new one, or restarted within 3 s.
+So the rule [no longer asks who is the primary](the-third-request.md).
