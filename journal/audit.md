@@ -103,7 +103,7 @@ relay within 500 ms. The old stream is then the one that runs on. After a stay o
 What is left of 15: if the old primary has missed a swap and cannot hear the new one either, as in a cut, a speaker who goes there and back
 still gets four requests in 1.47 s. And a primary that restarts within 3 s, and is still the room's standby, speaks for requests that it has forgotten: four came in 2.62 s.
 
-999335a addresses most of 16, and what was left of 14. 17, 18 and the rest of 15 stand.
+999335a addresses most of 16, and what was left of 14. 17, 18 and the rest of 15 stand. 56da74f has since [addressed 18](newcomers.md#three-waits-in-a-row).
 
 ## Where the audit was wrong
 

@@ -46,3 +46,18 @@ start a viewer at the first try. A playlist that the ledger has already made lat
 
 Stores that were lost a moment ago cannot be told from slow ones. Until the edge knows, after 1.5 s, it answers 200 after 250 ms, and the viewer leaves at the initialization. A 503 there instead would send
 a viewer round the edges for as long as the stores are slow for all of them.
+
+## The runs of these two changes
+
+| | before | 56da74f | 26abb2d |
+|---|---|---|---|
+| `newcomers-shorter` | passed; 1 breach of `live` | passed | passed |
+| `newcomers-stores` | 21 breaches | passed | passed |
+| `newcomers-cuts` | | **1 breach** | passed |
+| `newcomers`, `alone`, `random-1113`, `small-failover`, `outage-of-stores` | | passed | passed |
+| `random-1113` with seeds 1 and 2 | | passed | |
+| six outages of the mixer, and six of control or the store, of 4 to 8 s | | passed | |
+| a crowd of 4,000 on two edges, twice: the edges' cores | 0.407, 0.425 | | 0.412, 0.400 |
+| and its first pictures at p99, in ms | 102, 106 | | 132, 137 |
+
+The whole crowd was not run. In `random-1113` the first pictures' p99 was 1.2 to 1.5 s at 56da74f.
