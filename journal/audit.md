@@ -105,6 +105,23 @@ still gets four requests in 1.47 s. And a primary that restarts within 3 s, and 
 
 999335a addresses most of 16, and what was left of 14. 17, 18 and the rest of 15 stand. 56da74f has since [addressed 18](newcomers.md#three-waits-in-a-row).
 
+### After the tally, the stays and the long round trip
+
+We read b64c15b to 26abb2d for the relay and the mixer, and ran the same sweeps on both in virtual time. We found no way to a fourth request, so 15 and 16 stand as fixed.
+Of 280 short trips after an unmute, 168 lost sound and now none does. If the new relay is unsure for its first 400 ms, 88 still do, so a part of 17 is left.
+Three things are worse than they were. No run of the audit met them.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 19 | An unmute shows within 2 s at p99, and always within 5 s. | In a room without a standby, a lost keyframe request may not be repeated for 3.1 s. The tally takes any 300 ms without a packet for a visit to the other relay, and there is none to say otherwise. A silent thin speaker has such a gap at each lost picture. With 5% loss and keyframes only on request, 24 of 1,000 unmutes took over 2 s, where 2 did. The p99 went from 1.87 to 4.07 s, and the worst passed 5 s. With a keyframe every 2 s, as in the lab, 3 were late where 1 was. With a standby it is 5 and 2, and the standard profile is unchanged. |
+| 20 | Only a speaker whose round trips are all over 250 ms comes late into the feed. | So does one who echoes once a second, as a browser does, on a link with jitter. With 45 ms of it, the last unsure packet comes after 3.5 s at the median, where it was 1.5. On the worst poor link it is about 6 s, where it was 1.5. The first is the price of asking for four quick echoes (d65b979), and the second of that and `longTrip` together. A good link is no slower. This is a model of a browser, and we ran no real one. |
+| 21 | An upgrade is unseen, between builds that have not changed their formats. | 907cb72 changed one and does not say so. The cursors in a room's head gained a field, and the head's version is the same. A new mixer that takes a live room from an older one reads an RTP time as the end of the host's last sound. The host was then silent for all the 20 s that we played. |
+
+A sender without reports, who moves before their first picture is mixed, also loses about 430 ms of sound where they lost 160.
+
+No existing test in those packages was weakened. The new sweep of order keeps a relay's error to 190 ms, though 300 is allowed. At 290 ms, 11 of its 6,720 trips run backward, and 159 did.
+We also read [the change for a packet cut in two](corrections-to-the-lab.md#a-packet-cut-in-two). It forgives only samples that the text does not count.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -155,8 +172,12 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 65ce940 | 77 | the same | 3 | passed | 3.78 s | 1.9 ms |
 | 999335a | 72 | the same | 3 | passed | 3.69 s | 2.0 ms |
 | 999335a | 78 | the same | 3 | passed | 3.81 s | 1.4 ms |
+| 26abb2d | 72 | the same | 3 | passed | 3.81 s | 1.7 ms |
+| e1d8dda | 79 | the same | 3 | passed | 3.71 s | 1.7 ms |
 
-999335a is the final code. Seed 72, which showed 16, passed on it, and the longest wait of 89 unmutes was 1.54 s. That is weak evidence, as a seed does not fix
+e1d8dda has the code of 26abb2d, and findings 19 to 21 are true of it. The longest wait of its 196 unmutes was 1.59 s.
+
+Seed 72, which showed 16, passed on 999335a, and the longest wait of 89 unmutes was 1.54 s. That is weak evidence, as a seed does not fix
 the faults' timing against the unmutes. By reading only, part of 16 is left: if the old primary asked twice in a row in the 3.1 s before the swap, as it may in a flurry,
 the new one still falls back to a standby's pace when its peer is replaced, until 3.1 s after the swap. And 17 may be wider, since a speaker's older stream no longer counts as running.
 
