@@ -190,7 +190,7 @@ A reader who wrote none of this read the tests, and did not run them; no limit c
 
 ## A packet cut in two
 
-This is its author's account, and awaits a second reading. `random-119.yaml` failed two runs of four by one packet of sound. The last part announced before
+This is its author's account, and a second reading follows it. `random-119.yaml` failed two runs of four by one packet of sound. The last part announced before
 an outage ended 7 ms into it, and its speaker was muted in the outage. Those 7 ms were in the feed.
 
 | | |
@@ -206,11 +206,21 @@ packets before it, or the same cut outside a failover. Its three cases that forg
 A picture taken just before the part's end belongs to the next part, and [still counts as missed](parts-in-hand.md#the-runs). The file passed two runs before the change and two after, so
 the runs prove little. The records of the first two hold four such packets, each with all its due samples in the feed.
 
+A second reading, by someone who wrote none of this, upholds the change. The text excuses time, and the old rule asked for sound from that time. The new one keeps the rule of halves,
+forgives at most one packet a spell, draws the line where `counted` already drew it, and leaves `speaker_delay` alone. The reader went by the code and the test, and did not run `random-119.yaml`.
+That file and `random-1203.yaml` changed only in a comment.
+
 ## For viewers who come in an outage
 
-Not yet read by anyone else. No limit changed, no checker, and no test that was there. The lab's `Audience` exports its `Dial`, so that the edge's tests can run the lab's viewers in virtual time.
+By its author's account no limit changed, no checker, and no test that was there. The lab's `Audience` exports its `Dial`, so that the edge's tests can run the lab's viewers in virtual time.
 `internal/edge/viewers_test.go` is new, and so are `newcomers-shorter.yaml`, `newcomers-stores.yaml` and `newcomers-cuts.yaml`. Its sweep's own bound on a stall, 3 s past the pause, grew by the mixer's gap when that was added.
 Two of its tests run on one thread, after a crash inside the race detector.
+
+A second reading agrees, but for one thing: 26abb2d also added 150 ms to the bound of the sweep's earlier cases. They pass without it, so it hides nothing, and it should be taken back.
+The old test rig gained a delay that is zero in the old tests.
+
+The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`. With a lag of 850 ms too, no hold of up to 3 s became a breach. With 1,150 ms and a pause of 5.2 s, the edge's waits
+turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 
@@ -220,6 +230,8 @@ These are the author's notes, for a second reader. No limit, timing or checker c
 - `insist` takes several relays, `join` is split so that a guest can connect again, and a guest may obey a mute. The old tests take the same steps.
 - Four sweeps are new, in `relay/keyframes_test.go` and `align/stay_test.go`. The old rules break each one's bound, that of the unmutes in a run of 1,500 seeds. The files run fewer seeds than the journal's figures had.
 - The sweep of order keeps a relay's error to 190 ms. A first form went to 290, which both the old rule and the drafts failed, and [no rule that loses nothing can pass](after-a-move.md#stays).
+
+A second reading of the relay's older tests, these and those of the timeline, found every limit, duration and seed as it was. The later epoch is what control would give that relay. The four new sweeps were not read.
 
 ## Laxer than the text from the start
 
