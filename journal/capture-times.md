@@ -208,4 +208,4 @@ On such a link it need not have, and the lucky echo had overtaken the first pict
 | three | 6 |
 | four, as at any age (kept) | 3 |
 
-The exception was there for a browser, which echoes once a second and is slow with its sound's first report. Ten steady frames now do that job, with reports or without. The three that remain began with four lucky echoes in a row.
+The exception was there for a browser, which echoes once a second and is slow with its sound's first report. Ten steady frames now do that job, with reports or without. At first they had to come within 25 ms of their floor, which kept a browser on a jittery link out for 2 s longer ([finding 20](audit.md)); 80 ms lets no more through above. The three that remain began with four lucky echoes in a row.

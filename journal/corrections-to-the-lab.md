@@ -216,11 +216,14 @@ By its author's account no limit changed, no checker, and no test that was there
 `internal/edge/viewers_test.go` is new, and so are `newcomers-shorter.yaml`, `newcomers-stores.yaml` and `newcomers-cuts.yaml`. Its sweep's own bound on a stall, 3 s past the pause, grew by the mixer's gap when that was added.
 Two of its tests run on one thread, after a crash inside the race detector.
 
-A second reading agrees, but for one thing: 26abb2d also added 150 ms to the bound of the sweep's earlier cases. They pass without it, so it hides nothing, and it should be taken back.
+A second reading agrees, but for one thing: 26abb2d also added 150 ms to the bound of the sweep's earlier cases. They pass without it, so it hides nothing, and it has been taken back.
 The old test rig gained a delay that is zero in the old tests.
 
 The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`. With a lag of 850 ms too, no hold of up to 3 s became a breach. With 1,150 ms and a pause of 5.2 s, the edge's waits
 turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
+
+When new viewers were made to wait for a feed that stands still, two tests failed and were changed. In `TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp`, the feed that stays behind now also moves, with the same limit;
+one that stands has a test of its own. And the sweep's failover of 5 s now has control's verdict on a mixer. Without one its viewers wait up to 3.4 s, which is [a real price](newcomers.md#between-catching-up-and-rejoining).
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 

@@ -24,14 +24,16 @@ within 4 s, and the feed's end was at least half a second old at the fault. It i
 |---|---|
 | A quicker verdict, or the edge's own | It would have to come half a second after the fault. On the old code `newcomers-shorter.yaml` also broke in the mixer's outage, whose verdict is the quickest. Not built. |
 | The mixer skips sooner | It drops 3 s of a recording that it could have kept, and a viewer who has not rejoined plays on with an empty buffer. Not built. |
-| **The edge gives no answer that leaves a player there.** | A reload for a part that began 6.2 to 7.1 s ago waits until 7.1 s. So does a first playlist that would start a player from 6.7 s behind. It needs no verdict and no state, so every edge does the same. |
+| The edge gives no answer that leaves a player there (26abb2d) | A reload for a part that began 6.2 to 7.1 s ago waited until 7.1 s, and the player then rejoined. Every run passed. But only the lab's player rejoins at 7 s behind. Any other gained nothing, and was up to 0.9 s further behind. That suits the test and not the viewer, so we took it out. |
+| Refuse a feed that stands still over 4.4 s behind | In the model, 100 viewers were still late. They had come in the outage's first 3 s. |
+| **A new viewer waits for a feed that has stood still for a second, unless a mixer is down** | In the model nobody is late. Any player then starts near live, in place of playing 2 s and stalling. After 3 s it gets the playlist as it is, since an error would end some players. |
 
-An outage of about 6 s is thus up to 0.9 s longer for its viewers, who are then live at once. A failover that holds a viewer for under 3 s is over before either wait begins to matter. **This leans on the player's
-rejoining at 7 s behind.** The lab's does. One that rejoins only after a stall of 3 s, or never, as hls.js by default, gains nothing, and is up to 0.9 s further behind.
+The price is a new viewer's first picture in a pause of 3 to 5 s that is no mixer's death and no outage. In 47 passing runs with faults and no outage, the longest pause of any kind was 2.5 s. Between two sites we once saw 4.2 s.
+And while any mixer is down, an outage of about 6 s of the stores is still trouble for those who come before control's verdict.
 
-We ran the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s in steps of 50 ms, one edge and three, and the stores readable or not. None was late. The test keeps eight of those pauses, and fails without either wait.
+The model is the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s, one edge and three, and the stores readable or not.
 
-That model was too kind. `newcomers-cuts.yaml` then broke `live` for one viewer, by 0.8 s, who had started 6.7 s behind and 1.5 s after the cut healed. We infer that the mixer committed what it had in hand, and then
+At first it was too kind. At 56da74f `newcomers-cuts.yaml` broke `live` for one viewer, by 0.8 s, who had started 6.7 s behind and 1.5 s after the cut healed. We infer that the mixer committed what it had in hand, and then
 nothing for longer than the 450 ms that a playlist waits. With such a gap, of 0.6 to 1.6 s, the model had 31 of 125 cases with late viewers. Now, for 2 s after a feed leaps forward from over 6.2 s behind, a playlist that is over
 3.7 s behind waits on, and the model has none. An edge that did not see the feed stand still waits only the 450 ms.
 
@@ -60,4 +62,4 @@ a viewer round the edges for as long as the stores are slow for all of them.
 | a crowd of 4,000 on two edges, twice: the edges' cores | 0.407, 0.425 | | 0.412, 0.400 |
 | and its first pictures at p99, in ms | 102, 106 | | 132, 137 |
 
-The whole crowd was not run. In `random-1113` the first pictures' p99 was 1.2 to 1.5 s at 56da74f.
+Both commits had the wait for 7.1 s. [The final runs](runs/README.md) have these files without it, and the whole crowd. In `random-1113` the first pictures' p99 was 1.2 to 1.5 s at 56da74f.

@@ -340,7 +340,7 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	if last := w.view; last != nil {
 		v.recovers = last.recovers
 		// Only a leap counts, or a feed that stays far behind would recover for ever.
-		if now.Sub(last.End()) > latestResume && now.Sub(v.End()) < rejoinsAt-holdBack {
+		if now.Sub(last.End()) > outageBehind && now.Sub(v.End()) < leapBehind {
 			v.recovers = now.Add(recoveryTime)
 		}
 	}

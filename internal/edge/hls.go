@@ -40,24 +40,18 @@ const mostAhead = 6
 const (
 	// A feed whose end is overdue has missed a part.
 	overdue = 1200 * time.Millisecond
+	// At standing it has had none for a second. If no mixer has died, two more mean an outage.
+	standing = 1600 * time.Millisecond
 	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
 	farBehind = 3700 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
 	catchUpTime = 450 * time.Millisecond
 	// recoveryTime takes its place after an outage, when a mixer's connections may still be backing off.
-	recoveryTime = 2 * time.Second
+	// That is when a feed leaps from over outageBehind, which no failover leaves it, to under leapBehind.
+	recoveryTime             = 2 * time.Second
+	outageBehind, leapBehind = 6200 * time.Millisecond, 4900 * time.Millisecond
 	// stockTime outlasts lostTimeout, and leaves a viewer who then has to change edge a second to start in.
 	stockTime = 250 * time.Millisecond
-)
-
-// A viewer has 20 s from a fault to be within 4 s of live again, and wins back a second in five.
-// One that is over 7 s behind rejoins at the live end instead. Between the two, it would be late.
-const (
-	// latestResume is how far behind a player that has stalled may go on.
-	latestResume = 6200 * time.Millisecond
-	// latestStart is how far behind one may start. It is more, since that is earlier in the outage.
-	latestStart = 6700 * time.Millisecond
-	rejoinsAt   = 7100 * time.Millisecond
 )
 
 var (
@@ -173,10 +167,10 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case s.behind(v) > overdue && s.halted():
 		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
-	v = s.caughtUp(ctx, id, v)
-	if !v.Ended {
-		s.outwait(ctx, v.End().Add(-holdBack), latestStart)
+	if v, err = s.resumed(ctx, id, v); err != nil {
+		return answer{}, err
 	}
+	v = s.caughtUp(ctx, id, v, asked)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
 	// One that is late has used up that allowance.
 	var enough <-chan time.Time
@@ -260,30 +254,29 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	if v = s.caughtUp(ctx, id, v); !v.Ended && s.outwait(ctx, v.CapturedAt(part), latestResume) {
-		v = s.caughtUp(ctx, id, v)
-	}
-	return playlist(v.live(), briefly), nil
+	return playlist(s.caughtUp(ctx, id, v, s.heads.now()).live(), briefly), nil
 }
 
-// outwait keeps a player that would play on from a time too long ago waiting
-// until it gives up that place, which takes under a second. It reports whether it did.
-func (s *hls) outwait(ctx context.Context, from clock.Time, latest time.Duration) bool {
-	behind := s.heads.now().Sub(from)
-	if behind <= latest || behind >= rejoinsAt {
-		return false
+// resumed waits for a feed that stands still for no known reason. That may be an outage, and a player
+// that started now would keep all of it as delay. A mixer's death is a known reason, and soon made good.
+func (s *hls) resumed(ctx context.Context, id room.ID, v *view) (*view, error) {
+	if behind := s.behind(v); behind <= standing || behind > outageBehind || slices.ContainsFunc(s.cell.Nodes(ledger.Mixer), down) {
+		return v, nil
 	}
-	select {
-	case <-time.After(rejoinsAt - behind):
-	case <-ctx.Done():
+	if err := s.stock(v, nil); err != nil {
+		return nil, err
 	}
-	return true
+	next, err := s.block(ctx, id, v.Next)
+	if errors.Is(err, errStalled) {
+		return v, nil // to some players an error is the end
+	}
+	return next, err
 }
 
-// caughtUp gives a feed that is far behind a moment to come nearer. After an outage it
+// caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it
 // does so in a few quick commits, and a player that started on the first would stay behind.
-func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view) *view {
-	for until := s.heads.now().Add(catchUpTime); s.behind(v) > farBehind; {
+func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view, from clock.Time) *view {
+	for until := from.Add(catchUpTime); s.behind(v) > farBehind; {
 		wait, cancel := context.WithTimeout(ctx, max(until, v.recovers).Sub(s.heads.now()))
 		next, err := s.block(wait, id, v.Next)
 		cancel()
@@ -308,10 +301,12 @@ func (s *hls) halted() bool {
 	lacks := func(role ledger.Role, need int) bool {
 		nodes := s.cell.Nodes(role)
 		need = min(need, len(nodes))
-		return len(slices.DeleteFunc(nodes, func(n ledger.Node) bool { return n.State == ledger.Down })) < need
+		return len(slices.DeleteFunc(nodes, down)) < need
 	}
 	return lacks(ledger.Mixer, 1) || lacks(ledger.Store, bucket.Quorum)
 }
+
+func down(n ledger.Node) bool { return n.State == ledger.Down }
 
 // media answers with a part, or with a segment, which is its parts joined.
 func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {

@@ -258,6 +258,7 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 			o.mix(6)
 			time.Sleep(7 * time.Second)
 			o.mix(6)
+			time.AfterFunc(400*time.Millisecond, func() { o.mix(1) })
 			if r := get(path); r.took > catchUpTime+pollTick || !strings.Contains(r.Body.String(), "\n5.m4s") {
 				t.Errorf("a feed that stays behind was served after %v as:\n%s", r.took, r.Body)
 			}
@@ -265,6 +266,29 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 			o.expect(get(path), 200, "\n9.m4s")
 		})
 	}
+}
+
+func TestANewViewerWaitsForAFeedThatStandsStillForNoKnownReason(t *testing.T) {
+	for pause, wait := range map[time.Duration]time.Duration{2500 * time.Millisecond: time.Second, time.Minute: blockLimit} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.mix(6)
+			defer time.AfterFunc(pause, func() { o.mix(4) }).Stop()
+			time.Sleep(1500 * time.Millisecond)
+			r := get("r/index.m3u8")
+			if o.expect(r, http.StatusOK, ""); (r.took - wait).Abs() > stockTime {
+				t.Errorf("in a pause of %v, the playlist took %v", pause, r.took)
+			}
+		})
+	}
+}
+
+// judge gives control's verdict on each node of a role.
+func (o *origin) judge(role ledger.Role, states ...ledger.State) {
+	for i, state := range states {
+		_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(ledger.Node{Name: fmt.Sprint(role, i), Role: role}, state))
+	}
+	o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
 }
 
 func TestANewViewerIsTurnedAwayOnlyFromAFeedThatHasHalted(t *testing.T) {
@@ -280,12 +304,8 @@ func TestANewViewerIsTurnedAwayOnlyFromAFeedThatHasHalted(t *testing.T) {
 		{[]ledger.State{up}, []ledger.State{down, down, up}, 0, http.StatusOK},
 	} {
 		withOrigin(t, func(o *origin) {
-			for role, states := range map[ledger.Role][]ledger.State{ledger.Mixer: tt.mixers, ledger.Store: tt.stores} {
-				for i, state := range states {
-					_, _ = o.ledger.Do(t.Context(), ledger.SetState(ledger.Node{Name: fmt.Sprint(role, i), Role: role}, state))
-				}
-			}
-			o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
+			o.judge(ledger.Mixer, tt.mixers...)
+			o.judge(ledger.Store, tt.stores...)
 			get := o.edge()
 			o.mix(6)
 			time.Sleep(tt.pause)

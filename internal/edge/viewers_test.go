@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // A socket, unlike a pipe, needs no reader for a write of nothing.
@@ -73,7 +74,8 @@ func (o *origin) resume(gap time.Duration, parts int) {
 	o.mix(parts)
 }
 
-// Control gives no verdict here, as when it is the mixers that have lost the stores.
+// Control gives no verdict here, as when it is the mixers that have lost the stores. The exception
+// is a failover of over 3 s, which only a mixer's death can be.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
@@ -95,6 +97,9 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.resume(tt.gap, 40)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
+				if failover && pause > 3*time.Second {
+					time.AfterFunc(fault+2*time.Second, func() { o.judge(ledger.Mixer, ledger.Down, ledger.Up) })
+				}
 				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
 					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
 					if wait := v.FirstPicture - v.Stay.From; failover && (wait > record.MaxFirstPicture || len(v.Jumps) > 0) {

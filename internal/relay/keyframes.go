@@ -117,7 +117,9 @@ func (c *conn) takeRequest(now clock.Time) bool {
 	t := &s.seats[c.seat].tally
 	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
 	since := now.Add(-2 * spacing)
-	if s.link != nil && t.clear > since {
+	if !s.paired {
+		t.clear, t.here = 0, 0 // a gap in their packets was no visit to another
+	} else if s.link != nil && t.clear > since {
 		upTo := s.link.UpTo() // first, as it vouches only for what came before it
 		t.hear(s.link.Insisted().Add(-core.lead), upTo.Add(-core.lead))
 	}

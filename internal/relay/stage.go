@@ -49,6 +49,7 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
+	paired   bool // it has, or has had, another relay
 	shed     bool // its listeners get no pictures
 
 	// inherited is when we got a post that another relay may have held, whose keyframe requests
@@ -78,7 +79,7 @@ func (s *stage) update(now clock.Time, to charge) {
 	if to.epoch > max(s.charge.epoch, firstEpoch) {
 		s.inherited, s.insisted = now, now
 	}
-	s.charge = to
+	s.charge, s.paired = to, s.paired || to.peer != ""
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {

@@ -50,9 +50,9 @@ const (
 	// What comes within firstBurst of a track's first packet may all have been held up in the
 	// sender, where an echo passes it without meeting any queue.
 	firstBurst = 150 * time.Millisecond
-	// steadyFrames in a row that come within leeway of their floor show that
-	// nothing overtakes on the uplink.
-	steadyFrames = 10
+	// steadyFrames in a row that come within steadySpread of their floor show that
+	// nothing overtakes by much on the uplink.
+	steadyFrames, steadySpread = 10, 80 * time.Millisecond
 	// unknown is the doubt of that which no echo has bounded.
 	unknown = time.Hour
 )
@@ -144,7 +144,7 @@ func (l *timeline) stamp(now clock.Time, kind rtc.Kind, h rtc.Header) (int64, cl
 		waited := now.Sub(t.heard)
 		t.heard, t.seq, t.ticks = now, h.Seq, ticks
 		t.observe(now-media, waited)
-		if l.steady++; (now - media).Sub(t.floor()) > leeway {
+		if l.steady++; (now - media).Sub(t.floor()) > steadySpread {
 			l.steady = 0
 		}
 		l.place(now, kind, waited)

@@ -146,11 +146,17 @@ func (a *Aligner) Cursors() []byte {
 			showing = 1
 		}
 		for _, v := range [...]int64{
-			millis(c.from), millis(c.moved), showing, c.soundEnd, c.soundEndRTP,
+			millis(c.from), showing, c.soundEnd, c.soundEndRTP,
 			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), int64(c.picture.spoken), millis(c.picture.began),
 			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), int64(c.sound.spoken), millis(c.sound.began),
 		} {
 			b = binary.AppendVarint(b, v)
+		}
+	}
+	// What a build adds goes at the end, where an older one ignores it and a newer one misses it as 0.
+	for _, c := range a.cursors {
+		if c.since != 0 {
+			b = binary.AppendVarint(b, millis(c.moved))
 		}
 	}
 	return b
@@ -174,11 +180,16 @@ func (a *Aligner) Rewind(cursors []byte) {
 	for seat := range room.MaxSeats {
 		c := cursor{since: uint64(next())}
 		if c.since != 0 {
-			c.from, c.moved, c.showing, c.soundEnd, c.soundEndRTP = moment(), moment(), next() == 1, next(), next()
+			c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
 			c.picture = mark{place{trunk.Stream(next()), next(), moment(), uint32(next())}, moment()}
 			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment(), uint32(next())}, moment()}
 		}
 		a.cursors[seat] = c
+	}
+	for seat := range a.cursors {
+		if c := &a.cursors[seat]; c.since != 0 {
+			c.moved = moment()
+		}
 	}
 }
 
