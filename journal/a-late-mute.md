@@ -38,6 +38,9 @@ A node cannot tell its own dead links from the death of both the others. So the 
 up to 4 s. In two short outages that made 174 and 144 signaling requests, where there had been 67 and 71. Speakers were told as promptly as before: 134 events
 were late, by up to 2.3 s, against 126, by 3.4 s.
 
+An independent reading found another. If all three nodes are degraded at once, all send their speakers away: 142, 160 and 206 requests in three such runs, where there had been 47, 78 and 147. `calm` allowed 200. The third broke `hold`
+before too. We kept the rule, since one bad link is the likelier case.
+
 The failure is rarer, and not impossible. In one run of four, some speakers still stayed for up to 5 s, and we do not know why. With an etcd of the operator's
 own there is no member to ask, and only the old rule applies.
 

@@ -236,6 +236,11 @@ These are the author's notes, for a second reader. No limit, timing or checker c
 
 A second reading of the relay's older tests, these and those of the timeline, found every limit, duration and seed as it was. The later epoch is what control would give that relay. The four new sweeps were not read.
 
+## A join that a failover was charged for
+
+`random-1334.yaml` broke `calm` with 8 requests for 1 displaced speaker. A room had opened 0.2 s before a control node died. Its three speakers were seated, so the checker charged the failover with the two offers that
+each makes on joining; the death itself had cost two requests. The text limits what a failover *costs*. Now a speaker's first three requests are not charged, if they come within 2 s of the seat. `TestCalm` has both sides.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

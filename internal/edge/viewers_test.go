@@ -108,7 +108,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					if n := len(v.Excursions); n > 0 && v.Excursions[n-1].To > fault+20*time.Second {
 						t.Errorf("%s was behind until %v", who, v.Excursions[n-1].To)
 					}
-					if n := len(v.Stalls); n > 0 && v.Stalls[n-1].To > fault+pause+tt.gap+3*time.Second {
+					if n := len(v.Stalls); n > 0 && v.Stalls[n-1].To > fault+pause+tt.gap-quick+3*time.Second {
 						t.Errorf("%s was held until %v", who, v.Stalls[n-1].To)
 					}
 				}

@@ -138,6 +138,26 @@ func TestALostKeyframeRequestIsSoonMadeAgain(t *testing.T) {
 	}
 }
 
+func TestWithoutAStandbyAGapInPacketsDelaysNoSecondRequest(t *testing.T) {
+	c := newCell(t)
+	c.alone, c.relays[standby].dead = true, true
+	c.join(clean)
+	g := c.join(clean)
+	g.keyEvery = 0
+	c.change(room.Mute, g.id)
+	c.run(4 * time.Second)
+	c.change(room.Unmute, g.id)
+	for g.down.loss = 1; c.relays[primary].core.counts[countKeyframeAsked] == 0; {
+		c.run(ms)
+	}
+	g.down.loss, g.up.loss = 0, 1
+	c.run(400 * ms)
+	g.up.loss = 0
+	if c.run(time.Second); len(g.keyRequests) == 0 {
+		t.Error("the lost request was not made again")
+	}
+}
+
 func TestUnmutesInARowShareTheLimitOnRequests(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]

@@ -20,6 +20,9 @@ const (
 	maxKeyframes   = 3
 	maxSignaling   = 5
 	maxOverhead    = 0.5
+
+	// With or without a fault, a speaker opens its signals and offers to two relays, within joinTime of its seat.
+	joinRequests, joinTime = 3, 2 * time.Second
 )
 
 // A burst is more keyframe requests to one speaker than 3 s may hold.
@@ -140,11 +143,11 @@ func (j *judgment) displaced(f fault) (count int) {
 }
 
 // requests counts those made in spans by the speakers that were seated at a time. It leaves out the worse links,
-// whose own outages call for requests.
+// whose own outages call for requests, and those that a join makes in any case.
 func (j *judgment) requests(seatedAt record.Time, spans record.Spans) (count int) {
 	for _, r := range j.Rooms {
 		for _, s := range r.Speakers {
-			for _, at := range s.Requests {
+			for _, at := range s.Requests[s.Joining:] {
 				if s.Seated.Has(seatedAt) && s.Class != scenario.Worse && spans.Has(at) {
 					count++
 				}

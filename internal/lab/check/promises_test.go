@@ -332,6 +332,19 @@ func TestCalm(t *testing.T) {
 			s.poor.Requests = slices.Repeat([]record.Time{sec(30)}, each)
 		}
 	}
+	joins := func(requests int, after float64) func(*sample) {
+		return func(s *sample) {
+			join := s.change(room.Join)
+			s.Rooms = []*record.Room{s.busy}
+			s.fault(join.Answered.Seconds()+0.1, scenario.Kill, "control-9")
+			for _, who := range s.busy.Speakers {
+				who.Requests = nil
+			}
+			who := speakerOf(s.busy, join.Speaker)
+			who.Controls[0].Node = "control-9"
+			who.Requests = slices.Repeat([]record.Time{join.Answered + sec(after)}, requests)
+		}
+	}
 	repairs := func(profile string) func(*sample) {
 		return func(s *sample) {
 			s.Rooms, s.Scenario.Profile = []*record.Room{s.quiet}, profile
@@ -345,6 +358,9 @@ func TestCalm(t *testing.T) {
 		{"four within 3 s", asked(12.999), calmKeyframes},
 		{"five requests a speaker", signals(5), nothing},
 		{"one more", signals(6), calmSignaling},
+		{"five beside those of a join", joins(8, 1.5), nothing},
+		{"and one more", joins(9, 1.5), calmSignaling},
+		{"too late to be the join's", joins(6, 2.1), calmSignaling},
 		{"overhead over a half", repairs("standard"), calmRepair},
 		{"overhead on a poor link", func(s *sample) { s.poor.Repair = 100 * s.poor.Media }, nothing},
 	})

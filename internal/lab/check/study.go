@@ -43,6 +43,7 @@ type speakerTally struct {
 
 	Rebinds          []record.Time
 	Requests         []record.Time // of signaling, within the judged time
+	Joining          int           // how many of the first of those any join makes
 	Controls, Relays []record.Visit
 }
 
@@ -108,9 +109,12 @@ func (s *study) addSpeaker(who *record.Speaker) {
 	for kind := range t.Sent {
 		t.Sent[kind] = framesOf(&who.Captured[kind])
 	}
-	for _, at := range who.Requests {
-		if s.judged.Has(at) {
-			t.Requests = append(t.Requests, at)
+	for i, at := range who.Requests {
+		if !s.judged.Has(at) {
+			continue
+		}
+		if t.Requests = append(t.Requests, at); i < joinRequests && at < t.Seated.From+joinTime {
+			t.Joining++
 		}
 	}
 	s.room.Speakers = append(s.room.Speakers, t)

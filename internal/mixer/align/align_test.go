@@ -373,6 +373,20 @@ func TestARefusedPartIsComposedAgainWithoutAReplay(t *testing.T) {
 	}
 }
 
+func TestTheCursorsOfABuildThatKeptNoMovesAreUnderstood(t *testing.T) {
+	guests := []*guest{{phase: 7 * ms}, {}}
+	r := newRig(t, feed.Standard, guests...)
+	r.runTo(3 * second)
+	committed := r.aligner.Cursors()
+	r.aligner.Rewind(committed[:len(committed)-len(guests)]) // "never" takes a byte for each
+	r.runTo(6 * second)
+	for _, g := range guests {
+		if audio, video := g.missed(); audio+video > 0 {
+			t.Errorf("left out %d packets and %d frames", audio, video)
+		}
+	}
+}
+
 func TestAGuestWhoIsAlwaysLateIsNamedUntilOnTime(t *testing.T) {
 	g := &guest{link: func(s *sending, _ *rand.Rand) {
 		if s.truth.At < 10*second {
