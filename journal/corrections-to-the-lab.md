@@ -222,8 +222,8 @@ The old test rig gained a delay that is zero in the old tests.
 The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`. With a lag of 850 ms too, no hold of up to 3 s became a breach. With 1,150 ms and a pause of 5.2 s, the edge's waits
 turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
 
-When new viewers were made to wait for a feed that stands still, two tests failed and were changed. In `TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp`, the feed that stays behind now also moves, with the same limit;
-one that stands has a test of its own. And the sweep's failover of 5 s now has control's verdict on a mixer. Without one its viewers wait up to 3.4 s, which is [a real price](newcomers.md#between-catching-up-and-rejoining).
+112de12 made new viewers wait for a feed that stands still, and changed two tests that then failed. **A second reader rejected both changes**, so the tests are back as they were, and the edge was changed instead.
+One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](newcomers.md#between-catching-up-and-rejoining), and it had passed only by a wait that suited the lab's player. No limit changed, and `newcomers-cuts.yaml` tests the same on real nodes.
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 
@@ -236,10 +236,16 @@ These are the author's notes, for a second reader. No limit, timing or checker c
 
 A second reading of the relay's older tests, these and those of the timeline, found every limit, duration and seed as it was. The later epoch is what control would give that relay. The four new sweeps were not read.
 
+## A viewer that was held before its first picture
+
+`newcomers-stores.yaml` broke `live` four times, by up to 64 ms. Those viewers had a playlist from the outage's first moment, waited 5.8 s for its parts, and then began at that old place. The text says that a viewer who is held
+for over 3 s by an outage rejoins at the live end; ours did so only once it had a picture. Now it asks for a new playlist. That hides nothing: outside an outage, a first picture is late after 2 s.
+
 ## A join that a failover was charged for
 
 `random-1334.yaml` broke `calm` with 8 requests for 1 displaced speaker. A room had opened 0.2 s before a control node died. Its three speakers were seated, so the checker charged the failover with the two offers that
 each makes on joining; the death itself had cost two requests. The text limits what a failover *costs*. Now a speaker's first three requests are not charged, if they come within 2 s of the seat. `TestCalm` has both sides.
+A second reader accepted it, and noted that a cell of one relay needs only two; that is now so.
 
 ## Laxer than the text from the start
 

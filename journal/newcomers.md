@@ -26,10 +26,11 @@ within 4 s, and the feed's end was at least half a second old at the fault. It i
 | The mixer skips sooner | It drops 3 s of a recording that it could have kept, and a viewer who has not rejoined plays on with an empty buffer. Not built. |
 | The edge gives no answer that leaves a player there (26abb2d) | A reload for a part that began 6.2 to 7.1 s ago waited until 7.1 s, and the player then rejoined. Every run passed. But only the lab's player rejoins at 7 s behind. Any other gained nothing, and was up to 0.9 s further behind. That suits the test and not the viewer, so we took it out. |
 | Refuse a feed that stands still over 4.4 s behind | In the model, 100 viewers were still late. They had come in the outage's first 3 s. |
-| **A new viewer waits for a feed that has stood still for a second, unless a mixer is down** | In the model nobody is late. Any player then starts near live, in place of playing 2 s and stalling. After 3 s it gets the playlist as it is, since an error would end some players. |
+| A new viewer waits for a feed that has stood still for a second, unless a mixer is down (112de12) | In the model nobody is late. But a legal pause of 5 s then costs a first picture 3.4 s. We have seen such a pause only once, and changed the test to allow it; a second reader refused that, rightly. |
+| **A new viewer waits, but only until the feed is 3.2 s behind** | That is 1.6 s at most, so no first picture is late. By then control knows of an outage of the stores, and the viewer is refused. |
 
-The price is a new viewer's first picture in a pause of 3 to 5 s that is no mixer's death and no outage. In 47 passing runs with faults and no outage, the longest pause of any kind was 2.5 s. Between two sites we once saw 4.2 s.
-And while any mixer is down, an outage of about 6 s of the stores is still trouble for those who come before control's verdict.
+Control gives no verdict when only the mixers have lost the stores. For its first 5 s such an outage looks like a legal failover, in which an edge must start its viewers, and if it lasts 5.5 to 6.4 s they are late.
+So no edge can keep the promise on the feed's age alone. But the mixers' beats name the stores that they cannot reach. An edge that has an overdue feed now reads those, at most ten times a second.
 
 The model is the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s, one edge and three, and the stores readable or not.
 

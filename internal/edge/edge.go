@@ -32,7 +32,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
-	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, outage: outage{kv: n.Ledger, cell: n.Mirror}}
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
@@ -54,7 +54,7 @@ func (s *hls) routes() http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux, s.cell)
+	web.Mount(mux, s.outage.cell)
 	return mux
 }
 

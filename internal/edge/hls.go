@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -14,9 +13,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
 // The files of a feed, beside its segments, N.m4s, and its parts, N.P.m4s.
@@ -40,8 +37,9 @@ const mostAhead = 6
 const (
 	// A feed whose end is overdue has missed a part.
 	overdue = 1200 * time.Millisecond
-	// At standing it has had none for a second. If no mixer has died, two more mean an outage.
-	standing = 1600 * time.Millisecond
+	// At standing it has had none for a second, and by judged an outage is known for one.
+	// The time between fits in a first picture's 2 s, however long a failover takes.
+	standing, judged = 1600 * time.Millisecond, 3200 * time.Millisecond
 	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
 	farBehind = 3700 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
@@ -101,9 +99,9 @@ func (a answer) writeTo(w http.ResponseWriter) {
 
 // hls serves feeds as LL-HLS.
 type hls struct {
-	heads *heads
-	cache *cache
-	cell  *ledger.Mirror // of its nodes
+	heads  *heads
+	cache  *cache
+	outage outage
 	// served and refused count answers. blocked counts the requests that wait, and
 	// downloads the recordings being sent.
 	served, refused, blocked, downloads atomic.Int64
@@ -164,11 +162,11 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 		return answer{}, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
-	case s.behind(v) > overdue && s.halted():
-		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
+	case !s.halted(v):
+		v = s.settled(ctx, id, v)
 	}
-	if v, err = s.resumed(ctx, id, v); err != nil {
-		return answer{}, err
+	if s.halted(v) {
+		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
 	v = s.caughtUp(ctx, id, v, asked)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
@@ -257,20 +255,19 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 	return playlist(s.caughtUp(ctx, id, v, s.heads.now()).live(), briefly), nil
 }
 
-// resumed waits for a feed that stands still for no known reason. That may be an outage, and a player
-// that started now would keep all of it as delay. A mixer's death is a known reason, and soon made good.
-func (s *hls) resumed(ctx context.Context, id room.ID, v *view) (*view, error) {
-	if behind := s.behind(v); behind <= standing || behind > outageBehind || slices.ContainsFunc(s.cell.Nodes(ledger.Mixer), down) {
-		return v, nil
+// settled waits, for a feed that has begun to stand still, until it moves or we may know why it does not.
+// In an outage, a player that started now would keep all of it as delay.
+func (s *hls) settled(ctx context.Context, id room.ID, v *view) *view {
+	behind := s.behind(v)
+	if behind <= standing || behind >= judged {
+		return v
 	}
-	if err := s.stock(v, nil); err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, judged-behind)
+	defer cancel()
+	if next, err := s.block(ctx, id, v.Next); err == nil {
+		return next
 	}
-	next, err := s.block(ctx, id, v.Next)
-	if errors.Is(err, errStalled) {
-		return v, nil // to some players an error is the end
-	}
-	return next, err
+	return v
 }
 
 // caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it
@@ -296,17 +293,8 @@ func (s *hls) behind(v *view) time.Duration {
 	return s.heads.now().Sub(v.End())
 }
 
-// halted reports whether so many nodes are down that no feed can go on.
-func (s *hls) halted() bool {
-	lacks := func(role ledger.Role, need int) bool {
-		nodes := s.cell.Nodes(role)
-		need = min(need, len(nodes))
-		return len(slices.DeleteFunc(nodes, down)) < need
-	}
-	return lacks(ledger.Mixer, 1) || lacks(ledger.Store, bucket.Quorum)
-}
-
-func down(n ledger.Node) bool { return n.State == ledger.Down }
+// halted reports whether a feed is overdue, in a cell where none can go on.
+func (s *hls) halted(v *view) bool { return s.behind(v) > overdue && s.outage.holds() }
 
 // media answers with a part, or with a segment, which is its parts joined.
 func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {

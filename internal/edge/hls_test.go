@@ -105,7 +105,7 @@ type reply struct {
 // routes starts an edge.
 func (o *origin) routes() http.Handler {
 	parts := newCache(1<<20, o.fetch)
-	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
+	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, outage: outage{kv: o, cell: o.cell}}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
 	return s.routes()
@@ -258,7 +258,6 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 			o.mix(6)
 			time.Sleep(7 * time.Second)
 			o.mix(6)
-			time.AfterFunc(400*time.Millisecond, func() { o.mix(1) })
 			if r := get(path); r.took > catchUpTime+pollTick || !strings.Contains(r.Body.String(), "\n5.m4s") {
 				t.Errorf("a feed that stays behind was served after %v as:\n%s", r.took, r.Body)
 			}
@@ -268,15 +267,15 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 	}
 }
 
-func TestANewViewerWaitsForAFeedThatStandsStillForNoKnownReason(t *testing.T) {
-	for pause, wait := range map[time.Duration]time.Duration{2500 * time.Millisecond: time.Second, time.Minute: blockLimit} {
+func TestANewViewerWaitsAWhileForAFeedThatStandsStill(t *testing.T) {
+	for pause, wait := range map[time.Duration]time.Duration{2200 * time.Millisecond: 700 * time.Millisecond, time.Minute: 1150 * time.Millisecond} {
 		withOrigin(t, func(o *origin) {
 			get := o.edge()
 			o.mix(6)
 			defer time.AfterFunc(pause, func() { o.mix(4) }).Stop()
 			time.Sleep(1500 * time.Millisecond)
 			r := get("r/index.m3u8")
-			if o.expect(r, http.StatusOK, ""); (r.took - wait).Abs() > stockTime {
+			if o.expect(r, http.StatusOK, ""); (r.took - wait).Abs() > 2*pollTick {
 				t.Errorf("in a pause of %v, the playlist took %v", pause, r.took)
 			}
 		})

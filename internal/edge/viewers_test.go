@@ -74,8 +74,13 @@ func (o *origin) resume(gap time.Duration, parts int) {
 	o.mix(parts)
 }
 
-// Control gives no verdict here, as when it is the mixers that have lost the stores. The exception
-// is a failover of over 3 s, which only a mixer's death can be.
+// beat has the mixer say which stores it cannot reach.
+func (o *origin) beat(unreachable ...string) {
+	_, _ = o.ledger.Do(o.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey("mixer0"), ledger.Beat{Unreachable: unreachable})}})
+}
+
+// Control gives no verdict here, as when it is the mixers that have lost the stores. In a pause that
+// is too long for a failover, the mixer's beat says so after 2 s.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
@@ -97,8 +102,11 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.resume(tt.gap, 40)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
-				if failover && pause > 3*time.Second {
-					time.AfterFunc(fault+2*time.Second, func() { o.judge(ledger.Mixer, ledger.Down, ledger.Up) })
+				if pause > 5*time.Second {
+					o.judge(ledger.Mixer, ledger.Up)
+					o.judge(ledger.Store, ledger.Up)
+					time.AfterFunc(fault+2*time.Second, func() { o.beat("store0") })
+					time.AfterFunc(fault+pause, func() { o.beat() })
 				}
 				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
 					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
@@ -115,6 +123,21 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
+	onOneThread(t)
+	withOrigin(t, func(o *origin) {
+		o.mix(8)
+		o.storesCut.Store(true)
+		time.AfterFunc(3500*time.Millisecond, func() { o.storesCut.Store(false) })
+		go o.mix(20)
+		for _, v := range o.watch(o.audience(1), time.Second, 0, 8*time.Second).Troubled {
+			if v.FirstPicture == record.Never || len(v.Excursions) > 0 {
+				t.Errorf("its first picture came at %v, and it was behind for %v", v.FirstPicture, v.Excursions)
+			}
+		}
+	})
 }
 
 func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {

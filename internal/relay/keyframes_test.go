@@ -125,7 +125,9 @@ func TestAnUnmuteShowsInTimeAroundADrain(t *testing.T) {
 			t.Parallel()
 			var late []uint64
 			for seed := range uint64(seeds) {
-				if unmuteWait(t, seed, tt.link, tt.unmutes) > 2*time.Second {
+				if wait := unmuteWait(t, seed, tt.link, tt.unmutes); wait > 5*time.Second {
+					t.Errorf("with seed %d it never showed", seed)
+				} else if wait > 2*time.Second {
 					late = append(late, seed)
 				}
 			}

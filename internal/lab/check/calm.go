@@ -22,7 +22,7 @@ const (
 	maxOverhead    = 0.5
 
 	// With or without a fault, a speaker opens its signals and offers to two relays, within joinTime of its seat.
-	joinRequests, joinTime = 3, 2 * time.Second
+	joinOffers, joinTime = 2, 2 * time.Second
 )
 
 // A burst is more keyframe requests to one speaker than 3 s may hold.

@@ -54,6 +54,7 @@ type study struct {
 	verdicts
 	profile feed.Profile
 	judged  record.Span
+	offers  int // that a join makes
 
 	record   *record.Room
 	history  history
@@ -67,7 +68,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	found, history := newSums(), newHistory(r)
 	s := &study{
 		sums: found, verdicts: found.Verdicts, profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
-		record: r, history: history, delays: new([rtc.Kinds]record.Histogram),
+		offers: min(joinOffers, sc.Cluster[scenario.Relay]), record: r, history: history, delays: new([rtc.Kinds]record.Histogram),
 		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
 		room: &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: history.closed(), Placement: r.Placement},
 	}
@@ -113,7 +114,7 @@ func (s *study) addSpeaker(who *record.Speaker) {
 		if !s.judged.Has(at) {
 			continue
 		}
-		if t.Requests = append(t.Requests, at); i < joinRequests && at < t.Seated.From+joinTime {
+		if t.Requests = append(t.Requests, at); i <= s.offers && at < t.Seated.From+joinTime {
 			t.Joining++
 		}
 	}
