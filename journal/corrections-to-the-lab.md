@@ -223,7 +223,7 @@ The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`
 turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
 
 112de12 made new viewers wait for a feed that stands still, and changed two tests that then failed. **A second reader rejected both changes**, so the tests are back as they were, and the edge was changed instead.
-One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](newcomers.md#between-catching-up-and-rejoining), and it had passed only by a wait that suited the lab's player. No limit changed, and `newcomers-cuts.yaml` tests the same on real nodes.
+One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](newcomers.md#between-catching-up-and-rejoining), and it had passed only by a wait that suited the lab's player. No limit changed. A second reader holds that it is narrower all the same: a silent pause of 5.5 to 8 s, as from two slow disks, is no longer tested. It would fail, and `docs/promises.md` says so.
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 
@@ -240,6 +240,7 @@ A second reading of the relay's older tests, these and those of the timeline, fo
 
 `newcomers-stores.yaml` broke `live` four times, by up to 64 ms. Those viewers had a playlist from the outage's first moment, waited 5.8 s for its parts, and then began at that old place. The text says that a viewer who is held
 for over 3 s by an outage rejoins at the live end; ours did so only once it had a picture. Now it asks for a new playlist. That hides nothing: outside an outage, a first picture is late after 2 s.
+A second reader agrees. It was then extended to the probe, which failed in the same way.
 
 ## A join that a failover was charged for
 

@@ -32,6 +32,9 @@ within 4 s, and the feed's end was at least half a second old at the fault. It i
 Control gives no verdict when only the mixers have lost the stores. For its first 5 s such an outage looks like a legal failover, in which an edge must start its viewers, and if it lasts 5.5 to 6.4 s they are late.
 So no edge can keep the promise on the feed's age alone. But the mixers' beats name the stores that they cannot reach. An edge that has an overdue feed now reads those, at most ten times a second.
 
+We tried the beats without the wait. Three runs of nine then had one to three viewers late, by up to 1.1 s. A second reader found the wait's price: it outlasts a player's patience, and the next edge may be a dead one.
+So nobody waits while an edge or a mixer is known to be down. Slow disks and a silent S3 are in no beat, and such an outage of about 6 s still leaves its newcomers late.
+
 The model is the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s, one edge and three, and the stores readable or not.
 
 At first it was too kind. At 56da74f `newcomers-cuts.yaml` broke `live` for one viewer, by 0.8 s, who had started 6.7 s behind and 1.5 s after the cut healed. We infer that the mixer committed what it had in hand, and then

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -163,7 +165,9 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
 	case !s.halted(v):
-		v = s.settled(ctx, id, v)
+		if v, err = s.settled(ctx, id, v); err != nil {
+			return answer{}, err
+		}
 	}
 	if s.halted(v) {
 		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
@@ -256,18 +260,20 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 }
 
 // settled waits, for a feed that has begun to stand still, until it moves or we may know why it does not.
-// In an outage, a player that started now would keep all of it as delay.
-func (s *hls) settled(ctx context.Context, id room.ID, v *view) *view {
+// In an outage, a player that started now would keep all of it as delay. But one that
+// gives up on us may lose its 2 s at a dead edge, and a mixer's death is reason enough.
+func (s *hls) settled(ctx context.Context, id room.ID, v *view) (*view, error) {
 	behind := s.behind(v)
-	if behind <= standing || behind >= judged {
-		return v
+	if behind <= standing || behind >= judged || slices.ContainsFunc(s.outage.cell.Nodes(ledger.Mixer, ledger.Edge), down) {
+		return v, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, judged-behind)
 	defer cancel()
-	if next, err := s.block(ctx, id, v.Next); err == nil {
-		return next
+	next, err := s.block(ctx, id, v.Next)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return v, nil
 	}
-	return v
+	return next, err
 }
 
 // caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it

@@ -282,6 +282,18 @@ func TestANewViewerWaitsAWhileForAFeedThatStandsStill(t *testing.T) {
 	}
 }
 
+func TestANewViewerIsNotKeptWhileAnotherEdgeIsDown(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.judge(ledger.Edge, ledger.Up, ledger.Down)
+		o.mix(6)
+		time.Sleep(1500 * time.Millisecond)
+		if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > stockTime {
+			t.Errorf("it got %d after %v", r.Code, r.took)
+		}
+	})
+}
+
 // judge gives control's verdict on each node of a role.
 func (o *origin) judge(role ledger.Role, states ...ledger.State) {
 	for i, state := range states {

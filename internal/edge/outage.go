@@ -29,7 +29,6 @@ type outage struct {
 func (o *outage) holds() bool {
 	mixers, stores := o.cell.Nodes(ledger.Mixer), o.cell.Nodes(ledger.Store)
 	needMixers, needStores := min(1, len(mixers)), min(bucket.Quorum, len(stores))
-	down := func(n ledger.Node) bool { return n.State == ledger.Down }
 	mixers, stores = slices.DeleteFunc(mixers, down), slices.DeleteFunc(stores, down)
 	if len(mixers) < needMixers || len(stores) < needStores {
 		return true
@@ -44,6 +43,8 @@ func (o *outage) holds() bool {
 	})
 	return cutOff.(bool)
 }
+
+func down(n ledger.Node) bool { return n.State == ledger.Down }
 
 // noneReaches goes by the mixers' beats, as control may well hear stores that they do not. In doubt it says no.
 func (o *outage) noneReaches(need int, mixers, stores []ledger.Node) bool {

@@ -46,7 +46,7 @@ func (v *viewer) watch(ctx context.Context) {
 
 // step makes the one request that the viewer needs most. Whatever fails is tried again by the next step.
 func (v *viewer) step(ctx context.Context) {
-	if p := &v.player; v.probe == nil && p.state == filling && !p.showing() && p.now-p.placed > maxHold {
+	if p := &v.player; p.state == filling && !p.showing() && p.now-p.placed > maxHold {
 		v.list, p.state = nil, adrift // held before its first picture, it rejoins too
 	}
 	if v.list != nil && v.player.state == adrift {
