@@ -122,6 +122,22 @@ A sender without reports, who moves before their first picture is mixed, also lo
 No existing test in those packages was weakened. The new sweep of order keeps a relay's error to 190 ms, though 300 is allowed. At 290 ms, 11 of its 6,720 trips run backward, and 159 did.
 We also read [the change for a packet cut in two](corrections-to-the-lab.md#a-packet-cut-in-two). It forgives only samples that the text does not count.
 
+### After the wait for a feed that stands still
+
+We read 8fedb6a to 5d77e24, and tried the edge and the relay in virtual time. The edge's changes only delay or refuse a playlist, so nothing in them can change a byte, a number or a seat.
+Both findings are of `live`, and no run of the audit met them.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 22 | A new viewer has a picture within 2 s. The wait can make it late only if an edge has died in the same two seconds. | An edge that is cut from its viewers alone is never judged down, so it does the same for as long as the cut lasts. A viewer outwaits two good edges, 750 ms each, and then draws that one. With three edges and a legal pause of 2.5, 3 and 5 s, 2, 3 and 3 viewers of about 300 were late, at 2.14, 2.27 and 2.70 s. Without the wait none was. With every edge in reach none is, even if fetches take 500 ms. |
+| 23 | Only an outage that nobody reports leaves its newcomers behind for over 20 s. | So does a reported one, if any edge or mixer is down, for then nobody waits. A node's record is never removed, so one that was drained for good ends the wait for the cell's life. With one such edge, the sweep's outages of 5.5 to 8 s left 40 viewers behind for up to 21.8 s, in 5 cases of 36. Without it there is none. |
+
+| finding | at 5d77e24 |
+|---|---|
+| 19 | **Fixed in a room that never had a standby. It stands in one that has lost it**, as in a cell of two relays with one down, since `paired` is never cleared. In the new test's steps, the second request comes 0.95 s after the unmute in the first room, and 3.58 s after in the second. |
+| 20 | **Addressed, and not measured again.** Steady frames may now spread over 80 ms, which takes in the 45 ms of the finding. The change has no test, and `docs/mixer.md` states what is left on a poor link. |
+| 21 | **Fixed.** The new field follows the old ones, so builds from before 907cb72 and this one read each other. Those from 907cb72 until 112de12 agree with neither. The test shortens this build's own bytes, so it would not notice another field in the middle. |
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -133,7 +149,7 @@ Both corrections turned a failure into a pass.
 
 ## Every run
 
-All were on a busy machine, with the disks in memory, and all but one with cuts. The default is 6 stages and 24 racing rooms.
+All were on a busy machine, with the disks in memory, and all but two with cuts. The default is 6 stages and 24 racing rooms.
 
 | commit | seed | rooms | rounds | result | furthest behind | own lag, p99 |
 |---|---|---|---|---|---|---|
@@ -174,6 +190,12 @@ All were on a busy machine, with the disks in memory, and all but one with cuts.
 | 999335a | 78 | the same | 3 | passed | 3.81 s | 1.4 ms |
 | 26abb2d | 72 | the same | 3 | passed | 3.81 s | 1.7 ms |
 | e1d8dda | 79 | the same | 3 | passed | 3.71 s | 1.7 ms |
+| 5d77e24 | 72 | the same | 0 of 3 | interrupted before its first fault, as it had neither cuts nor ffmpeg | | |
+| 5d77e24 | 72 | the same | 3 | passed | 3.62 s | 1.3 ms |
+| 5d77e24 | 80 | the same | 3 | passed | 3.75 s | 1.3 ms |
+
+Findings 22 and 23, and a part of 19, are true of 5d77e24. The longest wait of its 209 unmutes was 1.60 s, and the longest stall 29 ms, in a failover. Our newcomers give up after 750 ms and note nothing,
+so these runs say nothing of a first picture's time.
 
 e1d8dda has the code of 26abb2d, and findings 19 to 21 are true of it. The longest wait of its 196 unmutes was 1.59 s.
 

@@ -248,6 +248,19 @@ A second reader agrees. It was then extended to the probe, which failed in the s
 each makes on joining; the death itself had cost two requests. The text limits what a failover *costs*. Now a speaker's first three requests are not charged, if they come within 2 s of the seat. `TestCalm` has both sides.
 A second reader accepted it, and noted that a cell of one relay needs only two; that is now so.
 
+## From 8fedb6a to 5d77e24
+
+Read by a reader who wrote none of these. No limit changed.
+
+| what changed | second reading |
+|---|---|
+| 5d77e24: the probe too rejoins before its first picture. | **Stands, with a gap.** The text gives the probe no rule of its own. We kept its parts from it for 2.4 to 12.4 s. Each time it read every segment once and in order, and its first picture was as late on record as with the old rule. No test has the probe do this. |
+| A viewer's rejoin "hides nothing". | **Laxer in one corner, by reading.** `firstPicture` judges only a viewer who came in the judged time, and probes mostly come in the ramp. One who comes at its very end, and is then held for over 3 s with no outage, used to begin over 4 s behind and break `live`. Now it breaks nothing. Judging the part of the wait that lies in the judged time would close that. |
+| `calm` leaves out a join's requests. | **Stands.** They are three at most, within 2 s of the seat, and a fourth is charged. |
+| The edge's sweep has the mixer's beat, and has lost the 150 ms. | **Narrower, as was said above,** and its bound on a stall is the old one again. Every edge in it is up and in reach, so it misses [findings 22 and 23](audit.md#after-the-wait-for-a-feed-that-stands-still). |
+| The sweep of unmutes around a drain fails any wait of over 5 s. | **Stands.** It is stricter, and is the text's limit. |
+| The tests for findings 19 and 21 are new. | **Stand, with a gap each.** The first has no room that has lost its standby, and fails in one. The second has no bytes of an older build. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
