@@ -104,7 +104,7 @@ func (c *Cell) enrol(nodes []ledger.Node) {
 	for _, n := range nodes {
 		m := c.member(n.Name)
 		if n.Run != m.Run {
-			m.heard = c.pulse.elapsed
+			m.heard, m.back = c.pulse.elapsed, c.pulse.elapsed
 		}
 		if n.Rev != m.Rev {
 			m.Node, m.steady = n, 0

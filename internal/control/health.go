@@ -17,6 +17,8 @@ const (
 	missedBeats = 4.5
 	// recovery is how long a node that was down must beat before it is up again.
 	recovery = time.Second
+	// search is how long a mixer may take to find a peer that is back, and to say so.
+	search = 300 * time.Millisecond
 	// A gap of over stall between any two beats is the ledger's silence or our own,
 	// not a node's. It counts as stallCredit, so a slow ledger only slows verdicts.
 	stall       = 150 * time.Millisecond
@@ -53,6 +55,7 @@ type vitals struct {
 	beatRev    int64
 	heard      time.Duration // The pulse at its last beat.
 	steady     time.Duration // How long it has beaten without a break, since its record changed.
+	back       time.Duration // The pulse when it last restarted, or beat after a gap.
 	complained time.Duration // The pulse at which it last named a new peer as unreachable.
 	bestTrip   time.Duration // The least that its beats have taken.
 	limping    bool          // See limps.
@@ -71,6 +74,9 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 		m.steady = 0
 	} else if rev > m.Rev {
 		m.steady += m.Role.BeatInterval()
+	}
+	if c.missed(m) > missedBeats/2 {
+		m.back = c.pulse.elapsed
 	}
 	resized := beat.Cores != m.beat.Cores || beat.Real != m.beat.Real
 	if slices.ContainsFunc(beat.Unreachable, func(peer string) bool { return !slices.Contains(m.beat.Unreachable, peer) }) {
@@ -185,8 +191,9 @@ func (c *Cell) cutOff(mixer *member, p *room.Placement) bool {
 			if !slices.Contains(mixer.beat.Unreachable, peer.Name) {
 				reached++
 			}
-			// A beat that came before the mixer's complaint proves nothing.
-			if peer.heard > mixer.complained {
+			// A beat that came before the mixer's complaint proves nothing, and a complaint
+			// is of no weight against a peer that has only just come back.
+			if peer.heard > mixer.complained && mixer.heard > peer.back+search {
 				beating++
 			}
 		}

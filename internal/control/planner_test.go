@@ -172,6 +172,41 @@ func TestAMixerThatIsCutOff(t *testing.T) {
 	}
 }
 
+// What a mixer has of a dead relay's packets is the only copy.
+func TestAMixerKeepsItsRoomsWhileItFindsARelayAgain(t *testing.T) {
+	for _, away := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, restarts := range []bool{true, false} {
+			if !restarts && away < 600*time.Millisecond {
+				continue // It has missed no beat.
+			}
+			w := newWorld(t, Config{}, 1, 2)
+			w.open(10, pairs)
+			relay, quick, slow := w.node("relay-0"), w.node("mixer-0"), w.node("mixer-1")
+			relay.dead, quick.beat.Unreachable, slow.beat.Unreachable = true, []string{"relay-0"}, []string{"relay-0"}
+			w.pass(away)
+			if relay.dead = false; restarts {
+				w.start(ledger.Relay, 0, "z0")
+			}
+			quick.beat.Unreachable = nil
+			w.pass(250 * time.Millisecond)
+			w.want(byMixer, counts{"mixer-0": 5, "mixer-1": 5})
+			w.pass(time.Second) // The other has had its chance.
+			w.want(byMixer, counts{"mixer-0": 10})
+		}
+	}
+}
+
+func TestNoRoomChangesMixerForBalanceWhileItsRelayIsAway(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	w.open(10, pairs)
+	w.pass(settling)
+	w.node("relay-0").dead = true
+	w.pass(500 * time.Millisecond)
+	w.start(ledger.Mixer, 1, "z1")
+	w.pass(3 * time.Second)
+	w.want(byMixer, counts{"mixer-0": 10})
+}
+
 func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 	stores := []string{"store-0", "store-1"}
 	storesDead := func(w *world, dead bool) {

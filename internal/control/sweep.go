@@ -179,14 +179,15 @@ func (s *sweep) tend(t *tenant) bool {
 func (s *sweep) rebalance(t *tenant) bool {
 	c, p := s.cell, &t.placement
 	primary, standby, mixer := c.holder(p.Relay), c.holder(p.Standby), c.holder(p.Mixer)
-	if t.ended || !t.settled(s.now, settling) {
+	// A new mixer could not get from a relay that is away what the old one has of it.
+	if t.ended || !t.settled(s.now, settling) || primary == nil || c.suspect(primary) {
 		return false
 	}
 	if to := c.bestMixer(t); to != nil && mixer != nil && mixer.Name != p.Booking.Mixer &&
 		evens(mixer, 0, to, 0, c.weigh(t.booked, ledger.Mixer)) && s.moveMixer(t, to, rebalanceCost) {
 		return true
 	}
-	if primary == nil || standby == nil || !t.settled(s.now, outliving) {
+	if standby == nil || !t.settled(s.now, outliving) {
 		return false
 	}
 	weight := c.weigh(t.booked, ledger.Relay)
