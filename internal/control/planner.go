@@ -114,7 +114,9 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Deed) {
 	for _, role := range roles {
 		for _, m := range c.roster[role] {
 			if state := c.verdict(m); state != m.State {
-				plan = append(plan, Deed{DeedKind(state), m.Name, ledger.SetState(m.Node, state)})
+				judged := m.Node
+				judged.Judged = now
+				plan = append(plan, Deed{DeedKind(state), m.Name, ledger.SetState(judged, state)})
 			}
 		}
 	}

@@ -42,6 +42,8 @@ const (
 	// At standing it has had none for a second, and by judged an outage is known for one.
 	// The time between fits in a first picture's 2 s, however long a failover takes.
 	standing, judged = 1600 * time.Millisecond, 3200 * time.Millisecond
+	// missed is how long a dead node matters. By then no balancer sends viewers to it.
+	missed = time.Minute
 	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
 	farBehind = 3700 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
@@ -264,7 +266,8 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 // gives up on us may lose its 2 s at a dead edge, and a mixer's death is reason enough.
 func (s *hls) settled(ctx context.Context, id room.ID, v *view) (*view, error) {
 	behind := s.behind(v)
-	if behind <= standing || behind >= judged || slices.ContainsFunc(s.outage.cell.Nodes(ledger.Mixer, ledger.Edge), down) {
+	died := func(n ledger.Node) bool { return down(n) && s.heads.now().Sub(n.Judged) < missed }
+	if behind <= standing || behind >= judged || slices.ContainsFunc(s.outage.cell.Nodes(ledger.Mixer, ledger.Edge), died) {
 		return v, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, judged-behind)

@@ -294,10 +294,23 @@ func TestANewViewerIsNotKeptWhileAnotherEdgeIsDown(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsLongGoneKeepsNobodyFromWaiting(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.judge(ledger.Edge, ledger.Up, ledger.Down)
+		o.mix(6 + feed.PartsPerSegment*int(missed/feed.SegmentDuration))
+		time.Sleep(1500 * time.Millisecond)
+		if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took < time.Second {
+			t.Errorf("it got %d after %v", r.Code, r.took)
+		}
+	})
+}
+
 // judge gives control's verdict on each node of a role.
 func (o *origin) judge(role ledger.Role, states ...ledger.State) {
 	for i, state := range states {
-		_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(ledger.Node{Name: fmt.Sprint(role, i), Role: role}, state))
+		node := ledger.Node{Name: fmt.Sprint(role, i), Role: role, Judged: clock.At(time.Now())}
+		_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(node, state))
 	}
 	o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
 }
