@@ -264,6 +264,10 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	f := newFront(t, Config{})
 	id, tokens := f.show(2)
 	change := func(op room.Op, who room.Speaker) { must(f.operator.Change(t.Context(), id, op, who)) }
+	// The seats may have been taken through the other node.
+	for r, _ := f.servers[0].mirror.Room(id); r.Seats.Version < 5; r, _ = f.servers[0].mirror.Room(id) {
+		time.Sleep(time.Millisecond)
+	}
 	host, guest, other := f.follow(f.operator.As(tokens[1]).Via(0), id), f.follow(f.operator.As(tokens[2]).Via(0), id), f.follow(f.operator.As(tokens[3]).Via(0), id)
 	for _, hears := range []func(...string){host, guest, other} {
 		hears("seats 5", "on relay-0")

@@ -75,7 +75,7 @@ func (j *judgment) running(r *roomTally, a *record.Audience) {
 }
 
 func (j *judgment) firstPicture(r *roomTally, v *record.Viewer) {
-	wait := record.Span{From: v.Stay.From, To: min(v.FirstPicture, v.Stay.To)}
+	wait := record.Span{From: max(v.Stay.From, j.judged.From), To: min(v.FirstPicture, v.Stay.To)}
 	switch {
 	case wait.Length() <= record.MaxFirstPicture || !j.judged.Has(wait.From):
 	case j.outages.Touches(record.Span{From: wait.From, To: wait.From + record.MaxFirstPicture}):

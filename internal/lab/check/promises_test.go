@@ -280,6 +280,10 @@ func TestLive(t *testing.T) {
 		}, liveRuns},
 		{"a first picture after 2 s", func(s *sample) { s.viewer().FirstPicture = sec(2) }, nothing},
 		{"a later first picture", func(s *sample) { s.viewer().FirstPicture = sec(2.001) }, liveFirst},
+		{"a wait that began in the ramp", func(s *sample) {
+			v := s.viewer()
+			v.Stay.From, v.FirstPicture = sec(-0.5), sec(2.001)
+		}, liveFirst},
 		{"no first picture", func(s *sample) { s.viewer().FirstPicture = record.Never }, liveFirst},
 		{"over 4 s behind", behind(10, 11, 4.1), liveBehind},
 		{"dates that hide the distance", func(s *sample) {

@@ -122,6 +122,24 @@ func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEverything(t *testing.T) {
 	})
 }
 
+func TestAProbeThatIsHeldBeforeItsFirstPictureStillReadsEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage()
+		s.missing = func(string) bool { return s.clock.Now() < ms(8400) }
+		a := s.audience(t, "edge-0", "edge-1")
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		parts := a.Probe(ctx)
+		if story := a.Record().Troubled[0]; story.FirstPicture < ms(8400) || len(story.Excursions) > 0 {
+			t.Errorf("want a late first picture, at the live end: %+v", story)
+		}
+		parts = slices.CompactFunc(parts, func(a, b record.Part) bool { return a.Segment == b.Segment })
+		if len(parts) != 29 {
+			t.Errorf("it read %d segments of 29", len(parts))
+		}
+	})
+}
+
 func TestAViewerOnALinkAsksAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage()
