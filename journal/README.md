@@ -5,7 +5,7 @@ results of the scenarios.
 
 ## The baseline
 
-Commit **`7ce7194`**, tagged `baseline`, is the first that passed `steady.yaml`. It already had failover and repair, and sent
+Commit **`7ce7194`** is the first that passed `steady.yaml`. It already had failover and repair, and sent
 each datagram on its own.
 
 | run alternately | the baseline | 464c375 |

@@ -138,6 +138,12 @@ Both findings are of `live`, and no run of the audit met them.
 | 20 | **Addressed, and not measured again.** Steady frames may now spread over 80 ms, which takes in the 45 ms of the finding. The change has no test, and `docs/mixer.md` states what is left on a poor link. |
 | 21 | **Fixed.** The new field follows the old ones, so builds from before 907cb72 and this one read each other. Those from 907cb72 until 112de12 agree with neither. The test shortens this build's own bytes, so it would not notice another field in the middle. |
 
+8faf7a1 ends 23 a minute after the node's death. Within that minute it stands, and so does 22: any wait that is long enough to learn of an outage outlasts a player's patience. Only a mixer that
+dropped a second of the recording in every outage of over 5 s would need no wait, and we would rather keep the second.
+
+For the rest of 19 we had a relay count as alone 8 s after it lost its peer. The sweep of moves and swaps then found four requests in 990 ms, for a speaker who never hears of the change keeps visiting the
+old standby. So we took that out again. A limit of three requests is promised always, and 2 s for an unmute only at p99.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.

@@ -261,6 +261,15 @@ Read by a reader who wrote none of these. No limit changed.
 | The sweep of unmutes around a drain fails any wait of over 5 s. | **Stands.** It is stricter, and is the text's limit. |
 | The tests for findings 19 and 21 are new. | **Stand, with a gap each.** The first has no room that has lost its standby, and fails in one. The second has no bytes of an older build. |
 
+## From 5d77e24 on
+
+These are the author's notes, for a second reader.
+
+- The gap above is closed: a wait for a first picture that began in the ramp is judged from the ramp's end. The probe's rejoin has a test.
+- `TestSignalingResumesAtAnotherNodeAndEndsWithAKick` failed once. It took seats through either node, and expected the first to know of them at once. A stream may open on an earlier version, and then
+  tells the rest in order. The test now waits until that node has heard, and expects what it did before.
+- The edge's rig dates its verdicts, as control now does.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

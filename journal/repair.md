@@ -109,3 +109,7 @@ parity and asks only once, and that is the second of freezing that remains.
   duplicates, and waited a second to ask for a keyframe. Steady runs never showed it. In
   [`joins.yaml`](../scenarios/extra/joins.yaml) it broke the 2 s promise for 2% of joins (p99 2.2 s; it is now 1.2 s). We first suspected the handshake,
   and found the cause by printing what each listener held when it gave up.
+- **"So a slot can be numbered from its first packet."** If a speaker's first sound was lost on the way up, the relay had it resent, and
+  then had no number to give it. `random-1543.yaml` failed by that one packet, in a group that had seven. A new slot now keeps three numbers free. In 800 short rooms
+  at 3% loss, 12 speakers' first packets had reached nobody, and now none is lost in that way. A slot that has been used cannot do the same without
+  a hole that may never fill, so there the first packet has only the redundancy of the second.

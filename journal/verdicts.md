@@ -35,3 +35,7 @@ the leader cut off it was 0.89 s.
   only against peers that have beaten since it was made. Otherwise the death of two stores
   would send every room on a tour of the mixers. After such an outage, too,
   [the mixers keep their rooms](parts-in-hand.md) for a while.
+- **And it may be out of date.** When the only relay restarts at once, every mixer has just complained of it, and its first beat bore them all out. The
+  first mixer to take its complaint back was then given the rooms of the others, who had the only copy of the last second. That was the five pictures of
+  `random-921.yaml`, which showed in two runs of eleven. Now a complaint counts only if it is repeated 300 ms after the peer's return, and no room changes mixer
+  for balance while its relay is away. Of 2,500 pictures in `relay-restarts.yaml`, three runs had lacked 34, 24 and 50, and three now lack none.

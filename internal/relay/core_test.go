@@ -82,6 +82,19 @@ func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 	}
 }
 
+func TestAFirstWordThatIsResentIsPassedOn(t *testing.T) {
+	c := newCell(t)
+	host, g := c.join(clean), c.join(clean)
+	g.silent = true
+	c.run(2 * time.Second)
+	since := c.now
+	g.silent, g.up.loss = false, 1
+	c.run(40 * ms)
+	g.up.loss = 0
+	c.run(time.Second)
+	c.expectAll(since, 400*ms, host, g)
+}
+
 func TestTheRelayEnforcesSeats(t *testing.T) {
 	for _, op := range []room.Op{room.Mute, room.Kick, room.Leave} {
 		t.Run(string(op), func(t *testing.T) {

@@ -12,6 +12,8 @@ const (
 	// maxSoundGap is the longest run of missing sound that a listener gets to see
 	// as a hole. A longer one is closed up, as nothing will fill it.
 	maxSoundGap = 50
+	// soundLeadIn is how many packets a slot's first may have overtaken.
+	soundLeadIn = 3
 
 	// maxCatchUp is how many packets a listener may be sent to bring them from a
 	// held keyframe to the present. Past it a new keyframe costs less.
@@ -70,6 +72,10 @@ func (s *soundSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxSoundGap {
 		s.from, s.codec, s.first = from, codecOf(p), s.newest+1
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
+		// Before a slot's first packet, numbers can be kept free without making a hole.
+		if s.newest == 0 && !from.get(rtc.Audio, p.Seq-1, &trunk.Packet{}) {
+			s.seqOffset += soundLeadIn
+		}
 	}
 	h := s.header(p)
 	if h.Seq > s.newest {
