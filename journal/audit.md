@@ -144,6 +144,22 @@ dropped a second of the recording in every outage of over 5 s would need no wait
 For the rest of 19 we had a relay count as alone 8 s after it lost its peer. The sweep of moves and swaps then found four requests in 990 ms, for a speaker who never hears of the change keeps visiting the
 old standby. So we took that out again. A limit of three requests is promised always, and 2 s for an unmute only at p99.
 
+### After the stale complaint and the minute
+
+We read 3864a7b to 70385f7, and tried control and the edge in virtual time, with the old code and the new. Two things are worse than they were. Neither can change a byte, a number or a seat,
+and no run of the audit met them.
+
+| | the documents said | the cell did |
+|---|---|---|
+| 24 | A mixer that cannot reach a room's relay loses the room only if another mixer can reach it. | It may lose it to one that cannot. `cutOff` forgives the heir's complaint too, until the heir's first beat past the 300 ms, and the mixers beat out of step. With one relay, away for 0.6 to 1.6 s, and two mixers that both still complain 450 ms after its return, one lost all its rooms in 12 of 50 restarts, and in 6 of 50 returns with no restart. Before, it never did. After a restart that is the move which cost `random-921.yaml` its pictures; we counted only the moves. With no forgiveness for the heir, in `rescueMixer` and `moveMixer`, none moved, and the tests of cut-off mixers passed. |
+| 25 | A new viewer has a picture within 2 s. With an edge that does not answer, it can take 2.7 s. | 8faf7a1 widens 22 to any edge that has been dead for a minute, since the scenarios' viewers go on drawing it. With one such edge of two, and a legal pause of 2, 2.5 and 3 s, 8, 16 and 19 viewers of 301 were late. With one of three, and a pause of 2.5, 3 and 4 s, 6, 10 and 10 were, at up to 2.16, 3.00 and **3.45 s**. Before, and in the first minute, none was. A mixer's death still ends the wait, so the pause must have another cause. |
+
+"No room changes mixer for balance while its relay is away" holds once the relay has been silent for 450 ms. Before that one room of 40 moved, where five or six did in all. A mixer that is drained still gives
+up its rooms then, as it did.
+
+We found no harm in the slot's three free numbers. What was captured in a mute enters no stream, so it cannot be resent into them. The new tests of control, the edge, the relay and `firstPicture` each fail without their fix.
+We did not run `relay-restarts.yaml` or the random files again. [The list of odd scenarios](odd-scenarios.md) still calls the five pictures unexplained, and does not name `random-1406.yaml` among those that fail.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -199,6 +215,11 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | 5d77e24 | 72 | the same | 0 of 3 | interrupted before its first fault, as it had neither cuts nor ffmpeg | | |
 | 5d77e24 | 72 | the same | 3 | passed | 3.62 s | 1.3 ms |
 | 5d77e24 | 80 | the same | 3 | passed | 3.75 s | 1.3 ms |
+| 70385f7 | 72 | the same | 3 | passed | 3.71 s | 1.6 ms |
+| 70385f7 | 81 | the same | 3 | passed | 3.62 s | 1.5 ms |
+| 70385f7 | 82 | the same | 3 | passed | 3.65 s | 1.7 ms |
+
+Findings 24 and 25 are true of 70385f7. The longest wait of its 304 unmutes was 1.58 s, and no viewer stalled. These runs could show neither finding: they have three relays, and no edge stays down for a minute.
 
 Findings 22 and 23, and a part of 19, are true of 5d77e24. The longest wait of its 209 unmutes was 1.60 s, and the longest stall 29 ms, in a failover. Our newcomers give up after 750 ms and note nothing,
 so these runs say nothing of a first picture's time.

@@ -270,6 +270,15 @@ These are the author's notes, for a second reader.
   tells the rest in order. The test now waits until that node has heard, and expects what it did before.
 - The edge's rig dates its verdicts, as control now does.
 
+Read up to 70385f7 by a reader who wrote none of these. No limit changed.
+
+| what changed | second reading |
+|---|---|
+| `firstPicture` judges a wait from the ramp's end. | **Stands.** It is stricter, and the same as before for a viewer who came in the judged time. The old checker fails the new case. |
+| The signaling test waits for the first node. | **Stands, for another reason.** It expects every line that it did, and nothing promises that a stream opens on the newest version. But the seats are all asked of the first node. That answers a change before its own mirror shows it, as we saw once in 1,600 tries. The wait has no limit of its own. |
+| The edge's rig dates its verdicts. | **Stands.** Its older tests expect what they did. No test has control write the date, and without it nobody would be spared the wait. The new test has no viewer who draws the dead edge, so it misses [finding 25](audit.md#after-the-stale-complaint-and-the-minute). |
+| The tests of control, of a first word and of the probe are new. | **Stand, with a gap.** In control's, one mixer always finds the relay at once, so it misses finding 24. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
