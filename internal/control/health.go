@@ -179,6 +179,18 @@ func (c *Cell) holder(post room.Post) *member {
 // there to be reached: one of the room's relays, and two stores. If the relays or
 // the stores are themselves silent, no other mixer would do better.
 func (c *Cell) cutOff(mixer *member, p *room.Placement) bool {
+	// A beat that came before the mixer's complaint proves nothing, and a complaint
+	// is of no weight against a peer that has only just come back.
+	return c.misses(mixer, p, func(peer *member) bool { return peer.heard > mixer.complained && mixer.heard > peer.back+search })
+}
+
+// unfit reports whether a mixer should not be given a room. It has no such benefit of the doubt.
+func (c *Cell) unfit(mixer *member, p *room.Placement) bool {
+	return c.misses(mixer, p, func(peer *member) bool { return peer.heard > mixer.complained })
+}
+
+// misses reports whether a mixer reaches less than a room needs, of the peers that are there.
+func (c *Cell) misses(mixer *member, p *room.Placement, there func(*member) bool) bool {
 	if mixer.limping || len(mixer.beat.Unreachable) == 0 {
 		return mixer.limping
 	}
@@ -191,9 +203,7 @@ func (c *Cell) cutOff(mixer *member, p *room.Placement) bool {
 			if !slices.Contains(mixer.beat.Unreachable, peer.Name) {
 				reached++
 			}
-			// A beat that came before the mixer's complaint proves nothing, and a complaint
-			// is of no weight against a peer that has only just come back.
-			if peer.heard > mixer.complained && mixer.heard > peer.back+search {
+			if there(peer) {
 				beating++
 			}
 		}

@@ -64,7 +64,7 @@ func (c *Cell) bestMixer(t *tenant) *member {
 		switch {
 		case !m.mixes(t):
 			return math.Inf(1)
-		case c.cutOff(m, &t.placement):
+		case c.unfit(m, &t.placement):
 			return cutOffPenalty + m.fill(weight)
 		}
 		return m.fill(weight)

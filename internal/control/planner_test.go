@@ -196,6 +196,29 @@ func TestAMixerKeepsItsRoomsWhileItFindsARelayAgain(t *testing.T) {
 	}
 }
 
+func TestNoMixerLosesItsRoomsToAnotherThatIsStillLookingToo(t *testing.T) {
+	for away := 600 * time.Millisecond; away < 1600*time.Millisecond; away += planInterval {
+		w := newWorld(t, Config{}, 1, 2)
+		w.open(10, pairs)
+		w.node("relay-0").dead = true
+		w.node("mixer-0").beat.Unreachable, w.node("mixer-1").beat.Unreachable = []string{"relay-0"}, []string{"relay-0"}
+		w.pass(away)
+		w.start(ledger.Relay, 0, "z0")
+		w.pass(time.Second)
+		w.want(byMixer, counts{"mixer-0": 5, "mixer-1": 5})
+	}
+}
+
+func TestAVerdictIsDated(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 2)
+	died := w.now
+	w.node("mixer-0").dead = true
+	w.pass(time.Minute)
+	if n, _ := w.mirror.Node("mixer-0"); n.Judged.Sub(died).Abs() > time.Second {
+		t.Errorf("it is dated %v after the death", n.Judged.Sub(died))
+	}
+}
+
 func TestNoRoomChangesMixerForBalanceWhileItsRelayIsAway(t *testing.T) {
 	w := newWorld(t, Config{}, 1, 1)
 	w.open(10, pairs)

@@ -264,7 +264,7 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	f := newFront(t, Config{})
 	id, tokens := f.show(2)
 	change := func(op room.Op, who room.Speaker) { must(f.operator.Change(t.Context(), id, op, who)) }
-	// The seats may have been taken through the other node.
+	// A node may answer a change before its mirror shows it.
 	for r, _ := f.servers[0].mirror.Room(id); r.Seats.Version < 5; r, _ = f.servers[0].mirror.Room(id) {
 		time.Sleep(time.Millisecond)
 	}

@@ -108,7 +108,7 @@ func (s *sweep) rescueMixer(t *tenant) bool {
 		return false
 	}
 	heir := c.bestMixer(t)
-	if !s.canRescue(heir) || mixer != nil && c.cutOff(heir, p) {
+	if !s.canRescue(heir) || mixer != nil && c.unfit(heir, p) {
 		return false
 	}
 	p.Mixer = heir.post(p.Version)
@@ -208,7 +208,7 @@ func evens(from *member, fromExtra int64, to *member, toExtra, weight int64) boo
 }
 
 func (s *sweep) moveMixer(t *tenant, to *member, cost float64) bool {
-	if to == nil || s.cell.unsaved(s.now) || s.cell.cutOff(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
+	if to == nil || s.cell.unsaved(s.now) || s.cell.unfit(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
 		return false
 	}
 	t.placement.Mixer = to.post(t.placement.Version)
