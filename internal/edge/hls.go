@@ -42,7 +42,7 @@ const (
 	// At standing it has had none for a second, and by judged an outage is known for one.
 	// The time between fits in a first picture's 2 s, however long a failover takes.
 	standing, judged = 1600 * time.Millisecond, 3200 * time.Millisecond
-	// missed is how long a dead node matters. By then no balancer sends viewers to it.
+	// missed is how long a mixer's death may be why a feed stands still.
 	missed = time.Minute
 	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
 	farBehind = 3700 * time.Millisecond
@@ -266,7 +266,9 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 // gives up on us may lose its 2 s at a dead edge, and a mixer's death is reason enough.
 func (s *hls) settled(ctx context.Context, id room.ID, v *view) (*view, error) {
 	behind := s.behind(v)
-	died := func(n ledger.Node) bool { return down(n) && s.heads.now().Sub(n.Judged) < missed }
+	died := func(n ledger.Node) bool {
+		return down(n) && (n.Role == ledger.Edge || s.heads.now().Sub(n.Judged) < missed)
+	}
 	if behind <= standing || behind >= judged || slices.ContainsFunc(s.outage.cell.Nodes(ledger.Mixer, ledger.Edge), died) {
 		return v, nil
 	}

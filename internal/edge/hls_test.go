@@ -294,16 +294,18 @@ func TestANewViewerIsNotKeptWhileAnotherEdgeIsDown(t *testing.T) {
 	})
 }
 
-func TestANodeThatIsLongGoneKeepsNobodyFromWaiting(t *testing.T) {
-	withOrigin(t, func(o *origin) {
-		get := o.edge()
-		o.judge(ledger.Edge, ledger.Up, ledger.Down)
-		o.mix(6 + feed.PartsPerSegment*int(missed/feed.SegmentDuration))
-		time.Sleep(1500 * time.Millisecond)
-		if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took < time.Second {
-			t.Errorf("it got %d after %v", r.Code, r.took)
-		}
-	})
+func TestAfterAMinuteOnlyADeadEdgeSparesANewViewerTheWait(t *testing.T) {
+	for role, waits := range map[ledger.Role]bool{ledger.Mixer: true, ledger.Edge: false} {
+		withOrigin(t, func(o *origin) {
+			get := o.edge()
+			o.judge(role, ledger.Up, ledger.Down)
+			o.mix(6 + feed.PartsPerSegment*int(missed/feed.SegmentDuration))
+			time.Sleep(1500 * time.Millisecond)
+			if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > time.Second != waits {
+				t.Errorf("long after the death of one %s, it got %d after %v", role, r.Code, r.took)
+			}
+		})
+	}
 }
 
 // judge gives control's verdict on each node of a role.
