@@ -158,7 +158,8 @@ and no run of the audit met them.
 up its rooms then, as it did.
 
 We found no harm in the slot's three free numbers. What was captured in a mute enters no stream, so it cannot be resent into them. The new tests of control, the edge, the relay and `firstPicture` each fail without their fix.
-We did not run `relay-restarts.yaml` or the random files again. [The list of odd scenarios](odd-scenarios.md) still calls the five pictures unexplained, and does not name `random-1406.yaml` among those that fail.
+
+Both have since been fixed. An heir gets no benefit of the doubt, and a dead edge ends the wait however long ago it died. So 23 stands for edges.
 
 ## Where the audit was wrong
 

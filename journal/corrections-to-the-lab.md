@@ -266,7 +266,7 @@ Read by a reader who wrote none of these. No limit changed.
 These are the author's notes, for a second reader.
 
 - The gap above is closed: a wait for a first picture that began in the ramp is judged from the ramp's end. The probe's rejoin has a test.
-- `TestSignalingResumesAtAnotherNodeAndEndsWithAKick` failed once. It took seats through either node, and expected the first to know of them at once. A stream may open on an earlier version, and then
+- `TestSignalingResumesAtAnotherNodeAndEndsWithAKick` failed once. It expected a node to know of a change as soon as it had answered it. A stream may open on an earlier version, and then
   tells the rest in order. The test now waits until that node has heard, and expects what it did before.
 - The edge's rig dates its verdicts, as control now does.
 
@@ -278,6 +278,8 @@ Read up to 70385f7 by a reader who wrote none of these. No limit changed.
 | The signaling test waits for the first node. | **Stands, for another reason.** It expects every line that it did, and nothing promises that a stream opens on the newest version. But the seats are all asked of the first node. That answers a change before its own mirror shows it, as we saw once in 1,600 tries. The wait has no limit of its own. |
 | The edge's rig dates its verdicts. | **Stands.** Its older tests expect what they did. No test has control write the date, and without it nobody would be spared the wait. The new test has no viewer who draws the dead edge, so it misses [finding 25](audit.md#after-the-stale-complaint-and-the-minute). |
 | The tests of control, of a first word and of the probe are new. | **Stand, with a gap.** In control's, one mixer always finds the relay at once, so it misses finding 24. |
+
+After 70385f7, the new test of a node that is long gone wants the wait only if that was a mixer, as finding 25 asks. Control has tests for finding 24 and for the verdict's date.
 
 ## Laxer than the text from the start
 

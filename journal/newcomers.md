@@ -33,7 +33,7 @@ Control gives no verdict when only the mixers have lost the stores. For its firs
 So no edge can keep the promise on the feed's age alone. But the mixers' beats name the stores that they cannot reach. An edge that has an overdue feed now reads those, at most ten times a second.
 
 We tried the beats without the wait. Three runs of nine then had one to three viewers late, by up to 1.1 s. A second reader found the wait's price: it outlasts a player's patience, and the next edge may be a dead one.
-So nobody waits in the minute after an edge or a mixer is found down. Slow disks and a silent S3 are in no beat, and such an outage of about 6 s still leaves its newcomers late.
+So nobody waits while an edge is down, or in the minute after a mixer's death. Slow disks and a silent S3 are in no beat, and such an outage of about 6 s still leaves its newcomers late.
 
 The model is the lab's own viewers against the edge in virtual time, with pauses of 3 to 8 s, one edge and three, and the stores readable or not.
 

@@ -111,5 +111,6 @@ parity and asks only once, and that is the second of freezing that remains.
   and found the cause by printing what each listener held when it gave up.
 - **"So a slot can be numbered from its first packet."** If a speaker's first sound was lost on the way up, the relay had it resent, and
   then had no number to give it. `random-1543.yaml` failed by that one packet, in a group that had seven. A new slot now keeps three numbers free. In 800 short rooms
-  at 3% loss, 12 speakers' first packets had reached nobody, and now none is lost in that way. A slot that has been used cannot do the same without
+  at 3% loss, 12 speakers' first packets had reached nobody, and now none is lost in that way. The file still failed two runs of 31,
+  and in the one that we traced the packet had been lost on the way down too, after the listener's one guess at it. So those three go twice. A slot that has been used cannot do the same without
   a hole that may never fill, so there the first packet has only the redundancy of the second.

@@ -38,4 +38,5 @@ the leader cut off it was 0.89 s.
 - **And it may be out of date.** When the only relay restarts at once, every mixer has just complained of it, and its first beat bore them all out. The
   first mixer to take its complaint back was then given the rooms of the others, who had the only copy of the last second. That was the five pictures of
   `random-921.yaml`, which showed in two runs of eleven. Now a complaint counts only if it is repeated 300 ms after the peer's return, and no room changes mixer
-  for balance while its relay is away. Of 2,500 pictures in `relay-restarts.yaml`, three runs had lacked 34, 24 and 50, and three now lack none.
+  for balance once its relay has been silent for 450 ms. Of 2,500 pictures in `relay-restarts.yaml`, three runs had lacked 34, 24 and 50, and three now lack none.
+  At first the heir's complaint was forgiven too, so rooms went to a mixer that was [just as lost](audit.md#after-the-stale-complaint-and-the-minute).

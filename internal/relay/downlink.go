@@ -60,7 +60,11 @@ func (c *conn) deliverSound(now clock.Time, slot int, source *seat) (sent int) {
 			continue
 		}
 		if h, ok := c.downlink.sounds[slot].forward(now, sound.from, &p); ok {
-			c.core().outbox.add(parcel{header: c.address(h, slot, &p), payload: p.Payload})
+			next := parcel{header: c.address(h, slot, &p), payload: p.Payload}
+			c.core().outbox.add(next)
+			if h.Seq <= soundLeadIn { // Its loss would leave no hole, and the listener has had their one guess.
+				c.core().outbox.add(next)
+			}
 			sent++
 		}
 	}
