@@ -161,6 +161,22 @@ We found no harm in the slot's three free numbers. What was captured in a mute e
 
 Both have since been fixed. An heir gets no benefit of the doubt, and a dead edge ends the wait however long ago it died. So 23 stands for edges.
 
+### After the fixes of 24 and 25
+
+We read 1334d5b to a1a48f6, and tried control, the edge and the relay in virtual time. We found nothing new that breaks a promise.
+
+| | at a1a48f6 |
+|---|---|
+| 24 | **Fixed.** No room moved in 500 returns of the relay, with and without a restart. A mixer that is drained while the only relay is away still gives up its rooms. |
+| 25 | **Fixed.** With an edge that has been dead for 4 s or for 65, and pauses of 1.5 to 5 s, no first picture was late. |
+| 23 | **Back for edges, and for good.** An edge that is drained and taken away is judged down, and its record is never removed. From then on nobody waits, though no balancer sends viewers to it. With one such edge, outages of 5.5 to 8 s left 40 viewers behind for up to 21.8 s, in 5 cases of 36, and none without it. [The promises](../docs/promises.md) say so. Only starting an edge of that name ends it. |
+| 22 | **Stands**, by reading, for an edge that is cut from its viewers alone. |
+
+A slot's first three numbers now go twice. We lost a speaker's first 40 ms on the way up, and a fifth of the packets on the way down. The first packet then went missing in 3 rooms of 300, and in 15 before.
+The copy has the same bytes, so no nonce is used for others, and no listener handed it up twice. The lab counts it as repair; the relay's counters leave it out. By reading, a listener who joins
+in mid-speech also gets three packets twice in each slot. The change has no test, and `docs/relay.md` does not mention it.
+[The list of odd scenarios](odd-scenarios.md) still calls the five pictures of 921 unexplained. We did not run `random-1543.yaml` or `relay-restarts.yaml`.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -219,6 +235,10 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | 70385f7 | 72 | the same | 3 | passed | 3.71 s | 1.6 ms |
 | 70385f7 | 81 | the same | 3 | passed | 3.62 s | 1.5 ms |
 | 70385f7 | 82 | the same | 3 | passed | 3.65 s | 1.7 ms |
+| a1a48f6 | 72 | the same | 3 | passed | 3.60 s | 1.6 ms |
+| a1a48f6 | 83 | the same | 3 | passed | 3.67 s | 1.8 ms |
+
+Findings 22 and 23 are true of a1a48f6. The longest wait of its 186 unmutes was 1.62 s. Its runs show only that the last fixes broke nothing that we check.
 
 Findings 24 and 25 are true of 70385f7. The longest wait of its 304 unmutes was 1.58 s, and no viewer stalled. These runs could show neither finding: they have three relays, and no edge stays down for a minute.
 

@@ -281,6 +281,15 @@ Read up to 70385f7 by a reader who wrote none of these. No limit changed.
 
 After 70385f7, the new test of a node that is long gone wants the wait only if that was a mixer, as finding 25 asks. Control has tests for finding 24 and for the verdict's date.
 
+Read up to a1a48f6 by a reader who wrote none of these. No limit changed.
+
+| what changed | second reading |
+|---|---|
+| The test of a node that is long gone wants no wait if that was an edge. | **Stands, as a trade.** It is the opposite of what the old test wanted, so it gives up [finding 23](audit.md#after-the-fixes-of-24-and-25) for 25. For a mixer it is as strict as before. For an edge it allows 1 s, where its neighbour allows only `stockTime`. It fails on the old code. |
+| The tests for finding 24 and for the verdict's date are new. | **Stand.** Each fails without its code. The first tries only a relay that restarts; one that merely returns passed when we tried it. |
+| A comment in the signaling test. | **True.** The test is as it was. |
+| A slot's first three numbers go twice. | **No test.** The relay's tests all pass without it. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
