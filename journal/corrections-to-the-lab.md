@@ -290,6 +290,8 @@ Read up to a1a48f6 by a reader who wrote none of these. No limit changed.
 | A comment in the signaling test. | **True.** The test is as it was. |
 | A slot's first three numbers go twice. | **No test.** The relay's tests all pass without it. |
 
+It has one now, which loses 1 first word in 300, and 16 without the change. The edge's test allows only `stockTime`.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

@@ -69,7 +69,7 @@ That relay now becomes the primary, and the standby stays until the speakers hav
 ## A link that is narrow, and not yet full
 
 `random-1406.yaml` **fails, and is not fixed.** It gives a relay 1 Mbit/s, which is enough for its one thin room, so nothing is slow and nothing is late. Four seconds later two more rooms
-open, and the link chokes. The relay loses its rooms within a second, as if it had died, and their feeds lack 0.6 s. But a fault excuses only its first 3 s.
+open, and the link chokes. The relay loses its rooms within a second, as if it had died, and their feeds lack 0.6 to 1 s. But a fault excuses only its first 3 s.
 
 Until the link is full, only a probe that filled it could tell. We see two ways to lose nothing all the same, and built neither. Speakers could send to both relays, which doubles every uplink. Or
 they could send their last second again at each move, which no browser does, and which in a storm is a second of 12,000 speakers at once.

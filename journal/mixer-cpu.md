@@ -55,3 +55,15 @@ No single function is above 2. `BenchmarkRooms` runs the part without a network.
 Two chains of the fixed work would run side by side in the time of one, since each is bound by latency. That is a gain no
 codec offers, so `synthetic.Work` is never inlined and runs one chain. Nor do we skip decoding a frame that came too late
 to be shown.
+
+## Is 800 rooms within reach?
+
+On a Xeon, the three mixers that are left in `main.yaml` are 90% busy with 745 rooms, and the relays only half. The mixers' profile is 79% fixed work. For each 100 of their time:
+
+| from the trunks | sorting packets | pictures | encoding sound | decoding sound | to the stores | packs and commits | other |
+|---|---|---|---|---|---|---|---|
+| 4.8 | 2.2 | 2.1 | 1.6 | 1.4 | 1.8 | 1.0 | 6.0 |
+
+800 rooms would take 97% of three cores, 77 points of it fixed. To carry them with today's slack, a third of all the rest must go, and no function has over 1.8%.
+We tried [the relay's trick](prefetching.md), and asked for a room's speakers, lists and record headers before composing it. `BenchmarkRooms` gave 3,082, 3,068 and 3,066 µs a room
+and second, run alternately with 3,081, 3,088 and 3,082. That is 0.4% for 60 lines, so we left it out.

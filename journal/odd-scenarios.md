@@ -58,7 +58,7 @@ Outages written by hand found more: [the parts in hand](parts-in-hand.md), and [
 Six others, of 14 s each, passed at once: all relays cut off, or only from the mixers; all mixers; all edges; control from the mixers;
 and every relay, mixer and control node paused.
 
-## Seeds 400 to 1229
+## Seeds 400 to 1639
 
 | seeds | commit | passed | failed |
 |---|---|---|---|
@@ -67,11 +67,19 @@ and every relay, mixer and control node paused.
 | 600 to 629 | 015afdf | 30 | |
 | 700 to 729 | 464c375 | 30 | |
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
-| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, which is not explained. |
+| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](verdicts.md#what-we-got-wrong). |
 | 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](newcomers.md#three-waits-in-a-row), and has passed since. |
 | 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
+| 1301 to 1306 | ebcb421 | 5 | 1301 has two stores. |
+| 1310 to 1358 | e1d8dda | 47 | 1312 has two stores. In 1334 [the checker charged a failover for a join](corrections-to-the-lab.md). |
+| 1400 to 1429 | 5d77e24 | 26 | 1407, 1408 and 1419 have two stores. 1406 is below. |
+| 1430 to 1549 | 9aa4a79 | 114 | 1482, 1504, 1512, 1516 and 1527 have two stores. 1543 lost [a first word](repair.md#wrong-guesses). That took two fixes, and the file has passed 17 runs since. |
+| 1550 to 1609 | 70385f7 | 55 | 1554, 1562, 1573, 1575 and 1605 have two stores. |
+| 1610 to 1639 | a1a48f6 | 29 | 1618 has two stores. |
 
 ## What still fails
+
+**`random-1406.yaml`** failed two runs of three. A relay's [narrow link fills up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) 5 s after the fault began, when nothing is excused any more.
 
 **`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
 By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.

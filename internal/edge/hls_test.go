@@ -301,7 +301,7 @@ func TestAfterAMinuteOnlyADeadEdgeSparesANewViewerTheWait(t *testing.T) {
 			o.judge(role, ledger.Up, ledger.Down)
 			o.mix(6 + feed.PartsPerSegment*int(missed/feed.SegmentDuration))
 			time.Sleep(1500 * time.Millisecond)
-			if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > time.Second != waits {
+			if r := get("r/index.m3u8"); r.Code != http.StatusOK || waits && r.took < time.Second || !waits && r.took > stockTime {
 				t.Errorf("long after the death of one %s, it got %d after %v", role, r.Code, r.took)
 			}
 		})

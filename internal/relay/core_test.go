@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -93,6 +94,29 @@ func TestAFirstWordThatIsResentIsPassedOn(t *testing.T) {
 	g.up.loss = 0
 	c.run(time.Second)
 	c.expectAll(since, 400*ms, host, g)
+}
+
+// Nothing shows a listener that the earliest packet is missing.
+func TestAFirstWordThatIsResentSeldomGetsLostOnTheWayDown(t *testing.T) {
+	lost := 0
+	for seed := range uint64(300) {
+		c := newCell(t)
+		c.random = rand.New(rand.NewPCG(seed, 5))
+		host, g := c.join(clean), c.join(clean)
+		host.silent, g.silent = true, true
+		c.run(time.Second)
+		first := frameID{g.id, false, g.frames[rtc.Audio]}
+		g.silent, g.up.loss, host.down.loss = false, 1, 0.2
+		c.run(40 * ms)
+		g.up.loss = 0
+		if c.run(time.Second); host.whole[first] == 0 {
+			lost++
+		}
+	}
+	if lost > 300*0.2*0.2*3/4 {
+		t.Errorf("it was lost %d times in 300", lost)
+	}
+	t.Log(lost)
 }
 
 func TestTheRelayEnforcesSeats(t *testing.T) {
