@@ -125,19 +125,22 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 	}
 }
 
+// The viewer has its playlist within half a second, so each of these cuts holds it for over 3 s.
 func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
 	onOneThread(t)
-	withOrigin(t, func(o *origin) {
-		o.mix(8)
-		o.storesCut.Store(true)
-		time.AfterFunc(3500*time.Millisecond, func() { o.storesCut.Store(false) })
-		go o.mix(20)
-		for _, v := range o.watch(o.audience(1), time.Second, 0, 8*time.Second).Troubled {
-			if v.FirstPicture == record.Never || len(v.Excursions) > 0 {
-				t.Errorf("its first picture came at %v, and it was behind for %v", v.FirstPicture, v.Excursions)
+	for cut := 3700 * time.Millisecond; cut < 6*time.Second; cut += 250 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			o.mix(8)
+			o.storesCut.Store(true)
+			time.AfterFunc(cut, func() { o.storesCut.Store(false) })
+			go o.mix(20)
+			for _, v := range o.watch(o.audience(1), time.Second, 0, 8*time.Second).Troubled {
+				if v.FirstPicture == record.Never || len(v.Excursions) > 0 {
+					t.Errorf("after a cut of %v, its first picture came at %v, and it was behind for %v", cut, v.FirstPicture, v.Excursions)
+				}
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {
