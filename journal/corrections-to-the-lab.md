@@ -293,7 +293,8 @@ Read up to a1a48f6 by a reader who wrote none of these. No limit changed.
 It has one now, which loses 1 first word in 300, and 16 without the change. The edge's test allows only `stockTime`.
 
 `TestAViewerWhoseFirstPartsAreHeldUpStartsLive` failed one run in eight. Its viewer is placed at 0.5 s and the cut ended at 3.5, so it was held for exactly 3 s or a millisecond more, and
-only a hold of over 3 s makes it rejoin. Both outcomes are right. It now tries ten cuts of 3.7 s and more, and expects the same of each.
+only a hold of over 3 s makes it rejoin. Both outcomes are right. It now tries ten cuts of 3.502 s and more, and expects the same of each.
+A second reader confirmed the cause. We had begun at 3.7 s, which they found laxer.
 
 ## Laxer than the text from the start
 

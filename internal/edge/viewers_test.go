@@ -128,7 +128,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 // The viewer has its playlist within half a second, so each of these cuts holds it for over 3 s.
 func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
 	onOneThread(t)
-	for cut := 3700 * time.Millisecond; cut < 6*time.Second; cut += 250 * time.Millisecond {
+	for cut := 3502 * time.Millisecond; cut < 6*time.Second; cut += 250 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			o.mix(8)
 			o.storesCut.Store(true)
