@@ -59,4 +59,14 @@ The whole file then ran at fadf59f, on ten cores. **It is valid (lag 6 ms), and 
 | edge | 191, 192 | 962, 959 | 997, 992 |
 
 At 47da469 it ran on six cores, of which it used 4.8, beside other loads. **It was invalid** (lag 83 ms), and broke `content`, `hold`, `mix_complete` and `speaker_delay`. Two runs before
-that were stopped for newer code, after 21 and 15 minutes. So the last valid soak is that of fadf59f.
+that were stopped for newer code, after 21 and 15 minutes.
+
+Since then it has been valid, and passed, at 999335a, 5d77e24, 70385f7 and the final a1a48f6. The last had eight cores of a Xeon, and etcd stayed at 48 MB.
+
+| | memory, MB | goroutines | open files |
+|---|---|---|---|
+| control | 447, 452 | 4,247, 4,266 | 2,090, 2,112 |
+| relay | 808, 810 | 246, 262 | 114, 113 |
+| mixer | 328, 330 | 143, 142 | 64, 64 |
+| store | 288, 291 | 258, 268 | 184, 195 |
+| edge | 190, 194 | 961, 963 | 989, 994 |

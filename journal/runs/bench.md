@@ -1,5 +1,14 @@
 # Runs on a quiet machine
 
+## a1a48f6 against the baseline
+
+They ran alternately on a Xeon, in the same way as below. Half an hour before, the bare loop had taken 3.2 µs there.
+
+| commit | `forward.yaml` | relay, µs a packet | video p99, ms | MB a speaker | `steady.yaml` | video p99, ms | servers' cores |
+|---|---|---|---|---|---|---|---|
+| baseline | passed, passed, passed | 4.46, 4.84, 4.42 | 93, 95, 94 | 0.36, 0.36, 0.36 | passed, passed, passed | 93, 93, 93 | 3.39, 3.54, 3.41 |
+| a1a48f6 | passed, passed, passed | 2.36, 2.45, 2.37 | 105, 107, 103 | 0.36, 0.36, 0.36 | passed, passed, passed | 97, 97, 97 | 2.46, 2.66, 2.63 |
+
 ## 65ce940 against the baseline
 
 They ran alternately on a Zen 3, in the same way as below. Its host took up to two cores, which made several runs invalid. The relay's cost is a tenth above that of 464c375, but so is
