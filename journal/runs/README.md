@@ -29,6 +29,8 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | overload | 10 | passed | 291 | 308 / 315 | 987 | 3,162 | 0 | 0 |
 | overload | 1004 | passed | 282 | 313 / 321 | 932 | 3,156 | 534 | 0 |
 | overload | 1701 | passed | 282 | 309 / 317 | 898 | 3,157 | 534 | 0 |
+| overload, 400 rooms and no admission | 10 | **failed** (1) | 337 | 537 / over 10,000 | 21,750 | 3,147 | 1,867 | 0 |
+| overload, 450 rooms and no admission | 10 | **failed** (1) | 379 | 1,160 / over 10,000 | 23,817 | 5,061 | 8,000 | 2,427 |
 | overload, 460 rooms and no admission | 10 | **invalid** (1) | 388 | 1,053 / over 10,000 | 20,128 | 3,280 | 1,800 | 597 |
 | extra/alone | 21 | passed | 12 | 214 / 212 | 7,122 | 9,242 | 7,000 | 6,550 |
 | extra/blind | 1 | passed | 4 | 96 / 96 | 84 | 2,695 | 0 | 0 |
@@ -95,12 +97,12 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | extra/unmutes | 1 | passed | 40 | 109 / 144 | 244 | 2,743 | 0 | 0 |
 | extra/unmutes-and-drains | 712 | passed | 30 | 208 / 211 | 329 | 3,103 | 0 | 0 |
 
-1. NOTE1
+1. As they should. With admission the most rooms were 326 to 337, which is over 80% of what does not pass without it. The target is 70%.
 2. [As they must](../two-stores.md).
 3. [A narrow link fills up](../limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) when its fault no longer excuses anything. This is not mended.
 
 `make bench` gave 2.46 µs a packet, which is 0.76 of the bare loop's, 0.36 MiB a speaker, and a mixer at 1.32 times its fixed work. A room among 400 cost 0.54 of one among 100.
-Just before the freeze `random-1543` ran 16 more times, and passed.
+`random-1543` ran 16 more times, and passed.
 
 ## The commits just before
 

@@ -2,7 +2,7 @@
 
 ## a1a48f6 against the baseline
 
-They ran alternately on a Xeon, in the same way as below. Half an hour before, the bare loop had taken 3.2 µs there.
+They ran alternately on a Xeon, in the same way as below. Half an hour before, the bare loop had taken 3.2 µs there. The baseline passes there too, and with about 4 and 11 ms less delay.
 
 | commit | `forward.yaml` | relay, µs a packet | video p99, ms | MB a speaker | `steady.yaml` | video p99, ms | servers' cores |
 |---|---|---|---|---|---|---|---|
