@@ -16,6 +16,8 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | zombies | 4 | passed | 120 | 208 / 209 | 2,380 | 11,006 | 8,263 | 8,263 |
 | disks | 5 | passed | 100 | 98 / 98 | 181 | 4,455 | 1,776 | 1,776 |
 | main | 7 | passed | 400 | 262 / 272 | 973 | 3,564 | 533 | 0 |
+| main | 1709 | passed | 400 | 259 / 268 | 900 | 3,559 | 534 | 0 |
+| main | 1710 | passed | 400 | 261 / 271 | 845 | 3,533 | 533 | 0 |
 | main, 100 | 7 | passed | 100 | 248 / 256 | 801 | 3,442 | 533 | 0 |
 | main, 730 | 1704 | passed | 730 | 289 / 296 | 950 | 3,700 | 600 | 0 |
 | main, 730 | 1707 | passed | 730 | 296 / 301 | 934 | 3,552 | 534 | 0 |
