@@ -114,9 +114,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Deed) {
 	for _, role := range roles {
 		for _, m := range c.roster[role] {
 			if state := c.verdict(m); state != m.State {
-				judged := m.Node
-				judged.Judged = now
-				plan = append(plan, Deed{DeedKind(state), m.Name, ledger.SetState(judged, state)})
+				plan = append(plan, Deed{DeedKind(state), m.Name, ledger.SetState(m.Node, state)})
 			}
 		}
 	}

@@ -209,16 +209,6 @@ func TestNoMixerLosesItsRoomsToAnotherThatIsStillLookingToo(t *testing.T) {
 	}
 }
 
-func TestAVerdictIsDated(t *testing.T) {
-	w := newWorld(t, Config{}, 1, 2)
-	died := w.now
-	w.node("mixer-0").dead = true
-	w.pass(time.Minute)
-	if n, _ := w.mirror.Node("mixer-0"); n.Judged.Sub(died).Abs() > time.Second {
-		t.Errorf("it is dated %v after the death", n.Judged.Sub(died))
-	}
-}
-
 func TestNoRoomChangesMixerForBalanceWhileItsRelayIsAway(t *testing.T) {
 	w := newWorld(t, Config{}, 1, 1)
 	w.open(10, pairs)

@@ -32,18 +32,18 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
-	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, outage: outage{kv: n.Ledger, cell: n.Mirror}}
+	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts}
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
 	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
 		return err
 	}
-	n.ServePublic(ctx, feeds.routes())
+	n.ServePublic(ctx, feeds.routes(n.Mirror))
 	return nil
 }
 
-func (s *hls) routes() http.Handler {
+func (s *hls) routes(cell *ledger.Mirror) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file}", lane{s})
 	mux.HandleFunc("GET /live/{room}/"+recordingName, s.download)
@@ -54,7 +54,7 @@ func (s *hls) routes() http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux, s.outage.cell)
+	web.Mount(mux, cell)
 	return mux
 }
 

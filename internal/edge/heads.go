@@ -56,7 +56,6 @@ var (
 type view struct {
 	feed.Head
 	live, replay func() []byte
-	recovers     clock.Time  // when the feed should have caught up with its last outage
 	readAhead    atomic.Bool // its last parts have been fetched
 	stocked      atomic.Bool // and all that a new viewer needs
 	stocking     singleflight.Group
@@ -336,15 +335,7 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	v := newView(head)
-	if last := w.view; last != nil {
-		v.recovers = last.recovers
-		// Only a leap counts, or a feed that stays far behind would recover for ever.
-		if now.Sub(last.End()) > outageBehind && now.Sub(v.End()) < leapBehind {
-			v.recovers = now.Add(recoveryTime)
-		}
-	}
-	w.view, w.missed, w.advanced = v, false, now
+	w.view, w.missed, w.advanced = newView(head), false, now
 	w.wake()
 }
 

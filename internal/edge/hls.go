@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -37,28 +35,16 @@ const (
 const mostAhead = 6
 
 const (
-	// A feed whose end is overdue has missed a part.
-	overdue = 1200 * time.Millisecond
-	// At standing it has had none for a second, and by judged an outage is known for one.
-	// The time between fits in a first picture's 2 s, however long a failover takes.
-	standing, judged = 1600 * time.Millisecond, 3200 * time.Millisecond
-	// missed is how long a mixer's death may be why a feed stands still.
-	missed = time.Minute
-	// A player that starts on a feed that is farBehind needs 10 s to come within 4 s of live.
-	farBehind = 3700 * time.Millisecond
+	// A player that starts on a feed that is farBehind needs 13 s to come within 4 s of live.
+	farBehind = 4400 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
 	catchUpTime = 450 * time.Millisecond
-	// recoveryTime takes its place after an outage, when a mixer's connections may still be backing off.
-	// That is when a feed leaps from over outageBehind, which no failover leaves it, to under leapBehind.
-	recoveryTime             = 2 * time.Second
-	outageBehind, leapBehind = 6200 * time.Millisecond, 4900 * time.Millisecond
 	// stockTime outlasts lostTimeout, and leaves a viewer who then has to change edge a second to start in.
 	stockTime = 250 * time.Millisecond
 )
 
 var (
 	errNoFile    = errors.New("this feed has no such segment or part")
-	errHalted    = errors.New("the feed has halted, for want of a mixer or of stores; ask again")
 	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
 )
 
@@ -103,9 +89,8 @@ func (a answer) writeTo(w http.ResponseWriter) {
 
 // hls serves feeds as LL-HLS.
 type hls struct {
-	heads  *heads
-	cache  *cache
-	outage outage
+	heads *heads
+	cache *cache
 	// served and refused count answers. blocked counts the requests that wait, and
 	// downloads the recordings being sent.
 	served, refused, blocked, downloads atomic.Int64
@@ -166,13 +151,6 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 		return answer{}, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
-	case !s.halted(v):
-		if v, err = s.settled(ctx, id, v); err != nil {
-			return answer{}, err
-		}
-	}
-	if s.halted(v) {
-		return answer{}, errHalted // A player that started now would stay behind by the whole outage.
 	}
 	v = s.caughtUp(ctx, id, v, asked)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
@@ -261,31 +239,11 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 	return playlist(s.caughtUp(ctx, id, v, s.heads.now()).live(), briefly), nil
 }
 
-// settled waits, for a feed that has begun to stand still, until it moves or we may know why it does not.
-// In an outage, a player that started now would keep all of it as delay. But one that
-// gives up on us may lose its 2 s at a dead edge, and a mixer's death is reason enough.
-func (s *hls) settled(ctx context.Context, id room.ID, v *view) (*view, error) {
-	behind := s.behind(v)
-	died := func(n ledger.Node) bool {
-		return down(n) && (n.Role == ledger.Edge || s.heads.now().Sub(n.Judged) < missed)
-	}
-	if behind <= standing || behind >= judged || slices.ContainsFunc(s.outage.cell.Nodes(ledger.Mixer, ledger.Edge), died) {
-		return v, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, judged-behind)
-	defer cancel()
-	next, err := s.block(ctx, id, v.Next)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return v, nil
-	}
-	return next, err
-}
-
 // caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it
 // does so in a few quick commits, and a player that started on the first would stay behind.
 func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view, from clock.Time) *view {
-	for until := from.Add(catchUpTime); s.behind(v) > farBehind; {
-		wait, cancel := context.WithTimeout(ctx, max(until, v.recovers).Sub(s.heads.now()))
+	for s.behind(v) > farBehind {
+		wait, cancel := context.WithTimeout(ctx, from.Add(catchUpTime).Sub(s.heads.now()))
 		next, err := s.block(wait, id, v.Next)
 		cancel()
 		if err != nil {
@@ -303,9 +261,6 @@ func (s *hls) behind(v *view) time.Duration {
 	}
 	return s.heads.now().Sub(v.End())
 }
-
-// halted reports whether a feed is overdue, in a cell where none can go on.
-func (s *hls) halted(v *view) bool { return s.behind(v) > overdue && s.outage.holds() }
 
 // media answers with a part, or with a segment, which is its parts joined.
 func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {

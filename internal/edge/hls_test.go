@@ -29,7 +29,6 @@ import (
 type origin struct {
 	t      *testing.T
 	ledger *memory.Ledger
-	cell   *ledger.Mirror
 	head   feed.Head
 	saved  sync.Map // feed.Ref to []byte
 	packs  uint64
@@ -43,7 +42,7 @@ type origin struct {
 func withOrigin(t *testing.T, test func(*origin)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // lets what is in flight end
-		o := &origin{t: t, ledger: memory.New(), cell: ledger.NewMirror()}
+		o := &origin{t: t, ledger: memory.New()}
 		o.head = feed.Head{Profile: feed.Standard, Anchors: []feed.Anchor{{At: clock.At(time.Now())}}, Init: o.save([]byte("init"))}
 		o.commit()
 		test(o)
@@ -65,13 +64,17 @@ func (o *origin) commit() {
 func (o *origin) mix(parts int) {
 	for range parts {
 		time.Sleep(time.Until(o.head.CapturedAt(o.head.Next + 1).Add(550 * time.Millisecond).UTC()))
-		if page := o.head.NextPage(); page != nil {
-			o.head.Fold(o.save(page))
-		}
-		o.head.Recent = append(o.head.Recent, o.save(fmt.Appendf(nil, "<%d>", o.head.Next)))
-		o.head.Next++
+		o.add()
 		o.commit()
 	}
+}
+
+func (o *origin) add() {
+	if page := o.head.NextPage(); page != nil {
+		o.head.Fold(o.save(page))
+	}
+	o.head.Recent = append(o.head.Recent, o.save(fmt.Appendf(nil, "<%d>", o.head.Next)))
+	o.head.Next++
 }
 
 // travel takes a millisecond, or for ever across a cut.
@@ -105,10 +108,10 @@ type reply struct {
 // routes starts an edge.
 func (o *origin) routes() http.Handler {
 	parts := newCache(1<<20, o.fetch)
-	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, outage: outage{kv: o, cell: o.cell}}
+	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
-	return s.routes()
+	return s.routes(ledger.NewMirror())
 }
 
 // edge starts an edge, and returns a way to get files from under /live/.
@@ -267,75 +270,19 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 	}
 }
 
-func TestANewViewerWaitsAWhileForAFeedThatStandsStill(t *testing.T) {
-	for pause, wait := range map[time.Duration]time.Duration{2200 * time.Millisecond: 700 * time.Millisecond, time.Minute: 1150 * time.Millisecond} {
+func TestAFeedThatStandsStillKeepsNoViewerForLong(t *testing.T) {
+	for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 250 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			get := o.edge()
 			o.mix(6)
-			defer time.AfterFunc(pause, func() { o.mix(4) }).Stop()
-			time.Sleep(1500 * time.Millisecond)
-			r := get("r/index.m3u8")
-			if o.expect(r, http.StatusOK, ""); (r.took - wait).Abs() > 2*pollTick {
-				t.Errorf("in a pause of %v, the playlist took %v", pause, r.took)
+			time.Sleep(time.Until(o.head.End().Add(behind).UTC()))
+			wait := pollTick
+			if behind > 4400*time.Millisecond {
+				wait += 450 * time.Millisecond
 			}
-		})
-	}
-}
-
-func TestANewViewerIsNotKeptWhileAnotherEdgeIsDown(t *testing.T) {
-	withOrigin(t, func(o *origin) {
-		get := o.edge()
-		o.judge(ledger.Edge, ledger.Up, ledger.Down)
-		o.mix(6)
-		time.Sleep(1500 * time.Millisecond)
-		if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > stockTime {
-			t.Errorf("it got %d after %v", r.Code, r.took)
-		}
-	})
-}
-
-func TestAfterAMinuteOnlyADeadEdgeSparesANewViewerTheWait(t *testing.T) {
-	for role, waits := range map[ledger.Role]bool{ledger.Mixer: true, ledger.Edge: false} {
-		withOrigin(t, func(o *origin) {
-			get := o.edge()
-			o.judge(role, ledger.Up, ledger.Down)
-			o.mix(6 + feed.PartsPerSegment*int(missed/feed.SegmentDuration))
-			time.Sleep(1500 * time.Millisecond)
-			if r := get("r/index.m3u8"); r.Code != http.StatusOK || waits && r.took < time.Second || !waits && r.took > stockTime {
-				t.Errorf("long after the death of one %s, it got %d after %v", role, r.Code, r.took)
+			if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > wait {
+				t.Errorf("at %v behind, a new viewer got %d after %v", behind, r.Code, r.took)
 			}
-		})
-	}
-}
-
-// judge gives control's verdict on each node of a role.
-func (o *origin) judge(role ledger.Role, states ...ledger.State) {
-	for i, state := range states {
-		node := ledger.Node{Name: fmt.Sprint(role, i), Role: role, Judged: clock.At(time.Now())}
-		_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(node, state))
-	}
-	o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
-}
-
-func TestANewViewerIsTurnedAwayOnlyFromAFeedThatHasHalted(t *testing.T) {
-	up, down := ledger.Up, ledger.Down
-	for _, tt := range []struct {
-		mixers, stores []ledger.State
-		pause          time.Duration
-		want           int
-	}{
-		{[]ledger.State{down, up}, []ledger.State{down, up, up}, 2 * time.Second, http.StatusOK},
-		{[]ledger.State{down, down}, nil, 2 * time.Second, http.StatusServiceUnavailable},
-		{[]ledger.State{up}, []ledger.State{down, down, up}, 2 * time.Second, http.StatusServiceUnavailable},
-		{[]ledger.State{up}, []ledger.State{down, down, up}, 0, http.StatusOK},
-	} {
-		withOrigin(t, func(o *origin) {
-			o.judge(ledger.Mixer, tt.mixers...)
-			o.judge(ledger.Store, tt.stores...)
-			get := o.edge()
-			o.mix(6)
-			time.Sleep(tt.pause)
-			o.expect(get("r/index.m3u8"), tt.want, "")
 			o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
 		})
 	}

@@ -14,7 +14,10 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/mixer"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // A socket, unlike a pipe, needs no reader for a write of nothing.
@@ -33,18 +36,22 @@ func onOneThread(t *testing.T) {
 	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 }
 
-// audience starts some edges, and returns the lab's viewers for them. Their clock counts from now.
-func (o *origin) audience(edges int) *viewer.Audience {
+// audience starts some edges, and returns the lab's viewers for them and for some dead ones. Their clock counts from now.
+func (o *origin) audience(edges, dead int) *viewer.Audience {
 	config := viewer.Config{Clock: record.Clock{Zero: time.Now(), Duration: time.Hour}, ID: "r"}
 	routes := map[string]http.Handler{}
-	for i := range edges {
+	for i := range edges + dead {
 		name := fmt.Sprint("edge-", i)
-		config.Edges, routes[name] = append(config.Edges, viewer.Edge{Name: name, Addr: name}), o.routes()
+		if config.Edges = append(config.Edges, viewer.Edge{Name: name, Addr: name}); i < edges {
+			routes[name] = o.routes()
+		}
 	}
 	a := viewer.NewAudience(config)
 	a.Dial = func(_ context.Context, _, addr string) (net.Conn, error) {
 		client, conn := net.Pipe()
-		_ = http.Serve(&once{socket{conn}}, routes[addr])
+		if routes[addr] != nil {
+			_ = http.Serve(&once{socket{conn}}, routes[addr])
+		}
 		return client, nil
 	}
 	return a
@@ -62,36 +69,43 @@ func (o *origin) watch(a *viewer.Audience, step, last, end time.Duration) *recor
 	return a.Record()
 }
 
-// resume goes on after an outage as a mixer does: it commits the six parts that it has in
-// hand, and a gap later fills the rest in, or skips it if that is over 4 s.
+// resume has a mixer's room decide how the feed goes on. Its first commit is of what
+// it may have in hand, and the next comes a gap later.
 func (o *origin) resume(gap time.Duration, parts int) {
-	o.mix(6 + o.head.Next.Index())
-	if behind := clock.At(time.Now()).Sub(o.head.End()); behind > 4*time.Second {
-		at := o.head.End().Add((behind - time.Second).Truncate(time.Second))
-		o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: o.head.Next.Segment(), At: at})
+	now := func() clock.Time { return clock.At(time.Now()) }
+	r := mixer.NewRoom("r", feed.Standard, synthetic.NewEngine(feed.Standard))
+	r.Seat(now(), room.Seats{}, 1)
+	r.Hear(now(), publish.Outcome{Kind: publish.Resume, Head: o.head, Turn: 1})
+	for _, wait := range []time.Duration{0, gap} {
+		cutAt := now()
+		for due, ok := r.Due(cutAt); ok && due <= cutAt; due, ok = r.Due(cutAt) {
+			if p := r.Cut(cutAt); p.Anchor != 0 {
+				o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: p.Number.Segment(), At: p.Anchor})
+			}
+			o.add()
+		}
+		time.Sleep(wait)
+		o.commit()
+		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head})
 	}
-	time.Sleep(gap)
 	o.mix(parts)
 }
 
-// beat has the mixer say which stores it cannot reach.
-func (o *origin) beat(unreachable ...string) {
-	_, _ = o.ledger.Do(o.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey("mixer0"), ledger.Beat{Unreachable: unreachable})}})
-}
-
-// Control gives no verdict here, as when it is the mixers that have lost the stores. In a pause that
-// is too long for a failover, the mixer's beat says so after 2 s.
+// Nobody tells the edges why the feed stands still, or that one of them is dead.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
 	const quick, slow = 150 * time.Millisecond, 1200 * time.Millisecond
-	for _, tenths := range []time.Duration{30, 50, 55, 58, 60, 62, 64, 80} {
+	for _, tenths := range []time.Duration{25, 30, 50, 55, 56, 57, 58, 60, 62, 64, 80} {
 		pause := tenths * time.Second / 10
 		for _, tt := range []struct {
-			edges     int
-			gap       time.Duration
-			storesCut bool
-		}{{1, quick, false}, {3, quick, false}, {1, quick, true}, {3, quick, true}, {1, slow, false}, {2, slow, false}} {
+			edges, dead int
+			gap         time.Duration
+			storesCut   bool
+		}{
+			{1, 0, quick, false}, {3, 0, quick, false}, {1, 0, quick, true}, {3, 0, quick, true},
+			{1, 0, slow, false}, {2, 0, slow, false}, {1, 1, quick, false}, {2, 1, quick, false},
+		} {
 			withOrigin(t, func(o *origin) {
 				o.mix(8 + tt.edges/2)
 				go func() {
@@ -102,13 +116,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.resume(tt.gap, 40)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
-				if pause > 5*time.Second {
-					o.judge(ledger.Mixer, ledger.Up)
-					o.judge(ledger.Store, ledger.Up)
-					time.AfterFunc(fault+2*time.Second, func() { o.beat("store0") })
-					time.AfterFunc(fault+pause, func() { o.beat() })
-				}
-				for _, v := range o.watch(o.audience(tt.edges), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
+				for _, v := range o.watch(o.audience(tt.edges, tt.dead), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
 					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
 					if wait := v.FirstPicture - v.Stay.From; failover && (wait > record.MaxFirstPicture || len(v.Jumps) > 0) {
 						t.Errorf("%s waited %v, and skipped %d times", who, wait, len(v.Jumps))
@@ -134,7 +142,7 @@ func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
 			o.storesCut.Store(true)
 			time.AfterFunc(cut, func() { o.storesCut.Store(false) })
 			go o.mix(20)
-			for _, v := range o.watch(o.audience(1), time.Second, 0, 8*time.Second).Troubled {
+			for _, v := range o.watch(o.audience(1, 0), time.Second, 0, 8*time.Second).Troubled {
 				if v.FirstPicture == record.Never || len(v.Excursions) > 0 {
 					t.Errorf("after a cut of %v, its first picture came at %v, and it was behind for %v", cut, v.FirstPicture, v.Excursions)
 				}
@@ -150,7 +158,7 @@ func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {
 			o.mix(8)
 			o.storeDelay.Store(int64(delay))
 			go o.mix(20)
-			seen := o.watch(o.audience(3), 330*time.Millisecond, 5*time.Second, 8*time.Second)
+			seen := o.watch(o.audience(3, 0), 330*time.Millisecond, 5*time.Second, 8*time.Second)
 			if wait := seen.FirstPicture.Quantile(1); wait > delay+pollTick || len(seen.Troubled) > 0 {
 				t.Errorf("with fetches of %v, a first picture took %v, and %d viewers had trouble", delay, wait, len(seen.Troubled))
 			}

@@ -3,8 +3,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-
-	"kiteline.dev/kiteline/internal/clock"
 )
 
 // Role is the job that a node does.
@@ -44,8 +42,6 @@ type Node struct {
 	// became of the node's disk, and no two nodes of a cell ever share one.
 	Run   uint64 `json:"run"`
 	State State  `json:"state"`
-	// Judged is when control last found it down, or up again.
-	Judged clock.Time `json:"judged,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
 }

@@ -21,9 +21,11 @@ const (
 	// longestFill is the furthest behind that a feed is still filled in. A relay's
 	// replay reaches no further, and by then viewers have given the time up.
 	longestFill = 4 * time.Second
-	// mostAhead is how many parts may await their commit. They lengthen the outage
-	// that is filled in and not skipped: with more, a viewer who came at the end of
-	// one could be over 4 s behind for more than 20 s.
+	// longestLapse is the furthest behind that a feed may stand still, and then skip nothing.
+	// No failover leaves it there. A player that went on from further back, and did not
+	// rejoin, would be over 4 s behind for 20 s.
+	longestLapse = 5750 * time.Millisecond
+	// mostAhead is how many parts may await their commit. They lengthen the outage that is filled in.
 	mostAhead = min(6, publish.Window)
 )
 
@@ -60,6 +62,8 @@ type turn struct {
 	// The parts before redo were cut in an earlier turn, and refused. We hold what they
 	// were made of, which by now no relay may, so they are cut again however late it is.
 	redo feed.Part
+	// Any others from before givenUp are skipped, as the feed has stood still for too long.
+	givenUp clock.Time
 }
 
 // inHand returns how far the parts that are cut run on, without a jump, from the committed head.
@@ -94,7 +98,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next), givenUp: t.givenUp}
 		t.first, t.committed, t.next = o.Head.Next, o.Head.Next, o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
@@ -102,6 +106,9 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		}
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
+		if now.Sub(r.start(t.committed)) > longestLapse {
+			t.givenUp = now.Add(-2 * feed.SegmentDuration) // See jump.
+		}
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 	}
 }
@@ -132,8 +139,8 @@ func (r *Room) Since(now clock.Time) clock.Time {
 // skip after only 4 s would leave the viewers who sat it out with empty buffers.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
-	behind := t.next >= t.redo && now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill
-	return behind || r.start(t.next).Sub(now) > longestFill
+	behind := now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill || r.start(t.next) < t.givenUp
+	return behind && t.next >= t.redo || r.start(t.next).Sub(now) > longestFill
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -205,6 +212,7 @@ func (r *Room) jump(now clock.Time) {
 		skip -= feed.SegmentDuration
 	}
 	t.origin, t.jumped = t.origin.Add(skip), t.next
+	t.givenUp = min(t.givenUp, r.start(t.next)) // The clock may have stepped back.
 	r.aligner.Jump()
 }
 

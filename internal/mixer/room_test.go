@@ -198,6 +198,34 @@ func TestARefusalAtTheEndOfAShortOutageSkipsNothing(t *testing.T) {
 	}
 }
 
+func TestAFeedSkipsOnceItHasStoodStillForLongerThanAnyFailover(t *testing.T) {
+	for lapse := 5 * time.Second; lapse < 8*time.Second; lapse += 100 * time.Millisecond {
+		for extraParts := range time.Duration(feed.PartsPerSegment) {
+			for name, resume := range map[string]func(*show){"commit": func(*show) {}, "refusal": (*show).refuse, "takeover": (*show).takeOver} {
+				s := started(t)
+				s.wait(extraParts * 500 * time.Millisecond)
+				s.cut()
+				s.commit()
+				for end := s.head.CapturedAt(s.head.Next).Add(lapse); s.now < end; s.cut() {
+					s.wait(min(100*time.Millisecond, end.Sub(s.now)))
+				}
+				resume(s)
+				for range 4 {
+					s.cut()
+					s.commit()
+				}
+				skips, want := len(s.head.Anchors)-1, 0
+				if lapse > 5750*time.Millisecond {
+					want = 1
+				}
+				if behind := s.now.Sub(s.head.CapturedAt(s.head.Next)); skips != want || behind > time.Second {
+					t.Errorf("after a %s at %v behind, the feed skipped %d times, and is %v behind", name, lapse, skips, behind)
+				}
+			}
+		}
+	}
+}
+
 func TestARefusalAtTheEndOfALongOutageKeepsWhatWasInHand(t *testing.T) {
 	s := started(t)
 	for range 40 {
