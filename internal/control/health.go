@@ -28,6 +28,8 @@ const (
 	// disk or core would do the same.
 	badTrip  = 30 * time.Millisecond
 	slowerBy = 4
+	// It may be narrow, and not yet full, if they take lagTrip more than twice as long.
+	lagTrip = 2 * time.Millisecond
 	// Once nothing could be saved for longOutage, the relays are about to forget what the
 	// mixers have in hand. Those then get homecoming to find the ledger and the stores again.
 	longOutage = 2 * time.Second
@@ -59,6 +61,7 @@ type vitals struct {
 	complained time.Duration // The pulse at which it last named a new peer as unreachable.
 	bestTrip   time.Duration // The least that its beats have taken.
 	limping    bool          // See limps.
+	lagging    bool          // See lags.
 }
 
 // Hear takes note of a beat that the ledger stored at revision rev.
@@ -89,6 +92,7 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 		m.limping = limping
 		c.upsets++
 	}
+	m.lagging = c.lags(m)
 	m.beat, m.beatRev, m.heard = beat, rev, c.pulse.elapsed
 	if beat.Trip > 0 {
 		m.bestTrip = min(cmp.Or(m.bestTrip, beat.Trip), beat.Trip)
@@ -124,6 +128,14 @@ func (c *Cell) unsaved(now clock.Time) bool {
 
 // slow reports whether a node's beats take far longer than they once did.
 func (v *vitals) slow() bool { return v.beat.Trip > max(badTrip, slowerBy*v.bestTrip) }
+
+// lags reports the first sign of a narrow link: a node's beats queue behind its
+// work. A busy core gives the same sign, so it is too weak to move a room on.
+func (c *Cell) lags(m *member) bool {
+	longer := func(than time.Duration) bool { return than > 0 && m.beat.Trip > 2*than+lagTrip }
+	return longer(m.bestTrip) &&
+		slices.ContainsFunc(c.roster[m.Role], func(other *member) bool { return !c.suspect(other) && longer(other.beat.Trip) })
+}
 
 // limps reports whether feeds have fallen behind on a mixer or a relay whose network
 // has turned bad. It still beats and still reaches everyone, but TCP carries too

@@ -19,6 +19,15 @@ const (
 // fill returns the share of the node that its load and extra would take.
 func (m *member) fill(extra int64) float64 { return float64(m.load+extra) / m.size }
 
+// burden is the fill by which a node is chosen. One that lags counts as half full,
+// which spares it new work while the others have room, and changes nothing in a full cell.
+func (m *member) burden(extra int64) float64 {
+	if m.lagging {
+		return max(m.fill(extra), 0.5)
+	}
+	return m.fill(extra)
+}
+
 // post appoints the node in the placement of that version.
 func (m *member) post(version uint64) room.Post {
 	return room.Post{Node: m.Name, Run: m.Run, Epoch: version}
@@ -53,7 +62,7 @@ func (c *Cell) best(role ledger.Role, cost func(*member) float64) (best *member)
 // bestRelay returns the relay that the room would leave least full.
 func (c *Cell) bestRelay(t *tenant) *member {
 	weight := c.weigh(t.booked, ledger.Relay)
-	return c.best(ledger.Relay, func(m *member) float64 { return m.fill(weight) })
+	return c.best(ledger.Relay, func(m *member) float64 { return m.burden(weight) })
 }
 
 // bestMixer returns the mixer that the room would leave least full, of those that
@@ -65,9 +74,9 @@ func (c *Cell) bestMixer(t *tenant) *member {
 		case !m.mixes(t):
 			return math.Inf(1)
 		case c.unfit(m, &t.placement):
-			return cutOffPenalty + m.fill(weight)
+			return cutOffPenalty + m.burden(weight)
 		}
-		return m.fill(weight)
+		return m.burden(weight)
 	})
 }
 
@@ -77,7 +86,7 @@ func (c *Cell) bestMixer(t *tenant) *member {
 func (c *Cell) bestStandby(t *tenant) *member {
 	primary, weight := c.member(t.placement.Relay.Node), c.weigh(t.booked, ledger.Relay)
 	return c.best(ledger.Relay, func(m *member) float64 {
-		switch inherited := m.fill(m.backs[primary.Name] + weight); {
+		switch inherited := m.burden(m.backs[primary.Name] + weight); {
 		case m == primary:
 			return math.Inf(1)
 		case m.Zone == primary.Zone:

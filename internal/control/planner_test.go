@@ -434,6 +434,38 @@ func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
 	w.want(byMixer, counts{"mixer-0": 6, "mixer-1": 4})
 }
 
+func TestANodeThatLagsGetsNoWorkUntilTheOthersAreHalfFull(t *testing.T) {
+	w := newWorld(t, Config{NodeRooms: 40}, 3, 3)
+	trips := func(trip time.Duration, names ...string) {
+		for _, name := range names {
+			w.node(name).beat.Trip = trip
+		}
+		w.pass(10 * time.Second)
+	}
+	trips(time.Millisecond, "relay-0", "relay-1", "relay-2", "mixer-0", "mixer-1", "mixer-2")
+	trips(6*time.Millisecond, "relay-0", "mixer-0")
+	w.open(16, pairs)
+	w.pass(time.Minute)
+	w.want(byPair, counts{"relay-1 relay-2": 8, "relay-2 relay-1": 8})
+	w.want(byMixer, counts{"mixer-1": 8, "mixer-2": 8})
+
+	w.open(59, pairs)
+	w.want(byRelay, counts{"relay-0": 25, "relay-1": 25, "relay-2": 25})
+	w.want(byMixer, counts{"mixer-0": 25, "mixer-1": 25, "mixer-2": 25})
+}
+
+func TestNobodyLagsWhenTheLedgerIsSlowForAllOrASiteIsFar(t *testing.T) {
+	for _, trips := range [][2][2]time.Duration{{{1, 1}, {9, 8}}, {{20, 1}, {24, 1}}} {
+		w := newWorld(t, Config{}, 2, 1)
+		for _, ms := range trips {
+			w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = ms[0]*time.Millisecond, ms[1]*time.Millisecond
+			w.pass(time.Second)
+		}
+		w.open(10, pairs)
+		w.want(byRelay, counts{"relay-0": 5, "relay-1": 5})
+	}
+}
+
 func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 1)
 	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = 2*time.Millisecond, 2*time.Millisecond

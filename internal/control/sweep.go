@@ -204,7 +204,7 @@ func (s *sweep) rebalance(t *tenant) bool {
 // would be no less even the other way after one room of this weight had moved.
 // A slow node may have little to do only because it has just failed its rooms.
 func evens(from *member, fromExtra int64, to *member, toExtra, weight int64) bool {
-	return !to.slow() && to.fill(toExtra) < (1-uneven)*from.fill(fromExtra) && to.fill(toExtra+weight) <= from.fill(fromExtra-2*weight)
+	return !to.slow() && to.burden(toExtra) < (1-uneven)*from.fill(fromExtra) && to.fill(toExtra+weight) <= from.fill(fromExtra-2*weight)
 }
 
 func (s *sweep) moveMixer(t *tenant, to *member, cost float64) bool {
