@@ -129,12 +129,12 @@ func (c *Cell) unsaved(now clock.Time) bool {
 // slow reports whether a node's beats take far longer than they once did.
 func (v *vitals) slow() bool { return v.beat.Trip > max(badTrip, slowerBy*v.bestTrip) }
 
-// lags reports the first sign of a narrow link: a node's beats queue behind its
-// work. A busy core gives the same sign, so it is too weak to move a room on.
+// lags reports the first sign of a narrow link: a node's beats queue behind its work, and
+// those of no other of its role do. A busy core gives the same sign, so it is too weak to move a room on.
 func (c *Cell) lags(m *member) bool {
 	longer := func(than time.Duration) bool { return than > 0 && m.beat.Trip > 2*than+lagTrip }
-	return longer(m.bestTrip) &&
-		slices.ContainsFunc(c.roster[m.Role], func(other *member) bool { return !c.suspect(other) && longer(other.beat.Trip) })
+	keepsItCompany := func(other *member) bool { return other != m && !c.suspect(other) && !longer(other.beat.Trip) }
+	return longer(m.bestTrip) && !slices.ContainsFunc(c.roster[m.Role], keepsItCompany)
 }
 
 // limps reports whether feeds have fallen behind on a mixer or a relay whose network

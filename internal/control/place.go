@@ -19,11 +19,11 @@ const (
 // fill returns the share of the node that its load and extra would take.
 func (m *member) fill(extra int64) float64 { return float64(m.load+extra) / m.size }
 
-// burden is the fill by which a node is chosen. One that lags counts as half full,
-// which spares it new work while the others have room, and changes nothing in a full cell.
+// burden is the fill by which a node is chosen. One that lags counts as a quarter full,
+// which spares it new work while the others have little, and changes nothing in a busy cell.
 func (m *member) burden(extra int64) float64 {
 	if m.lagging {
-		return max(m.fill(extra), 0.5)
+		return max(m.fill(extra), 0.25)
 	}
 	return m.fill(extra)
 }

@@ -434,8 +434,8 @@ func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
 	w.want(byMixer, counts{"mixer-0": 6, "mixer-1": 4})
 }
 
-func TestANodeThatLagsGetsNoWorkUntilTheOthersAreHalfFull(t *testing.T) {
-	w := newWorld(t, Config{NodeRooms: 40}, 3, 3)
+func TestANodeThatLagsGetsNoWorkUntilTheOthersAreAQuarterFull(t *testing.T) {
+	w := newWorld(t, Config{NodeRooms: 80}, 3, 3)
 	trips := func(trip time.Duration, names ...string) {
 		for _, name := range names {
 			w.node(name).beat.Trip = trip
@@ -454,16 +454,29 @@ func TestANodeThatLagsGetsNoWorkUntilTheOthersAreHalfFull(t *testing.T) {
 	w.want(byMixer, counts{"mixer-0": 25, "mixer-1": 25, "mixer-2": 25})
 }
 
-func TestNobodyLagsWhenTheLedgerIsSlowForAllOrASiteIsFar(t *testing.T) {
-	for _, trips := range [][2][2]time.Duration{{{1, 1}, {9, 8}}, {{20, 1}, {24, 1}}} {
-		w := newWorld(t, Config{}, 2, 1)
-		for _, ms := range trips {
-			w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = ms[0]*time.Millisecond, ms[1]*time.Millisecond
+func TestNobodyLagsInCompanyOrForBeingFarAway(t *testing.T) {
+	for _, ms := range [][2][3]time.Duration{{{1, 1, 1}, {9, 8, 9}}, {{1, 1, 1}, {9, 8, 1}}, {{20, 1, 1}, {24, 1, 1}}} {
+		w := newWorld(t, Config{}, 3, 1)
+		for _, trips := range ms {
+			for i, trip := range trips {
+				w.node(fmt.Sprint("relay-", i)).beat.Trip = trip * time.Millisecond
+			}
 			w.pass(time.Second)
 		}
-		w.open(10, pairs)
-		w.want(byRelay, counts{"relay-0": 5, "relay-1": 5})
+		w.open(12, pairs)
+		w.want(byRelay, counts{"relay-0": 4, "relay-1": 4, "relay-2": 4})
 	}
+}
+
+func TestNoRoomsAreEvenedOutOntoARelayThatLags(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	w.open(10, pairs)
+	w.start(ledger.Relay, 1, "z1")
+	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = time.Millisecond, time.Millisecond
+	w.beat(w.node("relay-1"))
+	w.node("relay-1").beat.Trip = 6 * time.Millisecond
+	w.pass(time.Minute)
+	w.want(byPair, counts{"relay-0 relay-1": 10})
 }
 
 func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {

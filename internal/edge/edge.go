@@ -32,18 +32,18 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
-	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts}
+	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
 	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
 		return err
 	}
-	n.ServePublic(ctx, feeds.routes(n.Mirror))
+	n.ServePublic(ctx, feeds.routes())
 	return nil
 }
 
-func (s *hls) routes(cell *ledger.Mirror) http.Handler {
+func (s *hls) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file}", lane{s})
 	mux.HandleFunc("GET /live/{room}/"+recordingName, s.download)
@@ -54,7 +54,7 @@ func (s *hls) routes(cell *ledger.Mirror) http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux, cell)
+	web.Mount(mux, s.cell)
 	return mux
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -35,6 +37,9 @@ const (
 const mostAhead = 6
 
 const (
+	// A player that starts on a feed that is standing behind is nearly 4 s from live. At
+	// stalling, those who were watching have played all that they had.
+	standing, stalling = 1700 * time.Millisecond, 2600 * time.Millisecond
 	// A player that starts on a feed that is farBehind needs 13 s to come within 4 s of live.
 	farBehind = 4400 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
@@ -91,6 +96,7 @@ func (a answer) writeTo(w http.ResponseWriter) {
 type hls struct {
 	heads *heads
 	cache *cache
+	cell  *ledger.Mirror // of its nodes
 	// served and refused count answers. blocked counts the requests that wait, and
 	// downloads the recordings being sent.
 	served, refused, blocked, downloads atomic.Int64
@@ -152,7 +158,7 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
 	}
-	v = s.caughtUp(ctx, id, v, asked)
+	v = s.caughtUp(ctx, id, s.settled(ctx, id, v, asked), asked)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
 	// One that is late has used up that allowance.
 	var enough <-chan time.Time
@@ -239,11 +245,29 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 	return playlist(s.caughtUp(ctx, id, v, s.heads.now()).live(), briefly), nil
 }
 
+// settled waits out a pause that is too short for anyone who is watching to notice. That may outlast
+// a player's patience, so it is cut short while the player might turn from us to a dead edge.
+func (s *hls) settled(ctx context.Context, id room.ID, v *view, asked clock.Time) *view {
+	if behind := s.behind(v); behind <= standing || behind >= stalling {
+		return v
+	}
+	until := v.End().Add(stalling)
+	if slices.ContainsFunc(s.cell.Nodes(ledger.Edge), func(n ledger.Node) bool { return n.State == ledger.Down }) {
+		until = min(until, asked.Add(catchUpTime))
+	}
+	return s.within(ctx, id, v, standing, until)
+}
+
 // caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it
 // does so in a few quick commits, and a player that started on the first would stay behind.
 func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view, from clock.Time) *view {
-	for s.behind(v) > farBehind {
-		wait, cancel := context.WithTimeout(ctx, from.Add(catchUpTime).Sub(s.heads.now()))
+	return s.within(ctx, id, v, farBehind, from.Add(catchUpTime))
+}
+
+// within returns the first view that is no further behind than near, or the last that came until a time.
+func (s *hls) within(ctx context.Context, id room.ID, v *view, near time.Duration, until clock.Time) *view {
+	for s.behind(v) > near {
+		wait, cancel := context.WithTimeout(ctx, until.Sub(s.heads.now()))
 		next, err := s.block(wait, id, v.Next)
 		cancel()
 		if err != nil {

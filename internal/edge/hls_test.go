@@ -29,6 +29,7 @@ import (
 type origin struct {
 	t      *testing.T
 	ledger *memory.Ledger
+	cell   *ledger.Mirror
 	head   feed.Head
 	saved  sync.Map // feed.Ref to []byte
 	packs  uint64
@@ -42,7 +43,7 @@ type origin struct {
 func withOrigin(t *testing.T, test func(*origin)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // lets what is in flight end
-		o := &origin{t: t, ledger: memory.New()}
+		o := &origin{t: t, ledger: memory.New(), cell: ledger.NewMirror()}
 		o.head = feed.Head{Profile: feed.Standard, Anchors: []feed.Anchor{{At: clock.At(time.Now())}}, Init: o.save([]byte("init"))}
 		o.commit()
 		test(o)
@@ -108,10 +109,10 @@ type reply struct {
 // routes starts an edge.
 func (o *origin) routes() http.Handler {
 	parts := newCache(1<<20, o.fetch)
-	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts}
+	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
-	return s.routes(ledger.NewMirror())
+	return s.routes()
 }
 
 // edge starts an edge, and returns a way to get files from under /live/.
@@ -271,21 +272,26 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 }
 
 func TestAFeedThatStandsStillKeepsNoViewerForLong(t *testing.T) {
-	for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 250 * time.Millisecond {
-		withOrigin(t, func(o *origin) {
-			get := o.edge()
-			o.mix(6)
-			time.Sleep(time.Until(o.head.End().Add(behind).UTC()))
-			wait := pollTick
-			if behind > 4400*time.Millisecond {
-				wait += 450 * time.Millisecond
-			}
-			if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > wait {
-				t.Errorf("at %v behind, a new viewer got %d after %v", behind, r.Code, r.took)
-			}
-			o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
-		})
+	for state, longest := range map[ledger.State]time.Duration{ledger.Up: 900 * time.Millisecond, ledger.Down: 450 * time.Millisecond} {
+		for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 110 * time.Millisecond {
+			withOrigin(t, func(o *origin) {
+				get := o.edge()
+				o.judge("edge-9", state)
+				o.mix(6)
+				time.Sleep(time.Until(o.head.End().Add(behind).UTC()))
+				if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > longest+pollTick {
+					t.Errorf("at %v behind, with another edge %s, a new viewer got %d after %v", behind, state, r.Code, r.took)
+				}
+				o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
+			})
+		}
 	}
+}
+
+// judge gives control's verdict on an edge.
+func (o *origin) judge(name string, state ledger.State) {
+	_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(ledger.Node{Name: name, Role: ledger.Edge}, state))
+	o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
 }
 
 func TestANewViewerWaitsForOneSlowFetchAndNotForEach(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -44,6 +45,8 @@ func (o *origin) audience(edges, dead int) *viewer.Audience {
 		name := fmt.Sprint("edge-", i)
 		if config.Edges = append(config.Edges, viewer.Edge{Name: name, Addr: name}); i < edges {
 			routes[name] = o.routes()
+		} else if edges == 1 { // With more to turn to, no verdict is needed.
+			o.judge(name, ledger.Down)
 		}
 	}
 	a := viewer.NewAudience(config)
@@ -70,8 +73,8 @@ func (o *origin) watch(a *viewer.Audience, step, last, end time.Duration) *recor
 }
 
 // resume has a mixer's room decide how the feed goes on. Its first commit is of what
-// it may have in hand, and the next comes a gap later.
-func (o *origin) resume(gap time.Duration, parts int) {
+// it may have in hand, and took a time in saving. The next comes a gap later.
+func (o *origin) resume(saving, gap time.Duration, parts int) {
 	now := func() clock.Time { return clock.At(time.Now()) }
 	r := mixer.NewRoom("r", feed.Standard, synthetic.NewEngine(feed.Standard))
 	r.Seat(now(), room.Seats{}, 1)
@@ -86,17 +89,37 @@ func (o *origin) resume(gap time.Duration, parts int) {
 		}
 		time.Sleep(wait)
 		o.commit()
-		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head})
+		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head, Way: publish.Way{Sealed: now().Add(-saving), Saved: now(), Sent: now()}})
 	}
 	o.mix(parts)
 }
 
-// Nobody tells the edges why the feed stands still, or that one of them is dead.
+// Such a pause may have a cause that excuses nothing.
+func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
+	onOneThread(t)
+	for dead, longest := range []time.Duration{2 * time.Second, 1600 * time.Millisecond} {
+		for pause := time.Second; pause <= longest; pause += 100 * time.Millisecond {
+			withOrigin(t, func(o *origin) {
+				o.mix(8)
+				go func() {
+					o.mix(2)
+					time.Sleep(pause)
+					o.mix(10)
+				}()
+				for _, v := range o.watch(o.audience(2-dead, dead), 30*time.Millisecond, 4*time.Second, 6*time.Second).Troubled {
+					t.Errorf("in a pause of %v, with %d dead edges, a viewer had trouble: %+v", pause, dead, v)
+				}
+			})
+		}
+	}
+}
+
+// Nobody tells the edges why the feed stands still.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
 	const quick, slow = 150 * time.Millisecond, 1200 * time.Millisecond
-	for _, tenths := range []time.Duration{25, 30, 50, 55, 56, 57, 58, 60, 62, 64, 80} {
+	for _, tenths := range []time.Duration{25, 30, 48, 50, 52, 55, 56, 57, 58, 60, 62, 64, 80} {
 		pause := tenths * time.Second / 10
 		for _, tt := range []struct {
 			edges, dead int
@@ -105,6 +128,7 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 		}{
 			{1, 0, quick, false}, {3, 0, quick, false}, {1, 0, quick, true}, {3, 0, quick, true},
 			{1, 0, slow, false}, {2, 0, slow, false}, {1, 1, quick, false}, {2, 1, quick, false},
+			{1, 1, quick, true}, {2, 1, quick, true},
 		} {
 			withOrigin(t, func(o *origin) {
 				o.mix(8 + tt.edges/2)
@@ -112,8 +136,11 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.mix(2)
 					o.storesCut.Store(tt.storesCut)
 					time.Sleep(pause)
-					o.storesCut.Store(false)
-					o.resume(tt.gap, 40)
+					var saving time.Duration
+					if o.storesCut.Swap(false) {
+						saving = pause - 400*time.Millisecond // from when the next part was cut
+					}
+					o.resume(saving, tt.gap, 40)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
 				for _, v := range o.watch(o.audience(tt.edges, tt.dead), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {

@@ -21,10 +21,12 @@ const (
 	// longestFill is the furthest behind that a feed is still filled in. A relay's
 	// replay reaches no further, and by then viewers have given the time up.
 	longestFill = 4 * time.Second
-	// longestLapse is the furthest behind that a feed may stand still, and then skip nothing.
-	// No failover leaves it there. A player that went on from further back, and did not
-	// rejoin, would be over 4 s behind for 20 s.
+	// A feed that has stood still until it was longestLapse behind leaves out a second. A
+	// player that goes on from there, and does not rejoin, could be over 4 s behind for 20 s.
+	// Any failover that lasts so long has already held its viewers for over 3 s.
 	longestLapse = 5750 * time.Millisecond
+	// So does one whose stores were away for longestSave, as its viewers may lack its last part too.
+	longestSave = 4500 * time.Millisecond
 	// mostAhead is how many parts may await their commit. They lengthen the outage that is filled in.
 	mostAhead = min(6, publish.Window)
 )
@@ -62,8 +64,8 @@ type turn struct {
 	// The parts before redo were cut in an earlier turn, and refused. We hold what they
 	// were made of, which by now no relay may, so they are cut again however late it is.
 	redo feed.Part
-	// Any others from before givenUp are skipped, as the feed has stood still for too long.
-	givenUp clock.Time
+	// omit is the start of the second that is left out after a lapse.
+	omit clock.Time
 }
 
 // inHand returns how far the parts that are cut run on, without a jump, from the committed head.
@@ -98,7 +100,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next), givenUp: t.givenUp}
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next), omit: t.omit}
 		t.first, t.committed, t.next = o.Head.Next, o.Head.Next, o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
@@ -106,8 +108,9 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		}
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
-		if now.Sub(r.start(t.committed)) > longestLapse {
-			t.givenUp = now.Add(-2 * feed.SegmentDuration) // See jump.
+		lapsed := o.Way.Sent.Sub(r.start(t.committed)) > longestLapse || o.Way.Saved.Sub(o.Way.Sealed) > longestSave
+		if lapsed && t.jumped <= t.committed { // One skip pays for all the parts that were in hand.
+			t.omit = r.start(feed.FirstPart((max(t.next, t.redo) - 1).Segment() + 1))
 		}
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 	}
@@ -125,7 +128,7 @@ func (r *Room) start(part feed.Part) clock.Time { return r.turn.origin.Add(r.pro
 func (r *Room) Since(now clock.Time) clock.Time {
 	start := r.start(r.turn.next)
 	if r.adrift(now) {
-		start = now.Add(-2 * feed.SegmentDuration) // See jump.
+		start = now.Add(-2 * feed.SegmentDuration) // See astray.
 	}
 	return start.Add(-r.aligner.Reach())
 }
@@ -139,8 +142,8 @@ func (r *Room) Since(now clock.Time) clock.Time {
 // skip after only 4 s would leave the viewers who sat it out with empty buffers.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
-	behind := now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill || r.start(t.next) < t.givenUp
-	return behind && t.next >= t.redo || r.start(t.next).Sub(now) > longestFill
+	behind := t.next >= t.redo && now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill
+	return behind || r.start(t.next).Sub(now) > longestFill
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -156,7 +159,7 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	if r.adrift(now) {
 		return now.Add(-feed.SegmentDuration), true // There is nothing to wait for.
 	}
-	return r.start(t.next + 1).Add(Deadline), true
+	return r.start(t.next + 1).Add(r.omitted() + Deadline), true
 }
 
 // Owed returns when the first part that is not yet committed was due.
@@ -188,11 +191,15 @@ func (r *Room) Cut(now clock.Time) Draft {
 		t.number, p.Last = 0, true
 		return p
 	}
-	jumps := opens && r.adrift(now)
-	if jumps {
-		r.jump(now)
+	skip := r.omitted()
+	if opens && r.adrift(now) {
+		skip = r.astray(now)
 	}
-	if jumps || t.next == 0 {
+	if skip != 0 {
+		t.origin, t.jumped = t.origin.Add(skip), t.next
+		r.aligner.Jump()
+	}
+	if skip != 0 || t.next == 0 {
 		p.Anchor = r.start(t.next)
 	}
 	r.aligner.Forget(t.committedTo)
@@ -202,18 +209,22 @@ func (r *Room) Cut(now clock.Time) Draft {
 	return p
 }
 
-// jump moves the next segment to the present. It moves by whole segments, so the
-// room keeps its phase, and no more than it must for the first part to be due.
-func (r *Room) jump(now clock.Time) {
-	t := &r.turn
-	behind := now.Sub(r.start(t.next + 1).Add(Deadline))
-	skip := behind.Truncate(feed.SegmentDuration)
-	if behind < 0 {
-		skip -= feed.SegmentDuration
+// omitted returns how much time is left out before the next part, for a lapse.
+func (r *Room) omitted() time.Duration {
+	if r.start(r.turn.next) == r.turn.omit {
+		return feed.SegmentDuration
 	}
-	t.origin, t.jumped = t.origin.Add(skip), t.next
-	t.givenUp = min(t.givenUp, r.start(t.next)) // The clock may have stepped back.
-	r.aligner.Jump()
+	return 0
+}
+
+// astray returns how far the next segment must move to be in the present. That is whole
+// segments, so the room keeps its phase, and no more than it must for the first part to be due.
+func (r *Room) astray(now clock.Time) time.Duration {
+	behind := now.Sub(r.start(r.turn.next + 1).Add(Deadline))
+	if behind < 0 {
+		behind -= feed.SegmentDuration
+	}
+	return behind.Truncate(feed.SegmentDuration)
 }
 
 // Report returns what the room has had to say since it was last asked.

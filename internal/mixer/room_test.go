@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -28,6 +29,7 @@ type show struct {
 
 	turn    uint64
 	pending []publish.Part
+	way     publish.Way // of the next commit, unless it is sent when it is answered
 	head    feed.Head
 	reader  synthetic.Reader
 }
@@ -114,7 +116,8 @@ func (s *show) commit() (lines []string) {
 		lines = append(lines, line+describe(part.Frames))
 	}
 	s.pending = nil
-	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head})
+	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head, Way: cmp.Or(s.way, publish.Way{Sent: s.now})})
+	s.way = publish.Way{}
 	return lines
 }
 
@@ -198,30 +201,81 @@ func TestARefusalAtTheEndOfAShortOutageSkipsNothing(t *testing.T) {
 	}
 }
 
-func TestAFeedSkipsOnceItHasStoodStillForLongerThanAnyFailover(t *testing.T) {
-	for lapse := 5 * time.Second; lapse < 8*time.Second; lapse += 100 * time.Millisecond {
+// standStill commits nothing until the feed is so far behind.
+func (s *show) standStill(behind time.Duration) {
+	for end := s.head.CapturedAt(s.head.Next).Add(behind); s.now < end; s.cut() {
+		s.wait(min(100*time.Millisecond, end.Sub(s.now)))
+	}
+}
+
+// catchUp returns how much time the feed has left out, once it is live again.
+func (s *show) catchUp() time.Duration {
+	for range 4 {
+		s.cut()
+		s.commit()
+	}
+	end := s.head.CapturedAt(s.head.Next)
+	if behind := s.now.Sub(end); behind > time.Second || behind < Deadline {
+		s.t.Errorf("the feed is %v behind", behind)
+	}
+	return end.Sub(s.head.CapturedAt(0)) - feed.Thin.Start(s.head.Next)
+}
+
+func TestAFeedLeavesOutASecondAfterALapseThatIsTooLongForAFailover(t *testing.T) {
+	for lapse := 5 * time.Second; lapse < 6800*time.Millisecond; lapse += 100 * time.Millisecond {
 		for extraParts := range time.Duration(feed.PartsPerSegment) {
-			for name, resume := range map[string]func(*show){"commit": func(*show) {}, "refusal": (*show).refuse, "takeover": (*show).takeOver} {
+			for name, resume := range map[string]func(*show){
+				"commit": func(*show) {}, "refusal": (*show).refuse, "takeover": (*show).takeOver,
+				"commit and a refusal": func(s *show) { s.pending = s.pending[:1]; s.commit(); s.refuse() },
+				"refused skip":         func(s *show) { s.commit(); s.cut(); s.refuse() },
+			} {
 				s := started(t)
 				s.wait(extraParts * 500 * time.Millisecond)
 				s.cut()
 				s.commit()
-				for end := s.head.CapturedAt(s.head.Next).Add(lapse); s.now < end; s.cut() {
-					s.wait(min(100*time.Millisecond, end.Sub(s.now)))
-				}
+				s.standStill(lapse)
 				resume(s)
-				for range 4 {
-					s.cut()
-					s.commit()
-				}
-				skips, want := len(s.head.Anchors)-1, 0
+				want := time.Duration(0)
 				if lapse > 5750*time.Millisecond {
-					want = 1
+					want = time.Second
 				}
-				if behind := s.now.Sub(s.head.CapturedAt(s.head.Next)); skips != want || behind > time.Second {
-					t.Errorf("after a %s at %v behind, the feed skipped %d times, and is %v behind", name, lapse, skips, behind)
+				if got := s.catchUp(); got != want {
+					t.Errorf("after a %s at %v behind, the feed left out %v", name, lapse, got)
 				}
 			}
+		}
+	}
+}
+
+func TestALapseCountsByWhatHeldTheFeedUp(t *testing.T) {
+	s := started(t)
+	s.standStill(6 * time.Second)
+	s.way = publish.Way{Sent: s.now.Add(-5 * time.Second)}
+	if got := s.catchUp(); got != 0 {
+		t.Errorf("after a late answer, the feed left out %v", got)
+	}
+	s.standStill(5500 * time.Millisecond)
+	s.way = publish.Way{Sealed: s.now.Add(-4600 * time.Millisecond), Saved: s.now, Sent: s.now}
+	if got := s.catchUp(); got != time.Second {
+		t.Errorf("after an outage of the stores, the feed left out %v", got)
+	}
+}
+
+func TestAnOutageCostsOneSkipThoughEveryPackInHandWasLate(t *testing.T) {
+	for _, behind := range []time.Duration{6500 * time.Millisecond, 20 * time.Second} {
+		s := started(t)
+		s.standStill(behind)
+		for range mostAhead {
+			rest := s.pending[1:]
+			s.pending, s.way = s.pending[:1], publish.Way{Sealed: s.now.Add(-5 * time.Second), Saved: s.now, Sent: s.now}
+			s.commit()
+			s.pending = rest
+			s.cut()
+		}
+		s.catchUp()
+		s.wait(3 * time.Second)
+		if s.catchUp(); len(s.head.Anchors) != 2 {
+			t.Errorf("from %v behind, the feed skipped %d times", behind, len(s.head.Anchors)-1)
 		}
 	}
 }

@@ -35,6 +35,7 @@ const (
 type flight struct {
 	id     feed.PackID
 	shares []share
+	way    Way
 
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
@@ -79,7 +80,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	}
 	for i, fl := range p.flights {
 		if fl.job == nil && !slices.ContainsFunc(p.flights[:i], fl.follows) {
-			fl.job = fl.commit()
+			fl.job, fl.way.Sent = fl.commit(), now
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
 			fl.running = true
@@ -112,7 +113,7 @@ func (p *Publisher) maySeal() bool {
 
 // seal makes a pack of the rooms that have waited longest.
 func (p *Publisher) seal(now clock.Time) {
-	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}}
+	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, way: Way{Sealed: now}}
 	job := &writeJob{flight: fl}
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
@@ -223,7 +224,7 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 		p.counts.Committed += uint64(len(s.parts))
 		f.out -= len(s.parts)
 		f.pagePacked = f.pagePacked && s.page.Size == 0
-		p.tell(f, Committed, 0)
+		p.tell(f, Outcome{Kind: Committed, Way: fl.way})
 		if f.head.Ended {
 			p.Release(f.bid.Room)
 		} else if f.overflowed && f.out == 0 {

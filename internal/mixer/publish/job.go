@@ -75,7 +75,7 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		p.retry(j.flight, now)
 		return
 	}
-	j.flight.job, j.flight.running = nil, false
+	j.flight.job, j.flight.running, j.flight.way.Saved = nil, false, now
 }
 
 type commitJob struct {

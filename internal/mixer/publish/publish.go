@@ -68,7 +68,12 @@ type Outcome struct {
 
 	Turn     uint64 // for Resume
 	SeatsRev int64  // for Resume; 0 after a claim
+	Way      Way    // for Committed
 }
+
+// A Way is when a pack was sealed, when it was durable, and when its commit was first sent.
+// Nobody knows when that applied, since its answer may have been held up.
+type Way struct{ Sealed, Saved, Sent clock.Time }
 
 // A Publisher publishes the feeds of one mixer. It is not safe for concurrent use.
 type Publisher struct {
@@ -166,20 +171,21 @@ func (p *Publisher) Outcomes() []Outcome {
 // Counts returns the totals so far.
 func (p *Publisher) Counts() Counts { return p.counts }
 
-func (p *Publisher) tell(f *feedState, kind Kind, seatsRev int64) {
-	p.outcomes = append(p.outcomes, Outcome{f.bid.Room, f.bid.Epoch, kind, f.head.Head, f.turn, seatsRev})
+func (p *Publisher) tell(f *feedState, o Outcome) {
+	o.Room, o.Epoch, o.Head, o.Turn = f.bid.Room, f.bid.Epoch, f.head.Head, f.turn
+	p.outcomes = append(p.outcomes, o)
 }
 
 // resume starts a new turn from the committed head, if that is still ours.
 func (p *Publisher) resume(f *feedState, seatsRev int64) {
 	if f.head.Epoch != f.bid.Epoch || f.head.Ended {
 		p.Release(f.bid.Room)
-		p.tell(f, Deposed, 0)
+		p.tell(f, Outcome{Kind: Deposed})
 		return
 	}
 	p.turns++
 	*f = feedState{bid: f.bid, init: f.init, head: f.head, turn: p.turns}
-	p.tell(f, Resume, seatsRev)
+	p.tell(f, Outcome{Kind: Resume, SeatsRev: seatsRev})
 }
 
 // claims returns jobs for the rooms that await their claim.
