@@ -130,7 +130,7 @@ func (c *Cell) unsaved(now clock.Time) bool {
 func (v *vitals) slow() bool { return v.beat.Trip > max(badTrip, slowerBy*v.bestTrip) }
 
 // lags reports the first sign of a narrow link: a node's beats queue behind its work, and
-// those of no other of its role do. A busy core gives the same sign, so it is too weak to move a room on.
+// those of no other of its role do. A busy core gives the same sign, so it justifies only moves that lose nothing.
 func (c *Cell) lags(m *member) bool {
 	longer := func(than time.Duration) bool { return than > 0 && m.beat.Trip > 2*than+lagTrip }
 	keepsItCompany := func(other *member) bool { return other != m && !c.suspect(other) && !longer(other.beat.Trip) }

@@ -19,11 +19,14 @@ const (
 // fill returns the share of the node that its load and extra would take.
 func (m *member) fill(extra int64) float64 { return float64(m.load+extra) / m.size }
 
-// burden is the fill by which a node is chosen. One that lags counts as a quarter full,
-// which spares it new work while the others have little, and changes nothing in a busy cell.
+// lagFill is how full a node that lags counts as, at least. That spares it work
+// while the others have little, and changes nothing in a busy cell.
+const lagFill = 0.25
+
+// burden is the fill by which a node is chosen.
 func (m *member) burden(extra int64) float64 {
 	if m.lagging {
-		return max(m.fill(extra), 0.25)
+		return max(m.fill(extra), lagFill)
 	}
 	return m.fill(extra)
 }

@@ -479,6 +479,20 @@ func TestNoRoomsAreEvenedOutOntoARelayThatLags(t *testing.T) {
 	w.want(byPair, counts{"relay-0 relay-1": 10})
 }
 
+func TestARelayThatLagsHandsItsRoomsToStandbysThatHaveLittleToDo(t *testing.T) {
+	for rooms, want := range map[int]counts{6: {"relay-1": 6}, 40: {"relay-0": 20, "relay-1": 20}} {
+		w := newWorld(t, Config{NodeRooms: 80}, 2, 1)
+		w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = time.Millisecond, time.Millisecond
+		w.open(rooms, pairs)
+		w.pass(10 * time.Second)
+		w.node("relay-0").beat.Trip = 6 * time.Millisecond
+		w.pass(2 * time.Second)
+		w.want(byRelay, want)
+		w.pass(time.Minute)
+		w.want(byRelay, want)
+	}
+}
+
 func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 1)
 	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = 2*time.Millisecond, 2*time.Millisecond

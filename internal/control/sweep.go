@@ -191,7 +191,9 @@ func (s *sweep) rebalance(t *tenant) bool {
 		return false
 	}
 	weight := c.weigh(t.booked, ledger.Relay)
-	if primary.Name != p.Booking.Relay && evens(primary, 0, standby, 0, weight) {
+	// If a narrow link were left to fill, what the relay could not pass on would be lost to the feed.
+	spares := primary.lagging && !standby.slow() && standby.burden(weight) < lagFill
+	if primary.Name != p.Booking.Relay && (spares || evens(primary, 0, standby, 0, weight)) {
 		return s.swapRelays(t, standby, rebalanceCost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
