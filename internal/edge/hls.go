@@ -39,7 +39,7 @@ const mostAhead = 6
 const (
 	// A player that starts on a feed that is standing behind is nearly 4 s from live. At
 	// stalling, those who were watching have played all that they had.
-	standing, stalling = 1700 * time.Millisecond, 2600 * time.Millisecond
+	standing, stalling = 1700 * time.Millisecond, 2800 * time.Millisecond
 	// A player that starts on a feed that is farBehind needs 13 s to come within 4 s of live.
 	farBehind = 4400 * time.Millisecond
 	// catchUpTime is a mixer's for its next commit, and short of a player's patience.

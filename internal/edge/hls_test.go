@@ -272,7 +272,7 @@ func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
 }
 
 func TestAFeedThatStandsStillKeepsNoViewerForLong(t *testing.T) {
-	for state, longest := range map[ledger.State]time.Duration{ledger.Up: 900 * time.Millisecond, ledger.Down: 450 * time.Millisecond} {
+	for state, longest := range map[ledger.State]time.Duration{ledger.Up: 1100 * time.Millisecond, ledger.Down: 450 * time.Millisecond} {
 		for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 110 * time.Millisecond {
 			withOrigin(t, func(o *origin) {
 				get := o.edge()

@@ -97,7 +97,7 @@ func (o *origin) resume(saving, gap time.Duration, parts int) {
 // Such a pause may have a cause that excuses nothing.
 func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
 	onOneThread(t)
-	for dead, longest := range []time.Duration{2 * time.Second, 1600 * time.Millisecond} {
+	for dead, longest := range []time.Duration{2200 * time.Millisecond, 1600 * time.Millisecond} {
 		for pause := time.Second; pause <= longest; pause += 100 * time.Millisecond {
 			withOrigin(t, func(o *origin) {
 				o.mix(8)

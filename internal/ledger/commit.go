@@ -140,6 +140,8 @@ type Verdict struct {
 	// Committed says that Head is the one that was asked for. If it is false,
 	// either the advance never applies, or a later epoch has built on it.
 	Committed bool
+	// Fresh says that it was this call that committed it, and not an earlier try.
+	Fresh bool
 	// Head and SeatsRev are the room's as of the answer.
 	Head     Head
 	SeatsRev int64
@@ -181,7 +183,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	verdicts := make([]Verdict, len(advances))
 	for i, a := range advances {
 		if res.Ops[i].OK {
-			verdicts[i] = Verdict{true, Head{Head: a.Head, Rev: res.Rev}, a.SeatsRev}
+			verdicts[i] = Verdict{Committed: true, Fresh: true, Head: Head{Head: a.Head, Rev: res.Rev}, SeatsRev: a.SeatsRev}
 			continue
 		}
 		found, seats := res.Ops[i].Ops[0].Entry(), res.Ops[i].Ops[1].Entry()
@@ -190,7 +192,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 			return nil, err
 		}
 		// Finding the very head that we asked for means that an earlier try got through.
-		verdicts[i] = Verdict{bytes.Equal(found.Value, values[i]), head, seats.Rev}
+		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, SeatsRev: seats.Rev}
 	}
 	return verdicts, nil
 }

@@ -26,7 +26,7 @@ const (
 	// Any failover that lasts so long has already held its viewers for over 3 s.
 	longestLapse = 5750 * time.Millisecond
 	// So does one whose stores were away for longestSave, as its viewers may lack its last part too.
-	longestSave = 4500 * time.Millisecond
+	longestSave = 4650 * time.Millisecond
 	// mostAhead is how many parts may await their commit. They lengthen the outage that is filled in.
 	mostAhead = min(6, publish.Window)
 )

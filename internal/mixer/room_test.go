@@ -254,10 +254,34 @@ func TestALapseCountsByWhatHeldTheFeedUp(t *testing.T) {
 	if got := s.catchUp(); got != 0 {
 		t.Errorf("after a late answer, the feed left out %v", got)
 	}
-	s.standStill(5500 * time.Millisecond)
-	s.way = publish.Way{Sealed: s.now.Add(-4600 * time.Millisecond), Saved: s.now, Sent: s.now}
-	if got := s.catchUp(); got != time.Second {
-		t.Errorf("after an outage of the stores, the feed left out %v", got)
+	for _, tt := range []struct{ saving, want time.Duration }{{4600 * time.Millisecond, 0}, {4700 * time.Millisecond, time.Second}} {
+		s.standStill(5500 * time.Millisecond)
+		s.way = publish.Way{Sealed: s.now.Add(-tt.saving), Saved: s.now, Sent: s.now}
+		if got := s.catchUp(); got != tt.want {
+			t.Errorf("after the stores were away for %v, the feed left out %v", tt.saving, got)
+		}
+	}
+}
+
+func TestTheSecondThatIsLeftOutFollowsThePartsInHandAndIsWaitedFor(t *testing.T) {
+	s := started(t)
+	s.standStill(6 * time.Second)
+	s.refuse()
+	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+	s.commit()
+	s.expect(
+		"2.0 [6 6]* [7 7] [8 8]",
+		"2.1 [9 9] [10 10]",
+		"3.0 [11 11]* [12 12] [13 13]",
+		"3.1 [14 14] [15 15]",
+		"4.0 [16 16]* [17 17] [18 18]",
+		"4.1 [19 19] [20 20]")
+	if due, _ := s.room.Due(s.now); due != s.head.End().Add(time.Second+feed.Thin.Start(1)+Deadline) {
+		t.Errorf("the next part is due %v after the last one's end", due.Sub(s.head.End()))
+	}
+	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+	if got := s.commit()[0]; got != "5.0 @5.143s [26 26]* [27 27] [28 28]" {
+		t.Errorf("the feed goes on with %s", got)
 	}
 }
 

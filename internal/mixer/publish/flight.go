@@ -40,6 +40,7 @@ type flight struct {
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
 	running bool
+	begunAt clock.Time
 	retryAt clock.Time
 }
 
@@ -83,7 +84,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 			fl.job, fl.way.Sent = fl.commit(), now
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
-			fl.running = true
+			fl.running, fl.begunAt = true, now
 			jobs = append(jobs, fl.job)
 		}
 	}
@@ -224,6 +225,9 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 		p.counts.Committed += uint64(len(s.parts))
 		f.out -= len(s.parts)
 		f.pagePacked = f.pagePacked && s.page.Size == 0
+		if v.Fresh {
+			fl.way.Sent = fl.begunAt
+		}
 		p.tell(f, Outcome{Kind: Committed, Way: fl.way})
 		if f.head.Ended {
 			p.Release(f.bid.Room)

@@ -71,8 +71,8 @@ type Outcome struct {
 	Way      Way    // for Committed
 }
 
-// A Way is when a pack was sealed, when it was durable, and when its commit was first sent.
-// Nobody knows when that applied, since its answer may have been held up.
+// A Way is when a pack was sealed, when it was durable, and when its commit was sent: the
+// try that applied, or the first if that is not known. Its answer may have come much later.
 type Way struct{ Sealed, Saved, Sent clock.Time }
 
 // A Publisher publishes the feeds of one mixer. It is not safe for concurrent use.

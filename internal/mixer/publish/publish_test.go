@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -182,6 +183,27 @@ func TestNothingIsAnnouncedUntilItIsDurable(t *testing.T) {
 	w.storesDown = false
 	m.want("red committed 2")
 	w.wantFeed("red", "^ab")
+}
+
+func TestARoomIsToldWhereItsPartWasHeldUp(t *testing.T) {
+	for _, appliesAtOnce := range []bool{true, false} {
+		w, m := started(t)
+		m.add("red", "a")
+		write, want := m.poll(), Way{Sealed: w.now}
+		w.now = w.now.Add(3 * time.Second)
+		m.run(write...)
+		want.Saved = w.now
+
+		w.loseAnswer, w.delay = appliesAtOnce, !appliesAtOnce
+		m.run(m.poll()...)
+		want.Sent, w.now = w.now, w.now.Add(5*time.Second)
+		if m.run(m.poll()...); !appliesAtOnce {
+			want.Sent = w.now
+		}
+		if got := m.Outcomes(); len(got) != 1 || got[0].Way != want {
+			t.Errorf("if the first try applies (%v), the outcomes are %+v, want %+v", appliesAtOnce, got, want)
+		}
+	}
 }
 
 func TestAPackWaitsOnlyForItsOwnRoomsEarlierPacks(t *testing.T) {
