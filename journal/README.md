@@ -35,7 +35,7 @@ That is on a Xeon. On a Zen 3 the baseline fails `forward.yaml` at 8.3 to 8.6 µ
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.
-- [Limping nodes](limping-nodes.md) give up their work, although they still beat.
+- [Limping nodes](limping-nodes.md) give up their work, although they still beat, and one whose beats only lag is spared it.
 - [Admission](admission.md) scales a list price by what the nodes measure.
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.
@@ -68,7 +68,7 @@ That is on a Xeon. On a Zen 3 the baseline fails `forward.yaml` at 8.3 to 8.6 µ
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
-- [Newcomers](newcomers.md) are not started on a feed that has halted, or is about to catch up.
+- [Newcomers](newcomers.md) wait out a short pause, and after a long one the mixer leaves out a second for their sake.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
 ## Knowing that it works

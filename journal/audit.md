@@ -176,6 +176,23 @@ A slot's first three numbers now go twice. We lost a speaker's first 40 ms on th
 The copy has the same bytes, so no nonce is used for others, and no listener handed it up twice. The lab counts it as repair; the relay's counters leave it out. By reading, a listener who joins
 in mid-speech also gets three packets twice in each slot. The change has since been given a test.
 
+### After the second that is left out
+
+We read the fixes of 22, 23 and `random-1406.yaml` twice, each time with the old code and the new in virtual time. [Newcomers](newcomers.md#a-second-of-the-recording) and [limping nodes](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) have the figures.
+
+| | at | the fix had made this worse | now |
+|---|---|---|---|
+| 26 | 0b4c1d7 | A pause of 1.4 to 2 s left newcomers over 4 s behind. At b4fd776 one of 2.1 or 2.2 s still did. | They wait it out. |
+| 27 | 0b4c1d7 | Several relays that lagged spoiled the reserve, and piled work on the rest. | Only one can lag. |
+| 28 | 0b4c1d7 | A late answer to a commit caused a skip in a legal failover. | A lapse ends when the commit is sent. |
+| 29 | 0b4c1d7 | A takeover between the first commit and the skip loses the skip: 52 viewers of about 180 were late, until 21.8 s. | **It stands.** It takes two faults, the second in a window of under a second. |
+| 30 | b4fd776 | An outage of the ledger was counted short, and not at all just after a takeover. | The try that applied counts. |
+| 31 | b4fd776 | A save of 4.85 to 4.95 s skips a second, though it holds viewers for under 3 s. | **It stands.** We know of no fault that holds a save so long and is no outage. |
+
+Of 22, a cell of two edges keeps a part: with one dead and not yet judged, 4 to 6 first pictures took 2.26 s, where 16 to 25 had been late.
+
+The first reading also found a test that had been replaced with a weaker one, and the second that its replacement stopped at 2 s, where the old one went to 2.2. It now does too.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.

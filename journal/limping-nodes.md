@@ -68,8 +68,19 @@ That relay now becomes the primary, and the standby stays until the speakers hav
 
 ## A link that is narrow, and not yet full
 
-`random-1406.yaml` **fails, and is not fixed.** It gives a relay 1 Mbit/s, which is enough for its one thin room, so nothing is slow and nothing is late. Four seconds later two more rooms
-open, and the link chokes. The relay loses its rooms within a second, as if it had died, and their feeds lack 0.6 to 1 s. But a fault excuses only its first 3 s.
+`random-1406.yaml` gives a relay 1 Mbit/s, which is enough for its one thin room, so nothing is late. Four seconds later two more rooms open, and the link chokes.
+The relay loses its rooms within a second, as if it had died, and their feeds lack 0.6 to 1 s. But a fault excuses only its first 3 s.
 
-Until the link is full, only a probe that filled it could tell. We see two ways to lose nothing all the same, and built neither. Speakers could send to both relays, which doubles every uplink. Or
-they could send their last second again at each move, which no browser does, and which in a storm is a second of 12,000 speakers at once.
+We first wrote here that only a probe that filled the link could tell. That was a guess, and wrong. When we logged every beat, the relay's went from 1 ms to between 6 and 49 at the fault, as they queued behind its
+batches, and stayed there for 4 s before the link choked. That is far under the 30 ms at which a node is slow, but the others' stayed at 1. Such a node now *lags*. A busy core looks the same, so
+whatever follows from it must do no harm when it is wrong.
+
+| | `random-1406` fails | what else |
+|---|---|---|
+| as it was | 3 of 4, and 1 of 4 with other seeds | |
+| A node that is slower than *some* other counts as half full (0b4c1d7). | 0 of 1, and 0 of 4 | Several could lag at once, and the standbys were then no longer spread. In a model, the worst heir of a dead relay had 56 rooms where it may have 40. |
+| Only one that is slower than *all* others, and as a quarter full (b4fd776). | 1 of 1, and 0 of 1 | The reserve is as it was. But the link filled with the room that was already there. |
+| **And a relay's rooms go to their standbys, if those are under a quarter full.** | 0 of 6, and 0 of 6 | A burst of 215 rooms puts 180 on each of two relays, where three had 144. |
+
+It is a head start and no cure. `narrow-relay.yaml` is the same file with rooms that ask for that relay, and **it fails**. So would a busier cell. We see two ways to lose nothing even then, and built neither. Speakers could
+send to both relays, which doubles every uplink. Or they could send their last second again at each move, which no browser does, and which in a storm is a second of 12,000 speakers at once.

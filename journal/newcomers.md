@@ -41,6 +41,26 @@ At first it was too kind. At 56da74f `newcomers-cuts.yaml` broke `live` for one 
 nothing for longer than the 450 ms that a playlist waits. With such a gap, of 0.6 to 1.6 s, the model had 31 of 125 cases with late viewers. Now, for 2 s after a feed leaps forward from over 6.2 s behind, a playlist that is over
 3.7 s behind waits on, and the model has none. An edge that did not see the feed stand still waits only the 450 ms.
 
+## A second of the recording
+
+All of that rested on the edge learning of an outage in time, and [three findings](audit.md) showed the price: any dead edge switched the wait off, one that was not known to be dead made first pictures late, and slow disks were in no
+beat. So we went back to the option that we had not built. The mixer knows how long its feed stood still, whatever the cause. If it leaves out some of that time, a player that goes on from 7 s behind is soon 6 s behind,
+and live within 10 s. The edge then needs no news at all: its refusal, its reading of beats, its long wait after a leap and the dates of control's verdicts are gone.
+
+It took four tries. The figures are the model's, unless they name a file.
+
+| | what was wrong with it |
+|---|---|
+| The edge refuses a feed over 4.2 s behind, and the mixer skips from 6.2 s. | A refused viewer may draw a dead edge next, and a first picture took 2.4 s. One who hears of the feed's return 750 ms late, at a dead edge, was behind for 21.5 s. |
+| Nobody waits or is refused, and the mixer skips to the present from 5.75 s (1a89d4e). | We had not seen that the wait had a second job. In a pause of 2 s, which stalls nobody and may have no excuse, 14 newcomers of 92 started over 4 s behind. A commit whose *answer* was late caused a skip in a legal failover. Those who rejoined were held 2 s longer, since a whole hold-back had to follow the jump. And `newcomers-unreported.yaml` failed one run of two, we think because the last part before an outage of the stores could not be read. |
+| It leaves out one second. A lapse ends when its commit is first sent, and a slow save counts sooner. A newcomer waits until the feed is 2.6 s behind (b4fd776). | An outage of the ledger was now counted short, and up to 108 viewers of 378 were late. Pauses of 2.1 and 2.2 s still left newcomers behind. |
+| **A lapse ends with the try that applied, which the ledger's answer tells. A newcomer waits until 2.8 s.** | See below. |
+
+The margins are thin because the promises leave little. The nearest viewer is 2.6 s behind, so a legal hold ends at 5.6 s, and from 5.6 s on a newcomer who meets a dead edge is late.
+
+What it costs is a second of the recording in outages of 5 to 7 s, which used to be filled. What is left is in [the promises](../docs/promises.md). One of those is new: a mixer that loses the room between its first commit and
+the skip takes its knowledge with it. To mend that, the head would have to record it.
+
 ## Three waits in a row
 
 In `random-1113.yaml` an edge has 1 Mbit/s towards the other nodes, and a first picture took 2.008 s. A viewer forgives an edge 750 ms for each request, and needs three: the playlist, the
