@@ -193,6 +193,24 @@ Of 22, a cell of two edges keeps a part: with one dead and not yet judged, 4 to 
 
 The first reading also found a test that had been replaced with a weaker one, and the second that its replacement stopped at 2 s, where the old one went to 2.2. It now does too.
 
+### After the try that applied
+
+We read 1507217 and 1789423, and ran them beside 05ed85a in virtual time. No takeover, and no late answer, that held viewers for under 3 s caused a skip.
+
+| | at 1789423 |
+|---|---|
+| 26 | **Fixed** up to 2.2 s. A pause of 2.3 to 2.6 s, which 05ed85a waited out too, leaves 38 to 48 newcomers of 134 about 5 s behind. It also stalls some who were watching. |
+| 30 | **Stands in part.** A try counts from when it began, and the ledger's client holds one for up to 2 s. We paused two real members twice. Once the try that applied began after they woke, and once 0.87 s before. When it begins before, outages of 5.4 to 5.6 s skip nothing, and leave up to 12 viewers of 342 late, until 21.4 s. If the next commit takes 0.6 s it is 65 of 366, and after a takeover, at 6.4 s, 108 of 378. At 05ed85a those were 16, 28 and none. Counted to when the try applied, nobody is late. |
+| 31 | **Narrower.** Only a pause of 5.0 s now skips with a hold of under 3 s, and 4.95 s does not. |
+| 22 | With one of two edges dead and not yet judged, 12 first pictures take 2.26 s. The 4 to 6 above are from before the wait grew. |
+| 32 | **New: a room can swap relays for ever.** One beat that lags starts a swap, and one that does not lets the room be evened back. If a relay lags only while it has a room, one room changes relay 14 times in two minutes, and each return is to the narrow link. At 05ed85a none moved. We did not measure what speakers lose by it. |
+| 33 | **New, and small.** A relay that lags hands its rooms even to a standby that no mixer can reach. Evening out does not look either. |
+
+A relay that lags all the time moves each room once, and the fullest heir of a dead relay has as many as at 05ed85a. Its rooms leave only until the standbys are a quarter full:
+with two relays and a cell that is 15% full, 5 of its 12 stay.
+
+We tried 30 once in a real cell, with 600 viewers, a dead edge, and outages of the ledger of 5.0, 5.3 and 5.5 s. It passed, as did 05ed85a. So far only the model shows it.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -253,6 +271,10 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | 70385f7 | 82 | the same | 3 | passed | 3.65 s | 1.7 ms |
 | a1a48f6 | 72 | the same | 3 | passed | 3.60 s | 1.6 ms |
 | a1a48f6 | 83 | the same | 3 | passed | 3.67 s | 1.8 ms |
+| 1789423 | 72 | the same | 3 | passed | 3.73 s | 2.1 ms |
+| 1789423 | 84 | the same | 3 | passed | 3.74 s | 2.2 ms |
+
+Findings 29, 31 to 33 and parts of 22 and 30 are true of 1789423. The longest wait of its 205 unmutes was 1.57 s, and no viewer stalled. We judge no viewer in an outage and slow no relay, so these runs could show none of them.
 
 Findings 22 and 23 are true of a1a48f6. The longest wait of its 186 unmutes was 1.62 s. Its runs show only that the last fixes broke nothing that we check.
 

@@ -296,6 +296,18 @@ It has one now, which loses 1 first word in 300, and 16 without the change. The 
 only a hold of over 3 s makes it rejoin. Both outcomes are right. It now tries ten cuts of 3.502 s and more, and expects the same of each.
 A second reader confirmed the cause. We had begun at 3.7 s, which they found laxer.
 
+## From 05ed85a to 1789423
+
+Read by a reader who wrote none of these. No limit of the lab changed.
+
+| what changed | second reading |
+|---|---|
+| `TestAPauseThatStallsNobodyLeavesNoNewViewerBehind` goes to 2.2 s. | **Restored.** It reaches as far as the test that it replaced, judges whole viewers, and fails with a wait that ends at 2.6 s. |
+| `TestAFeedThatStandsStillKeepsNoViewerForLong` replaces three tests of the wait. | **Stands.** Its 1.1 s is less than the old code waited. While an edge is down it allows 450 ms, where the old test allowed 250. No promise fixes that, and the sweep now holds first pictures to 2 s with a dead edge. |
+| The tests of the refusal and of a verdict's date are gone. | **Stands.** So are their code and their promise. |
+| The edge's sweep has a real mixer's room, more pauses and dead edges, and no beat. | **Stricter, with a gap.** Its three bounds are the old ones. But it tells the room that each commit was sent just as it applied, and of two edges the dead one is always judged. So it misses [what is left of 30 and 22](audit.md#after-the-try-that-applied). |
+| The tests of the mixer, the publisher and a node that lags are new. | **Stand, with a gap each.** The publisher's, and that of a relay that hands its rooms on, fail without their code. In the publisher's no try takes any time. In control's a relay that lags never stops, so they miss finding 32. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
