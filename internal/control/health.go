@@ -28,8 +28,10 @@ const (
 	// disk or core would do the same.
 	badTrip  = 30 * time.Millisecond
 	slowerBy = 4
-	// It may be narrow, and not yet full, if they take lagTrip more than twice as long.
-	lagTrip = 2 * time.Millisecond
+	// It may be narrow, and not yet full, if they take lagTrip more than twice as long, for lagProof.
+	// That is held against it for lagMemory, as the sign goes when its rooms do.
+	lagTrip             = 2 * time.Millisecond
+	lagProof, lagMemory = 400 * time.Millisecond, time.Minute
 	// Once nothing could be saved for longOutage, the relays are about to forget what the
 	// mixers have in hand. Those then get homecoming to find the ledger and the stores again.
 	longOutage = 2 * time.Second
@@ -61,7 +63,9 @@ type vitals struct {
 	complained time.Duration // The pulse at which it last named a new peer as unreachable.
 	bestTrip   time.Duration // The least that its beats have taken.
 	limping    bool          // See limps.
-	lagging    bool          // See lags.
+	lagging    bool          // See noteLag.
+	keptUp     time.Duration // The pulse at its last beat that did not queue,
+	lagged     time.Duration // and at the last that proved it to lag.
 }
 
 // Hear takes note of a beat that the ledger stored at revision rev.
@@ -92,7 +96,7 @@ func (c *Cell) Hear(now clock.Time, name string, beat ledger.Beat, rev int64) {
 		m.limping = limping
 		c.upsets++
 	}
-	m.lagging = c.lags(m)
+	c.noteLag(m)
 	m.beat, m.beatRev, m.heard = beat, rev, c.pulse.elapsed
 	if beat.Trip > 0 {
 		m.bestTrip = min(cmp.Or(m.bestTrip, beat.Trip), beat.Trip)
@@ -129,9 +133,23 @@ func (c *Cell) unsaved(now clock.Time) bool {
 // slow reports whether a node's beats take far longer than they once did.
 func (v *vitals) slow() bool { return v.beat.Trip > max(badTrip, slowerBy*v.bestTrip) }
 
-// lags reports the first sign of a narrow link: a node's beats queue behind its work, and
+// noteLag lets one node of a role lag at a time. With more, the standbys would not be spread enough.
+// One that limps is past that, and is trusted again as soon as it has healed.
+func (c *Cell) noteLag(m *member) {
+	rival := func(other *member) bool { return other != m && other.lagging && !c.suspect(other) }
+	switch now := c.pulse.elapsed; {
+	case m.limping || slices.ContainsFunc(c.roster[m.Role], rival):
+		m.lagging, m.keptUp = false, now
+	case !c.queues(m):
+		m.lagging, m.keptUp = m.lagging && now-m.lagged < lagMemory, now
+	case now-m.keptUp >= lagProof:
+		m.lagging, m.lagged = true, now
+	}
+}
+
+// queues reports the first sign of a narrow link: a node's beats queue behind its work, and
 // those of no other of its role do. A busy core gives the same sign, so it justifies only moves that lose nothing.
-func (c *Cell) lags(m *member) bool {
+func (c *Cell) queues(m *member) bool {
 	longer := func(than time.Duration) bool { return than > 0 && m.beat.Trip > 2*than+lagTrip }
 	keepsItCompany := func(other *member) bool { return other != m && !c.suspect(other) && !longer(other.beat.Trip) }
 	return longer(m.bestTrip) && !slices.ContainsFunc(c.roster[m.Role], keepsItCompany)

@@ -493,6 +493,40 @@ func TestARelayThatLagsHandsItsRoomsToStandbysThatHaveLittleToDo(t *testing.T) {
 	}
 }
 
+func TestLagMovesARoomRarelyIfItProvesNothing(t *testing.T) {
+	for name, tt := range map[string]struct {
+		queues func(relay string, carries bool, at time.Duration) bool
+		deaf   []string
+		most   int
+	}{
+		"one narrow link":    {func(r string, carries bool, _ time.Duration) bool { return r == "relay-0" && carries }, nil, 3},
+		"two narrow links":   {func(_ string, carries bool, _ time.Duration) bool { return carries }, nil, 3},
+		"a late beat":        {func(r string, _ bool, at time.Duration) bool { return r == "relay-0" && at%(10*time.Second) == 0 }, nil, 0},
+		"an unheard standby": {func(r string, _ bool, _ time.Duration) bool { return r == "relay-0" }, []string{"relay-1"}, 0},
+	} {
+		w := newWorld(t, Config{}, 2, 1)
+		w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = time.Millisecond, time.Millisecond
+		w.node("mixer-0").beat.Unreachable = tt.deaf
+		id := w.open(1, pairs)[0]
+		w.pass(10 * time.Second)
+		primary, moves := "relay-0", 0
+		for at := time.Duration(0); at < 2*time.Minute; at += 200 * time.Millisecond {
+			for _, relay := range []string{"relay-0", "relay-1"} {
+				if w.node(relay).beat.Trip = time.Millisecond; tt.queues(relay, relay == primary, at) {
+					w.node(relay).beat.Trip = 6 * time.Millisecond
+				}
+			}
+			w.pass(200 * time.Millisecond)
+			if state, _ := w.mirror.Room(id); state.Placement.Relay.Node != primary {
+				primary, moves = state.Placement.Relay.Node, moves+1
+			}
+		}
+		if moves > tt.most {
+			t.Errorf("with %s, the room moved %d times in two minutes", name, moves)
+		}
+	}
+}
+
 func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 1)
 	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = 2*time.Millisecond, 2*time.Millisecond

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -193,7 +194,8 @@ func (s *sweep) rebalance(t *tenant) bool {
 	weight := c.weigh(t.booked, ledger.Relay)
 	// If a narrow link were left to fill, what the relay could not pass on would be lost to the feed.
 	spares := primary.lagging && !standby.slow() && standby.burden(weight) < lagFill
-	if primary.Name != p.Booking.Relay && (spares || evens(primary, 0, standby, 0, weight)) {
+	heard := mixer == nil || !slices.Contains(mixer.beat.Unreachable, standby.Name)
+	if primary.Name != p.Booking.Relay && heard && (spares || evens(primary, 0, standby, 0, weight)) {
 		return s.swapRelays(t, standby, rebalanceCost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.

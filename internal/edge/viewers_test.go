@@ -89,7 +89,7 @@ func (o *origin) resume(saving, gap time.Duration, parts int) {
 		}
 		time.Sleep(wait)
 		o.commit()
-		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head, Way: publish.Way{Sealed: now().Add(-saving), Saved: now(), Sent: now()}})
+		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head, Way: publish.Way{Sealed: now().Add(-saving), Saved: now(), Applied: now()}})
 	}
 	o.mix(parts)
 }

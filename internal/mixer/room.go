@@ -108,7 +108,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		}
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
-		lapsed := o.Way.Sent.Sub(r.start(t.committed)) > longestLapse || o.Way.Saved.Sub(o.Way.Sealed) > longestSave
+		lapsed := o.Way.Applied.Sub(r.start(t.committed)) > longestLapse || o.Way.Saved.Sub(o.Way.Sealed) > longestSave
 		if lapsed && t.jumped <= t.committed { // One skip pays for all the parts that were in hand.
 			t.omit = r.start(feed.FirstPart((max(t.next, t.redo) - 1).Segment() + 1))
 		}

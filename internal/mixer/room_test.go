@@ -29,7 +29,7 @@ type show struct {
 
 	turn    uint64
 	pending []publish.Part
-	way     publish.Way // of the next commit, unless it is sent when it is answered
+	way     publish.Way // of the next commit, unless it applies when it is answered
 	head    feed.Head
 	reader  synthetic.Reader
 }
@@ -116,7 +116,7 @@ func (s *show) commit() (lines []string) {
 		lines = append(lines, line+describe(part.Frames))
 	}
 	s.pending = nil
-	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head, Way: cmp.Or(s.way, publish.Way{Sent: s.now})})
+	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head, Way: cmp.Or(s.way, publish.Way{Applied: s.now})})
 	s.way = publish.Way{}
 	return lines
 }
@@ -250,13 +250,13 @@ func TestAFeedLeavesOutASecondAfterALapseThatIsTooLongForAFailover(t *testing.T)
 func TestALapseCountsByWhatHeldTheFeedUp(t *testing.T) {
 	s := started(t)
 	s.standStill(6 * time.Second)
-	s.way = publish.Way{Sent: s.now.Add(-5 * time.Second)}
+	s.way = publish.Way{Applied: s.now.Add(-5 * time.Second)}
 	if got := s.catchUp(); got != 0 {
 		t.Errorf("after a late answer, the feed left out %v", got)
 	}
 	for _, tt := range []struct{ saving, want time.Duration }{{4600 * time.Millisecond, 0}, {4700 * time.Millisecond, time.Second}} {
 		s.standStill(5500 * time.Millisecond)
-		s.way = publish.Way{Sealed: s.now.Add(-tt.saving), Saved: s.now, Sent: s.now}
+		s.way = publish.Way{Sealed: s.now.Add(-tt.saving), Saved: s.now, Applied: s.now}
 		if got := s.catchUp(); got != tt.want {
 			t.Errorf("after the stores were away for %v, the feed left out %v", tt.saving, got)
 		}
@@ -291,7 +291,7 @@ func TestAnOutageCostsOneSkipThoughEveryPackInHandWasLate(t *testing.T) {
 		s.standStill(behind)
 		for range mostAhead {
 			rest := s.pending[1:]
-			s.pending, s.way = s.pending[:1], publish.Way{Sealed: s.now.Add(-5 * time.Second), Saved: s.now, Sent: s.now}
+			s.pending, s.way = s.pending[:1], publish.Way{Sealed: s.now.Add(-5 * time.Second), Saved: s.now, Applied: s.now}
 			s.commit()
 			s.pending = rest
 			s.cut()

@@ -40,7 +40,6 @@ type flight struct {
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
 	running bool
-	begunAt clock.Time
 	retryAt clock.Time
 }
 
@@ -81,10 +80,10 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	}
 	for i, fl := range p.flights {
 		if fl.job == nil && !slices.ContainsFunc(p.flights[:i], fl.follows) {
-			fl.job, fl.way.Sent = fl.commit(), now
+			fl.job, fl.way.Applied = fl.commit(), now
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
-			fl.running, fl.begunAt = true, now
+			fl.running = true
 			jobs = append(jobs, fl.job)
 		}
 	}
@@ -209,7 +208,7 @@ func (s share) advance() ledger.Advance {
 }
 
 // land ends a flight with the ledger's verdict on each of its shares.
-func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
+func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) {
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == fl })
 	for i, s := range fl.shares {
 		if s.stale() {
@@ -226,7 +225,7 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 		f.out -= len(s.parts)
 		f.pagePacked = f.pagePacked && s.page.Size == 0
 		if v.Fresh {
-			fl.way.Sent = fl.begunAt
+			fl.way.Applied = now
 		}
 		p.tell(f, Outcome{Kind: Committed, Way: fl.way})
 		if f.head.Ended {

@@ -101,13 +101,13 @@ func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) erro
 func (j *commitJob) finish(p *Publisher, now clock.Time) {
 	switch {
 	case j.err == nil:
-		p.land(j.flight, j.verdicts)
+		p.land(now, j.flight, j.verdicts)
 	case errors.Is(j.err, ledger.ErrVoid):
 		refusals := make([]ledger.Verdict, len(j.advances))
 		for i, s := range j.flight.shares {
 			refusals[i] = ledger.Verdict{Head: s.feed.head, SeatsRev: j.advances[i].SeatsRev}
 		}
-		p.land(j.flight, refusals)
+		p.land(now, j.flight, refusals)
 	default:
 		// The commit may have applied. Only the same one again can tell.
 		p.retry(j.flight, now)

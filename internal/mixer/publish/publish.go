@@ -71,9 +71,9 @@ type Outcome struct {
 	Way      Way    // for Committed
 }
 
-// A Way is when a pack was sealed, when it was durable, and when its commit was sent: the
-// try that applied, or the first if that is not known. Its answer may have come much later.
-type Way struct{ Sealed, Saved, Sent clock.Time }
+// A Way is when a pack was sealed, when it was durable, and when its commit applied. If an
+// answer was lost, it is not known which try that was, and the first is assumed.
+type Way struct{ Sealed, Saved, Applied clock.Time }
 
 // A Publisher publishes the feeds of one mixer. It is not safe for concurrent use.
 type Publisher struct {

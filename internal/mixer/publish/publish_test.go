@@ -196,9 +196,11 @@ func TestARoomIsToldWhereItsPartWasHeldUp(t *testing.T) {
 
 		w.loseAnswer, w.delay = appliesAtOnce, !appliesAtOnce
 		m.run(m.poll()...)
-		want.Sent, w.now = w.now, w.now.Add(5*time.Second)
-		if m.run(m.poll()...); !appliesAtOnce {
-			want.Sent = w.now
+		want.Applied, w.now = w.now, w.now.Add(5*time.Second)
+		retry := m.poll()
+		w.now = w.now.Add(time.Second) // It waits for a leader.
+		if m.run(retry...); !appliesAtOnce {
+			want.Applied = w.now
 		}
 		if got := m.Outcomes(); len(got) != 1 || got[0].Way != want {
 			t.Errorf("if the first try applies (%v), the outcomes are %+v, want %+v", appliesAtOnce, got, want)
