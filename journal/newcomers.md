@@ -47,14 +47,15 @@ All of that rested on the edge learning of an outage in time, and [three finding
 beat. So we went back to the option that we had not built. The mixer knows how long its feed stood still, whatever the cause. If it leaves out some of that time, a player that goes on from 7 s behind is soon 6 s behind,
 and live within 10 s. The edge then needs no news at all: its refusal, its reading of beats, its long wait after a leap and the dates of control's verdicts are gone.
 
-It took four tries. The figures are the model's, unless they name a file.
+It took five tries. The figures are the model's, unless they name a file.
 
 | | what was wrong with it |
 |---|---|
 | The edge refuses a feed over 4.2 s behind, and the mixer skips from 6.2 s. | A refused viewer may draw a dead edge next, and a first picture took 2.4 s. One who hears of the feed's return 750 ms late, at a dead edge, was behind for 21.5 s. |
 | Nobody waits or is refused, and the mixer skips to the present from 5.75 s (1a89d4e). | We had not seen that the wait had a second job. In a pause of 2 s, which stalls nobody and may have no excuse, 14 newcomers of 92 started over 4 s behind. A commit whose *answer* was late caused a skip in a legal failover. Those who rejoined were held 2 s longer, since a whole hold-back had to follow the jump. And `newcomers-unreported.yaml` failed one run of two, we think because the last part before an outage of the stores could not be read. |
 | It leaves out one second. A lapse ends when its commit is first sent, and a slow save counts sooner. A newcomer waits until the feed is 2.6 s behind (b4fd776). | An outage of the ledger was now counted short, and up to 108 viewers of 378 were late. Pauses of 2.1 and 2.2 s still left newcomers behind. |
-| **A lapse ends with the try that applied, which the ledger's answer tells. A newcomer waits until 2.8 s.** | See below. |
+| A lapse ends when the try that applied was sent, which the ledger's answer tells. A newcomer waits until 2.8 s (1789423). | A try may wait 2 s for a leader, so the same viewers could still be late. |
+| **It ends when that try is answered.** If an answer was lost, it ends at the first try. | See below. |
 
 The margins are thin because the promises leave little. The nearest viewer is 2.6 s behind, so a legal hold ends at 5.6 s, and from 5.6 s on a newcomer who meets a dead edge is late.
 

@@ -79,7 +79,7 @@ and every relay, mixer and control node paused.
 
 ## What still fails
 
-**`random-1406.yaml`** failed two runs of three. A relay's [narrow link fills up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) 5 s after the fault began, when nothing is excused any more.
+**`random-1406.yaml`** failed two runs of three. A relay's [narrow link fills up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) 5 s after the fault began, when nothing is excused any more. Rooms now leave such a relay first.
 
 **`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
 By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.
