@@ -211,6 +211,18 @@ with two relays and a cell that is 15% full, 5 of its 12 stay.
 
 We tried 30 once in a real cell, with 600 viewers, a dead edge, and outages of the ledger of 5.0, 5.3 and 5.5 s. It passed, as did 05ed85a. So far only the model shows it.
 
+### After the lag that lasts
+
+We read 62fc3c4, and ran it beside 05ed85a in virtual time, and its control beside 1789423 too. All these figures are the model's.
+
+| | at 62fc3c4 |
+|---|---|
+| 30 | **Fixed, unless an answer is lost.** After outages of the ledger of 5.4 to 5.6 s, or of 6.2 and 6.4 s with a takeover, nobody is late. If the commit applies and its answer is lost, it is as before: 108 of 378 at worst, until 21.2 s, where 05ed85a had none. The promises say so. An outage of 5.1 s skips nothing, and leaves 2 of 326 late, until 20.1 s. At 05ed85a it was 5. |
+| 28 | **Back in part.** An answer that is late, and not lost, counts again, for up to the 2 s that a try may take. A takeover of 3.5 s, whose first commit is answered 1.9 s late, skips a second, though it holds viewers for 1.3 s. So do 4.4 s and 1 s, and 5.0 s and 0.3 s. At 05ed85a none skipped. It takes a slow takeover and a slow answer: either alone skips nothing. |
+| 32 | **Slowed, and not ended.** One late beat moves no room. If a relay lags only while it has rooms, they come back each minute: a cell of 6 or 12 rooms makes 4 to 10 moves in two minutes, where 1789423 made 28 to 37, and 05ed85a none. |
+| 33 | **Fixed**, for a lag and for evening out. A drain still hands rooms to such a standby, as it did at 05ed85a. |
+| 34 | **New: a lag that is remembered hides a real one.** Only one relay may lag, and the first keeps that place for a minute. One relay's beats were slow for 600 ms, and its rooms went to the others. Ten seconds later another's link was narrow, and it kept all that it had until the minute was over: 12 rooms of 12 with two relays, and 6 with three. At 1789423 they had left in 5 s. At 05ed85a it kept its 6, or 4. |
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -273,6 +285,10 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | a1a48f6 | 83 | the same | 3 | passed | 3.67 s | 1.8 ms |
 | 1789423 | 72 | the same | 3 | passed | 3.73 s | 2.1 ms |
 | 1789423 | 84 | the same | 3 | passed | 3.74 s | 2.2 ms |
+| 7054c1c | 72 | the same | 3 | passed | 3.71 s | 2.4 ms |
+| 7054c1c | 85 | the same | 3 | passed | 3.65 s | 2.4 ms |
+
+7054c1c has the code of 62fc3c4. Findings 29, 31 and 34, and parts of 22, 28, 30 and 32, are true of it. The longest wait of its 196 unmutes was 1.59 s, and no viewer stalled. These runs slow no relay and delay no answer, and judge no viewer in an outage.
 
 Findings 29, 31 to 33 and parts of 22 and 30 are true of 1789423. The longest wait of its 205 unmutes was 1.57 s, and no viewer stalled. We judge no viewer in an outage and slow no relay, so these runs could show none of them.
 

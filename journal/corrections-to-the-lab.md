@@ -308,6 +308,15 @@ Read by a reader who wrote none of these. No limit of the lab changed.
 | The edge's sweep has a real mixer's room, more pauses and dead edges, and no beat. | **Stricter, with a gap.** Its three bounds are the old ones. But it tells the room that each commit was sent just as it applied, and of two edges the dead one is always judged. So it misses [what is left of 30 and 22](audit.md#after-the-try-that-applied). |
 | The tests of the mixer, the publisher and a node that lags are new. | **Stand, with a gap each.** The publisher's, and that of a relay that hands its rooms on, fail without their code. In the publisher's no try takes any time. In control's a relay that lags never stops, so they miss finding 32. |
 
+## From 1789423 to 62fc3c4
+
+Read by a reader who wrote none of these. No limit of the lab changed.
+
+| what changed | second reading |
+|---|---|
+| In `TestARoomIsToldWhereItsPartWasHeldUp` the second try takes a second. | **As strict, of a new rule.** It still wants exact times. It fails if the try counts from when it began, or if either the first try or the answer always counts. But a try that waits and an answer that is late look the same to it, so it misses [the return of 28](audit.md#after-the-lag-that-lasts). |
+| `TestLagMovesARoomRarelyIfItProvesNothing` is new. | **Stands, with gaps.** It fails without the 400 ms, without the minute, and without the look at what the mixer reaches. Its "one narrow link" passes without any of them, as a lone room is never evened back. No test of control fails if several nodes may lag at once, or if a lag is remembered for an hour. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
