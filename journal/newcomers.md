@@ -62,6 +62,9 @@ The margins are thin because the promises leave little. The nearest viewer is 2.
 What it costs is a second of the recording in outages of 5 to 7 s, which used to be filled. What is left is in [the promises](../docs/promises.md). One of those is new: a mixer that loses the room between its first commit and
 the skip takes its knowledge with it. To mend that, the head would have to record it.
 
+Nor can a mixer know when its commit applied, only that it was between the sending and the answer. We built both ends. Counting to the sending leaves newcomers behind after one fault, an outage of the ledger.
+Counting to the answer skips a second wrongly after two, a takeover of three times the usual length and an answer that is held up. We kept that one.
+
 ## Three waits in a row
 
 In `random-1113.yaml` an edge has 1 Mbit/s towards the other nodes, and a first picture took 2.008 s. A viewer forgives an edge 750 ms for each request, and needs three: the playlist, the

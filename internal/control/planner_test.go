@@ -527,6 +527,23 @@ func TestLagMovesARoomRarelyIfItProvesNothing(t *testing.T) {
 	}
 }
 
+func TestOneRelayLagsAtATimeAndForAMinute(t *testing.T) {
+	w := newWorld(t, Config{}, 3, 1)
+	for _, slow := range []string{"", "relay-0", "relay-1", ""} {
+		for _, relay := range []string{"relay-0", "relay-1", "relay-2"} {
+			if w.node(relay).beat.Trip = time.Millisecond; relay == slow {
+				w.node(relay).beat.Trip = 6 * time.Millisecond
+			}
+		}
+		w.pass(2 * time.Second)
+	}
+	w.open(12, pairs)
+	w.want(byRelay, counts{"relay-1": 6, "relay-2": 6})
+	w.pass(time.Minute)
+	w.open(24, pairs)
+	w.want(byRelay, counts{"relay-0": 12, "relay-1": 12, "relay-2": 12})
+}
+
 func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 1)
 	w.node("relay-0").beat.Trip, w.node("relay-1").beat.Trip = 2*time.Millisecond, 2*time.Millisecond
