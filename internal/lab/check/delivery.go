@@ -54,11 +54,10 @@ func (s share) String() string {
 // shares weighs a flow's frames, leaving out those captured at excused times.
 func (j *judgment) shares(r *roomTally, f *flow, troubles record.Spans, excused []record.Span) (shares [rtc.Kinds]share) {
 	judged := r.counted(f, j.judged, troubles).Without(excused...)
-	forgiven := [rtc.Kinds][]record.Span{rtc.Audio: f.forgiven(troubles)}
 	for kind := range shares {
 		s := &shares[kind]
 		s.due, _ = r.Speakers[f.From].Sent[kind].within(judged)
-		s.missed, s.worst.Span = f.Missed[kind].within(judged.Without(forgiven[kind]...))
+		s.missed, s.worst.Span = f.Missed[kind].within(judged.Without(f.forgiven(kind, troubles)...))
 		all, _ := f.Missed[kind].within(record.Spans{j.judged})
 		s.due = max(s.due, s.missed) // Each set spaces its own runs evenly, so they may differ by a frame at an edge.
 		s.excused = all - s.missed

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -92,6 +93,35 @@ func TestAnEndingInAFailoverReachesBackToTheLastAnnouncedPart(t *testing.T) {
 		}
 	}
 	expect(t, []planting{{"in one", kicked(true), nothing}, {"outside one", kicked(false), mixGroup}})
+}
+
+func TestOnlyAPictureThatBelongsInAPartThatNobodySawIsForgiven(t *testing.T) {
+	// missed kills both edges a second after a part's end. The feed lacks everyone's last pictures before that end.
+	missed := func(pictures uint64, outage, seenLater bool) (missed int) {
+		s := loadSample(t)
+		last := *partAt(s.quiet, sec(20))
+		end := last.Captured.To
+		unmix(s.quiet, rtc.Video, record.Span{From: end - feed.Profile(s.Scenario.Profile).FrameTime(pictures), To: end}, s.quiet.Speakers...)
+		for i := range s.quiet.Feed {
+			if part := &s.quiet.Feed[i]; part.Captured.From >= end {
+				part.Announced = sec(3600)
+			}
+		}
+		if !seenLater {
+			s.quiet.Feed = slices.DeleteFunc(s.quiet.Feed, func(p record.Part) bool { return p.Captured.From >= end })
+		}
+		if outage {
+			s.fault(end.Seconds()+1, scenario.Kill, "edge-0", "edge-1").Undone = record.Never
+		}
+		group := slices.IndexFunc(s.Scenario.Rooms, func(g scenario.Group) bool { return g.Name == s.quiet.Group })
+		delivery := s.judge(t).Groups[group].Delivery
+		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool { return d.Path == goodToFeed.String() && d.Kind == "video" })].Missed
+	}
+	each := missed(1, true, true)
+	if each == 0 || missed(1, true, false) != 0 || missed(2, true, false) != each || missed(1, false, false) <= each {
+		t.Errorf("the last picture: %d missed if the next part was seen, %d if not, and %d with no outage; the last two: %d",
+			each, missed(1, true, false), missed(1, false, false), missed(2, true, false))
+	}
 }
 
 func TestOfAPacketThatTheLastAnnouncedPartCutsOnlyTheStartIsDue(t *testing.T) {

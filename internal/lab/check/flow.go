@@ -25,14 +25,14 @@ type flow struct {
 	Shown []record.Time
 	// Missed holds the frames that would count if no fault excused them, and that came late or not at all.
 	Missed [rtc.Kinds]frames
-	// Cuts holds those of its missed packets that are in the feed as far as the last announced part reaches.
-	Cuts []cut
+	// Cuts holds those of its missed frames that are in the feed as far as the last announced part reaches.
+	Cuts [rtc.Kinds][]cut
 }
 
-// A cut is a packet of sound that the end of a spell's last announced part divides. If the spell ends in a failover,
-// only its samples before that count.
+// A cut is a frame that the end of a spell's last announced part divides. If the spell ends in a failover, only what
+// belongs in that part counts.
 type cut struct {
-	Around record.Span // its time of capture, and no other packet's
+	Around record.Span // its time of capture, and no other frame's
 	Ended  record.Time // the spell
 }
 
@@ -93,9 +93,9 @@ func (r *roomTally) counted(f *flow, judged record.Span, troubles record.Spans) 
 	return record.Union(spans...).Without(rebinding...)
 }
 
-// forgiven returns the capture times of the flow's missed packets that lack only samples which do not count.
-func (f *flow) forgiven(troubles record.Spans) (spans []record.Span) {
-	for _, c := range f.Cuts {
+// forgiven returns the capture times of the flow's missed frames of a kind that lack only what does not count.
+func (f *flow) forgiven(kind int, troubles record.Spans) (spans []record.Span) {
+	for _, c := range f.Cuts[kind] {
 		if troubles.Has(c.Ended) {
 			spans = append(spans, c.Around)
 		}

@@ -63,6 +63,7 @@ func (s *study) mixComplete() {
 		}
 		for _, spell := range s.room.spells(&f) {
 			s.noteCut(&f, spell)
+			s.noteUnseen(&f, spell)
 		}
 		s.room.Mixes = append(s.room.Mixes, f)
 	}
@@ -86,7 +87,21 @@ func (s *study) noteCut(f *flow, spell spell) {
 			}
 		}
 		if 2*heard >= due {
-			f.Cuts = append(f.Cuts, cut{record.Span{From: at - length/2, To: at + length/2}, spell.To})
+			f.Cuts[rtc.Audio] = append(f.Cuts[rtc.Audio], cut{record.Span{From: at - length/2, To: at + length/2}, spell.To})
+		}
+	}
+}
+
+// noteUnseen looks for a picture from the last frame interval of all that the probe ever had. Its place may be the
+// next part, which nobody can look into if no edge comes back.
+func (s *study) noteUnseen(f *flow, spell spell) {
+	if seen := s.record.Feed; len(seen) == 0 || spell.Announced != seen[len(seen)-1].Captured.To {
+		return
+	}
+	last := record.Span{From: spell.Announced - s.frameTime(), To: spell.Announced}
+	for _, at := range s.record.Speakers[f.From].Captured[rtc.Video].All() {
+		if last.Has(at) {
+			f.Cuts[rtc.Video] = append(f.Cuts[rtc.Video], cut{record.Span{From: at - s.frameTime()/2, To: spell.Announced}, spell.To})
 		}
 	}
 }
