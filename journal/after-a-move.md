@@ -75,6 +75,20 @@ Two drafts failed the sweep. One asked only that the two stays together last 200
 No rule can both lose nothing and be safe against any error. A stay that a step and a wrong relay have carried right past another looks just like one that came before it, and the deadline
 shows us only 260 ms ahead. We chose the bound that the old rule meant to have.
 
+## A false start
+
+`failover.yaml` had passed on every build for a long time, and then failed once at 62fc3c4: a guest who joined during the drain lacked 540 ms of sound. We had kept no record. So we drained four times a minute under
+many joins (`joins-and-drains.yaml`), and of about 90 guests who changed relay within 200 ms of their first frame, five lost their next 7 to 9 pictures.
+
+They had left the first relay before its first echo, so it was never sure of anything. The second relay's bearing placed those few packets, and they were mixed. But then nothing independent could show
+that the second stream came after the first, and it waited out the 600 ms.
+
+| option | |
+|---|---|
+| Let the unsure relay's guess be the second witness, since a bearing moves it by under 200 ms | The sweep of order ran backward at once. A guess can itself be early. |
+| Have our speaker stay 600 ms before a planned move | Not built. It would mend one client. |
+| **Leave the false start out** | It costs under 300 ms that come before the join shows. The new test lost 29 packets and 9 pictures before, as the failed run had 28 and 9. |
+
 ## What is left
 
 - A sender's clock that steps forward at a move, while a queue is as long as the step, looks like no queue and no step. What the new relay is unsure of is then mixed late by the step.

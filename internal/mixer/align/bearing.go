@@ -39,19 +39,29 @@ func (b *bearing) take(from trunk.Stream, p *trunk.Packet) {
 // The pictures help too: a first word may be over before the relay has had its first echo.
 func (s *speaker) guideSound(st *stream) {
 	if s.soundBearing.stream != st.id {
-		s.soundBearing.guide(&st.audio, soundBearingLife)
-		s.pictureBearing.guide(&st.audio, pictureBearingLife)
+		s.guide(&s.soundBearing, st, &st.audio, soundBearingLife)
+		s.guide(&s.pictureBearing, st, &st.audio, pictureBearingLife)
 	}
 }
 
 func (s *speaker) guidePictures(st *stream) {
 	if s.pictureBearing.stream != st.id {
-		s.pictureBearing.guide(&st.video, pictureBearingLife)
+		s.guide(&s.pictureBearing, st, &st.video, pictureBearingLife)
 	}
 }
 
-func (b *bearing) guide(in *inbox, life time.Duration) {
-	if b.spoken == 0 {
+// falseStart reports whether a speaker left a stream for the next at once, before its relay was sure of anything.
+// Nothing could then show the order of the two, so to mix its few packets would cost the next one's first 600 ms.
+func falseStart(st, next *stream) bool {
+	if next == nil || next == st || st.sure.spoken != 0 {
+		return false
+	}
+	lasted := spokenSince(next.opened, st.opened)
+	return 0 <= lasted && lasted < disagreement/2
+}
+
+func (s *speaker) guide(b *bearing, st *stream, in *inbox, life time.Duration) {
+	if b.spoken == 0 || falseStart(st, s.find(b.stream)) {
 		return
 	}
 	for i := range in.packets {

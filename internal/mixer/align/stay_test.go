@@ -80,3 +80,44 @@ func TestAClockThatStepsOnAShortTripRunsNothingBackward(t *testing.T) {
 		}
 	}
 }
+
+// A speaker who joins just as the relays change places has left the first before its first echo.
+func TestAMoveFromARelayThatWasNeverSureLosesNothingAfterIt(t *testing.T) {
+	for _, tr := range trips(10*ms, 60*ms) {
+		if tr.first > 215*ms || tr.away < time.Hour {
+			continue
+		}
+		g := tr.run(t, 0, func(s *sending, moved, _ bool) {
+			if !moved {
+				s.Unsure, s.Capture = true, s.Capture.Add(tr.transit)
+			}
+		})
+		audio, video := g.missed()
+		if lost := max(time.Duration(audio)*20*ms, feed.Standard.FrameTime(uint64(video))); lost > tr.first+feed.Standard.FrameTime(1) {
+			t.Errorf("%v: left out %d packets and %d frames", tr, audio, video)
+		}
+	}
+}
+
+// Either relay may be the one that is never sure. Its guess is late by the way up, or as wrong as the step.
+func TestARelayThatIsNeverSureRunsNothingBackward(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for _, tr := range trips(40*ms, 250*ms) {
+		for range 8 {
+			step := (upTo(random, 800*ms) - 400*ms).Truncate(ms)
+			guess := []time.Duration{0, tr.transit, max(-60*ms, min(step, 190*ms))}[random.IntN(3)]
+			doubter, camera, word := random.IntN(2) == 0, random.IntN(4) > 0, []time.Duration{70 * ms, 300 * ms, time.Hour}[random.IntN(3)]
+			tr.run(t, 0, func(s *sending, moved, away bool) {
+				if moved {
+					s.Spoken += uint32(step / ms)
+				}
+				if away == doubter {
+					s.Unsure, s.Capture = true, s.Capture.Add(guess)
+				}
+				if s.Video && !camera || !s.Video && s.truth.At/word%2 == 1 {
+					s.copies = 0
+				}
+			})
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package align
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -95,6 +96,7 @@ func (in *inbox) due(by clock.Time) int {
 type stream struct {
 	id     trunk.Stream
 	latest clock.Time // the capture time of the last packet to come
+	opened uint32     // when the first was spoken
 	stays  stays
 	sure   place // the last packet that its relay was sure of
 
@@ -121,7 +123,7 @@ func newStream(id trunk.Stream, engine media.Engine) *stream {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.latest = p.Capture
+		s.latest, s.opened = p.Capture, cmp.Or(s.opened, p.Spoken)
 		s.stays.note(p.Spoken)
 		if !p.Unsure {
 			s.sure = place{s.id, p.Seq, p.Capture, p.Spoken}
