@@ -223,6 +223,22 @@ We read 62fc3c4, and ran it beside 05ed85a in virtual time, and its control besi
 | 33 | **Fixed**, for a lag and for evening out. A drain still hands rooms to such a standby, as it did at 05ed85a. |
 | 34 | **New: a lag that is remembered hides a real one.** Only one relay may lag, and the first keeps that place for a minute. One relay's beats were slow for 600 ms, and its rooms went to the others. Ten seconds later another's link was narrow, and it kept all that it had until the minute was over: 12 rooms of 12 with two relays, and 6 with three. At 1789423 they had left in 5 s. At 05ed85a it kept its 6, or 4. |
 
+### After the false start
+
+We read 5e8782b, and ran its aligner beside that of 438a2a1 on 8,304 moves in virtual time, half of them with a takeover after every part. Nothing ran backward, and the furthest that anything was mixed
+from its capture was 133 ms in both. Moves after a long stay, short trips from a relay that was sure, moves just after an unmute, and senders without reports lose no more than they did.
+[A false start](after-a-move.md#a-false-start) of 30 to 260 ms now costs only itself, where it cost 400 to 600 ms. All these figures are the rig's.
+
+| | at 5e8782b |
+|---|---|
+| 35 | **New: a false start is held against the whole stream.** `falseStart` compares only when the two streams opened. A speaker who comes back to the first relay within the 15 s that its stream is kept gets no bearing there, and is left out for as long as that relay is unsure. With 2 s of doubt they lose up to 2.06 s, where they lost 0.6 s at most, and 196 of 240 such trips are worse. With 500 ms or less the worst loss is as before. It takes two moves, the first within 300 ms of a join or an unmute, and a queue at the second. |
+| 36 | **New, and small.** If a sender's clock steps back at a move by more than their first stay lasted, the *second* stream looks like the false start. With a stay of 30 ms, a step of 100 ms and 2 s of doubt, they lose 1.8 s, where they lost one picture. |
+
+We tried a draft that leaves out only what was spoken before the other stream opened. The package's tests passed, nothing ran backward, no return lost over 270 ms more than at 438a2a1, and 36 cost 0.7 s.
+
+A stay of 300 to 560 ms at a relay that is never sure costs 600 to 870 ms, as it did. The new test of losses fails on the old code. But no test of the package fails if the rule loses its 300 ms,
+its order of the two streams, or its condition that the relay was never sure.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -287,6 +303,10 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | 1789423 | 84 | the same | 3 | passed | 3.74 s | 2.2 ms |
 | 7054c1c | 72 | the same | 3 | passed | 3.71 s | 2.4 ms |
 | 7054c1c | 85 | the same | 3 | passed | 3.65 s | 2.4 ms |
+| 5e8782b | 72 | the same | 3 | passed | 3.65 s | 2.1 ms |
+| 5e8782b | 86 | the same | 3 | passed | 3.85 s | 1.8 ms |
+
+Findings 35 and 36 are true of 5e8782b, and so is all that was of 7054c1c. The longest wait of its 220 unmutes was 1.59 s, and no viewer stalled. Our links have no queue and our clocks do not step, so these runs could show neither.
 
 7054c1c has the code of 62fc3c4. Findings 29, 31 and 34, and parts of 22, 28, 30 and 32, are true of it. The longest wait of its 196 unmutes was 1.59 s, and no viewer stalled. These runs slow no relay and delay no answer, and judge no viewer in an outage.
 

@@ -317,6 +317,18 @@ Read by a reader who wrote none of these. No limit of the lab changed.
 | In `TestARoomIsToldWhereItsPartWasHeldUp` the second try takes a second. | **As strict, of a new rule.** It still wants exact times. It fails if the try counts from when it began, or if either the first try or the answer always counts. But a try that waits and an answer that is late look the same to it, so it misses [the return of 28](audit.md#after-the-lag-that-lasts). |
 | `TestLagMovesARoomRarelyIfItProvesNothing` is new. | **Stands, with gaps.** It fails without the 400 ms, without the minute, and without the look at what the mixer reaches. Its "one narrow link" passes without any of them, as a lone room is never evened back. No test of control fails if several nodes may lag at once, or if a lag is remembered for an hour. |
 
+## A picture whose place nobody saw
+
+`random-1862.yaml` kills its only edge for good at 35 s, and broke `mix_complete` in two groups, with 1 picture of 56 and 4 of 248. The probe's record of one room ends at 34.096 s, and pictures from 34.037 and 34.082 s
+were held missing. Since 7271c02 a picture from the last frame interval of all that the probe ever had is forgiven, if its speaker's spell ends in a failover or an outage. Read by a reader who wrote none of it. No limit changed.
+
+| we asked | second reading |
+|---|---|
+| Was the old check wrong? | **Yes.** The text asks that a frame be in the feed, and not that it be in the part in whose time it was captured. The failed run's record lacks pictures from 13 to 83 ms before the end of those rooms' last parts. A thin frame lasts 200 ms, so the nearest to each is the next part's first. We also cut the sample's faultless feed short at twelve places, and each time the old checker missed 2 pictures that were in the next part. The new one misses none. |
+| Is the new one as strict? | **Stands.** It is the same wherever a later part was seen, for sound, and outside failovers and outages. Our mixer needs only half an interval and 15 ms. But `content` lets a picture lie a whole interval and 80 ms from what it is mixed with, so by the text no less would do. |
+| Can it hide a loss? | **Of one picture for each speaker, at the end of a record.** That picture counts as delivered. When we took out the last 1, 2 and 5 pictures of four speakers, it counted 0, 4 and 16, and as much lost sound as before. To see even those, the lab would have to read the next part after the restart. |
+| Does its test hold it? | **With two gaps.** It fails on the old checker, and if we forgive two intervals, one and a half, the picture before, or a picture whose next part was seen. No test fails if we forgive that interval's sound too, or forgive the picture with no outage. That case misses 918 pictures anyway, and the test asks only for more than 4. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
