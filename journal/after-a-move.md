@@ -89,6 +89,13 @@ that the second stream came after the first, and it waited out the 600 ms.
 | Have our speaker stay 600 ms before a planned move | Not built. It would mend one client. |
 | **Leave the false start out** | It costs under 300 ms that come before the join shows. The new test lost 29 packets and 9 pictures before, as the failed run had 28 and 9. |
 
+That was half of it: two of the next 62 such guests lost the same nine pictures. We had believed the unit test, and should have looked. With the mixer's refusals logged, the second stream seemed to have opened days
+before the first. A relay takes any report that is not the camera's for the microphone's, and before the first picture it does not know the camera's. So at every move, the first 60 ms of sound was
+timed by the wrong report. That had also cost those three packets in about one move of 900. The relay now keeps the first report of a datagram, and drops it if the first sound has another source.
+After that, none of 29 such guests lost anything, and one move of 4,300 lost three packets. Three of those four runs were invalid, as the lab lags under so many handshakes.
+
+The false start is held only against the packets from before the move ([finding 35](audit.md)).
+
 ## What is left
 
 - A sender's clock that steps forward at a move, while a queue is as long as the step, looks like no queue and no step. What the new relay is unsure of is then mixed late by the step.

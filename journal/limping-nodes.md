@@ -83,5 +83,8 @@ whatever follows from it must do no harm when it is wrong.
 | And a relay's rooms go to their standbys, until those are a quarter full (1507217). | 0 of 7, and 0 of 6 | The sign goes when the room does, so the room came back: 14 moves in two minutes, in a model. |
 | **And a lag must last 400 ms, and is remembered for a minute.** | [the last runs](runs/README.md) | At most 3 such moves of a room. But a relay that lagged by chance hides a narrow one for that minute ([finding 34](audit.md)); if the newer displaced it, two narrow links would pass their rooms to and fro. A burst of 215 rooms puts 180 on each of two relays, where three had 144. |
 
-It is a head start and no cure. `narrow-relay.yaml` is the same file with rooms that ask for that relay, and **it fails**. So would a busier cell. We see two ways to lose nothing even then, and built neither. Speakers could
+`random-295.yaml` then failed one run of three, having passed for long. We infer that moving the other rooms off a slow relay kept those that had asked for it from falling behind until after 3 s, and so from being rescued
+while the fault still excused it. Such rooms now leave too, once the relay is slow and not merely lagging. The next four runs passed.
+
+It is a head start and no cure. `narrow-relay.yaml` is the same file with rooms that ask for that relay, and **it fails** in most runs. So would a busier cell. We see two ways to lose nothing even then, and built neither. Speakers could
 send to both relays, which doubles every uplink. Or they could send their last second again at each move, which no browser does, and which in a storm is a second of 12,000 speakers at once.

@@ -527,6 +527,20 @@ func TestLagMovesARoomRarelyIfItProvesNothing(t *testing.T) {
 	}
 }
 
+func TestARoomLeavesTheRelayThatItAskedForOnlyOnceThatIsSlow(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 1)
+	w.node("relay-1").beat.Trip = time.Millisecond
+	w.open(2, api.NewRoom{Relay: "relay-0", Speakers: 2})
+	for _, step := range []struct {
+		trip time.Duration
+		want string
+	}{{time.Millisecond, "relay-0"}, {6 * time.Millisecond, "relay-0"}, {60 * time.Millisecond, "relay-1"}} {
+		w.node("relay-0").beat.Trip = step.trip
+		w.pass(10 * time.Second)
+		w.want(byRelay, counts{step.want: 2})
+	}
+}
+
 func TestOneRelayLagsAtATimeAndForAMinute(t *testing.T) {
 	w := newWorld(t, Config{}, 3, 1)
 	for _, slow := range []string{"", "relay-0", "relay-1", ""} {

@@ -176,7 +176,7 @@ func (s *sweep) tend(t *tenant) bool {
 }
 
 // rebalance makes one move towards a node that has much less to do. A room stays
-// on a node that was wished for it.
+// on a node that was wished for it, unless that is a relay that has turned slow.
 func (s *sweep) rebalance(t *tenant) bool {
 	c, p := s.cell, &t.placement
 	primary, standby, mixer := c.holder(p.Relay), c.holder(p.Standby), c.holder(p.Mixer)
@@ -195,7 +195,8 @@ func (s *sweep) rebalance(t *tenant) bool {
 	// If a narrow link were left to fill, what the relay could not pass on would be lost to the feed.
 	spares := primary.lagging && !standby.slow() && standby.burden(weight) < lagFill
 	heard := mixer == nil || !slices.Contains(mixer.beat.Unreachable, standby.Name)
-	if primary.Name != p.Booking.Relay && heard && (spares || evens(primary, 0, standby, 0, weight)) {
+	free := primary.Name != p.Booking.Relay || spares && primary.slow()
+	if free && heard && (spares || evens(primary, 0, standby, 0, weight)) {
 		return s.swapRelays(t, standby, rebalanceCost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.

@@ -65,6 +65,7 @@ type conn struct {
 	receivers [rtc.Kinds]*rtc.Receiver
 	arrivals  rtc.Arrivals
 	timeline  timeline
+	presumed  uint32  // the source of the report that we took for the sound's, before there was any
 	stream    *stream // nil before the first packet
 
 	path     path
@@ -158,6 +159,9 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
+	if t := &c.timeline.tracks[kind]; kind == rtc.Audio && t.heard == 0 && p.SSRC != c.presumed {
+		t.report, t.reported = rtc.Reading{}, 0
+	}
 	if p.Resent {
 		packet.Time, packet.Capture = c.timeline.stampResent(now, kind, p.Header)
 	} else {
@@ -221,10 +225,11 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 			c.timeline.tracks[kind].note(now, m.Reading)
 		}
 	}
-	if m.SSRC != c.receivers[rtc.Video].SSRC() && c.receivers[rtc.Audio].SSRC() == 0 {
-		// The speaker has not talked yet. Without this report, a first packet that
-		// came late would misplace the whole first second of their sound.
-		c.timeline.tracks[rtc.Audio].note(now, m.Reading)
+	if sound := &c.timeline.tracks[rtc.Audio]; m.SSRC != c.receivers[rtc.Video].SSRC() && c.receivers[rtc.Audio].SSRC() == 0 && !sound.inHand {
+		// The speaker has not talked yet. Without this report, a first packet that came late would
+		// misplace the whole first second of their sound. Before a picture has come, it may be the camera's.
+		sound.note(now, m.Reading)
+		c.presumed = m.SSRC
 	}
 	if !c.listening {
 		c.stage.hurry() // they may be moving here, and need a report to echo

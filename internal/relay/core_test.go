@@ -631,6 +631,27 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 	}
 }
 
+// A connection's first reports come before any packet has shown whose they are.
+func TestAFirstSoundIsNeverTimedByTheCamerasReport(t *testing.T) {
+	for _, kinds := range [][]rtc.Kind{{rtc.Audio, rtc.Video}, {rtc.Video, rtc.Audio}, {rtc.Video}} {
+		c, guests := start(t, clean)
+		g, codecs := guests[0], [...]rtc.Codec{rtc.Audio: rtc.PCMU, rtc.Video: rtc.H264}
+		var reports []byte
+		for _, kind := range kinds {
+			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(codecs[kind].Ticks(c.now))}
+			reports = rtc.AppendSenderReport(reports, rtc.AudioSSRC+uint32(kind), reading)
+		}
+		g.move(standby)
+		g.active.sendRTCP(reports)
+		c.run(200 * ms)
+		sound := &c.relays[standby].core.stages[0].seats[0].conn.timeline.tracks[rtc.Audio]
+		spoken := sound.spoken(sound.ticks)
+		if off := int32(spoken - uint32(sound.heard/clock.Time(ms))); (spoken != 0 || kinds[0] == rtc.Audio) && (off > 0 || off < -100) {
+			t.Errorf("after reports of %v, the sound is said to be spoken %d ms after it came", kinds, off)
+		}
+	}
+}
+
 func TestAnIdleStandbyIsProbedUntilAQueueHasGone(t *testing.T) {
 	c, _ := start(t, clean)
 	g := c.join(clean)

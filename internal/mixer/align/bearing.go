@@ -61,11 +61,16 @@ func falseStart(st, next *stream) bool {
 }
 
 func (s *speaker) guide(b *bearing, st *stream, in *inbox, life time.Duration) {
-	if b.spoken == 0 || falseStart(st, s.find(b.stream)) {
+	if b.spoken == 0 {
 		return
 	}
+	next := s.find(b.stream)
+	fled := falseStart(st, next)
 	for i := range in.packets {
 		p := &in.packets[i]
+		if fled && spokenSince(p.Spoken, next.opened) < interleaving { // A later return is no part of it.
+			continue
+		}
 		since := spokenSince(p.Spoken, b.spoken)
 		move := b.capture.Add(since).Sub(p.Capture)
 		if p.Unsure && p.Spoken != 0 && since.Abs() <= life && move <= mostLater && -move <= mostEarlier {

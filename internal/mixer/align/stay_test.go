@@ -99,6 +99,18 @@ func TestAMoveFromARelayThatWasNeverSureLosesNothingAfterIt(t *testing.T) {
 	}
 }
 
+func TestAReturnToARelayThatWasNeverSureIsPlacedByTheOther(t *testing.T) {
+	for _, tr := range trips(10*ms, 60*ms) {
+		if tr.first > 215*ms || tr.away != 700*ms || tr.takeOvers {
+			continue
+		}
+		g := tr.run(t, 0, func(s *sending, _, away bool) { s.Unsure = !away })
+		if audio, _ := g.missed(); time.Duration(audio)*20*ms > tr.first+60*ms || g.lastMixed < 3*second {
+			t.Errorf("%v: left out %d packets, and all after %v", tr, audio, g.lastMixed)
+		}
+	}
+}
+
 // Either relay may be the one that is never sure. Its guess is late by the way up, or as wrong as the step.
 func TestARelayThatIsNeverSureRunsNothingBackward(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 3))
