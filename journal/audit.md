@@ -239,6 +239,22 @@ We tried a draft that leaves out only what was spoken before the other stream op
 A stay of 300 to 560 ms at a relay that is never sure costs 600 to 870 ms, as it did. The new test of losses fails on the old code. But no test of the package fails if the rule loses its 300 ms,
 its order of the two streams, or its condition that the relay was never sure.
 
+### After the camera's report
+
+We read a24906b, and ran its relay, aligner and control beside those of 87457be in virtual time, and its aligner beside that of 05ed85a too. The relay of 87457be is that of 05ed85a. All these figures are the rigs'.
+No sound had another track's time, in any order of the reports. With our speaker's order, 810 packets of 1,424 had had it. Nothing ran backward in 2,800 trips. Each of the three new tests fails without its fix,
+and the relay's without either half.
+
+| | at a24906b |
+|---|---|
+| 37 | **New: a first sound can be left with no report, and is then believed.** The relay keeps one early report. If that is the camera's, because it is first in a datagram or alone in a later one, the microphone's is lost, and with it the guard on a track's first 150 ms. We held a first word back in the sender for 400 ms. In each of 20 moves, 1 to 6 packets were marked sure and stamped over 300 ms late, up to 400. At 05ed85a none were: with the camera's first it used the right report, and otherwise the wrong one kept the guard up. Until the next report such sound gets no bearing either. It takes reports that come before the first picture, in an order that is not our speaker's. Sound alone is not affected, and a sender without reports always had this fault. We did not run these packets through a mixer, or try a browser or a WHIP encoder. The new test accepts a sound with no report. |
+| 35 | **Fixed.** Of 1,120 trips from a relay that was unsure, none lost more sound than at 87457be, and 465 less. 19 lost more than at 05ed85a, by 140 ms at most, and 778 less. |
+| 36 | **Stands in part.** With a stay of 30 ms, a step back of 100 ms, and a second relay that is never sure, a move costs up to 640 ms more than at 05ed85a, and up to 1.9 s less than at 87457be. If they also come back after 700 ms, it costs up to 1.24 s more than at 05ed85a, and 580 ms more than at 87457be. Other steps back cost as much more than at 87457be in 18 of 1,120 random trips. |
+| 32 | **Now also for rooms that asked for their relay.** One slow beat moves none. If the relay is slow only while it has rooms, one room of six moves 5 times in 150 s, and the rest once. Before, none moved. Nothing returns a room to the relay for having asked for it. |
+| 38 | **A limit that the promises leave out.** A new room that asks for a relay that is already slow is still put there, and stays 8.2 s. That may be why `narrow-relay.yaml` fails. And slow means over four times the relay's best as well as over 30 ms: with a best of 10 ms, no such room left at 35. |
+
+Keeping the last report of each of two sources until the first sound should end 37 for any sender that reports on both. We did not try it.
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
@@ -305,6 +321,11 @@ All were on a busy machine, with the disks in memory, and all but two with cuts.
 | 7054c1c | 85 | the same | 3 | passed | 3.65 s | 2.4 ms |
 | 5e8782b | 72 | the same | 3 | passed | 3.65 s | 2.1 ms |
 | 5e8782b | 86 | the same | 3 | passed | 3.85 s | 1.8 ms |
+| a24906b | 72 | the same | 3 | passed | 3.74 s | 2.0 ms |
+| a24906b | 87 | the same | 3 | passed | 3.66 s | 1.9 ms |
+
+Findings 29, 31, 34, 37 and 38, and parts of 22, 28, 30, 32 and 36, are true of a24906b. The longest wait of its 200 unmutes was 1.61 s, and no viewer stalled. Our speakers hold no sound back, our clocks do not step
+and no relay is made slow, so these runs show only that the last fixes broke nothing that we check.
 
 Findings 35 and 36 are true of 5e8782b, and so is all that was of 7054c1c. The longest wait of its 220 unmutes was 1.59 s, and no viewer stalled. Our links have no queue and our clocks do not step, so these runs could show neither.
 
