@@ -72,14 +72,22 @@ and every relay, mixer and control node paused.
 | 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 | 1301 to 1306 | ebcb421 | 5 | 1301 has two stores. |
 | 1310 to 1358 | e1d8dda | 47 | 1312 has two stores. In 1334 [the checker charged a failover for a join](corrections-to-the-lab.md). |
-| 1400 to 1429 | 5d77e24 | 26 | 1407, 1408 and 1419 have two stores. 1406 is below. |
+| 1400 to 1429 | 5d77e24 | 26 | 1407, 1408 and 1419 have two stores. In 1406 [a narrow link filled up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full). |
 | 1430 to 1549 | 9aa4a79 | 114 | 1482, 1504, 1512, 1516 and 1527 have two stores. 1543 lost [a first word](repair.md#wrong-guesses). That took two fixes, and the file has passed 17 runs since. |
 | 1550 to 1609 | 70385f7 | 55 | 1554, 1562, 1573, 1575 and 1605 have two stores. |
 | 1610 to 1639 | a1a48f6 | 29 | 1618 has two stores. |
+| 1700 to 1756 | 0b4c1d7 | 57 | |
+| 1800 to 1839 | 1789423 | 36 | 1820, 1831, 1837 and 1839 have two stores. |
+| 1840 to 1869 | 62fc3c4 | 27 | 1844 and 1855 have two stores. In 1862 [the checker missed pictures in a part that it never saw](corrections-to-the-lab.md). |
+| 1900 to 1929 | a24906b | 27 | 1904 and 1922 have two stores. 1905 is below. |
 
 ## What still fails
 
-**`random-1406.yaml`** failed two runs of three. A relay's [narrow link fills up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) 5 s after the fault began, when nothing is excused any more. Rooms now leave such a relay first.
+**`random-1905.yaml`** failed its one run, and is not fixed. Five packets of a group's 394 were late or lost, where three may be. Three were repairs that took 422 to 432 ms. The other two were one packet, for two
+listeners: a speaker's last before a planned move. It is in the feed, so a relay had it. By our reading it was repaired after the listeners' slots had gone over to the new stream, and they then had no number for it.
+Numbers kept free at each change would mend that, at the price of a hole that mostly never fills.
+
+**`narrow-relay.yaml`** does, in most runs. Its new rooms ask for a relay whose [link is about to fill](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full).
 
 **`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
 By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.

@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 1862`.
+# Drawn by `kitelab random --seed 1862`. It once failed: see journal/corrections-to-the-lab.md.
 name: random-1862
 seed: 1862
 profile: thin
