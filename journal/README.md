@@ -8,12 +8,12 @@ results of the scenarios.
 Commit **`7ce7194`** is the first that passed `steady.yaml`. It already had failover and repair, and sent
 each datagram on its own.
 
-| run alternately | the baseline | the final code, a1a48f6 |
+| run alternately | the baseline | a1a48f6 |
 |---|---|---|
 | `steady.yaml` | passes; video p99 93 ms; servers take 3.4 to 3.5 cores | passes; 97 ms; 2.5 to 2.7 cores |
 | `forward.yaml` | passes; 93 to 95 ms; 4.4 to 4.8 µs a packet | passes; 103 to 107 ms; 2.4 to 2.5 µs |
 
-That is on a Xeon. On a Zen 3 the baseline fails `forward.yaml` at 8.3 to 8.6 µs, where 464c375 takes 2.9 to 3.1.
+That is on a Xeon, where [the final code](runs/bench.md) costs about the same. On a Zen 3 the baseline fails `forward.yaml` at 8.3 to 8.6 µs, where 464c375 takes 2.9 to 3.1.
 [runs/bench.md](runs/bench.md) has each run.
 
 ## The five trade-offs

@@ -79,6 +79,7 @@ and every relay, mixer and control node paused.
 | 1700 to 1756 | 0b4c1d7 | 57 | |
 | 1800 to 1839 | 1789423 | 36 | 1820, 1831, 1837 and 1839 have two stores. |
 | 1840 to 1869 | 62fc3c4 | 27 | 1844 and 1855 have two stores. In 1862 [the checker missed pictures in a part that it never saw](corrections-to-the-lab.md). |
+| 1870 to 1887 | 5e8782b | 16 | 1884 and 1887 have two stores. |
 | 1900 to 1929 | a24906b | 27 | 1904 and 1922 have two stores. 1905 is below. |
 
 ## What still fails

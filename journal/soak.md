@@ -61,7 +61,7 @@ The whole file then ran at fadf59f, on ten cores. **It is valid (lag 6 ms), and 
 At 47da469 it ran on six cores, of which it used 4.8, beside other loads. **It was invalid** (lag 83 ms), and broke `content`, `hold`, `mix_complete` and `speaker_delay`. Two runs before
 that were stopped for newer code, after 21 and 15 minutes.
 
-Since then it has been valid, and passed, at 999335a, 5d77e24, 70385f7 and the final a1a48f6. The last had eight cores of a Xeon, and etcd stayed at 48 MB.
+Since then it has been valid, and passed, at 999335a, 5d77e24, 70385f7 and a1a48f6. At the final a24906b it was valid and nothing grew, but **it failed**: at one instant, two speakers [fell under their floor](runs/README.md). That of a1a48f6 had eight cores of a Xeon, and etcd stayed at 48 MB.
 
 | | memory, MB | goroutines | open files |
 |---|---|---|---|

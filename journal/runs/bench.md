@@ -1,5 +1,14 @@
 # Runs on a quiet machine
 
+## a24906b against the baseline
+
+They ran alternately on the same Xeon as a1a48f6 below, some hours later. Our delay at p99 is higher than it was then, and we did not look for the cause.
+
+| commit | `forward.yaml` | relay, µs a packet | video p99, ms | MB a speaker | `steady.yaml` | video p99, ms | servers' cores |
+|---|---|---|---|---|---|---|---|
+| baseline | passed, passed, passed | 5.32, 5.13, 4.97 | 95, 95, 94 | 0.36, 0.36, 0.36 | passed, passed, passed | 95, 94, 92 | 3.94, 3.54, 3.48 |
+| a24906b | passed, passed, passed | 2.48, 2.42, 2.42 | 116, 110, 114 | 0.37, 0.36, 0.36 | passed, passed, passed | 98, 98, 105 | 2.93, 2.67, 2.71 |
+
 ## a1a48f6 against the baseline
 
 They ran alternately on a Xeon, in the same way as below. Half an hour before, the bare loop had taken 3.2 µs there. The baseline passes there too, and with about 4 and 11 ms less delay.
