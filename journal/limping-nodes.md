@@ -81,7 +81,7 @@ whatever follows from it must do no harm when it is wrong.
 | A node that is slower than *some* other counts as half full (0b4c1d7). | 0 of 1, and 0 of 4 | Several could lag at once, and the standbys were then no longer spread. In a model, the worst heir of a dead relay had 56 rooms where it may have 40. |
 | Only one that is slower than *all* others, and as a quarter full (b4fd776). | 1 of 1, and 0 of 1 | The reserve is as it was. But the link filled with the room that was already there. |
 | And a relay's rooms go to their standbys, until those are a quarter full (1507217). | 0 of 7, and 0 of 6 | The sign goes when the room does, so the room came back: 14 moves in two minutes, in a model. |
-| **And a lag must last 400 ms, and is remembered for a minute.** | [the last runs](runs/README.md) | At most 3 such moves of a room. But a relay that lagged by chance hides a narrow one for that minute ([finding 34](audit.md)); if the newer displaced it, two narrow links would pass their rooms to and fro. A burst of 215 rooms puts 180 on each of two relays, where three had 144. |
+| **And a lag must last 400 ms, and is remembered for a minute.** | 0 of 3, and 0 of 6 | At most 3 such moves of a room. But a relay that lagged by chance hides a narrow one for that minute ([finding 34](audit.md)); if the newer displaced it, two narrow links would pass their rooms to and fro. A burst of 215 rooms puts 180 on each of two relays, where three had 144. |
 
 `random-295.yaml` then failed one run of three, having passed for long. We infer that moving the other rooms off a slow relay kept those that had asked for it from falling behind until after 3 s, and so from being rescued
 while the fault still excused it. Such rooms now leave too, once the relay is slow and not merely lagging. The next four runs passed.

@@ -1,10 +1,10 @@
 # The last runs
 
-a24906b is the final code; only documents and scenario files came after. Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed its first run.** Six of our own failed.
+a24906b is the final code; only documents and scenario files came after. Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed all three of its valid runs.** Six of our own failed.
 [bench.md](bench.md) has the baseline beside it, [odd-scenarios.md](../odd-scenarios.md) the random files, and [earlier.md](earlier.md) older runs.
 [many-machines.md](../many-machines.md) explains the `peak-*.json` files.
 
-The machine is virtual, with 32 cores of Intel Xeon (Emerald Rapids). `main`, `storm`, `crowd` and the first `overload` had it to themselves, and most others ran side by side on cores of their own.
+The machine is virtual, with 32 cores of Intel Xeon (Emerald Rapids). `main`, `storm`, `crowd` and the first and last `overload` had it to themselves, and most others ran side by side on cores of their own.
 The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. A long hold in a run that passed falls in an outage, such as the seconds of `zombies.yaml` without a majority.
 
 | scenario | seed | verdict | rooms | p99, audio / video | speaker gap | behind live | hold | stall |
@@ -23,6 +23,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | overload | 10 | **failed** | 285 | 850 / over 10,000 | 6,375 | 3,467 | 1,934 | 769 |
 | overload | 1901 | **invalid** | 279 | over 10,000 / over 10,000 | 9,604 | 7,424 | 7,067 | 5,116 |
 | overload | 1902 | **invalid** | 230 | over 10,000 / over 10,000 | 11,031 | 7,050 | 7,534 | 4,387 |
+| overload | 10 | **failed** | 278 | over 10,000 / over 10,000 | 17,874 | 5,507 | 5,867 | 2,781 |
 | extra/alone | 21 | passed | 12 | 215 / 212 | 7,201 | 9,324 | 7,000 | 6,638 |
 | extra/blind | 1 | passed | 4 | 96 / 96 | 101 | 2,710 | 0 | 0 |
 | extra/bystanders | 6 | passed | 300 | 250 / 258 | 547 | 3,192 | 0 | 0 |
@@ -96,7 +97,9 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | extra/unmutes-and-drains | 712 | passed | 30 | 207 / 210 | 354 | 3,112 | 0 | 0 |
 
 1. It admitted 297 rooms, which kept three relays 46% busy. When one died, the other two filled their cores, and five promises broke. To see whether the last changes were the cause, we then ran it three times
-   beside a1a48f6, with the seeds above. The final code: **failed** with 330 rooms; **invalid** with 323 rooms; **invalid** with 264 rooms. a1a48f6: **failed** with 280 rooms; **invalid** with 323 rooms; **invalid** with 298 rooms. None of that clears the failure, and its cause is not known.
+   beside a1a48f6, with the seeds above. The final code: **failed** with 330 rooms; **invalid** with 323 rooms; **invalid** with 264 rooms. a1a48f6: **failed** with 280 rooms; **invalid** with 323 rooms; **invalid** with 298 rooms. Then each ran alone, and both failed, with 322 and 332 rooms.
+   So the last changes are not the cause: a1a48f6 had passed three runs of three on this machine three hours before. We infer that its host had become busier, as the baseline's packets too cost an eighth more. That is no excuse, for
+   admission is meant to find its own limit. In the first run control also took 119 rooms from a relay within 3 s of the death, with no verdict on it, which by our reading means that [a starved relay was taken to limp](../limping-nodes.md#what-remains).
 2. [As they must](../two-stores.md).
 3. [Not mended](../odd-scenarios.md#what-still-fails).
 4. Each broke only the floor of `speaker_delay`, in several rooms within the same 200 ms. A build had just begun on other cores, so we suspect a stall of the machine, and have not shown it. Neither was run again. Nothing grew in the soak.
