@@ -148,7 +148,7 @@ func (c *Cell) noteLag(m *member) {
 }
 
 // queues reports the first sign of a narrow link: a node's beats queue behind its work, and
-// those of no other of its role do. A busy core gives the same sign, so it justifies only moves that lose nothing.
+// those of no other of its role do. A busy core gives the same sign, so it justifies only planned moves.
 func (c *Cell) queues(m *member) bool {
 	longer := func(than time.Duration) bool { return than > 0 && m.beat.Trip > 2*than+lagTrip }
 	keepsItCompany := func(other *member) bool { return other != m && !c.suspect(other) && !longer(other.beat.Trip) }

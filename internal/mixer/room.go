@@ -23,7 +23,7 @@ const (
 	longestFill = 4 * time.Second
 	// A feed that has stood still until it was longestLapse behind leaves out a second. A
 	// player that goes on from there, and does not rejoin, could be over 4 s behind for 20 s.
-	// Any failover that lasts so long has already held its viewers for over 3 s.
+	// A failover that lasts so long has held its viewers for over 3 s, unless only an answer was late.
 	longestLapse = 5750 * time.Millisecond
 	// So does one whose stores were away for longestSave, as its viewers may lack its last part too.
 	longestSave = 4650 * time.Millisecond
