@@ -80,6 +80,8 @@ shows us only 260 ms ahead. We chose the bound that the old rule meant to have.
 `failover.yaml` had passed on every build for a long time, and then failed once at 62fc3c4: a guest who joined during the drain lacked 540 ms of sound. We had kept no record. So we drained four times a minute under
 many joins (`joins-and-drains.yaml`), and of about 90 guests who changed relay within 200 ms of their first frame, five lost their next 7 to 9 pictures.
 
+Our first four runs, of 110 larger rooms, were invalid and showed nothing. `joins-and-drains.yaml` too is mostly invalid on 8 or 9 cores; its run on the final code had 20.
+
 They had left the first relay before its first echo, so it was never sure of anything. The second relay's bearing placed those few packets, and they were mixed. But then nothing independent could show
 that the second stream came after the first, and it waited out the 600 ms.
 

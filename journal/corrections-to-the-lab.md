@@ -304,6 +304,7 @@ Read by a reader who wrote none of these. No limit of the lab changed.
 |---|---|
 | `TestAPauseThatStallsNobodyLeavesNoNewViewerBehind` goes to 2.2 s. | **Restored.** It reaches as far as the test that it replaced, judges whole viewers, and fails with a wait that ends at 2.6 s. |
 | `TestAFeedThatStandsStillKeepsNoViewerForLong` replaces three tests of the wait. | **Stands.** Its 1.1 s is less than the old code waited. While an edge is down it allows 450 ms, where the old test allowed 250. No promise fixes that, and the sweep now holds first pictures to 2 s with a dead edge. |
+| That test was written with a bound of 0.9 s, which rose to 1.1 s with the wait itself. | The reading above is of 1.1 s. |
 | The tests of the refusal and of a verdict's date are gone. | **Stands.** So are their code and their promise. |
 | The edge's sweep has a real mixer's room, more pauses and dead edges, and no beat. | **Stricter, with a gap.** Its three bounds are the old ones. But it tells the room that each commit was sent just as it applied, and of two edges the dead one is always judged. So it misses [what is left of 30 and 22](audit.md#after-the-try-that-applied). |
 | The tests of the mixer, the publisher and a node that lags are new. | **Stand, with a gap each.** The publisher's, and that of a relay that hands its rooms on, fail without their code. In the publisher's no try takes any time. In control's a relay that lags never stops, so they miss finding 32. |

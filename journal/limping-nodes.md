@@ -83,6 +83,8 @@ whatever follows from it must do no harm when it is wrong.
 | And a relay's rooms go to their standbys, until those are a quarter full (1507217). | 0 of 7, and 0 of 6 | The sign goes when the room does, so the room came back: 14 moves in two minutes, in a model. |
 | **And a lag must last 400 ms, and is remembered for a minute.** | 0 of 3, and 0 of 6 | At most 3 such moves of a room. But a relay that lagged by chance hides a narrow one for that minute ([finding 34](audit.md)); if the newer displaced it, two narrow links would pass their rooms to and fro. A burst of 215 rooms puts 180 on each of two relays, where three had 144. |
 
+Two drafts of that last rule failed their tests. A lag that had to last 500 ms moved only 5 rooms of 6 in time, and a node that had limped was given no rooms for a minute after it healed.
+
 `random-295.yaml` then failed one run of three, having passed for long. We infer that moving the other rooms off a slow relay kept those that had asked for it from falling behind until after 3 s, and so from being rescued
 while the fault still excused it. Such rooms now leave too, once the relay is slow and not merely lagging. The next four runs passed.
 

@@ -57,6 +57,8 @@ It took five tries. The figures are the model's, unless they name a file.
 | A lapse ends when the try that applied was sent, which the ledger's answer tells. A newcomer waits until 2.8 s (1789423). | A try may wait 2 s for a leader, so the same viewers could still be late. |
 | **It ends when that try is answered.** If an answer was lost, it ends at the first try. | See below. |
 
+`newcomers-unreported.yaml` does not prove the change: a1a48f6 passed it too, in two runs. Only the model tells the two apart.
+
 The margins are thin because the promises leave little. The nearest viewer is 2.6 s behind, so a legal hold ends at 5.6 s, and from 5.6 s on a newcomer who meets a dead edge is late.
 
 What it costs is a second of the recording in outages of 5 to 7 s, which used to be filled. What is left is in [the promises](../docs/promises.md). One of those is new: a mixer that loses the room between its first commit and
