@@ -1,0 +1,257 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/up"
+)
+
+// portsPerNode leaves a relay one UDP port for each core. The last is the debug port.
+const portsPerNode = 50
+
+// A manualCell is a cell whose nodes the test starts and stops one by one, as an
+// operator does. Nothing restarts a node that exits, and there is no demo room.
+// The methods of cell work on it, apart from start and stop.
+type manualCell struct {
+	*cell
+	nodes []*manualNode
+	join  []string // the default of every node's --join
+}
+
+// A manualNode is one node through all its restarts. A test may change its
+// fields while it is stopped.
+type manualNode struct {
+	name    string
+	role    ledger.Role
+	port    int
+	dir     string
+	join    []string // overrides the cell's
+	flags   []string
+	wrapper []string // a command that runs the node, such as prlimit
+
+	cell     *manualCell
+	cmd      *exec.Cmd
+	exited   chan struct{}
+	logStart int // where the log of the latest process begins
+}
+
+// planCell lays out 3 control nodes, a relay, a mixer, 3 stores and an edge, and starts none.
+// Each flag goes to every node.
+func planCell(t *testing.T, flags ...string) *manualCell {
+	c := &manualCell{cell: &cell{t: t, dir: t.TempDir(), port: freePorts(t), flags: flags}}
+	c.AdminToken = token.ForOperator(must(mesh.CreateSecret(c.secretFile())), time.Hour)
+	t.Cleanup(func() {
+		if killNodes(c.nodes...); t.Failed() {
+			c.showLogs()
+		}
+	})
+	for range 3 {
+		c.join = append(c.join, c.add(ledger.Control).addr())
+		c.add(ledger.Store)
+	}
+	c.add(ledger.Relay)
+	c.add(ledger.Mixer)
+	c.add(ledger.Edge)
+	return c
+}
+
+// startManualCell starts the nodes of planCell, and waits until all are ready.
+func startManualCell(t *testing.T, flags ...string) *manualCell {
+	t.Helper()
+	c := planCell(t, flags...)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	return c
+}
+
+func (c *manualCell) secretFile() string { return filepath.Join(c.dir, "secret") }
+
+// add plans one more node of a role, on ports of its own.
+func (c *manualCell) add(role ledger.Role) *manualNode {
+	name := fmt.Sprintf("%s-%d", role, len(c.ofRole(role)))
+	n := &manualNode{cell: c, name: name, role: role, port: c.port + portsPerNode*len(c.nodes), dir: filepath.Join(c.dir, name)}
+	c.nodes = append(c.nodes, n)
+	switch role {
+	case ledger.Control:
+		c.API = append(c.API, n.url())
+	case ledger.Edge:
+		c.Edges = append(c.Edges, n.url())
+	}
+	c.operator = api.NewClient(c.API, c.AdminToken, nil)
+	return n
+}
+
+func (c *manualCell) node(name string) *manualNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *manualNode) bool { return n.name == name })]
+}
+
+func (c *manualCell) ofRole(roles ...ledger.Role) []*manualNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return !slices.Contains(roles, n.role) })
+}
+
+// writeClusterFile keeps cluster.json current, for the operator's commands.
+func (c *manualCell) writeClusterFile() {
+	c.Nodes = nil
+	for _, n := range c.nodes {
+		if n.cmd != nil {
+			c.Nodes = append(c.Nodes, up.Node{Name: n.name, Role: n.role, PID: n.cmd.Process.Pid})
+		}
+	}
+	check(os.WriteFile(filepath.Join(c.dir, up.FileName), must(json.Marshal(c.Cluster)), 0o600))
+}
+
+// openShow opens a synthetic room in which that many speakers, numbered from
+// room.Host, send media until the test ends. It returns once the feed is running.
+func (c *cell) openShow(speakers int) room.ID {
+	c.t.Helper()
+	var r api.CreatedRoom
+	eventually(c.t, "a room to be admitted", func() bool {
+		var err error
+		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Profile: feed.Standard, Speakers: speakers})
+		return err == nil
+	})
+	pool := must(speaker.NewPool(feed.Standard, speakers))
+	var speaking sync.WaitGroup
+	c.t.Cleanup(func() { speaking.Wait(); pool.Close() })
+	for i := range speakers {
+		who, credential := room.Host, r.HostToken
+		if i > 0 {
+			guest := must(c.operator.Invite(c.t.Context(), r.ID))
+			who, credential = guest.Speaker, guest.Token
+		}
+		must(c.operator.As(credential).Change(c.t.Context(), r.ID, room.Join, who))
+		config := speaker.Config{
+			Control: slices.Clone(c.API), Token: credential, Room: r.ID, Speaker: who, Profile: feed.Standard, Talking: 0.5, Seed: uint64(i),
+		}
+		speaking.Go(func() { _ = pool.Speak(c.t.Context(), config) }) // It fails if the test ends the room.
+	}
+	eventually(c.t, "the room's first segment", func() bool { _, ok := tryDownload(c.file(r.ID, "0.m4s")); return ok })
+	return r.ID
+}
+
+// tryDownload returns the body at url, if the server is up and answers 200 promptly.
+func tryDownload(url string) (body []byte, ok bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	body, err := fetch.Get(ctx, http.DefaultClient, url)
+	return body, err == nil
+}
+
+// addr returns where other nodes reach n, url where the public does, and debugAddr its debug port.
+func (n *manualNode) addr() string      { return fmt.Sprint("127.0.0.1:", n.port) }
+func (n *manualNode) url() string       { return fmt.Sprint("http://127.0.0.1:", n.port+1) }
+func (n *manualNode) debugAddr() string { return fmt.Sprint("127.0.0.1:", n.port+portsPerNode-1) }
+
+func (n *manualNode) logFile() string { return filepath.Join(n.cell.dir, n.name+".log") }
+
+func startNodes(nodes ...*manualNode) {
+	for _, n := range nodes {
+		n.start()
+	}
+}
+
+func (n *manualNode) start() {
+	c, join := n.cell, n.join
+	if join == nil {
+		join = c.join
+	}
+	args := slices.Concat(n.wrapper, []string{
+		kiteline, string(n.role), "--name", n.name, "--dir", n.dir, "--secret-file", c.secretFile(),
+		"--port", strconv.Itoa(n.port), "--join", strings.Join(join, ","), "--debug-addr", n.debugAddr(),
+	}, c.flags, n.flags)
+	log := must(os.OpenFile(n.logFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
+	defer log.Close()
+	cmd, exited := exec.Command(args[0], args[1:]...), make(chan struct{})
+	cmd.Stdout, cmd.Stderr, n.logStart = log, log, int(must(log.Stat()).Size())
+	if err := cmd.Start(); err != nil {
+		c.t.Fatalf("run `make build` first: %v", err)
+	}
+	go func() {
+		_ = cmd.Wait()
+		close(exited)
+	}()
+	n.cmd, n.exited = cmd, exited
+	c.writeClusterFile()
+}
+
+func (n *manualNode) running() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return n.cmd != nil
+	}
+}
+
+// killNodes sends SIGKILL to all the nodes, and waits until they are gone.
+func killNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGKILL, nodes) }
+
+// stopNodes is killNodes with SIGTERM.
+func stopNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGTERM, nodes) }
+
+func signalAndWait(signal os.Signal, nodes []*manualNode) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *manualNode) bool { return !n.running() })
+	for _, n := range nodes {
+		_ = n.cmd.Process.Signal(signal)
+	}
+	for _, n := range nodes {
+		<-n.exited
+	}
+}
+
+func (n *manualNode) ready() bool {
+	_, ok := tryDownload("http://" + n.debugAddr() + "/readyz")
+	return ok
+}
+
+func awaitReady(nodes ...*manualNode) {
+	for _, n := range nodes {
+		n.cell.t.Helper()
+		eventually(n.cell.t, n.name+" to be ready", n.ready)
+	}
+}
+
+// awaitLog waits until the node's latest process has logged some text.
+func (n *manualNode) awaitLog(text string) {
+	n.cell.t.Helper()
+	eventually(n.cell.t, fmt.Sprintf("%s to log %q", n.name, text), func() bool {
+		return bytes.Contains(must(os.ReadFile(n.logFile()))[n.logStart:], []byte(text))
+	})
+}
+
+// copyDir copies a stopped node's folder to a new one, as a backup does.
+func copyDir(t *testing.T, from string) (to string) {
+	to = filepath.Join(t.TempDir(), filepath.Base(from))
+	if out, err := exec.Command("cp", "-a", from, to).CombinedOutput(); err != nil {
+		t.Fatalf("copy %s: %v: %s", from, err, out)
+	}
+	return to
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
