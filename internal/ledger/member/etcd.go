@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
 )
 
 const (
@@ -85,7 +86,9 @@ func (m *Member) found(l life) (e *etcd, err error) {
 		e, err = m.start(cfg)
 	}
 	if err != nil {
-		m.disk.condemn(l.evidence.dir)
+		if !space.IsFull(err) { // A full disk says nothing about the log.
+			m.disk.condemn(l.evidence.dir)
+		}
 		_ = os.RemoveAll(cfg.DataDir) // It is only a copy.
 		return nil, fmt.Errorf("found the ledger from %s: %w", l.evidence.dir, err)
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ const (
 type life struct {
 	id       uint64
 	evidence evidence
+	full     bool  // The disk had no space for etcd when the life began.
 	etcd     *etcd // It is nil while the member waits.
 }
 
@@ -32,7 +34,7 @@ func (l *life) leads() bool { return l != nil && l.etcd != nil && l.etcd.leads()
 
 func (l *life) standing(p pace) standing {
 	if l.etcd == nil {
-		return standing{ID: l.id, Waiting: true, Log: l.evidence.end, Damaged: l.evidence.damaged}
+		return standing{ID: l.id, Waiting: true, Log: l.evidence.end, Damaged: l.evidence.damaged, Full: l.full}
 	}
 	s := standing{ID: l.id, CaughtUp: l.etcd.caughtUp(), Pace: p}
 	if l.leads() {
@@ -44,6 +46,9 @@ func (l *life) standing(p pace) standing {
 // live runs one life of the member.
 func (m *Member) live(ctx context.Context) {
 	l := life{id: 1 + rand.Uint64N(math.MaxUint64), evidence: m.disk.examine()}
+	if l.full = !m.reserves.suffice(l.evidence.dir); l.full {
+		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
+	}
 	m.life.Store(&l)
 	defer m.life.Store(nil)
 
@@ -66,7 +71,13 @@ func (m *Member) wait(ctx context.Context, l life) (*etcd, error) {
 	var obstacle error
 	for complained := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, surveyInterval) {
 		s := m.survey(ctx)
-		if r := s.invitation(m.cfg.Self); r != nil {
+		if full := !m.reserves.suffice(l.evidence.dir); full != l.full {
+			// The members agree on a founder only because nothing that one reports changes within a life.
+			return nil, errors.New("the free space on its disk has changed")
+		} else if full {
+			obstacle = m.DiskFull()
+		} else if r := s.invitation(m.cfg.Self); r != nil {
+			m.reserves.releaseToStart(l.evidence.dir)
 			// Joining fails, with nothing started, if the roster has just changed.
 			e, err := m.join(l.id, r)
 			if err == nil {
@@ -74,6 +85,7 @@ func (m *Member) wait(ctx context.Context, l life) (*etcd, error) {
 			}
 			obstacle = err
 		} else if s.founder(before) == m.cfg.Self {
+			m.reserves.releaseToStart(l.evidence.dir)
 			return m.found(l)
 		}
 		before = s
@@ -86,16 +98,18 @@ func (m *Member) wait(ctx context.Context, l life) (*etcd, error) {
 }
 
 func (m *Member) complain(s survey, obstacle error) {
-	var silent, damaged []string
+	var silent, damaged, full []string
 	for i, peer := range s {
 		if peer.ID == 0 {
 			silent = append(silent, m.cfg.Members[i])
 		} else if peer.Damaged {
 			damaged = append(damaged, m.cfg.Members[i])
+		} else if peer.Full {
+			full = append(full, m.cfg.Members[i])
 		}
 	}
 	m.cfg.Log.Warn("the ledger waits for a leader, or else for all of its members; start the silent ones, on an empty disk if theirs is lost",
-		"silent", silent, "damaged", damaged, "err", obstacle)
+		"silent", silent, "damaged", damaged, "disk_full", full, "err", obstacle)
 }
 
 // run looks after a running etcd, and returns why it should stop.

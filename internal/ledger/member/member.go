@@ -79,6 +79,7 @@ type Member struct {
 	tlsFiles       transport.TLSInfo
 	tls            *tls.Config
 	disk           disk
+	reserves       *reserves
 	peerServer     *http.Server
 	peerClient     *http.Client
 	streams        *streams
@@ -94,7 +95,7 @@ type Member struct {
 // Start opens the member's ports and returns. The member joins the others in
 // the background, and answers no client until it has caught up.
 func Start(cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, streams: newStreams()}
+	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, reserves: newReserves(cfg.Dir), streams: newStreams()}
 	m.pace.Store(&pace{})
 	m.answers = make([]atomic.Pointer[answer], len(cfg.Members))
 	if err := m.open(); err != nil {
@@ -103,6 +104,7 @@ func Start(cfg Config) (*Member, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	m.running.Go(func() { m.keepPace(ctx) })
+	m.running.Go(func() { m.keepReserves(ctx) })
 	m.running.Go(func() {
 		for ctx.Err() == nil {
 			m.live(ctx)

@@ -67,9 +67,14 @@ func (s *sample) took() time.Duration {
 // if it is holding the others back. It waits for no answer, since on a link that is
 // choked each would take as long as all the samples should.
 func (m *Member) keepPace(ctx context.Context) {
-	f, err := os.Create(filepath.Join(m.cfg.Dir, "pace"))
-	if err != nil {
-		return // etcd will say what is wrong with the disk.
+	open := func() (*os.File, error) {
+		return os.OpenFile(filepath.Join(m.cfg.Dir, "pace"), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	f, err := open()
+	for ; err != nil; f, err = open() { // etcd will say what is wrong with the disk, which may only be full.
+		if !clock.Sleep(ctx, paceInterval) {
+			return
+		}
 	}
 	defer func() { _ = f.Close() }()
 	var samples []*sample

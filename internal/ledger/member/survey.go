@@ -17,6 +17,8 @@ type standing struct {
 	Log position
 	// Damaged says that the disk also holds a log that cannot be used.
 	Damaged bool
+	// Full says that the disk has no space in which to start etcd. Its log is intact.
+	Full bool
 	// CaughtUp says that etcd has applied all that was committed when it was admitted.
 	CaughtUp bool
 	Pace     pace
@@ -84,7 +86,7 @@ func (s survey) founder(before survey) int {
 		if m.Damaged {
 			damaged++
 		}
-		if m.Log.compare(s[freshest].Log) > 0 {
+		if order := m.Log.compare(s[freshest].Log); order > 0 || order == 0 && s[freshest].Full {
 			freshest = i
 		}
 	}
@@ -124,7 +126,7 @@ func choreFor(e enrolment, m standing) chore {
 		return nothing
 	case e.ID != 0 && e.ID != m.ID:
 		return remove
-	case e.ID == 0 && m.Waiting:
+	case e.ID == 0 && m.Waiting && !m.Full:
 		return admit
 	case e.Learner && m.CaughtUp:
 		return promote

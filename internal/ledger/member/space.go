@@ -1,0 +1,106 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+// etcd preallocates two WAL files when it starts. At its default of 64 MB each they would be
+// nearly all that a member needs in order to start, and so nearly all of its reserves.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// reserves keep a member working on a disk that something else has filled.
+//
+// A member starts etcd in a new folder while the old one still exists, and etcd ends the
+// process when a write fails. So the member holds the space for one such folder twice over.
+// One reserve is released when the disk runs low under a running etcd. The other is released
+// only to start etcd, and is taken back as soon as the old folder has been deleted.
+type reserves struct {
+	dir            string
+	mu             sync.Mutex
+	toStart, toRun space.Reserve
+	lacking        atomic.Pointer[space.Amount] // What must be freed before etcd can start.
+}
+
+func newReserves(dir string) *reserves {
+	r := &reserves{dir: dir}
+	r.toStart.Dir, r.toRun.Dir = filepath.Join(dir, "reserve", "start"), filepath.Join(dir, "reserve", "run")
+	r.lacking.Store(new(space.Amount))
+	return r
+}
+
+// footprint returns the space in which etcd can start with the database in folder, which may
+// be "". That is two WAL files, the database with as much again for its growth, and some slack.
+func footprint(folder string) space.Amount {
+	var database int64
+	if info, err := os.Stat(datadir.ToBackendFileName(folder)); err == nil && folder != "" {
+		database = info.Size()
+	}
+	return space.Amount{Bytes: 2*wal.SegmentSizeBytes + 2*database + 4<<20, Inodes: 24}
+}
+
+// suffice reports whether etcd could start with the database in folder, using the reserves if it must.
+func (r *reserves) suffice(folder string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var lacking space.Amount
+	if free, _, err := space.Of(r.dir); err == nil { // Otherwise etcd will say what is wrong with the disk.
+		lacking = footprint(folder).Minus(free.Plus(r.toRun.Held()).Plus(r.toStart.Held()))
+	}
+	r.lacking.Store(&lacking)
+	return lacking == space.Amount{}
+}
+
+// releaseToStart frees as many of the reserves as etcd needs to start with the database in folder.
+func (r *reserves) releaseToStart(folder string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, reserve := range []space.Reserve{r.toRun, r.toStart} {
+		if free, _, _ := space.Of(r.dir); !free.Covers(footprint(folder)) {
+			reserve.Release()
+		}
+	}
+}
+
+// adjust fits the reserves to the disk, for an etcd that runs in folder.
+func (r *reserves) adjust(folder string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	need := footprint(folder)
+	working := need.Times(0.5) // It holds the next WAL file and a snapshot from the leader.
+	if free, _, err := space.Of(r.dir); err == nil && !free.Covers(working) {
+		r.toRun.Release()
+	}
+	if r.toStart.Grow(need, working) == (space.Amount{}) {
+		r.toRun.Grow(need, need)
+	}
+}
+
+// keepReserves adjusts the reserves for as long as the member votes, until ctx is done.
+func (m *Member) keepReserves(ctx context.Context) {
+	for clock.Sleep(ctx, 250*time.Millisecond) {
+		if l := m.life.Load(); l != nil && l.etcd != nil && l.etcd.serving.Load() {
+			m.reserves.adjust(l.etcd.Cfg.DataDir)
+		}
+	}
+}
+
+// DiskFull returns an error that says how much to free, if the member cannot start etcd for
+// lack of space. The member starts it by itself once that much is free.
+func (m *Member) DiskFull() error {
+	if lacking := *m.reserves.lacking.Load(); lacking != (space.Amount{}) {
+		return fmt.Errorf("the disk is full, and the ledger's log on it is intact: free %v on the file system of %s", lacking, m.cfg.Dir)
+	}
+	return nil
+}
