@@ -169,6 +169,9 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 			Else: []Op{Get(head), Get(seats)},
 		})
 	}
+	if len(advances) == 0 {
+		ops = append(ops, enrol(pack.Writer)) // a writer of checkpoints alone may never have won a claim
+	}
 	res, err := kv.Do(ctx, Txn{
 		If:   []Compare{Absent(packKey(voidPrefix, pack))},
 		Then: append(ops, Put(packKey(keptPrefix, pack), nil)),

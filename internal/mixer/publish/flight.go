@@ -36,6 +36,8 @@ type flight struct {
 	id     feed.PackID
 	shares []share
 	way    Way
+	// checkpoints are the heads that the pack holds apart from its shares.
+	checkpoints []checkpoint
 
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
@@ -50,6 +52,7 @@ type share struct {
 	parts      []Part // without their data
 	refs       []feed.Ref
 	init, page feed.Ref
+	checkpoint feed.Part // the Next of the committed head that was packed with the parts
 }
 
 // stale reports whether the room has been refused or forgotten since.
@@ -75,7 +78,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if p.gather(now); len(p.gathering) > 0 {
 		due(now.Add(packInterval))
 	}
-	for len(p.waiting) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
+	for len(p.waiting)+len(p.checkpoints) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
 		p.seal(now)
 	}
 	for i, fl := range p.flights {
@@ -122,7 +125,7 @@ func (p *Publisher) seal(now clock.Time) {
 		}
 		p.waiting = p.waiting[1:]
 	}
-	if len(fl.shares) == 0 {
+	if fl.checkpoints = p.packCheckpoints(b); len(fl.shares)+len(fl.checkpoints) == 0 {
 		return
 	}
 	if len(p.waiting) == 0 {
@@ -136,7 +139,8 @@ func (p *Publisher) seal(now clock.Time) {
 
 // pack moves the room's queue into b, with whatever else its head needs saved.
 func (f *feedState) pack(b *pack.Builder, buffers *[][]byte) share {
-	s := share{feed: f, turn: f.turn, parts: f.queue}
+	s := share{feed: f, turn: f.turn, parts: f.queue, checkpoint: f.head.Next}
+	f.checkpoint().pack(b)
 	f.queue = nil
 	if f.head.Init.Size == 0 && !f.initPacked {
 		s.init, f.initPacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Init}, f.init), true
@@ -156,7 +160,7 @@ func (f *feedState) pack(b *pack.Builder, buffers *[][]byte) share {
 
 // pointless reports whether no room is left to care for the flight.
 func (fl *flight) pointless() bool {
-	return !fl.running && !slices.ContainsFunc(fl.shares, func(s share) bool { return !s.stale() })
+	return !fl.running && len(fl.checkpoints) == 0 && !slices.ContainsFunc(fl.shares, func(s share) bool { return !s.stale() })
 }
 
 // follows reports whether fl holds parts that come after some in an earlier flight.
@@ -174,7 +178,7 @@ func (fl *flight) follows(earlier *flight) bool {
 // earlier under way.
 func (fl *flight) commit() Job {
 	fl.shares = slices.DeleteFunc(fl.shares, share.stale)
-	job := &commitJob{flight: fl, id: fl.id}
+	job := &commitJob{flight: fl, id: fl.id, keep: len(fl.checkpoints) > 0}
 	for _, s := range fl.shares {
 		job.advances = append(job.advances, s.advance())
 	}
@@ -222,6 +226,7 @@ func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) 
 			continue
 		}
 		p.counts.Committed += uint64(len(s.parts))
+		p.checkpointIfBehind(f, s.checkpoint)
 		f.out -= len(s.parts)
 		f.pagePacked = f.pagePacked && s.page.Size == 0
 		if v.Fresh {

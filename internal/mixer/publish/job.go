@@ -51,7 +51,9 @@ func (j *claimJob) finish(p *Publisher, now clock.Time) {
 	}
 	for i, f := range j.feeds {
 		if !p.released(f) {
-			f.head = j.heads[i]
+			if f.head = j.heads[i]; f.head.Ended {
+				p.checkpointIfBehind(f, 0) // its mixer may have died just after the last commit
+			}
 			p.resume(f, 0)
 		}
 	}
@@ -82,6 +84,7 @@ type commitJob struct {
 	flight   *flight
 	id       feed.PackID
 	advances []ledger.Advance
+	keep     bool // the pack is needed even if every advance is refused
 
 	tries    int
 	verdicts []ledger.Verdict
@@ -91,7 +94,7 @@ type commitJob struct {
 func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) error {
 	j.tries++
 	j.verdicts, j.err = ledger.Commit(ctx, kv, j.id, j.advances)
-	if j.err == nil && j.tries == 1 && !slices.ContainsFunc(j.verdicts, func(v ledger.Verdict) bool { return v.Committed }) {
+	if j.err == nil && j.tries == 1 && !j.keep && !slices.ContainsFunc(j.verdicts, func(v ledger.Verdict) bool { return v.Committed }) {
 		// If this fails, a useless pack is kept, and that is all.
 		return ledger.Disown(ctx, kv, j.id)
 	}
@@ -107,6 +110,7 @@ func (j *commitJob) finish(p *Publisher, now clock.Time) {
 		for i, s := range j.flight.shares {
 			refusals[i] = ledger.Verdict{Head: s.feed.head, SeatsRev: j.advances[i].SeatsRev}
 		}
+		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
 		p.land(now, j.flight, refusals)
 	default:
 		// The commit may have applied. Only the same one again can tell.

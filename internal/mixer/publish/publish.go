@@ -89,6 +89,8 @@ type Publisher struct {
 	sealAt    clock.Time
 	flights   []*flight // packs that are not through yet, oldest first
 
+	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
+
 	outcomes []Outcome
 	counts   Counts
 }

@@ -40,13 +40,15 @@ const (
 	Erased      // zeros, where a deleted recording was
 	Head        // of a room in the catalog
 	CatalogPage // which is no room's
+	Checkpoint  // a copy of a head that the ledger has committed
+	Tombstone   // the catalog's key of a deleted recording; it is no room's, so it outlasts the erasure
 )
 
 // A Label says whose an entry is.
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // for the kind Part
+	Part feed.Part // the number of a Part, or the Next of a Checkpoint
 }
 
 // An Entry is one row of the table of contents.

@@ -1,0 +1,53 @@
+package publish
+
+import (
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A checkpoint is a copy of a committed head, saved in a pack. `kiteline recover`
+// rebuilds a lost ledger from checkpoints, because the parts in a pack do not show
+// whether the ledger accepted them.
+//
+// Each pack holds a checkpoint for every room that has parts in it, so in a steady
+// feed the newest checkpoint is one part behind the ledger.
+type checkpoint struct {
+	room room.ID
+	head feed.Head
+}
+
+const (
+	// maxCheckpointLag is how many parts a live room's head may be ahead of its newest
+	// checkpoint. Recovery drops one more part to end on a whole segment, and must
+	// lose no more than 2 s.
+	maxCheckpointLag = 3
+	// maxCheckpointsPerPack keeps a pack within its format. A checkpoint takes about 250 bytes.
+	maxCheckpointsPerPack = 1000
+)
+
+func (f *feedState) checkpoint() checkpoint { return checkpoint{f.bid.Room, f.head.Head} }
+
+func (c checkpoint) pack(b *pack.Builder) {
+	c.head.Cursors = nil // a recovered room is never resumed
+	b.Add(pack.Label{Room: c.room, Kind: pack.Checkpoint, Part: c.head.Next}, c.head.Encode())
+}
+
+// checkpointIfBehind queues a checkpoint without waiting for the room's next part, if the
+// one at saved is too old: after the commit of a backlog, or because no part will follow.
+func (p *Publisher) checkpointIfBehind(f *feedState, saved feed.Part) {
+	if lag := f.head.Next - saved; lag > maxCheckpointLag || lag > 0 && f.head.Ended {
+		p.checkpoints = append(p.checkpoints, f.checkpoint())
+	}
+}
+
+// packCheckpoints moves queued checkpoints into b, and returns them.
+func (p *Publisher) packCheckpoints(b *pack.Builder) []checkpoint {
+	n := min(len(p.checkpoints), maxCheckpointsPerPack)
+	packed := p.checkpoints[:n:n]
+	p.checkpoints = p.checkpoints[n:]
+	for _, c := range packed {
+		c.pack(b)
+	}
+	return packed
+}
