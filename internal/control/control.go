@@ -66,7 +66,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
-	s.catalog = catalog.New(saved.Read)
+	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.signals.freshness.outrun = n.Outrun
 	report := func() ledger.Beat { return ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())} }
 	if err := n.Announce(ctx, report); err != nil {
@@ -101,6 +101,7 @@ type server struct {
 	metrics *metrics
 
 	catalog     *catalog.Catalog
+	deleter     *catalog.Deleter
 	lastCatalog atomic.Pointer[ledger.Catalog] // that the desk has seen
 
 	cell     *Cell

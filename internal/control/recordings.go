@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // The ledger forgets a room soon after its end, and only the catalog knows of it then.
@@ -48,8 +48,8 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 func (s *server) recorded(ctx context.Context, id room.ID) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
-	recorded, err := s.catalog.Recorded(ctx, s.ledger, []room.ID{id})
-	return err == nil && recorded[0], err
+	statuses, err := s.catalog.Statuses(ctx, s.ledger, []room.ID{id})
+	return err == nil && statuses[0] == catalog.Recorded, err
 }
 
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
@@ -58,7 +58,7 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	defer cancel()
 	recorded, err := s.recorded(ctx, in.Room)
 	if recorded {
-		err = ledger.DeleteRecording(ctx, s.ledger, in.Room)
+		err = s.deleter.Delete(ctx, in.Room)
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }

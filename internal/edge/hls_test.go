@@ -383,7 +383,7 @@ func TestARecordingIsOneFileUntilItIsDeleted(t *testing.T) {
 			t.Errorf("the recording is %q, want %q", got, want)
 		}
 
-		if err := ledger.DeleteRecording(t.Context(), o.ledger, "r"); err != nil {
+		if err := ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r"); err != nil {
 			t.Fatal(err)
 		}
 		for range trustFor / time.Second {
@@ -427,7 +427,7 @@ func TestARecordingIsServedFromTheCatalog(t *testing.T) {
 		o.expect(get("r/1.m4s"), http.StatusOK, "<2><3>")
 		o.expect(get("other/"+replayName), http.StatusNotFound, "no such room")
 
-		_ = ledger.DeleteRecording(t.Context(), o.ledger, "r")
+		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
 		time.Sleep(trustFor)
 		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such room")
 	})

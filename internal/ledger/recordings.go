@@ -16,9 +16,9 @@ import (
 // catalogKey. A recording is deleted by putting an empty head in the ledger, which
 // leaves only a mark in the catalog when it moves in its turn.
 //
-// So saved bytes whose room has a head in neither place are those of a deleted
-// recording. The stores erase them, and learn from the revision of deletionsKey when
-// to look.
+// The stores erase a room's bytes only when they find that empty head or that mark. A
+// room that is in neither place is left alone. The revision of deletionsKey tells them
+// when to look.
 const (
 	catalogKey   = "catalog"
 	deletionsKey = "deletions"
@@ -93,19 +93,31 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 	return nil
 }
 
-// ErrRecording is the refusal of DeleteRecording.
+// ErrRecording is the refusal to delete the recording of a room that has not been retired.
 var ErrRecording = errors.New("the room is live, or is still saving its last segment")
 
-// DeleteRecording deletes the feed of a room that has been retired, wherever its head is.
-func DeleteRecording(ctx context.Context, kv KV, id room.ID) error {
-	res, err := kv.Do(ctx, Txn{If: []Compare{Absent(SeatsKey(id))}, Then: []Op{Put(HeadKey(id), nil), Put(deletionsKey, nil)}})
+// DeleteRecordings deletes the feeds of up to [RoomsPerTxn] retired rooms, wherever their
+// heads are. The pack with their tombstones must be durable. It is kept if the deletion
+// applies, and is otherwise collected.
+func DeleteRecordings(ctx context.Context, kv KV, tombstones feed.PackID, ids ...room.ID) error {
+	t := Txn{
+		If:   []Compare{Absent(packKey(voidPrefix, tombstones))},
+		Then: []Op{Put(deletionsKey, nil), Put(packKey(keptPrefix, tombstones), nil), enrol(tombstones.Writer)},
+		Else: []Op{Get(packKey(voidPrefix, tombstones))},
+	}
+	for _, id := range ids {
+		t.If, t.Then = append(t.If, Absent(SeatsKey(id))), append(t.Then, Put(HeadKey(id), nil))
+	}
+	res, err := kv.Do(ctx, t)
 	switch {
 	case err != nil:
-		return fmt.Errorf("delete the recording of room %s: %w", id, err)
-	case !res.OK:
-		return ErrRecording
+		return fmt.Errorf("delete %d recordings: %w", len(ids), err)
+	case res.OK:
+		return nil
+	case res.Ops[0].Entry().Rev != 0:
+		return fmt.Errorf("save the tombstones of %d recordings in pack %s: %w", len(ids), tombstones, ErrVoid)
 	}
-	return nil
+	return ErrRecording
 }
 
 // LastDeletion returns the revision at which a recording was last deleted, or 0.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // end leaves a room as control does when it has retired it.
@@ -23,6 +25,11 @@ func (c *cell) end(id room.ID, began clock.Time) feed.Head {
 	_, err := c.kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), h.Encode())}})
 	c.must(err)
 	return h
+}
+
+func (c *cell) delete(id room.ID) {
+	c.t.Helper()
+	c.must(catalog.NewDeleter(c.kv, c.client.Write).Delete(c.t.Context(), id))
 }
 
 func (c *cell) archivist(kv ledger.KV) *archivist {
@@ -57,7 +64,7 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 	for round, rooms := range []int{1, 1, 30, 250, 0, 5} {
 		for _, id := range slices.Sorted(maps.Keys(kept)) {
 			if random.IntN(3) == 0 {
-				c.must(ledger.DeleteRecording(t.Context(), c.kv, id))
+				c.delete(id)
 				delete(kept, id)
 				deleted = append(deleted, id)
 			}
@@ -73,8 +80,8 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 	current, _ := ledger.ReadCatalog(t.Context(), c.kv)
 	for _, id := range deleted {
 		known, _ := a.catalog.Knows(t.Context(), current.Root, id)
-		if recorded, err := a.catalog.Recorded(t.Context(), c.kv, []room.ID{id}); !known || err != nil || recorded[0] {
-			t.Fatalf("%s was deleted, and is known: %v, and recorded: %v (%v)", id, known, recorded, err)
+		if statuses, err := a.catalog.Statuses(t.Context(), c.kv, []room.ID{id}); !known || err != nil || statuses[0] != catalog.Deleted {
+			t.Fatalf("%s was deleted, and is known: %v, with the status %v (%v)", id, known, statuses, err)
 		}
 	}
 
@@ -93,7 +100,7 @@ func TestTheCatalogIsRepairedAndItsRecordingsAreNotErased(t *testing.T) {
 	last := c.end("last", 1)
 	a := c.archivist(c.kv)
 	c.must(a.archive(t.Context()))
-	c.must(ledger.DeleteRecording(t.Context(), c.kv, "first"))
+	c.delete("first")
 	c.must(a.archive(t.Context()))
 	for i := range c.stores {
 		c.start(i, t.TempDir(), Config{})
@@ -126,7 +133,7 @@ func TestAnArchivistThatIsOvertakenLosesNothing(t *testing.T) {
 	slow, other := c.archivist(kv), c.archivist(c.kv)
 	for name, meddle := range map[room.ID]func(room.ID){
 		"deleted": func(id room.ID) {
-			c.must(ledger.DeleteRecording(t.Context(), c.kv, id))
+			c.delete(id)
 			delete(kept, id)
 		},
 		"joined": func(room.ID) {
@@ -157,5 +164,37 @@ func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
 		if c.must(err); len(files[0].Answers) > 0 != remembered || files[1].Refusal != nil != remembered {
 			t.Errorf("at %v, the files are %+v", now, files)
 		}
+	}
+}
+
+func TestARoomThatTheLedgerDoesNotKnowIsNotErased(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.HeadKey("last"))}})
+	c.must(err)
+	c.delete("first")
+	c.converge(three)
+	for i, m := range c.stores {
+		c.must(m.eraser.erase(t.Context()))
+		c.start(i, m.dir, Config{}) // so that reads come from the disk
+	}
+	c.readAll()
+}
+
+func TestNoRecordingIsDeletedWithoutADurableTombstone(t *testing.T) {
+	c := newCell(t, 1)
+	var written int
+	deleter := catalog.NewDeleter(c.kv, func(context.Context, pack.Pack) error {
+		written++
+		return errors.New("the stores are down")
+	})
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey("last"), room.Seats{})}})
+	c.must(err)
+	if err := deleter.Delete(t.Context(), "last"); !errors.Is(err, ledger.ErrRecording) || written > 0 {
+		t.Errorf("deleting a live room's recording gives %v, and writes %d tombstones", err, written)
+	}
+	err = deleter.Delete(t.Context(), "first")
+	if heads, _ := ledger.Heads(t.Context(), c.kv, []room.ID{"first"}); err == nil || heads[0].Deleted {
+		t.Errorf("with the stores down, a deletion gives %v and the head %+v", err, heads[0])
 	}
 }

@@ -92,8 +92,6 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest) er
 			return err
 		}
 	}
-	// The tables are read before the heads. A room that is in one and has no head
-	// afterwards was deleted, and is not one that has yet to open.
 	tables := make([][]room.ID, len(seqs))
 	unread := sideBySide(len(seqs), func(i int) (err error) {
 		tables[i], err = e.roomsIn(ctx, shelf.Pack(seqs[i]))
@@ -144,15 +142,16 @@ func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error)
 	return slices.Compact(rooms), err
 }
 
-// sift parts the rooms that have no head from those that have.
+// sift separates the rooms whose deletion is on record from all others. A room that
+// the ledger does not know is kept.
 func (e *eraser) sift(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
-	recorded, err := e.catalog.Recorded(ctx, e.kv, rooms)
+	statuses, err := e.catalog.Statuses(ctx, e.kv, rooms)
 	gone = map[room.ID]bool{}
-	for i := range recorded {
-		if recorded[i] {
-			kept = append(kept, rooms[i])
-		} else {
+	for i, status := range statuses {
+		if status == catalog.Deleted {
 			gone[rooms[i]] = true
+		} else {
+			kept = append(kept, rooms[i])
 		}
 	}
 	return gone, kept, err

@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -15,7 +15,7 @@ import (
 // retain deletes the recordings that have outlived the retention, until ctx ends.
 // It goes round seldom, and at the same moments on every store, so that the rooms
 // that share a pack mostly go together and it is rewritten once.
-func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, retention time.Duration) {
+func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, deleter *catalog.Deleter, retention time.Duration) {
 	period := min(max(retention/10, time.Second), time.Hour)
 	for {
 		now := n.Clock.Now().UTC()
@@ -23,10 +23,12 @@ func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, retention tim
 			return
 		}
 		ids, err := endedBefore(ctx, n.Ledger, c, n.Clock.Now().Add(-retention))
-		for _, id := range ids {
-			if failure := ledger.DeleteRecording(ctx, n.Ledger, id); failure == nil {
+		for batch := range slices.Chunk(ids, ledger.RoomsPerTxn) {
+			deleted, failure := deleter.DeleteRetired(ctx, batch)
+			for _, id := range deleted {
 				n.Log.Info("deleted a recording that had outlived the retention", "room", id)
-			} else if !errors.Is(failure, ledger.ErrRecording) {
+			}
+			if failure != nil {
 				err = failure
 				break
 			}

@@ -83,7 +83,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		chores.Go(func() { c.repeat(ctx, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(ctx, n, d.catalog, cfg.Retention) })
+		chores.Go(func() { retain(ctx, n, d.catalog, catalog.NewDeleter(n.Ledger, d.bucket.Write), cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():

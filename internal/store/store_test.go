@@ -200,7 +200,7 @@ func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 		t.Fatal("a recording was erased unasked")
 	}
 
-	c.must(ledger.DeleteRecording(t.Context(), c.kv, "first"))
+	c.delete("first")
 	if !erased(first) || !erased("first") {
 		t.Error("a deleted recording is still on a disk")
 	}
@@ -214,7 +214,7 @@ func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 	}
 	c.readAll()
 
-	c.must(ledger.DeleteRecording(t.Context(), c.kv, "last"))
+	c.delete("last")
 	if !erased(last) {
 		t.Error("a second deletion is not carried out")
 	}

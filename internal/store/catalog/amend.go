@@ -7,19 +7,42 @@ import (
 	"math"
 	"slices"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
+// A Record is what the catalog is to say of one room.
+type Record struct {
+	Key Key
+	// Room and Head are zero if the recording was deleted.
+	Room room.ID
+	Head feed.Head
+	// Ended is the time from which the retention counts.
+	Ended clock.Time
+}
+
 // Amend adds to b all that is new in a catalog with these feeds, and returns its root.
 func (c *Catalog) Amend(ctx context.Context, root feed.Ref, feeds []ledger.Feed, b *pack.Builder) (feed.Ref, error) {
-	changes := make([]slot, len(feeds))
+	records := make([]Record, len(feeds))
 	for i, f := range feeds {
-		if changes[i] = (slot{Key: keyOf(f.Room), Ended: math.MaxInt64}); !f.Deleted {
+		if records[i].Key = KeyOf(f.Room); !f.Deleted {
+			records[i].Room, records[i].Head, records[i].Ended = f.Room, f.Head.Head, f.End()
+		}
+	}
+	return c.Enter(ctx, root, records, b)
+}
+
+// Enter is Amend for records, which can name a deleted room by its key alone.
+func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b *pack.Builder) (feed.Ref, error) {
+	changes := make([]slot, len(records))
+	for i, r := range records {
+		if changes[i] = (slot{Key: r.Key, Ended: math.MaxInt64}); r.Room != "" {
 			// The entry bears the room's name, so it is erased with the recording.
-			changes[i].Ref = b.Add(pack.Label{Room: f.Room, Kind: pack.Head}, encodeEntry(f.Room, &f.Head.Head))
-			changes[i].Ended = f.End()
+			changes[i].Ref = b.Add(pack.Label{Room: r.Room, Kind: pack.Head}, encodeEntry(r.Room, &r.Head))
+			changes[i].Ended = r.Ended
 		}
 	}
 	amended, err := c.amend(ctx, slot{Ref: root}, 0, changes, b)

@@ -29,21 +29,22 @@ const (
 	cachedPages = 1024
 )
 
-// A key leads to a room, by one hex digit for each page on the way. It is a hash,
+// A Key leads to a room, by one hex digit for each page on the way. It is a hash,
 // so that pages that have been replaced do not name a recording that was deleted.
-type key [16]byte
+type Key [16]byte
 
-func keyOf(id room.ID) key {
+// KeyOf returns a room's key.
+func KeyOf(id room.ID) Key {
 	sum := sha256.Sum256([]byte(id))
-	return key(sum[:len(key{})])
+	return Key(sum[:len(Key{})])
 }
 
-func (k key) digit(depth int) int { return int(k[depth/2]>>(4*(depth%2))) % pageSlots }
+func (k Key) digit(depth int) int { return int(k[depth/2]>>(4*(depth%2))) % pageSlots }
 
 // A slot is empty, or leads to a room's entry, or to a page. One with a key alone is of
 // a recording that was deleted, whose name must not be used again. It is saved as it is laid out here.
 type slot struct {
-	Key key // of the room; zero for a page
+	Key Key // of the room; zero for a page
 	Ref feed.Ref
 	// Ended is when the room ended, or the earliest of those behind the page.
 	Ended clock.Time
@@ -53,7 +54,9 @@ func (s slot) empty() bool { return s == slot{} }
 
 func (s slot) recorded() bool { return s.Ref != feed.Ref{} }
 
-func (s slot) isPage() bool { return !s.empty() && s.Key == key{} }
+func (s slot) deleted() bool { return !s.empty() && !s.recorded() }
+
+func (s slot) isPage() bool { return !s.empty() && s.Key == Key{} }
 
 type page [pageSlots]slot
 
@@ -97,6 +100,11 @@ func (c *Catalog) entry(ctx context.Context, ref feed.Ref) (room.ID, feed.Head, 
 	if err != nil {
 		return "", feed.Head{}, fmt.Errorf("read an entry of the catalog of recordings: %w", err)
 	}
+	return DecodeEntry(data)
+}
+
+// DecodeEntry returns the room and the head in a pack's entry of the kind [pack.Head].
+func DecodeEntry(data []byte) (room.ID, feed.Head, error) {
 	end := min(1+int(data[0]), len(data))
 	h, err := feed.DecodeHead(data[end:])
 	return room.ID(data[1:end]), h, err
@@ -104,7 +112,7 @@ func (c *Catalog) entry(ctx context.Context, ref feed.Ref) (room.ID, feed.Head, 
 
 // find returns a room's slot, which is empty if the room is not known.
 func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, error) {
-	s, k := slot{Ref: root}, keyOf(id)
+	s, k := slot{Ref: root}, KeyOf(id)
 	for depth := 0; s.isPage(); depth++ {
 		p, err := c.page(ctx, s.Ref)
 		if err != nil {
@@ -137,9 +145,9 @@ func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Hea
 // EndedBefore returns the rooms that ended before t, but for some whose entries may
 // have been erased. It reads no page that leads to none of them.
 func (c *Catalog) EndedBefore(ctx context.Context, root feed.Ref, t clock.Time, except []room.ID) (ids []room.ID, err error) {
-	passed := map[key]bool{}
+	passed := map[Key]bool{}
 	for _, id := range except {
-		passed[keyOf(id)] = true
+		passed[KeyOf(id)] = true
 	}
 	for todo := []slot{{Ref: root}}; len(todo) > 0; todo = todo[1:] {
 		switch s := todo[0]; {

@@ -41,7 +41,7 @@ const (
 	Head        // of a room in the catalog
 	CatalogPage // which is no room's
 	Checkpoint  // a copy of a head that the ledger has committed
-	Tombstone   // the catalog's key of a deleted recording; it is no room's, so it outlasts the erasure
+	Tombstone   // the catalog's keys of deleted recordings; it is no room's, so it outlasts their erasure
 )
 
 // A Label says whose an entry is.

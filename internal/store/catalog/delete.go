@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A Deleter deletes recordings. It saves a tombstone for each in the stores before it
+// changes the ledger, so an acknowledged deletion outlasts the loss of the ledger, even
+// if some store still has the recording's bytes. It is safe for concurrent use.
+type Deleter struct {
+	kv     ledger.KV
+	write  func(context.Context, pack.Pack) error
+	writer uint64
+	packs  atomic.Uint64 // how many it has started
+}
+
+// NewDeleter returns a deleter that makes packs durable with write.
+func NewDeleter(kv ledger.KV, write func(context.Context, pack.Pack) error) *Deleter {
+	return &Deleter{kv: kv, write: write, writer: rand.Uint64()}
+}
+
+// Delete deletes a room's recording. It returns [ledger.ErrRecording] if the room has not been retired.
+func (d *Deleter) Delete(ctx context.Context, id room.ID) error {
+	deleted, err := d.DeleteRetired(ctx, []room.ID{id})
+	if err == nil && len(deleted) == 0 {
+		return ledger.ErrRecording
+	}
+	return err
+}
+
+// DeleteRetired deletes the recordings of those among up to [ledger.RoomsPerTxn] rooms
+// that have been retired, and returns them.
+func (d *Deleter) DeleteRetired(ctx context.Context, ids []room.ID) (deleted []room.ID, _ error) {
+	// Recovery believes any tombstone that it finds, so none is written for a deletion
+	// that the ledger would refuse. A retired room never becomes live again.
+	files, err := ledger.ReadFiles(ctx, d.kv, ids)
+	var keys []byte
+	for _, f := range files {
+		if key := KeyOf(f.ID); f.SeatsRev == 0 {
+			deleted, keys = append(deleted, f.ID), append(keys, key[:]...)
+		}
+	}
+	if len(deleted) == 0 {
+		return nil, err
+	}
+	b := pack.NewBuilder(feed.PackID{Writer: d.writer, Seq: d.packs.Add(1) - 1})
+	b.Add(pack.Label{Kind: pack.Tombstone}, keys)
+	tombstones := b.Finish()
+	if err := d.write(ctx, tombstones); err != nil {
+		return nil, fmt.Errorf("record the deletion in the stores: %w", err)
+	}
+	if err := ledger.DeleteRecordings(ctx, d.kv, tombstones.ID, deleted...); err != nil {
+		return nil, err
+	}
+	return deleted, nil
+}
+
+// DeletedKeys returns the keys that a pack's entry records as deleted. Tombstones and
+// the catalog's pages do that, and no other kind of entry.
+func DeletedKeys(kind pack.Kind, data []byte) (keys []Key, _ error) {
+	switch {
+	case kind == pack.Tombstone && len(data)%len(Key{}) == 0:
+		for key := range slices.Chunk(data, len(Key{})) {
+			keys = append(keys, Key(key))
+		}
+	case kind == pack.CatalogPage && len(data) == binary.Size(page{}):
+		var p page
+		_, _ = binary.Decode(data, order, &p) // It fails only if data is too short.
+		for _, s := range p {
+			if s.deleted() {
+				keys = append(keys, s.Key)
+			}
+		}
+	default:
+		return nil, fmt.Errorf("an entry of kind %d and %d bytes is no record of deletions", kind, len(data))
+	}
+	return keys, nil
+}
