@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -50,11 +51,13 @@ func (l lane) serve(server *http.Server, conn *laneConn, r request) {
 	buffer := make([]byte, requestSize)
 	var vector [1 + len(answer{}.body)][]byte
 	var reply net.Buffers
+	slot := connlimit.SlotOf(conn)
 	for plain := true; plain; {
 		a, now := l.hls.answer(context.Background(), r), time.Now()
 		head = appendHead(head[:0], &a, now)
 		reply = append(append(vector[:0], head), a.body[:]...)
 		_ = conn.SetDeadline(now.Add(idleLimit)) // if it is closed, the write says so
+		slot.Progress(connlimit.Anonymous)
 		_, err := reply.WriteTo(conn.Conn)
 		if err == nil && len(conn.ahead) == 0 {
 			var n int
@@ -151,6 +154,9 @@ func takeOver(conn net.Conn, buffered *bufio.Reader) *laneConn {
 	}
 	return &laneConn{conn, slices.Clone(ahead)}
 }
+
+// NetConn returns the connection underneath.
+func (c *laneConn) NetConn() net.Conn { return c.Conn }
 
 func (c *laneConn) Read(b []byte) (int, error) {
 	if len(c.ahead) == 0 {

@@ -41,6 +41,9 @@ type corked struct {
 	held []byte     // nil unless corked
 }
 
+// NetConn returns the connection underneath.
+func (c *corked) NetConn() net.Conn { return c.Conn }
+
 func (c *corked) cork() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

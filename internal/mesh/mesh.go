@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"kiteline.dev/kiteline/internal/connlimit"
 )
 
 const (
@@ -124,6 +126,7 @@ func (m *Mesh) route(ctx context.Context, conn *tls.Conn, requests *requestListe
 		conn.Close()
 		return
 	}
+	connlimit.SlotOf(conn).Release() // It is a node of this cell, so no flood may evict it.
 	if serve, ok := m.streams.Load(conn.ConnectionState().NegotiatedProtocol); ok {
 		defer conn.Close()
 		defer context.AfterFunc(ctx, func() { conn.Close() })()

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,14 +18,21 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 )
 
 const (
-	// headerTimeout and idleTimeout bound what a silent client can hold.
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
+	// readTimeout bounds a TLS handshake, and then the arrival of each request with its body.
+	readTimeout = 10 * time.Second
+	// writeTimeout bounds each response. A handler that streams renews it as its client reads.
+	writeTimeout = time.Minute
+	idleTimeout  = 2 * time.Minute
+	// maxStreams bounds the requests in flight on one HTTP/2 connection, and
+	// maxUnreadBody the bytes of their bodies that are buffered before a handler reads them.
+	maxStreams    = 32
+	maxUnreadBody = 64 << 10
 	// stopGrace lets requests in flight finish. A blocked reload takes under a second.
 	stopGrace = 1500 * time.Millisecond
 )
@@ -31,6 +40,7 @@ const (
 // listen opens the node's ports before anything else is done, so that one in use
 // is reported at once.
 func (n *Node) listen(ctx context.Context) error {
+	n.exportConnections()
 	peers, err := n.open("other nodes", hostPort(n.Listen, n.Port))
 	if err != nil {
 		return err
@@ -65,7 +75,7 @@ func (n *Node) listen(ctx context.Context) error {
 }
 
 func (n *Node) open(purpose, addr string) (net.Listener, error) {
-	l, err := net.Listen("tcp", addr)
+	l, err := connlimit.Listen(addr)
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot open its port for %s; stop what uses it, or choose another --port: %w", n.Name, purpose, err)
 	}
@@ -74,15 +84,57 @@ func (n *Node) open(purpose, addr string) (net.Listener, error) {
 
 func (n *Node) serve(ctx context.Context, l net.Listener, handler http.Handler) *http.Server {
 	server := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
+		Handler:        recordProgress(handler),
+		ConnContext:    connlimit.ConnContext,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams, WriteByteTimeout: writeTimeout, MaxReadFrameSize: 16 << 10,
+			MaxReceiveBufferPerConnection: maxUnreadBody, MaxReceiveBufferPerStream: maxUnreadBody,
+		},
+		ErrorLog: log.New(serverLog{n.Log}, "", 0),
 	}
 	go server.Serve(l) //nolint:errcheck // it ends only by Close
 	context.AfterFunc(ctx, func() { server.Close() })
 	return server
+}
+
+// recordProgress tells the connection limiter of each complete request. A request with a body
+// is not complete when its handler starts, so it counts only if the handler vouches for it.
+func recordProgress(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength == 0 {
+			connlimit.FromContext(r.Context()).Progress(connlimit.Anonymous)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// serverLog takes net/http's messages. Any stranger can cause a failed handshake or a
+// protocol error, so those are logged only for debugging, or they could fill the disk.
+type serverLog struct{ log *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelDebug
+	if strings.Contains(text, ": panic serving ") || strings.HasPrefix(text, "http: Accept error") {
+		level = slog.LevelError
+	}
+	l.log.Log(context.Background(), level, text)
+	return len(line), nil
+}
+
+func (n *Node) exportConnections() {
+	pool := connlimit.Process()
+	n.Metrics.MustRegister(
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_connections", Help: "Open connections, other than those of authenticated nodes."},
+			func() float64 { return float64(pool.Len()) }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_connections_limit", Help: "The most such connections, which follows from the limit on open files."},
+			func() float64 { return float64(pool.Size()) }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "kiteline_connections_evicted_total", Help: "Connections that were closed to make room for a new one."},
+			func() float64 { return float64(pool.Evicted()) }),
+	)
 }
 
 // ServePublic answers on the public port of a control node or an edge until ctx

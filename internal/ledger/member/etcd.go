@@ -156,7 +156,7 @@ func (m *Member) serve(e *etcd) error {
 	if err != nil {
 		return err
 	}
-	e.clients = v3rpc.Server(e.EtcdServer, m.tls, nil, grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))
+	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls), grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))...)
 	go func() { _ = e.clients.Serve(l) }() // It returns when the server is stopped.
 	e.serving.Store(true)
 	return nil

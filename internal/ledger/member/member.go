@@ -31,6 +31,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"kiteline.dev/kiteline/internal/connlimit"
 )
 
 // A member's ports follow its mesh port.
@@ -139,7 +141,7 @@ func (m *Member) open() (err error) {
 
 // listen opens the port that this member has in addrs.
 func (m *Member) listen(addrs []string) (net.Listener, error) {
-	return net.Listen("tcp", m.listenAddr(addrs))
+	return connlimit.Listen(m.listenAddr(addrs))
 }
 
 func (m *Member) listenAddr(addrs []string) string {

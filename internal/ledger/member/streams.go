@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"kiteline.dev/kiteline/internal/connlimit"
 )
 
 // stuckAfter is the silence after which TCP would keep a peer waiting longer than a new connection does.
@@ -85,7 +87,7 @@ func (s *streams) resetAll() {
 
 // A peerConn is a connection that a peer has made. It has the timeouts by which
 // etcd's end of it notices a peer that fell silent.
-type peerConn struct{ *net.TCPConn }
+type peerConn struct{ *connlimit.Conn }
 
 func (c peerConn) Read(b []byte) (int, error) {
 	_ = c.SetReadDeadline(time.Now().Add(rafthttp.ConnReadTimeout)) // If this fails, so does the read.
@@ -110,7 +112,14 @@ func (l peerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return peerConn{conn.(*net.TCPConn)}, nil
+	limited := conn.(*connlimit.Conn)
+	// Each read renews the deadline, so a stranger could otherwise trickle a handshake for ever.
+	time.AfterFunc(handshakeTimeout, func() {
+		if limited.Held() {
+			_ = limited.Close()
+		}
+	})
+	return peerConn{limited}, nil
 }
 
 // withConn lets a request find its connection.

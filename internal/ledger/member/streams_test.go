@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"syscall"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"kiteline.dev/kiteline/internal/connlimit"
 )
 
 func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
@@ -19,7 +22,7 @@ func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
 		_ = http.NewResponseController(w).Flush()
 		<-done
 	}))
-	server.Listener, server.Config.ConnContext = peerListener{server.Listener}, withConn
+	server.Listener, server.Config.ConnContext = peerListener{connlimit.Process().Limit(server.Listener.(*net.TCPListener))}, withConn
 	server.StartTLS()
 	defer server.Close()
 

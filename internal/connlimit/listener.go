@@ -1,0 +1,101 @@
+package connlimit
+
+import (
+	"context"
+	"net"
+	"sync"
+	"syscall"
+)
+
+const (
+	// A tenth of the process's open files, and at least minReserve, are kept from strangers.
+	reserveShare, minReserve = 10, 256
+	// maxConns bounds memory where the limit on open files is very high.
+	maxConns = 200_000
+)
+
+// Process returns the pool that all of this process's listeners share. Its size
+// follows from RLIMIT_NOFILE, which Go raises to the hard limit at start-up.
+var Process = sync.OnceValue(func() *Pool {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // On failure, assume the traditional default.
+	return NewPool(sizeFor(int(min(limit.Cur, 2*maxConns))))
+})
+
+func sizeFor(files int) int {
+	reserve := min(max(files/reserveShare, minReserve), files/2)
+	return min(files-reserve, maxConns)
+}
+
+// Listen opens a TCP port whose connections count against the [Process] pool.
+func Listen(addr string) (net.Listener, error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	return Process().Limit(l.(*net.TCPListener)), nil
+}
+
+// Limit returns a listener that yields a [*Conn] with a slot in p for each connection to l.
+func (p *Pool) Limit(l *net.TCPListener) net.Listener { return listener{l, p} }
+
+type listener struct {
+	*net.TCPListener
+	pool *Pool
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	tcp, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	remote, _ := tcp.RemoteAddr().(*net.TCPAddr)
+	source := Source{Network(remote.AddrPort().Addr()), l.Addr().(*net.TCPAddr).AddrPort().Port()}
+	return &Conn{tcp, l.pool.Admit(source, func() {
+		_ = tcp.SetLinger(0) // A reset also frees whatever the kernel has queued for the client.
+		_ = tcp.Close()
+	})}, nil
+}
+
+// A Conn is a TCP connection that is reset if its slot is evicted. Its server reports
+// the client's [Slot.Progress], or calls [Slot.Release] once it has authenticated a peer.
+//
+// Reads and writes, writev included, go straight to the embedded connection.
+type Conn struct {
+	*net.TCPConn
+	*Slot
+}
+
+// Close closes the connection and frees its slot.
+func (c *Conn) Close() error {
+	c.Release()
+	return c.TCPConn.Close()
+}
+
+// SlotOf returns the slot of a connection, or nil if it has none. It looks through
+// wrappers that have a NetConn method, as tls.Conn does.
+func SlotOf(conn net.Conn) *Slot {
+	for {
+		switch c := conn.(type) {
+		case *Conn:
+			return c.Slot
+		case interface{ NetConn() net.Conn }:
+			conn = c.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+type slotKey struct{}
+
+// ConnContext is for the field of that name in http.Server. It makes [FromContext] work.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, slotKey{}, SlotOf(conn))
+}
+
+// FromContext returns the slot of the connection on which a request came, or nil.
+func FromContext(ctx context.Context) *Slot {
+	slot, _ := ctx.Value(slotKey{}).(*Slot)
+	return slot
+}

@@ -1,0 +1,50 @@
+package member
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"kiteline.dev/kiteline/internal/connlimit"
+)
+
+// Anyone can open a connection to etcd's two ports. Until its TLS handshake has shown it
+// to be a node of this cell, it counts against the process's limit and may be evicted.
+
+// handshakeTimeout bounds how long a stranger can hold such a connection.
+const handshakeTimeout = 10 * time.Second
+
+// releasePeer exempts a connection to the peer port from the limit. net/http reports a
+// connection as active only after its handshake has succeeded.
+func releasePeer(conn net.Conn, state http.ConnState) {
+	if state == http.StateActive {
+		conn.(*tls.Conn).NetConn().(peerConn).Release()
+	}
+}
+
+// clientPortOptions do the same for the client port.
+func clientPortOptions(config *tls.Config) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.Creds(releasingCredentials{credentials.NewTLS(config)}),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		// gRPC sets TCP_USER_TIMEOUT only on a bare TCP connection, so pings must find dead clients.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+	}
+}
+
+type releasingCredentials struct {
+	credentials.TransportCredentials
+}
+
+func (c releasingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
+	if err == nil {
+		connlimit.SlotOf(raw).Release()
+	}
+	return conn, info, err
+}
