@@ -33,11 +33,10 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 	rooms, err := lab.Capacity(base.RoomCount(), c.Within, func(rooms, run int) (bool, error) {
 		opts.Scenario = base.Scaled(rooms)
 		opts.Scenario.Seed += uint64(run - 1)
-		r, err := lab.Run(ctx, opts)
+		r, err := c.validRun(ctx, opts, run)
 		if err != nil {
 			return false, err
 		}
-		fmt.Printf("%d rooms, run %d of %d: %s\n", rooms, run, lab.Confirmations, summary(r))
 		// Where refusals are allowed every size could pass, and the search would never end.
 		carried := r.OK && (r.RoomsRefused == 0 || r.RoomsPeak >= rooms)
 		if carried {
@@ -45,10 +44,7 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 		} else {
 			limit = r
 		}
-		if c.Reports != "" {
-			err = write(filepath.Join(c.Reports, fmt.Sprintf("%s-%d-%d.json", base.Name, rooms, run)), r.WriteJSON)
-		}
-		return carried, err
+		return carried, nil
 	})
 	if err != nil {
 		return err
@@ -64,6 +60,31 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 	}
 	fmt.Printf("; the next size: %s\n", summary(limit))
 	return err
+}
+
+// maxAttempts is how often a run may be invalid before its size counts as more than this machine can test.
+const maxAttempts = 3
+
+// validRun repeats a run while it is invalid, and reports every attempt.
+func (c *capacityCmd) validRun(ctx context.Context, opts lab.Options, run int) (*report.Report, error) {
+	rooms := opts.Scenario.RoomCount()
+	for attempt := 1; ; attempt++ {
+		r, err := lab.Run(ctx, opts)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Printf("%d rooms, run %d of %d: %s\n", rooms, run, lab.Confirmations, summary(r))
+		name := fmt.Sprintf("%s-%d-%d", opts.Scenario.Name, rooms, run)
+		if !r.Valid {
+			name += fmt.Sprint("-invalid-", attempt)
+		}
+		if c.Reports != "" {
+			err = write(filepath.Join(c.Reports, name+".json"), r.WriteJSON)
+		}
+		if err != nil || r.Valid || attempt == maxAttempts {
+			return r, err
+		}
+	}
 }
 
 func summary(r *report.Report) string {

@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
 )
@@ -147,6 +148,7 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 		}
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
+	watching.Go(func() { run.Steal = meterSteal(crew.ctx, crew.clock, c.CoreSets(), proc.ReadSteal) })
 	if b.Scenario.Flat {
 		watching.Go(func() { run.Gauges = gauge(crew, c) })
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -79,6 +80,22 @@ func summarize(readings []reading) map[string]record.Usage {
 		summary[role] = usage
 	}
 	return summary
+}
+
+// meterSteal fills in the host's steal on each set of cores, for every second from now to the end of the judged time.
+func meterSteal(ctx context.Context, clock record.Clock, sets []record.Steal, read func() proc.Steal) []record.Steal {
+	from := clock.Now().Round(time.Second)
+	before, readAt := read(), clock.Now()
+	for at := from; at < clock.Duration && clock.Reach(ctx, min(at+time.Second, clock.Duration)); at += time.Second {
+		steal, now := read(), clock.Now()
+		for i := range sets {
+			// A reading that is late covers more than a second.
+			share := float64(steal.Mean(sets[i].Cores, before)) / float64(max(time.Second, now-readAt))
+			sets[i].From, sets[i].PerSecond = from, append(sets[i].PerSecond, share)
+		}
+		before, readAt = steal, now
+	}
+	return sets
 }
 
 // gauge reads what the nodes hold, all through the judged time.

@@ -94,6 +94,7 @@ type OutsideFault struct {
 	Nodes  []string        `json:"nodes"`
 	Leader string          `json:"leader,omitempty"`
 	From   []string        `json:"from,omitempty"`
+	Filled time.Time       `json:"filled,omitzero"` // see record.Fault
 }
 
 // maxStagger is how far apart shards may begin. Beyond it, what a fault excuses would miss the fault on some.
@@ -134,6 +135,9 @@ func Check(dirs []string, faults []OutsideFault, clockError time.Duration) (*rep
 		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
 		if !f.Undone.IsZero() {
 			applied.Undone = f.Undone.Sub(first.Zero)
+		}
+		if !f.Filled.IsZero() {
+			applied.Filled = f.Filled.Sub(first.Zero)
 		}
 		runs[f.Cell].Faults = append(runs[f.Cell].Faults, applied)
 	}

@@ -85,8 +85,10 @@ const (
 // A Message is one thing that RTCP says about the stream SSRC.
 type Message struct {
 	Type      MessageType
+	FIR       bool // a KeyframeRequest is a full intra request, which has a Sender and a Seq
 	Seq       uint16
 	SSRC      uint32
+	Sender    uint32
 	Reading   Reading
 	Reception Reception
 }
@@ -117,7 +119,7 @@ func readMessages(b []byte, yield func(Message) bool) {
 		case kind == typePayloadFeedback && count == formatPictureLoss && len(body) >= 8:
 			more = yield(Message{Type: KeyframeRequest, SSRC: be.Uint32(body[4:])})
 		case kind == typePayloadFeedback && count == formatFullIntra && len(body) >= 16:
-			more = yield(Message{Type: KeyframeRequest, SSRC: be.Uint32(body[8:])})
+			more = yield(Message{Type: KeyframeRequest, FIR: true, Sender: be.Uint32(body), SSRC: be.Uint32(body[8:]), Seq: uint16(body[12])})
 		}
 		b = b[size:]
 	}

@@ -36,13 +36,13 @@ func TestRTCPMatchesPion(t *testing.T) {
 
 	more, _ := rtcp.Marshal([]rtcp.Packet{
 		rtcp.NewCNAMESourceDescription(1, "ignored"),
-		&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 3}}},
+		&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 3, SequenceNumber: 7}}},
 	})
 	want := []Message{
 		{Type: SenderReport, SSRC: 1, Reading: reading},
 		{Type: ReceiverReport, SSRC: 2, Reception: reception},
 		{Type: Nack, SSRC: 2, Seq: 65530}, {Type: Nack, SSRC: 2, Seq: 65531}, {Type: Nack, SSRC: 2, Seq: 10}, {Type: Nack, SSRC: 2, Seq: 11},
-		{Type: KeyframeRequest, SSRC: 2}, {Type: KeyframeRequest, SSRC: 3},
+		{Type: KeyframeRequest, SSRC: 2}, {Type: KeyframeRequest, FIR: true, Sender: 1, Seq: 7, SSRC: 3},
 	}
 	if diff := cmp.Diff(want, slices.Collect(Messages(append(theirs, more...)))); diff != "" {
 		t.Error(diff)

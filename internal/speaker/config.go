@@ -79,7 +79,8 @@ type Observer interface {
 	Requested(host string, at time.Time)
 	// Followed is called when the control node at host has opened the stream of signals.
 	Followed(host string, at time.Time)
-	// AskedForKeyframe is called for every keyframe request that arrives.
+	// AskedForKeyframe is called for every keyframe request that arrives. Up to three
+	// copies of one FIR, within 2 RTT of the first, are one request.
 	AskedForKeyframe(at time.Time)
 	// Moved is called when the speaker starts to send to a relay, the first too.
 	Moved(relay string, at time.Time)

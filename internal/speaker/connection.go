@@ -250,8 +250,10 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 		case rtc.Nack:
 			c.resend(m)
 		case rtc.KeyframeRequest:
-			s.Observer.AskedForKeyframe(s.loop.wall)
-			s.studio.camera.RequestKeyframe()
+			if c.uplink.firs.isNew(now, m, c.roundTrip) {
+				s.Observer.AskedForKeyframe(s.loop.wall)
+				s.studio.camera.RequestKeyframe()
+			}
 		case rtc.ReceiverReport:
 			c.uplink.learn(m.Reception)
 		case rtc.SenderReport:

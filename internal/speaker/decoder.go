@@ -12,7 +12,7 @@ import (
 const maxPending = 40
 
 // A decoder finds the moment at which each picture could be decoded: all its
-// packets are in, and so is the chain of frames back to a keyframe. It makes no pixels.
+// packets are in and intact, and so is the chain of frames back to a keyframe. It makes no pixels.
 type decoder struct {
 	pending []picture // in order of their first packet's arrival
 	decoded window
@@ -24,11 +24,14 @@ type picture struct {
 	time        uint32
 	first, last rtc.Seq // -1 until seen
 	packets     rtc.Seq
+	checksum    synthetic.Checksum
 	shot        synthetic.Shot
 	began       clock.Time
 }
 
-func (p *picture) whole() bool { return p.first >= 0 && p.packets == p.last-p.first+1 }
+func (p *picture) whole() bool {
+	return p.first >= 0 && p.packets == p.last-p.first+1 && p.checksum.Intact(int64(p.first))
+}
 
 // add takes a packet that it has not had before, and calls play for each picture
 // that this makes decodable.
@@ -42,6 +45,7 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 	d.heard = now
 	p := d.picture(now, packet.Time)
 	p.packets++
+	p.checksum.Add(int64(packet.Seq), packet.sum)
 	if packet.Marker {
 		p.last = packet.Seq
 	}

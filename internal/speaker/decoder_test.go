@@ -23,7 +23,7 @@ func film() (frames [5][]packet) {
 		_, payloads := camera.Capture(0)
 		for j, payload := range payloads {
 			h := rtc.Header{Seq: seq, Time: 6000 * uint32(i), Marker: j == len(payloads)-1}
-			frames[i], seq = append(frames[i], readPacket(rtc.Video, rtc.Packet{Header: h, Payload: payload})), seq+1
+			frames[i], seq = append(frames[i], readPacket(feed.Standard, rtc.Video, rtc.Packet{Header: h, Payload: payload})), seq+1
 		}
 	}
 	return frames
@@ -79,5 +79,29 @@ func TestAWindowLetsEachFrameThroughOnce(t *testing.T) {
 		if got := w.add(synthetic.Stamp{Source: step.source, Index: step.index}); got != step.want {
 			t.Errorf("frame %d of %d: new = %v, want %v", step.index, step.source, got, step.want)
 		}
+	}
+}
+
+func TestADamagedFrameIsNotPlayed(t *testing.T) {
+	_, payloads := synthetic.NewCamera(feed.Standard, 1).Capture(0)
+	payloads[2] = payloads[2][:1]
+	var d decoder
+	for i, payload := range payloads {
+		p := readPacket(feed.Standard, rtc.Video, rtc.Packet{Header: rtc.Header{Seq: rtc.Seq(i), Marker: i == len(payloads)-1}, Payload: payload})
+		d.add(epoch, &p, func(synthetic.Shot) { t.Error("a keyframe was played with a packet cut short") })
+	}
+
+	sound := synthetic.NewMicrophone(feed.Thin, 1).Capture(nil, 7, 0)
+	stamped := func(payload []byte) bool {
+		return readPacket(feed.Thin, rtc.Audio, rtc.Packet{Payload: payload}).shot.Source != 0
+	}
+	if !stamped(sound) || stamped(sound[:len(sound)-1]) {
+		t.Error("an audio packet must be played if, and only if, it has all its samples")
+	}
+	for i := range sound {
+		if sound[i] ^= 0x10; stamped(sound) {
+			t.Fatalf("an audio packet was played with sample %d changed", i)
+		}
+		sound[i] ^= 0x10
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -58,22 +59,20 @@ func (c *connection) track(slot int, kind rtc.Kind) *track {
 type packet struct {
 	rtc.Header
 	size, padding uint16
+	sum           uint32 // what a video packet adds to its frame's checksum
 	// shot has the stamp of sound, or of a picture in its first packet. Its Source is 0 if there is none.
 	shot synthetic.Shot
 }
 
-func readPacket(kind rtc.Kind, p rtc.Packet) packet {
-	var shot synthetic.Shot
-	var stamped bool
-	if kind == rtc.Audio {
-		shot.Stamp, stamped = synthetic.ReadSound(p.Payload)
-	} else {
-		shot, stamped = synthetic.ReadShot(p.Payload)
+// readPacket gives an audio packet no stamp unless all its samples are intact, so a damaged one is never played.
+func readPacket(profile feed.Profile, kind rtc.Kind, p rtc.Packet) packet {
+	read := packet{Header: p.Header, size: uint16(len(p.Payload)), padding: uint16(p.Padding)}
+	if kind == rtc.Video {
+		read.shot, read.sum = synthetic.ReadPayload(p.Payload)
+	} else if stamp, ok := synthetic.ReadSound(p.Payload); ok && synthetic.IntactSound(profile, stamp, p.Payload) {
+		read.shot.Stamp = stamp
 	}
-	if !stamped {
-		shot = synthetic.Shot{}
-	}
-	return packet{p.Header, uint16(len(p.Payload)), uint16(p.Padding), shot}
+	return read
 }
 
 // openMedia returns no track for a datagram that is not authentic.
@@ -86,7 +85,7 @@ func (c *connection) openMedia(datagram []byte) (*track, packet) {
 	if !authentic || !ok {
 		return nil, packet{}
 	}
-	return c.track(slot, kind), readPacket(kind, p)
+	return c.track(slot, kind), readPacket(c.speaker.Profile, kind, p)
 }
 
 func (c *connection) receiveMedia(now clock.Time, t *track, p *packet) {

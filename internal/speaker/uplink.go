@@ -45,6 +45,8 @@ type uplink struct {
 
 	reportAt  clock.Time
 	reportGap time.Duration
+
+	firs recentFIRs
 }
 
 type stream struct {

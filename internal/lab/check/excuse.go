@@ -22,6 +22,8 @@ const (
 type fault struct {
 	record.Fault
 	index int // among the run's faults, and the report's
+	// late is how long after the fault its one excuse begins. It is zero except for a cap on bandwidth.
+	late time.Duration
 }
 
 // excuses reports whether the fault is of a kind that excuses anything.
@@ -29,12 +31,17 @@ func (f fault) excuses() bool {
 	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.Degrade
 }
 
-func (f fault) failover() record.Span { return record.Span{From: f.At, To: f.At + failoverTime} }
+// onset returns the moment from which the fault's excuse counts.
+func (f fault) onset() record.Time { return f.At + f.late }
+
+func (f fault) failover() record.Span {
+	return record.Span{From: f.onset(), To: f.onset() + failoverTime}
+}
 
 func (f fault) lasts() record.Span { return record.Span{From: f.At, To: f.Undone} }
 
 func (f fault) frames() record.Span {
-	return record.Span{From: f.At - framesBefore, To: f.At + framesAfter}
+	return record.Span{From: f.onset() - framesBefore, To: f.onset() + framesAfter}
 }
 
 func (f fault) onLeader() bool { return f.excuses() && slices.Contains(f.Nodes, f.Leader) }
@@ -76,7 +83,7 @@ type excuses struct {
 func newExcuses(run record.Run) excuses {
 	var e excuses
 	for i, f := range run.Faults {
-		e.faults = append(e.faults, fault{f, i})
+		e.faults = append(e.faults, fault{Fault: f, index: i})
 	}
 	e.outages, e.weakened = downTimes(run.Scenario.Cluster, e.faults)
 	return e

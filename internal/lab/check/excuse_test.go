@@ -71,6 +71,39 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 	})
 }
 
+func TestACapsOneExcuseMayCountFromWhenItFilled(t *testing.T) {
+	// capped narrows the relay's link from 10 s to 30 s, and loses the video of some times.
+	capped := func(filled float64, lost ...record.Span) func(*sample) {
+		return func(s *sample) {
+			f := s.fault(10, scenario.Degrade, "relay")
+			f.Filled, f.Undone = sec(filled), sec(30)
+			for _, span := range lost {
+				s.delayAll(rtc.Video, span, record.Never)
+			}
+		}
+	}
+	held := func(from, to float64) func(*sample) {
+		return func(s *sample) {
+			capped(20)(s)
+			s.viewer().Stalls = []record.Span{during(from, to)}
+		}
+	}
+	expect(t, []planting{
+		{"from the fault", capped(20, during(9.5, 13)), nothing},
+		{"from the filling", capped(20, during(19.5, 23)), nothing},
+		{"not for longer", capped(20, during(19.5, 23.4)), delayGroup},
+		{"not between them", capped(20, during(15, 16)), delayGroup},
+		{"not both", capped(20, during(10, 11), during(20, 21)), delayGroup},
+		{"not if it never filled", capped(0, during(20, 21)), delayGroup},
+		{"a hold within 8 s of the filling", held(25, 27.9), nothing},
+		{"a later hold", held(27, 28.1), holdNone},
+		{"not one for frames and the other for a hold", func(s *sample) {
+			capped(20, during(20, 21))(s)
+			s.viewer().Stalls = []record.Span{during(10, 11)}
+		}, delayGroup},
+	})
+}
+
 // announceNoMore holds back the busy room's parts after last, until a change has been answered.
 func (s *sample) announceNoMore(last *record.Part, until *record.Change) {
 	for i := range s.busy.Feed {
@@ -149,8 +182,8 @@ func TestOfAPacketThatTheLastAnnouncedPartCutsOnlyTheStartIsDue(t *testing.T) {
 	others := missed(true, 0, 160, 0) // of the sample's other speakers
 	for name, c := range map[string]struct{ got, want int }{
 		"all that is due":           {missed(true, 0, 56, 0), 0},
-		"over half of it":           {missed(true, 0, 30, 0), 0},
-		"under half of it":          {missed(true, 0, 25, 0), 1},
+		"all but its last 1 ms":     {missed(true, 0, 48, 0), 1},
+		"all but its first sample":  {missed(true, 1, 56, 0), 1},
 		"none of it":                {missed(true, 0, 0, 0), 1},
 		"only what is not due":      {missed(true, 60, 130, 0), 1},
 		"not the packets before it": {missed(true, 0, 56, 2), 2},

@@ -68,12 +68,12 @@ func (j *judgment) costs(r *report.Report) {
 func (j *judgment) faultFigures() (figures []report.Fault) {
 	for _, f := range j.faults {
 		// A gap is filed under the second in which it begins, which is just before the fault.
-		near := record.Span{From: f.At - time.Second, To: f.failover().To}
-		if next := f.index + 1; next < len(j.faults) && j.faults[next].At > f.At+time.Second {
+		near := record.Span{From: f.onset() - time.Second, To: f.failover().To}
+		if next := f.index + 1; next < len(j.faults) && j.faults[next].At > f.onset()+time.Second {
 			near.To = min(near.To, j.faults[next].At-time.Second)
 		}
 		one := report.Fault{
-			What: f.String(), At: seconds(f.At),
+			What: f.String(), At: seconds(f.At), ExcusedFrom: seconds(f.onset()),
 			AnnounceGapMax: milliseconds(j.AnnounceGaps.Max(near)), SpeakerGapMax: milliseconds(j.SpeakerGaps.Max(near)),
 		}
 		if f.Undone < j.judged.To && f.Do != scenario.Corrupt {

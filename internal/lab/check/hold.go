@@ -177,7 +177,7 @@ func (j *judgment) holds(r *roomTally, who string, v *record.Viewer) {
 		total.raise(&j.report.HoldMax, &j.report.PlayerStallMax)
 		total.raise(&j.report.Faults[f].HoldMax, &j.report.Faults[f].PlayerStallMax)
 		if total.held > maxHold {
-			j.broken(holdShort, r.Name, j.faults[f].At, "%s was held for %s, %s of it with nothing to play%s",
+			j.broken(holdShort, r.Name, j.faults[f].onset(), "%s was held for %s, %s of it with nothing to play%s",
 				who, brief(total.held), brief(total.stalled), lastFailure(v.Failure))
 		} else if total.held > 0 {
 			j.excused(holdNone, 1)

@@ -25,15 +25,56 @@ type judgment struct {
 	report    *report.Report
 }
 
+// maxReadings bounds how often a run is judged. It allows every choice for eight caps on bandwidth.
+const maxReadings = 1 << 8
+
 // Judge returns the verdict on the run, given its faults.
+//
+// The one excuse of a degrade with a cap may count from the fault or from when the cap filled, for all rooms together.
+// The run is judged under each choice until one keeps every promise, or else under the one that breaks least.
 func (t *Tally) Judge(run record.Run) *report.Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	run.Faults = slices.SortedStableFunc(slices.Values(run.Faults), func(a, b record.Fault) int {
 		return cmp.Compare(a.At, b.At)
 	})
+	var best *report.Report
+	for choice := range maxReadings {
+		e := newExcuses(run)
+		if !e.countFromFilling(choice) || best != nil && breaches(best) == 0 {
+			break
+		}
+		if r := t.judge(run, e); best == nil || breaches(r) < breaches(best) {
+			best = r
+		}
+	}
+	return best
+}
+
+// countFromFilling moves the excuses of some caps to when they filled. Bit n of choice stands for the n-th cap that
+// did. It reports false if choice names more caps than that.
+func (e excuses) countFromFilling(choice int) bool {
+	for i := range e.faults {
+		if f := &e.faults[i]; f.Filled > f.At {
+			if choice&1 != 0 {
+				f.late = f.Filled - f.At
+			}
+			choice >>= 1
+		}
+	}
+	return choice == 0
+}
+
+func breaches(r *report.Report) (count int) {
+	for _, p := range r.Promises {
+		count += p.Broken
+	}
+	return count
+}
+
+func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 	j := &judgment{
-		sums: t.sums, verdicts: verdicts{}, excuses: newExcuses(run), run: run, judged: record.Span{To: run.Scenario.Duration},
+		sums: t.sums, verdicts: verdicts{}, excuses: e, run: run, judged: record.Span{To: run.Scenario.Duration},
 		audiences: map[string][]*record.Audience{}, paths: map[groupPath][rtc.Kinds]share{},
 	}
 	j.merge(j.Verdicts)

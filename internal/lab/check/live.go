@@ -94,7 +94,7 @@ func (j *judgment) catchUps(r *roomTally) record.Spans {
 			return slices.ContainsFunc(f.Nodes, func(edge string) bool { return a.Used[edge].Touches(f.lasts().Within(f.failover())) })
 		})
 		if onEdge || f.stalls(r) {
-			spans = append(spans, record.Span{From: f.At, To: f.At + catchUpTime})
+			spans = append(spans, record.Span{From: f.onset(), To: f.onset() + catchUpTime})
 		}
 	}
 	for _, outage := range j.outages {

@@ -17,7 +17,7 @@ var (
 	mixJoined = clause{"mix_complete", "a seated speaker gets a connection to send its frames on"}
 )
 
-// findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once half of it is.
+// findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once all of it is.
 func (s *study) findMixed() {
 	type packet struct{ number, heard uint32 }
 	playing := map[room.Speaker]packet{}
@@ -34,7 +34,7 @@ func (s *study) findMixed() {
 			}
 			p.heard += uint32(in.To - in.From)
 			playing[in.Speaker] = p
-			if int(2*p.heard) >= synthetic.PacketSamples(s.profile) && s.sent(in.Input, rtc.Audio) {
+			if int(p.heard) >= synthetic.PacketSamples(s.profile) && s.sent(in.Input, rtc.Audio) {
 				s.mixed[in.Speaker][rtc.Audio].Set(in.Frame, part.Captured.From+in.At)
 			}
 		}
@@ -70,7 +70,7 @@ func (s *study) mixComplete() {
 }
 
 // noteCut looks for a missed packet that was being captured as the spell's last announced part ended. The feed must
-// have half of its samples up to then, as it must of a whole packet.
+// have all of its samples up to then: those captured by then or, if it was mixed a little later, those that fit the part.
 func (s *study) noteCut(f *flow, spell spell) {
 	sender := s.record.Speakers[f.From]
 	length := record.Time(synthetic.PacketSamples(s.profile)) * sampleTime
@@ -82,11 +82,14 @@ func (s *study) noteCut(f *flow, spell spell) {
 		for _, part := range s.record.Feed {
 			for _, in := range part.Sounds {
 				if in.Speaker == sender.ID && in.Frame == number {
+					if part.Captured.To == spell.Announced && in.At/sampleTime+record.Time(in.To) == record.Time(part.Audio.To-part.Audio.From) {
+						due = min(due, int(in.To))
+					}
 					heard += max(0, min(int(in.To), due)-int(in.From))
 				}
 			}
 		}
-		if 2*heard >= due {
+		if heard >= due {
 			f.Cuts[rtc.Audio] = append(f.Cuts[rtc.Audio], cut{record.Span{From: at - length/2, To: at + length/2}, spell.To})
 		}
 	}

@@ -240,6 +240,13 @@ func TestMixComplete(t *testing.T) {
 		{"under 1% is missing", func(s *sample) { unmix(s.quiet, rtc.Video, during(5, 5.33), s.good...) }, nothing},
 		{"over 1% of the video", func(s *sample) { unmix(s.quiet, rtc.Video, during(5, 5.4), s.good...) }, mixGroup},
 		{"over 1% of the audio", func(s *sample) { unmix(s.quiet, rtc.Audio, during(5, 5.7), s.good...) }, mixGroup},
+		{"one sample of every audio packet", func(s *sample) {
+			for _, part := range s.quiet.Feed {
+				for i, in := range part.Sounds {
+					part.Sounds[i].To = min(in.To, 159)
+				}
+			}
+		}, mixGroup},
 		{"over 5% of one speaker", func(s *sample) { unmix(s.quiet, rtc.Video, during(5, 7), s.good[0]) }, mixFloor},
 		{"a speaker who never shows", func(s *sample) { unmix(s.quiet, rtc.Video, always, s.good[0]) }, mixFloor},
 		{"a speaker who is never let on the air", func(s *sample) {

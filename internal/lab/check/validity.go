@@ -36,7 +36,7 @@ func (s *study) effort() {
 	}
 }
 
-// validity decides whether the lab kept up, and looked at everything.
+// validity decides whether the lab kept up and looked at everything, and whether the host let the servers run.
 func (j *judgment) validity() {
 	r := j.report
 	invalid := func(format string, args ...any) { r.Invalid = append(r.Invalid, fmt.Sprintf(format, args...)) }
@@ -65,5 +65,6 @@ func (j *judgment) validity() {
 	if unread >= 0 {
 		invalid("the lab did not probe and read back every room, such as %s", j.Rooms[unread].Name)
 	}
+	j.steal()
 	r.Valid = len(r.Invalid) == 0
 }

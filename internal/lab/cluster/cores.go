@@ -2,8 +2,10 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
@@ -48,4 +50,21 @@ func allot(s *scenario.Scenario, free []int) (Cores, error) {
 		}
 	}
 	return cores, nil
+}
+
+// CoreSets lists each set of cores that servers run on, with those servers. Without `cpus` they all share one.
+func (c *Cluster) CoreSets() (sets []record.Steal) {
+	all, _ := proc.Cores() // a system that can't name them reports no steal either
+	for _, n := range c.nodes {
+		cores := c.cfg.Cores.Nodes[n.name]
+		if cores == nil {
+			cores = all
+		}
+		i := slices.IndexFunc(sets, func(s record.Steal) bool { return slices.Equal(s.Cores, cores) })
+		if i < 0 {
+			i, sets = len(sets), append(sets, record.Steal{Cores: cores})
+		}
+		sets[i].Nodes = append(sets[i].Nodes, n.name)
+	}
+	return sets
 }

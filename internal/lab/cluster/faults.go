@@ -66,11 +66,28 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenar
 		}
 	}
 	for _, f := range faults {
-		if f.nodes != nil {
-			applied = append(applied, f.record)
+		if f.nodes == nil {
+			continue
 		}
+		if f.Do == scenario.Degrade && f.Link.Kbps > 0 && f.record.Undone == record.Never && err == nil {
+			clock.Reach(ctx, clock.Duration) // The cap may fill at any time.
+		}
+		f.record.Filled = f.filled(clock)
+		applied = append(applied, f.record)
 	}
 	return applied, err
+}
+
+// filled returns when the first of a degrade's caps filled, or zero if none has.
+func (f *fault) filled(clock record.Clock) (first record.Time) {
+	for _, wires := range f.wires {
+		for _, wire := range wires {
+			if at := wire.Filled(); !at.IsZero() && (first == 0 || clock.Of(at) < first) {
+				first = clock.Of(at)
+			}
+		}
+	}
+	return first
 }
 
 // Snapshot saves the disks that a fault may rewind, as they are now.

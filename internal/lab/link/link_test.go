@@ -129,3 +129,21 @@ func TestAStreamIsLateButWholeAndInOrder(t *testing.T) {
 		t.Errorf("got %d of %d bytes in %v (two round trips take 80ms): %v", len(got), len(want), took, err)
 	}
 }
+
+func TestACapIsFilledOnceItQueuesAPacketFor100ms(t *testing.T) {
+	start := time.Now()
+	path := New(scenario.Link{Kbps: 1000}, 1, start).Up
+	for i := range 20 { // Each packet takes 10 ms to send.
+		path.Pass(start.Add(time.Duration(i)*10*time.Millisecond), 1250-wireOverhead)
+	}
+	burst := start.Add(time.Second)
+	for range 10 {
+		if !path.Filled().IsZero() {
+			t.Fatal("the cap was filled by a queue of under 100 ms")
+		}
+		path.Pass(burst, 1250-wireOverhead)
+	}
+	if path.Pass(burst.Add(time.Millisecond), 1250); path.Filled() != burst {
+		t.Errorf("filled at %v, want %v", path.Filled(), burst)
+	}
+}

@@ -10,6 +10,8 @@ import (
 const (
 	// queueLimit is how much a capped link holds before it drops.
 	queueLimit = 200 * time.Millisecond
+	// fillingWait is how long a packet must be queued for a cap to count as filled. That comes before any drop.
+	fillingWait = 100 * time.Millisecond
 	// wireOverhead is the IPv4 and UDP headers, which a cap counts too.
 	wireOverhead = 28
 )
@@ -28,7 +30,8 @@ type Path struct {
 	lost                   bool
 	afterLoss, afterPassed float64
 
-	free time.Time // when a capped link will have sent all that it holds
+	free   time.Time // when a capped link will have sent all that it holds
+	filled time.Time // see Filled
 }
 
 func newPath(settings scenario.Link, outages schedule, seed, stream uint64) *Path {
@@ -68,8 +71,14 @@ func (p *Path) enqueue(now time.Time, size int) time.Duration {
 	}
 	wait := max(0, p.free.Sub(now)) + time.Duration(float64(8*size)/p.settings.Kbps*float64(time.Millisecond))
 	p.free = now.Add(wait)
+	if wait >= fillingWait && p.filled.IsZero() {
+		p.filled = now
+	}
 	return wait
 }
+
+// Filled returns when the cap first queued a packet for 100 ms, or the zero time if it has not.
+func (p *Path) Filled() time.Time { return p.filled }
 
 func (p *Path) lose() bool {
 	chance := p.afterPassed

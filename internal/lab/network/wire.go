@@ -50,6 +50,13 @@ func (w *Wire) send(size int, deliver func()) {
 	}
 }
 
+// Filled returns when the wire's cap first queued a packet for 100 ms, or the zero time if it has not.
+func (w *Wire) Filled() time.Time {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.fates.Filled()
+}
+
 // dueBy counts the packets that arrive no later than t.
 func (w *Wire) dueBy(t time.Time) int {
 	n, _ := slices.BinarySearchFunc(w.flying, t.Add(1), func(f flight, t time.Time) int { return f.arrives.Compare(t) })

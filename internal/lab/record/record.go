@@ -51,6 +51,16 @@ type Fault struct {
 	Nodes  []string
 	Leader string   // the control node that led when the fault began; needed only if it is among Nodes
 	From   []string // of a cut: nodes, "speakers" and "viewers"; empty means everyone
+	// Filled is when the cap of a degrade first queued a packet for 100 ms or dropped one. It is zero if it never did.
+	Filled Time
+}
+
+// Steal is how much of some servers' cores the host of this virtual machine took, second by second.
+type Steal struct {
+	Nodes     []string // that run on these cores
+	Cores     []int
+	From      Time      // the start of the first second
+	PerSecond []float64 // the share that was taken
 }
 
 // Usage is what the processes of one role, or of the lab, cost while the run was judged.
@@ -65,6 +75,7 @@ type Run struct {
 	Scenario *scenario.Scenario
 	Faults   []Fault
 	Usage    map[string]Usage // by role, and for "lab"
+	Steal    []Steal
 	// ClockError bounds how far the clocks of the load machines may differ. It is zero on one machine.
 	ClockError time.Duration
 	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.

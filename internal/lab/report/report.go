@@ -59,6 +59,8 @@ type Report struct {
 	LabSent    float64 `json:"lab_frames_sent"` // the share of those that the profile calls for
 	LabLag     float64 `json:"lab_lag_ms_p99"`
 	ClockError float64 `json:"clock_error_ms"`
+	StealMax   float64 `json:"steal_max"` // the largest share of a server's cores that the host took in one second
+	Steal      []Steal `json:"steal,omitempty"`
 
 	Groups  []Group              `json:"groups"`
 	Faults  []Fault              `json:"faults"`
@@ -125,6 +127,7 @@ type Delivery struct {
 type Fault struct {
 	What           string   `json:"what"`
 	At             float64  `json:"at_s"`
+	ExcusedFrom    float64  `json:"excused_from_s"` // At, unless the excuse counts from when a cap filled
 	Undone         *float64 `json:"undone_s"`
 	Rooms          int      `json:"rooms_excused"`
 	HoldMax        float64  `json:"hold_ms_max"`
@@ -133,6 +136,14 @@ type Fault struct {
 	SpeakerGapMax  float64  `json:"speaker_gap_ms_max"`
 	Displaced      int      `json:"speakers_displaced"`
 	Signaling      int      `json:"signaling_requests"`
+}
+
+// Steal is the share of some servers' cores that the machine's host took in each second.
+type Steal struct {
+	Nodes     []string  `json:"nodes"`
+	Cores     []int     `json:"cores"`
+	From      float64   `json:"from_s"`
+	PerSecond []float64 `json:"per_second"`
 }
 
 // An Outage is a time in which only what is never excused was judged.

@@ -48,6 +48,7 @@ func (r *Report) Figures() []Figure {
 		{"cores", strings.Join(cores, ", ")},
 		{"memory, MB", strings.Join(memory, ", ")},
 		{"the lab", fmt.Sprintf("sent %.3f%% of its frames, and lagged %g ms at p99", 100*r.LabSent, r.LabLag)},
+		{"the host", fmt.Sprintf("stole at most %.0f%% of a server's cores in one second", 100*r.StealMax)},
 	}
 }
 

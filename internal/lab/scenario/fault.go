@@ -23,6 +23,9 @@ const (
 	SlowDisk  Action = "slow_disk"  // every fsync takes the fault's By longer
 	Skew      Action = "skew"       // its wall clock steps by the fault's By
 	Drain     Action = "drain"      // the operator asks it to hand over its rooms and stop
+
+	// Starve is an action of the scenario language that the lab can't carry out yet.
+	Starve Action = "starve"
 )
 
 var actions = []Action{Kill, PowerLoss, Pause, Cut, Degrade, Wipe, Rewind, Corrupt, SlowDisk, Skew, Drain}
@@ -44,6 +47,7 @@ type Fault struct {
 	OneWay bool          `yaml:"one_way"` // a cut loses only what its nodes send
 	Link   *Link         `yaml:"link"`    // of a degrade
 	By     time.Duration `yaml:"by"`      // of a slow disk or a skew
+	Share  float64       `yaml:"share"`   // of a starve
 }
 
 func (f Fault) String() string { return fmt.Sprintf("the %s of %v at %v", f.Do, f.Node, f.At) }

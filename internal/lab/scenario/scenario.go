@@ -49,7 +49,8 @@ type Group struct {
 	OpenOver time.Duration  `yaml:"open_over"` // with Start, how long the opening takes
 	Lifetime time.Duration  `yaml:"lifetime"`  // the mean life of a room; zero is for ever
 
-	Place        map[Role]int `yaml:"place"` // the relay and the mixer that the rooms ask to start on
+	Place        map[Role]int `yaml:"place"`  // the relay and the mixer that the rooms ask to start on
+	Client       string       `yaml:"client"` // how the speakers repair loss; empty means "app"
 	MayBeRefused bool         `yaml:"may_be_refused"`
 
 	Link      Link       `yaml:"link"`

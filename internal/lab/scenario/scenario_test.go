@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,8 +27,12 @@ func TestEveryShippedFileLoads(t *testing.T) {
 		t.Fatal("found no scenario files")
 	}
 	for _, path := range append(frozen, extra...) {
-		if _, err := Load(path); err != nil {
-			t.Error(err)
+		// These three use `starve` or `client: stock`, and must be refused for that alone.
+		unsupported := slices.Contains([]string{"sluggish.yaml", "squeeze.yaml", "stock.yaml"}, filepath.Base(path))
+		_, err := Load(path)
+		if errors.Is(err, errors.ErrUnsupported) != unsupported ||
+			err != nil && strings.Count(err.Error(), "unsupported") != 1+strings.Count(err.Error(), "\n") {
+			t.Errorf("%s: %v", path, err)
 		}
 	}
 }

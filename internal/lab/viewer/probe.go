@@ -55,6 +55,13 @@ func (p *probe) listed(list *listing, now record.Time) {
 	}
 }
 
+// useInit takes the feed's initialization section, with which every part must then decode.
+func (p *probe) useInit(section []byte) {
+	if p != nil {
+		p.reader.UseInit(section)
+	}
+}
+
 // reached notes when the player came to the part that holds a capture time.
 func (p *probe) reached(captured, now record.Time) {
 	for ; p.played < len(p.parts) && p.parts[p.played].Captured.From <= captured; p.played++ {

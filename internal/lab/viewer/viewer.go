@@ -59,7 +59,7 @@ func (v *viewer) step(ctx context.Context) {
 	case !v.list.reaches(v.want):
 		v.player.done = true
 	case !v.hasInit:
-		v.hasInit = v.download(ctx, record.Init, v.list.init, func([]byte) {}) == nil
+		v.hasInit = v.download(ctx, record.Init, v.list.init, v.probe.useInit) == nil
 	default:
 		v.proceed(ctx)
 	}

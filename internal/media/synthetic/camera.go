@@ -67,7 +67,7 @@ func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
 		size *= keyWeight
 	}
 	c.buf, c.payloads = c.buf[:0], c.payloads[:0]
-	c.note = c.note[:0].add(stamped).addStamp(shot.Stamp).add(bit(shot.Key))
+	c.note = c.note[:0].add(stamped).addStamp(shot.Stamp).add(bit(shot.Key)).addChecksum()
 	if len(c.slice) < maxPayload/2 {
 		c.aggregate(size, shot.Key, c.slice)
 	} else {
@@ -75,6 +75,7 @@ func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
 		c.aggregate(size-(len(c.slice)-1+2*fragments), shot.Key, nil)
 		c.fragment(fragments)
 	}
+	seal(c.payloads)
 	return shot, c.payloads
 }
 
@@ -130,21 +131,33 @@ func (c *Camera) fragment(n int) {
 // ReadShot reads the first RTP payload of a synthetic frame. It reports false
 // for any other payload.
 func ReadShot(payload []byte) (Shot, bool) {
+	shot, _ := readOpening(payload)
+	return shot, shot.Source != 0
+}
+
+// readOpening returns the shot in a frame's first payload, and the offset of the frame's checksum there. Each is zero
+// if the payload has none.
+func readOpening(payload []byte) (shot Shot, checksumAt int) {
 	if len(payload) == 0 || payload[0]&nalTypeMask != nalSTAP {
-		return Shot{}, false
+		return Shot{}, 0
 	}
-	for rest := payload[1:]; len(rest) > 2; {
-		end := 2 + int(binary.BigEndian.Uint16(rest))
-		if end > len(rest) {
+	for start := 1; start+2 < len(payload); {
+		end := start + 2 + int(binary.BigEndian.Uint16(payload[start:]))
+		if end > len(payload) {
 			break
 		}
-		if r := openNote(rest[2:end]); r.number() == stamped {
-			shot := Shot{r.stamp(), r.upTo(1) == 1}
-			return shot, !r.bad && shot.Source != 0
+		if r := openNote(payload[start+2 : end]); r.number() == stamped {
+			if shot = (Shot{r.stamp(), r.upTo(1) == 1}); r.bad || shot.Source == 0 {
+				break
+			}
+			if r.number() != checksumTag || len(r.rest) < checksumSize {
+				return shot, 0
+			}
+			return shot, end - len(r.rest)
 		}
-		rest = rest[end:]
+		start = end
 	}
-	return Shot{}, false
+	return Shot{}, 0
 }
 
 func divideUp(a, b int) int { return (a + b - 1) / b }

@@ -48,11 +48,17 @@ type picture struct {
 
 type videoDecoder struct{ last picture }
 
-var errBrokenChain = errors.New("a delta frame does not follow the frame before it")
+var (
+	errBrokenChain = errors.New("a delta frame does not follow the frame before it")
+	errDamaged     = errors.New("a frame's bytes are not those that its camera made")
+)
 
 func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
-	shot, ok := ReadShot(payloads[0])
-	if !ok {
+	shot, checksumAt := readOpening(payloads[0])
+	if checksumAt != 0 && !checksumOf(payloads).Intact(0) {
+		return nil, errDamaged
+	}
+	if shot.Source == 0 {
 		// A stranger's frames are counted, so that the silhouette moves while they come.
 		shot = Shot{Stamp{Index: d.last.Index + 1}, true}
 	}

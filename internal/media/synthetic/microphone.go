@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"sync"
@@ -70,6 +71,12 @@ func ReadSound(payload []byte) (Stamp, bool) {
 		return Stamp{}, false
 	}
 	return s, true
+}
+
+// IntactSound reports whether a payload has every sample of the packet that its stamp names.
+func IntactSound(p feed.Profile, s Stamp, payload []byte) bool {
+	var packet [longestPacket / 3]byte // room for a packet of either profile, on the stack
+	return bytes.Equal(payload, NewMicrophone(p, s.Source).Capture(packet[:0], s.Index, s.Captured))
 }
 
 const (

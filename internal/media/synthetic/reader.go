@@ -29,6 +29,8 @@ type Reader struct {
 	painter painter
 	last    *Frame // that decoded
 	scratch []byte
+
+	initErrors map[feed.Profile]error // why the feed's initialization section can't decode a part of each profile
 }
 
 // Split cuts a segment, or any run of parts, into its parts.
@@ -60,7 +62,8 @@ func (r *Reader) Read(data []byte) (*Part, error) {
 		return nil, err
 	}
 	p.Video, p.Audio = interval(video), interval(audio)
-	if err := errors.Join(r.verifySound(p, audio), r.verifyPictures(p, pictures), verifyRate(p, video, audio)); err != nil {
+	err = errors.Join(r.initErrors[p.Profile], r.verifySound(p, audio), r.verifyPictures(p, pictures), verifyRate(p, video, audio))
+	if err != nil {
 		return p, fmt.Errorf("part %d.%d: %w", p.Number.Segment(), p.Number.Index(), err)
 	}
 	return p, nil

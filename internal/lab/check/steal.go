@@ -1,0 +1,57 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+const (
+	// maxSteal is the share of a server's cores that the host may take in one second: the slack that servers must leave.
+	maxSteal = 0.25
+	// stealReach is how long before a run's first breach the host's steal may be its cause.
+	stealReach = 5 * time.Second
+)
+
+// neverExcused reports whether a breach is of something that no fault, and no lack of CPU, excuses.
+func neverExcused(promise string, b *report.Breach) bool {
+	return slices.Contains([]string{"saved", "numbers", "content", "absent"}, promise) ||
+		b.Clause == orderLinear.says || b.Clause == orderTold.says
+}
+
+// steal reports the host's steal. It makes a run invalid, rather than failed, if the run missed only time limits and
+// the host had just taken more of a server's cores than servers must tolerate.
+func (j *judgment) steal() {
+	r := j.report
+	first, blameless := j.firstBreach()
+	for _, s := range j.run.Steal {
+		shown := report.Steal{Nodes: s.Nodes, Cores: s.Cores, From: seconds(s.From)}
+		for i, share := range s.PerSecond {
+			shown.PerSecond, r.StealMax = append(shown.PerSecond, rounded(share, 3)), max(r.StealMax, rounded(share, 3))
+			from := s.From + time.Duration(i)*time.Second
+			if blameless && share > maxSteal && from <= first && first-stealReach < from+time.Second {
+				blameless = false // One reason is enough.
+				r.Invalid = append(r.Invalid, fmt.Sprintf(
+					"the host stole %.0f%% of the cores of %s in the second from %v, and the first breach was at %s; run it again",
+					100*share, strings.Join(s.Nodes, ", "), from, brief(first)))
+			}
+		}
+		r.Steal = append(r.Steal, shown)
+	}
+}
+
+// firstBreach returns when a promise was first broken, or Never, and whether a lack of CPU could explain all that failed.
+func (j *judgment) firstBreach() (first record.Time, timingOnly bool) {
+	first, timingOnly = record.Never, len(j.run.Crashes) == 0
+	for promise, p := range j.verdicts {
+		for _, b := range p.Breaches {
+			timingOnly = timingOnly && !neverExcused(promise, b)
+			first = min(first, record.Time(b.Examples[0].At*float64(time.Second)))
+		}
+	}
+	return first, timingOnly
+}
