@@ -9,6 +9,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/space"
 )
 
 // Beat is a node's sign of life, and its report to admission and placement.
@@ -32,9 +33,14 @@ type Beat struct {
 	Shelters bool `json:"shelters,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
-	// DiskFree and DiskSize are a store's space, in bytes.
-	DiskFree int64 `json:"disk_free,omitempty"`
-	DiskSize int64 `json:"disk_size,omitempty"`
+	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its
+	// growth, and DiskSize the size of their file system. The next two say the same of inodes.
+	DiskFree   int64 `json:"disk_free,omitempty"`
+	DiskSize   int64 `json:"disk_size,omitempty"`
+	InodesFree int64 `json:"inodes_free,omitempty"`
+	Inodes     int64 `json:"inodes,omitempty"`
+	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
+	DiskFull bool `json:"disk_full,omitempty"`
 	// Unreachable names the relays and stores that the node cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Trip is the least time that any of the node's last few beats took to commit.
@@ -45,6 +51,11 @@ type Beat struct {
 	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.
 	Late []Guest `json:"late,omitempty"`
+}
+
+// SetDisk fills in the fields that describe the node's disk.
+func (b *Beat) SetDisk(free, size space.Amount, full bool) {
+	b.DiskFree, b.DiskSize, b.InodesFree, b.Inodes, b.DiskFull = free.Bytes, size.Bytes, free.Inodes, size.Inodes, full
 }
 
 // Guest names a speaker across the cell.

@@ -93,31 +93,38 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 	return nil
 }
 
-// ErrRecording is the refusal to delete the recording of a room that has not been retired.
-var ErrRecording = errors.New("the room is live, or is still saving its last segment")
+// ErrRecording is the refusal to delete the recording of a room that has not ended.
+var ErrRecording = errors.New("the room is live; end it first")
 
-// DeleteRecordings deletes the feeds of up to [RoomsPerTxn] retired rooms, wherever their
-// heads are. The pack with their tombstones must be durable. It is kept if the deletion
-// applies, and is otherwise collected.
+// DeleteRecordings deletes the feeds of up to [RoomsPerTxn] rooms, wherever their heads are.
+// The caller must have seen that the rooms have ended, which is final. Their mixers may still
+// be trying to save the last segments, and are fenced by the new heads.
+//
+// The pack with the rooms' tombstones must be durable. It is kept if the deletion applies,
+// and is otherwise collected.
 func DeleteRecordings(ctx context.Context, kv KV, tombstones feed.PackID, ids ...room.ID) error {
 	t := Txn{
 		If:   []Compare{Absent(packKey(voidPrefix, tombstones))},
 		Then: []Op{Put(deletionsKey, nil), Put(packKey(keptPrefix, tombstones), nil), enrol(tombstones.Writer)},
-		Else: []Op{Get(packKey(voidPrefix, tombstones))},
 	}
 	for _, id := range ids {
-		t.If, t.Then = append(t.If, Absent(SeatsKey(id))), append(t.Then, Put(HeadKey(id), nil))
+		t.Then = append(t.Then, Put(HeadKey(id), nil))
 	}
 	res, err := kv.Do(ctx, t)
 	switch {
 	case err != nil:
 		return fmt.Errorf("delete %d recordings: %w", len(ids), err)
-	case res.OK:
-		return nil
-	case res.Ops[0].Entry().Rev != 0:
+	case !res.OK:
 		return fmt.Errorf("save the tombstones of %d recordings in pack %s: %w", len(ids), tombstones, ErrVoid)
 	}
-	return ErrRecording
+	return nil
+}
+
+// CloseFeed is the transaction that ends the feed of an ended room at its last committed part,
+// in place of a mixer that cannot save any more. It does nothing if the head is no longer h.
+func CloseFeed(id room.ID, h Head) Txn {
+	h.Ended, h.Cursors = true, nil
+	return Txn{If: []Compare{Unchanged(HeadKey(id), h.Rev)}, Then: []Op{Put(HeadKey(id), h.Encode())}}
 }
 
 // LastDeletion returns the revision at which a recording was last deleted, or 0.

@@ -49,13 +49,20 @@ func (r Reserve) Grow(want, leave Amount) (lacking Amount) {
 	return lacking
 }
 
-// Release gives all of the reserve back to the file system.
-func (r Reserve) Release() {
-	entries, _ := os.ReadDir(r.Dir)
-	for _, e := range entries {
-		_ = os.Remove(filepath.Join(r.Dir, e.Name())) // What stays is still counted by Held.
+// Spend gives up to amount back to the file system.
+func (r Reserve) Spend(amount Amount) {
+	// What cannot be removed stays, and is still counted by Held.
+	if info, err := os.Stat(r.file(0)); err == nil {
+		_ = os.Truncate(r.file(0), max(0, info.Size()-amount.Bytes))
+	}
+	entries, _ := os.ReadDir(r.Dir) // File 0 is the first, and is kept.
+	for i := len(entries) - 1; i > 0 && amount.Inodes > 0; i, amount.Inodes = i-1, amount.Inodes-1 {
+		_ = os.Remove(filepath.Join(r.Dir, entries[i].Name()))
 	}
 }
+
+// Release gives all of the reserve back to the file system.
+func (r Reserve) Release() { r.Spend(r.Held()) }
 
 func (r Reserve) file(i int64) string { return filepath.Join(r.Dir, strconv.FormatInt(i, 10)) }
 

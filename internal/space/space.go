@@ -45,6 +45,11 @@ func (a Amount) Minus(b Amount) Amount {
 	return Amount{max(0, a.Bytes-b.Bytes), max(0, a.Inodes-b.Inodes)}
 }
 
+// AtMost returns a, with each half cut down to that of limit.
+func (a Amount) AtMost(limit Amount) Amount {
+	return Amount{min(a.Bytes, limit.Bytes), min(a.Inodes, limit.Inodes)}
+}
+
 // Times returns a scaled by factor.
 func (a Amount) Times(factor float64) Amount {
 	return Amount{int64(factor * float64(a.Bytes)), int64(factor * float64(a.Inodes))}

@@ -14,7 +14,6 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -111,8 +110,8 @@ func (a *auditor) auditShelf(ctx context.Context, shelf pack.Shelf, end uint64) 
 	return missing, errors.Join(err, failure, a.shed(ctx, shelf, surplus))
 }
 
-func has(sorted []uint64, seq uint64) bool {
-	_, found := slices.BinarySearch(sorted, seq)
+func has[T cmp.Ordered](sorted []T, v T) bool {
+	_, found := slices.BinarySearch(sorted, v)
 	return found
 }
 
@@ -137,8 +136,8 @@ func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error
 }
 
 func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
-	if free, _, err := a.disk.Space(); err == nil && free < pack.MaxSize {
-		return disk.ErrFull
+	if err := a.disk.Full(); err != nil {
+		return err // Fetching a pack only to refuse it would load the other stores for nothing.
 	}
 	data, err := a.peers.Fetch(ctx, id)
 	if err != nil {

@@ -49,8 +49,9 @@ type eraser struct {
 
 type digest struct {
 	packs   int
-	rooms   []room.ID
-	checked int64 // the last deletion that has been carried out here
+	rooms   []room.ID // in order; those in the shelf's packs that were not deleted
+	checked int64     // the last deletion that has been carried out here
+	settled uint64    // the packs before this one had all arrived by then
 }
 
 func newEraser(kv ledger.KV, c *catalog.Catalog, s shelving, log *slog.Logger) *eraser {
@@ -71,33 +72,43 @@ func (e *eraser) erase(ctx context.Context) error {
 		for first := uint64(0); first <= w.Reach() && ctx.Err() == nil; first += pack.ShelfSize {
 			shelf := pack.Shelf{Writer: w.ID, First: first}
 			entry, _ := e.digests.LoadOrStore(shelf, &digest{})
-			if d := entry.(*digest); d.checked < last {
-				failure := e.eraseShelf(ctx, shelf, d)
-				if err = cmp.Or(err, failure); failure == nil {
-					d.checked = last
-				}
+			d, settled := entry.(*digest), max(first, min(w.Settled, first+pack.ShelfSize))
+			var failure error
+			if d.checked < last {
+				failure = e.eraseShelf(ctx, shelf, d, first, nil)
+			} else if d.settled < settled {
+				// A mixer that full stores held up saves a room's parts after the room was deleted.
+				failure = e.eraseShelf(ctx, shelf, d, d.settled, d.rooms)
+			}
+			if err = cmp.Or(err, failure); failure == nil {
+				d.checked, d.settled = last, settled
 			}
 		}
 	}
 	return err
 }
 
-func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest) error {
+// eraseShelf erases a shelf's packs from number from on. The rooms in known, which is sorted,
+// have been looked up since the last deletion, and are not deleted.
+func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest, from uint64, known []room.ID) error {
 	seqs, err := e.shelving.list(ctx, shelf)
 	if err != nil {
 		return err
 	}
-	if len(seqs) == d.packs {
+	packs := len(seqs)
+	if packs == d.packs && known == nil {
 		if gone, _, err := e.sift(ctx, d.rooms); len(gone) == 0 {
 			return err
 		}
 	}
+	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool { return seq < from })
 	tables := make([][]room.ID, len(seqs))
 	unread := sideBySide(len(seqs), func(i int) (err error) {
 		tables[i], err = e.roomsIn(ctx, shelf.Pack(seqs[i]))
 		return err
 	})
-	gone, kept, err := e.sift(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...)))))
+	rooms := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...))))
+	gone, kept, err := e.sift(ctx, slices.DeleteFunc(rooms, func(id room.ID) bool { return has(known, id) }))
 	if err != nil {
 		return err
 	}
@@ -115,7 +126,7 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest) er
 	if err := cmp.Or(unread, unerased); err != nil {
 		return err
 	}
-	if d.packs, d.rooms = len(seqs), kept; len(gone) > 0 {
+	if d.packs, d.rooms = packs, slices.Sorted(slices.Values(slices.Concat(known, kept))); len(gone) > 0 {
 		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", shelf.Pack(shelf.First))
 	}
 	return nil
@@ -168,7 +179,7 @@ func (d onDisk) tail(_ context.Context, id feed.PackID, size int) ([]byte, error
 	return d.disk.Tail(id, size)
 }
 
-// erase keeps a pack with nothing left in it, since the ledger still counts it.
+// erase keeps a pack with nothing left in it, since the ledger still counts it. The disk needs no file for that.
 func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
 	buf, err := d.disk.Get(id)
 	if err != nil {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/disk"
 )
 
 const (
@@ -25,7 +28,7 @@ const (
 // A gauge follows how hard the disk works. Rates are in bytes a second.
 type gauge struct {
 	mu             sync.Mutex
-	capacity, load float64
+	capacity, load float64 // capacity is 0 until the disk has had space for a trial
 	lag            time.Duration
 
 	since        time.Time
@@ -47,7 +50,7 @@ func (g *gauge) read(now time.Time) ledger.Beat {
 		g.lag += time.Duration(smoothing * float64(g.spent/time.Duration(max(g.packs, 1))-g.lag))
 		g.since, g.bytes, g.packs, g.spent = now, 0, 0, 0
 	}
-	if g.lag < easyLag {
+	if g.capacity > 0 && g.lag < easyLag {
 		g.capacity = max(g.capacity, headroom*g.load)
 	}
 	if g.lag > hardLag {
@@ -56,12 +59,31 @@ func (g *gauge) read(now time.Time) ledger.Beat {
 	return ledger.Beat{Throughput: g.capacity}
 }
 
-// report returns the store's beat. A disk that cannot say how full it is counts as full.
+// tendDisk is the chore that takes back the disk's reserve after it was used, and that
+// measures the disk's speed once there is space for that.
+func (s *store) tendDisk(context.Context) error {
+	s.disk.RefillReserve()
+	if s.timed {
+		return nil
+	}
+	capacity, err := s.disk.Speed()
+	if errors.Is(err, disk.ErrFull) {
+		return nil
+	}
+	s.gauge.mu.Lock()
+	defer s.gauge.mu.Unlock()
+	s.gauge.capacity, s.timed = capacity, err == nil
+	return err
+}
+
+// report returns the store's heartbeat.
 func (s *store) report() ledger.Beat {
 	beat := s.gauge.read(time.Now())
-	beat.DiskFree, beat.DiskSize, _ = s.disk.Space()
+	free, size := s.disk.Space()
+	beat.SetDisk(free, size, s.disk.Full() != nil)
 	beat.Unreachable = s.peers.Unreachable()
-	s.metrics.free.Set(float64(beat.DiskFree))
+	s.metrics.free.Set(float64(free.Bytes))
+	s.metrics.freeInodes.Set(float64(free.Inodes))
 	return beat
 }
 
@@ -69,7 +91,7 @@ type metrics struct {
 	saved, served, scrubbed   prometheus.Counter
 	refused, damaged          prometheus.Counter
 	restored, collected, shed prometheus.Counter
-	wanting, free             prometheus.Gauge
+	wanting, free, freeInodes prometheus.Gauge
 	syncs                     prometheus.Histogram
 }
 
@@ -83,16 +105,17 @@ func newMetrics(r prometheus.Registerer) metrics {
 		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
 	return metrics{
-		saved:     counter("saved_bytes", "Bytes of new packs synced."),
-		served:    counter("served_bytes", "Bytes read for edges."),
-		scrubbed:  counter("scrubbed_bytes", "Bytes read back to look for damage."),
-		refused:   counter("refused_packs", "Packs refused because the disk was full, failing or too far behind."),
-		damaged:   counter("damaged_packs", "Packs found damaged on the disk."),
-		restored:  counter("restored_packs", "Missing or damaged packs copied from other stores."),
-		collected: counter("collected_packs", "Packs deleted because they can never be committed."),
-		shed:      counter("shed_packs", "Surplus copies deleted because three other stores hold them."),
-		wanting:   gauge("wanting_packs", "Committed packs that belong here and could not be restored in the last audit."),
-		free:      gauge("free_bytes", "Space left for packs."),
+		saved:      counter("saved_bytes", "Bytes of new packs synced."),
+		served:     counter("served_bytes", "Bytes read for edges."),
+		scrubbed:   counter("scrubbed_bytes", "Bytes read back to look for damage."),
+		refused:    counter("refused_packs", "Packs refused because the disk was full, failing or too far behind."),
+		damaged:    counter("damaged_packs", "Packs found damaged on the disk."),
+		restored:   counter("restored_packs", "Missing or damaged packs copied from other stores."),
+		collected:  counter("collected_packs", "Packs deleted because they can never be committed."),
+		shed:       counter("shed_packs", "Surplus copies deleted because three other stores hold them."),
+		wanting:    gauge("wanting_packs", "Committed packs that belong here and could not be restored in the last audit."),
+		free:       gauge("free_bytes", "Bytes left for packs."),
+		freeInodes: gauge("free_inodes", "Inodes left for packs, each of which takes one."),
 		syncs: with.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "save_seconds", Help: "Time to write and sync a pack.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),

@@ -24,7 +24,7 @@ func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, deleter *cata
 		}
 		ids, err := endedBefore(ctx, n.Ledger, c, n.Clock.Now().Add(-retention))
 		for batch := range slices.Chunk(ids, ledger.RoomsPerTxn) {
-			deleted, failure := deleter.DeleteRetired(ctx, batch)
+			deleted, failure := deleter.DeleteEnded(ctx, batch)
 			for _, id := range deleted {
 				n.Log.Info("deleted a recording that had outlived the retention", "room", id)
 			}

@@ -30,7 +30,7 @@ import (
 
 // Config holds the store's own flags.
 type Config struct {
-	KeepFree  float64       `default:"2" placeholder:"PERCENT" help:"Refuse packs once less than this much of the file system is free (${default})."`
+	KeepFree  float64       `default:"2" placeholder:"PERCENT" help:"Refuse media once less than this much of the file system's bytes or inodes is free (${default})."`
 	Retention time.Duration `placeholder:"DURATION" help:"Delete each recording this long after its room ended, such as 720h. By default nothing is deleted. The shortest setting of any store holds for the cell."`
 }
 
@@ -98,10 +98,10 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	if err != nil {
 		return duties{}, err
 	}
-	if s.gauge.capacity, err = s.disk.Speed(); err != nil {
+	if err := s.tendDisk(ctx); err != nil {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
-	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase}
+	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain}, nil
 }
 

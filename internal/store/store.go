@@ -45,6 +45,7 @@ type store struct {
 	stock    stock
 	eraser   *eraser
 	gauge    gauge
+	timed    bool // the disk's speed has been measured
 	metrics  metrics
 	warnings rate.Sometimes
 }
@@ -105,8 +106,10 @@ func (s *store) save(id feed.PackID, data []byte) error {
 		began := time.Now()
 		err = s.disk.Put(id, data)
 		s.unsynced.Release(size)
-		s.gauge.note(len(data), time.Since(began))
-		s.metrics.syncs.Observe(time.Since(began).Seconds())
+		if took := time.Since(began); !errors.Is(err, disk.ErrFull) { // A refusal says nothing of the disk's speed.
+			s.gauge.note(len(data), took)
+			s.metrics.syncs.Observe(took.Seconds())
+		}
 	}
 	if err != nil {
 		s.metrics.refused.Inc()

@@ -29,24 +29,24 @@ func NewDeleter(kv ledger.KV, write func(context.Context, pack.Pack) error) *Del
 	return &Deleter{kv: kv, write: write, writer: rand.Uint64()}
 }
 
-// Delete deletes a room's recording. It returns [ledger.ErrRecording] if the room has not been retired.
+// Delete deletes a room's recording. It returns [ledger.ErrRecording] if the room has not ended.
 func (d *Deleter) Delete(ctx context.Context, id room.ID) error {
-	deleted, err := d.DeleteRetired(ctx, []room.ID{id})
+	deleted, err := d.DeleteEnded(ctx, []room.ID{id})
 	if err == nil && len(deleted) == 0 {
 		return ledger.ErrRecording
 	}
 	return err
 }
 
-// DeleteRetired deletes the recordings of those among up to [ledger.RoomsPerTxn] rooms
-// that have been retired, and returns them.
-func (d *Deleter) DeleteRetired(ctx context.Context, ids []room.ID) (deleted []room.ID, _ error) {
-	// Recovery believes any tombstone that it finds, so none is written for a deletion
-	// that the ledger would refuse. A retired room never becomes live again.
+// DeleteEnded deletes the recordings of those among up to [ledger.RoomsPerTxn] rooms
+// that have ended, and returns them.
+func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []room.ID, _ error) {
+	// Recovery believes any tombstone that it finds, so none is written for a live room.
+	// A room that has ended never becomes live again.
 	files, err := ledger.ReadFiles(ctx, d.kv, ids)
 	var keys []byte
 	for _, f := range files {
-		if key := KeyOf(f.ID); f.SeatsRev == 0 {
+		if key := KeyOf(f.ID); f.SeatsRev == 0 || f.Seats.Ended {
 			deleted, keys = append(deleted, f.ID), append(keys, key[:]...)
 		}
 	}

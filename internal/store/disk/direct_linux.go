@@ -6,8 +6,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"kiteline.dev/kiteline/internal/feed"
 )
 
 // block is the alignment that direct I/O asks for on any common disk.
@@ -32,9 +30,4 @@ func direct(f *os.File, data []byte, move func([]byte) (int, error)) (int, error
 	}
 	_, undo := unix.FcntlInt(f.Fd(), unix.F_SETFL, 0)
 	return n, errors.Join(err, undo)
-}
-
-// punch gives back the space of a run of zeros, if the file system can.
-func punch(f *os.File, zeros feed.Ref) {
-	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(zeros.Offset), int64(zeros.Size))
 }

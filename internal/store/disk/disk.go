@@ -1,6 +1,8 @@
 // Package disk keeps packs in a folder, a file for each:
 //
 //	packs/WRITER-FIRST/SEQ
+//	packs/WRITER-FIRST/emptied   the shelf's packs that hold nothing any more, and have no file
+//	reserve/                     space that is set aside for deleting recordings on a full disk
 //
 // A file gets its name only after its bytes are synced, so a pack that is listed
 // is whole. There is no other state: a folder that comes back old or empty is
@@ -8,6 +10,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +20,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/singleflight"
 
@@ -25,27 +27,27 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// ErrFull says that a pack was refused for lack of space.
-var ErrFull = errors.New("the disk is full; free some space, or add a store")
-
 // A Disk is safe for concurrent use.
 type Disk struct {
 	packs, incoming string
-	keepFree        float64
+	space           *budget
 	puts            singleflight.Group
 	built           sync.Map // the shelves whose folders are known to be durable
 }
 
-// Open prepares dir. Packs are refused once under keepFree, a share of the file
-// system, is left.
+// Open prepares dir, and needs no free space if it has been opened before. Media is refused
+// once less than keepFree, a share of the file system's bytes or of its inodes, is left.
 func Open(dir string, keepFree float64) (*Disk, error) {
-	d := &Disk{packs: filepath.Join(dir, "packs"), incoming: filepath.Join(dir, "incoming"), keepFree: keepFree}
-	err := errors.Join(
-		os.RemoveAll(d.incoming), os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700),
-		syncDir(dir), syncDir(filepath.Dir(dir)))
+	d := &Disk{packs: filepath.Join(dir, "packs"), incoming: filepath.Join(dir, "incoming")}
+	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), syncDir(dir), syncDir(filepath.Dir(dir)))
+	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
+	for _, e := range unfinished {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(d.incoming, e.Name())))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("prepare %s for packs: %w", dir, err)
 	}
+	d.space = newBudget(dir, keepFree)
 	return d, nil
 }
 
@@ -61,49 +63,57 @@ func (d *Disk) Path(id feed.PackID) string {
 }
 
 // Put returns nil once the pack would survive a loss of power. A copy that is
-// already there is left as it is.
+// already there is left as it is. If there is no space, the error is [ErrFull].
 func (d *Disk) Put(id feed.PackID, data []byte) error {
 	_, err, _ := d.puts.Do(id.String(), func() (any, error) {
-		if _, err := os.Stat(d.Path(id)); err == nil {
+		if _, err := os.Stat(d.Path(id)); err == nil || d.isEmptied(id) {
 			// Whoever named it may have died before the name was synced.
 			return nil, d.syncShelf(pack.ShelfOf(id))
 		}
-		if free, _, err := d.Space(); err == nil && free < int64(len(data)) {
-			return nil, ErrFull
-		}
-		return nil, d.Replace(id, data)
+		return nil, d.write(id, data, priorityOf(id, data))
 	})
 	return err
 }
 
 // Replace is Put for a pack whose copy is damaged or is to be erased. That stays
-// until the new one is whole. It may use the space that is kept free, since
-// deleting recordings is how a full disk is emptied.
-func (d *Disk) Replace(id feed.PackID, data []byte) error {
-	temp, err := d.writeTemp(data, pack.Holes(id, data))
-	if err == nil {
+// until the new one is whole. It works on a disk that is full.
+func (d *Disk) Replace(id feed.PackID, data []byte) error { return d.write(id, data, replacement) }
+
+func (d *Disk) write(id feed.PackID, data []byte, p priority) error {
+	if bytes.Equal(data, emptyPack(id)) {
+		return d.space.use(emptiedSize, replacement, func() error { return d.markEmptied(id) })
+	}
+	holes, size := pack.Holes(id, data), len(data)
+	for _, hole := range holes {
+		size -= int(hole.Size)
+	}
+	return d.space.use(size, p, func() error {
+		temp, err := d.writeTemp(data, holes)
+		if err != nil {
+			return err
+		}
 		defer os.Remove(temp) //nolint:errcheck // it is gone unless the rename failed
-		err = d.shelve(temp, id)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		return ErrFull
-	}
-	return err
+		return d.shelve(temp, id)
+	})
 }
 
+// writeTemp writes data to a new synced file. It skips the holes, which then take no space.
 func (d *Disk) writeTemp(data []byte, holes []feed.Ref) (path string, err error) {
 	f, err := os.CreateTemp(d.incoming, "")
 	if err != nil {
 		return "", err
 	}
-	n, err := direct(f, data, f.Write)
-	if err == nil {
-		_, err = f.Write(data[n:])
+	var written int
+	if len(holes) == 0 {
+		written, err = direct(f, data, f.Write)
+	}
+	for _, hole := range slices.Concat(holes, []feed.Ref{{Offset: uint32(len(data))}}) {
+		if err == nil {
+			_, err = f.WriteAt(data[written:hole.Offset], int64(written))
+			written = int(hole.Offset + hole.Size)
+		}
 	}
 	if err == nil {
-		for _, hole := range holes {
-			punch(f, hole)
-		}
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
@@ -156,6 +166,12 @@ func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
 // Get returns a whole pack, unverified, for the caller to release.
 func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
 	f, length, err := d.open(id)
+	if errors.Is(err, fs.ErrNotExist) && d.isEmptied(id) {
+		empty := emptyPack(id)
+		buf := NewBuffer(len(empty))
+		copy(buf.Data, empty)
+		return buf, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -174,6 +190,10 @@ func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
 // Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
 func (d *Disk) Tail(id feed.PackID, size int) ([]byte, error) {
 	f, length, err := d.open(id)
+	if errors.Is(err, fs.ErrNotExist) && d.isEmptied(id) {
+		empty := emptyPack(id)
+		return empty[max(0, len(empty)-size):], nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +215,13 @@ func (d *Disk) open(id feed.PackID) (f *os.File, length int, err error) {
 }
 
 // Delete removes a pack. A loss of power may bring it back.
-func (d *Disk) Delete(id feed.PackID) error { return os.Remove(d.Path(id)) }
+func (d *Disk) Delete(id feed.PackID) error {
+	err := os.Remove(d.Path(id))
+	if d.isEmptied(id) {
+		return d.writeMark(id, 0)
+	}
+	return err
+}
 
 // Shelves returns the shelves that have ever held a pack.
 func (d *Disk) Shelves() ([]pack.Shelf, error) {
@@ -222,16 +248,8 @@ func (d *Disk) List(s pack.Shelf) ([]uint64, error) {
 			seqs = append(seqs, seq)
 		}
 	}
+	// The marks are read second, so that a pack that is emptied meanwhile is not missed.
+	seqs = append(seqs, d.emptied(s)...)
 	slices.Sort(seqs)
-	return seqs, err
-}
-
-// Space returns how many more bytes of packs fit, and the file system's size.
-func (d *Disk) Space() (free, size int64, err error) {
-	var stat syscall.Statfs_t
-	if err := syscall.Statfs(d.packs, &stat); err != nil {
-		return 0, 0, fmt.Errorf("find the free space of %s: %w", d.packs, err)
-	}
-	size = int64(stat.Blocks * uint64(stat.Bsize))
-	return max(0, int64(stat.Bavail*uint64(stat.Bsize))-int64(d.keepFree*float64(size))), size, nil
+	return slices.Compact(seqs), err
 }

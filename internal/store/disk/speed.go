@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/space"
 )
 
 // The trial is shaped like a busy store's work, and is short enough not to hold
@@ -15,8 +17,12 @@ const (
 	trialSize  = 2 << 20
 )
 
-// Speed measures how many bytes a second the disk takes in synced files.
+// Speed measures how many bytes a second the disk takes in synced files. It returns
+// [ErrFull] if the trial would take space that packs could not.
 func (d *Disk) Speed() (float64, error) {
+	if err := d.space.check(space.Amount{Bytes: trialFiles * trialSize, Inodes: trialFiles}); err != nil {
+		return 0, err
+	}
 	data := make([]byte, trialSize)
 	_, _ = rand.Read(data) // it never fails, and what it gives cannot be compressed
 	began := time.Now()

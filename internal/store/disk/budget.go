@@ -1,0 +1,143 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// ErrFull says that a pack was refused for lack of bytes or inodes.
+var ErrFull = errors.New("the disk is full")
+
+// A priority says how much of a nearly full disk a write may use. Deleting a recording
+// takes writes of its own, and they must succeed when media is refused.
+type priority int
+
+const (
+	// media stops while the share of --keep-free is still free.
+	media priority = iota
+	// metadata is a small pack without media: a tombstone, a checkpoint or the catalog's pages.
+	// It may use all free space, and half of the reserve.
+	metadata
+	// replacement takes the place of a larger or equal file. It may use all of the reserve,
+	// since it gives back what it takes.
+	replacement
+)
+
+// maxMetadata is the size in bytes of the largest pack that counts as metadata.
+const maxMetadata = 512 << 10
+
+func priorityOf(id feed.PackID, data []byte) priority {
+	if len(data) > maxMetadata {
+		return media
+	}
+	// The entry that ends a feed is a part of no bytes.
+	entries, err := pack.Contents(id, data)
+	if err != nil || slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Part && e.Ref.Size > 0 }) {
+		return media
+	}
+	return metadata
+}
+
+// A budget decides which writes a file system has space for. It owns a reserve, so that
+// recordings can be deleted even after another program has taken the last byte or inode.
+type budget struct {
+	dir      string
+	keepFree float64 // a share of the file system
+
+	reserve     space.Reserve
+	reserveSize space.Amount
+	lacking     atomic.Pointer[space.Amount] // what the reserve is short of
+	// writing is held exclusively while the reserve changes, so that space which is
+	// released for one write is not taken by another.
+	writing sync.RWMutex
+}
+
+func newBudget(dir string, keepFree float64) *budget {
+	b := &budget{dir: dir, keepFree: keepFree, reserve: space.Reserve{Dir: filepath.Join(dir, "reserve")}}
+	// Half of the reserve holds the largest pack. A small file system gives up a sixteenth at most.
+	_, size, _ := space.Of(dir)
+	b.reserveSize = space.Amount{Bytes: min(2*pack.MaxSize, size.Bytes/16), Inodes: min(256, size.Inodes/16)}
+	b.refill()
+	return b
+}
+
+func (b *budget) refill() { b.lacking.Store(new(b.reserve.Grow(b.reserveSize, space.Amount{}))) }
+
+// unavailable returns the free space that media may not use, on a file system of that size.
+func (b *budget) unavailable(size space.Amount) space.Amount {
+	return size.Times(b.keepFree).Plus(*b.lacking.Load())
+}
+
+// check returns ErrFull, and how much to free, if media may not take need.
+func (b *budget) check(need space.Amount) error {
+	free, size, err := space.Of(b.dir)
+	if short := need.Plus(b.unavailable(size)).Minus(free); err == nil && short != (space.Amount{}) {
+		return fmt.Errorf("%w: free at least %v on the file system of %s, by deleting recordings or other files", ErrFull, short, b.dir)
+	}
+	return nil // If the space cannot be measured, the write will say what is wrong.
+}
+
+// use runs write, which makes one file of that many bytes and may be repeated, if its priority allows.
+func (b *budget) use(bytes int, p priority, write func() error) error {
+	if p == media {
+		if err := b.check(space.Amount{Bytes: int64(bytes), Inodes: 1}); err != nil {
+			return err
+		}
+	}
+	b.writing.RLock()
+	err := write()
+	b.writing.RUnlock()
+	if space.IsFull(err) && p != media {
+		err = b.useReserve(bytes, p, write)
+	}
+	if space.IsFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// useReserve releases only as much as one write needs, and takes back at once what is
+// left afterwards, because whatever filled the disk may still be writing.
+func (b *budget) useReserve(bytes int, p priority, write func() error) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	defer b.refill()
+	available := b.reserve.Held()
+	if p == metadata {
+		available = available.Minus(b.reserveSize.Times(0.5))
+	}
+	// The slack is for the shelf's folder, blocks that are partly used, and the file system's own records.
+	need := space.Amount{Bytes: int64(bytes+bytes/4) + 256<<10, Inodes: 2}
+	free, _, _ := space.Of(b.dir)
+	b.reserve.Spend(need.Minus(free).AtMost(available))
+	return write()
+}
+
+// RefillReserve gives space that has been freed to the reserve, if that is short of any.
+func (d *Disk) RefillReserve() {
+	if b := d.space; *b.lacking.Load() != (space.Amount{}) {
+		b.writing.Lock()
+		defer b.writing.Unlock()
+		b.refill()
+	}
+}
+
+// Space returns how much more media fits, and the file system's size. Both are zero if they cannot be measured.
+func (d *Disk) Space() (free, size space.Amount) {
+	free, size, _ = space.Of(d.space.dir)
+	return free.Minus(d.space.unavailable(size)), size
+}
+
+// Full returns [ErrFull], and how much to free, if a pack of the largest size would be refused.
+// On a small file system that size is taken to be half of the reserve.
+func (d *Disk) Full() error {
+	return d.space.check(space.Amount{Bytes: d.space.reserveSize.Bytes / 2, Inodes: 1})
+}
