@@ -131,7 +131,7 @@ func (c *cell) save(n int) {
 // holders counts the sound copies of a pack.
 func (c *cell) holders(id feed.PackID) (count int) {
 	for _, m := range c.stores {
-		if data, err := os.ReadFile(m.disk.Path(id)); err == nil && pack.Verify(id, data) == nil {
+		if buf, err := m.disk.Get(id); err == nil && pack.Verify(id, buf.Data) == nil {
 			count++
 		}
 	}

@@ -188,9 +188,9 @@ func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 		for _, m := range c.stores {
 			c.must(m.eraser.erase(t.Context()))
 			for _, ref := range c.refs {
-				data, err := os.ReadFile(m.disk.Path(ref.Pack))
+				buf, err := m.disk.Get(ref.Pack)
 				c.must(err)
-				found = found || strings.Contains(string(data), text)
+				found = found || strings.Contains(string(buf.Data), text)
 			}
 		}
 		return !found
@@ -219,4 +219,42 @@ func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 		t.Error("a second deletion is not carried out")
 	}
 	c.converge(three)
+}
+
+func TestAnEmptiedPackHasNoFileAndIsNotRestored(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(4)
+	c.converge(three)
+	c.delete("first")
+	c.delete("last")
+	for _, m := range c.stores {
+		c.must(m.eraser.erase(t.Context()))
+	}
+	c.start(0, c.stores[0].dir, Config{})
+	c.start(1, t.TempDir(), Config{})
+	c.converge(three)
+	for _, m := range c.stores {
+		for _, ref := range c.refs {
+			if _, err := os.Stat(m.disk.Path(ref.Pack)); err == nil {
+				t.Errorf("%s has a file for the emptied pack %s", m.name, ref.Pack)
+			}
+		}
+	}
+}
+
+func TestPartsThatAreSavedAfterTheirDeletionAreErased(t *testing.T) {
+	c := newCell(t, 1)
+	m := c.stores[0]
+	c.save(2)
+	c.delete("first")
+	for range 2 {
+		c.converge(func(uint64) int { return 1 })
+		c.must(m.eraser.erase(t.Context()))
+		for _, ref := range c.refs {
+			if rooms, err := m.eraser.roomsIn(t.Context(), ref.Pack); err != nil || len(rooms) != 1 || rooms[0] != "last" {
+				t.Fatalf("pack %s holds the rooms %v (%v)", ref.Pack, rooms, err)
+			}
+		}
+		c.save(2)
+	}
 }

@@ -38,12 +38,20 @@ func priorityOf(id feed.PackID, data []byte) priority {
 	if len(data) > maxMetadata {
 		return media
 	}
-	// The entry that ends a feed is a part of no bytes.
 	entries, err := pack.Contents(id, data)
-	if err != nil || slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Part && e.Ref.Size > 0 }) {
+	if err != nil || slices.ContainsFunc(entries, isMedia) {
 		return media
 	}
 	return metadata
+}
+
+func isMedia(e pack.Entry) bool {
+	switch e.Kind {
+	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Tombstone:
+		return false
+	default:
+		return e.Ref.Size > 0 // The entry that ends a feed is a part of no bytes.
+	}
 }
 
 // A budget decides which writes a file system has space for. It owns a reserve, so that
