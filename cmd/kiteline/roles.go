@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/edge"
@@ -12,11 +13,18 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/relay"
 	"kiteline.dev/kiteline/internal/store"
+	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
-	return node.Run(ctx, role, flags, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+	options := node.Options{BucketStamp: bucket.ReadStamp}
+	err := node.Run(ctx, role, flags, options, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+	if errors.Is(err, node.ErrRestart) {
+		slog.Warn("restarting", "why", err)
+		return node.Restart()
+	}
+	return err
 }
 
 type controlCmd struct {
@@ -42,7 +50,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 type mixerCmd struct{ node.Flags }
 
 func (c *mixerCmd) Run(ctx context.Context) error {
-	return node.Run(ctx, ledger.Mixer, c.Flags, mixer.Run)
+	return play(ctx, ledger.Mixer, c.Flags, struct{}{}, func(ctx context.Context, n *node.Node, _ struct{}) error { return mixer.Run(ctx, n) })
 }
 
 type storeCmd struct {

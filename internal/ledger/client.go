@@ -34,6 +34,7 @@ const (
 type Client struct {
 	keys   keyspace
 	router *router
+	fence  *fence
 	stop   context.CancelFunc
 	probes sync.WaitGroup
 }
@@ -46,6 +47,10 @@ type Config struct {
 	TLS *tls.Config
 	// Prefix goes before every key, in an etcd that holds other things too.
 	Prefix string
+	// Node and Stamp are the name and the saved stamp of a node that will call
+	// [Client.Bind]. Until then, and in the operator's tools, nothing is fenced.
+	Node  string
+	Stamp Stamp
 }
 
 // Dial returns a client, without waiting for any member.
@@ -54,7 +59,8 @@ func Dial(cfg Config) (*Client, error) {
 		return nil, errors.New("dial the ledger: no member was named")
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{keys: keyspace(cfg.Prefix), router: newRouter(ctx), stop: stop}
+	c := &Client{keys: keyspace(cfg.Prefix), fence: &fence{name: cfg.Node, stamp: cfg.Stamp, replaced: make(chan struct{})}, stop: stop}
+	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	for _, addr := range cfg.Endpoints {
 		e, err := dialEndpoint(addr, cfg.TLS)
 		if err != nil {
@@ -70,34 +76,90 @@ func Dial(cfg Config) (*Client, error) {
 }
 
 // Do implements [KV]. A transaction that only reads is repeated until it is
-// answered, for up to two seconds.
+// answered, for up to two seconds. The error wraps a [*Mismatch] if the only
+// members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	req := c.keys.encodeTxn(t)
 	for {
 		via, err := c.router.await(ctx)
 		if err != nil {
 			return Result{}, err
 		}
-		resp, err := c.attempt(ctx, via, req)
+		res, err := c.attempt(ctx, via, t)
 		if err == nil {
-			return c.keys.decodeTxn(resp, resp.GetHeader().GetRevision()), nil
+			return res, nil
 		}
 		c.router.probeAll()
 		clock.Sleep(ctx, breather)
-		if t.Writes() || ctx.Err() != nil || status.Code(err) == codes.InvalidArgument {
+		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
+		if mayHaveApplied || ctx.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
 		}
 	}
 }
 
-func (c *Client) attempt(ctx context.Context, via *route, req *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (c *Client) attempt(ctx context.Context, via *route, t Txn) (Result, error) {
 	ctx, release := via.bind(ctx)
 	defer release()
 	defer c.router.expectAnswer()()
-	return pb.NewKVClient(via.endpoint.conn.Load()).Txn(ctx, req)
+	res, err := c.fence.do(ctx, connection{c.keys, via.endpoint}, t)
+	if errors.Is(err, errFenced) {
+		c.router.refuse(via.endpoint)
+	}
+	return res, err
 }
+
+// A connection is a [KV] at one member, with no fence and no retries.
+type connection struct {
+	keys     keyspace
+	endpoint *endpoint
+}
+
+func (c connection) Do(ctx context.Context, t Txn) (Result, error) {
+	resp, err := pb.NewKVClient(c.endpoint.conn.Load()).Txn(ctx, c.keys.encodeTxn(t))
+	if err != nil {
+		return Result{}, err
+	}
+	return c.keys.decodeTxn(resp, resp.GetHeader().GetRevision()), nil
+}
+
+// Bind checks the node's stamp against the ledger, and fences all later calls and
+// watches by it. A control node gives an empty ledger its identity. Bind may be called
+// again after an error, which is a [*Mismatch] if the node must not obey the ledger.
+func (c *Client) Bind(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	via, err := c.router.await(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, release := via.bind(ctx)
+	defer release()
+	err = c.fence.bind(ctx, connection{c.keys, via.endpoint})
+	if _, mismatched := errors.AsType[*Mismatch](err); mismatched {
+		c.router.refuse(via.endpoint)
+	}
+	return err
+}
+
+// RenewStamp writes the mark of a bound client, and returns the stamp to save. The
+// new mark is later than everything that the node has read before the call.
+func (c *Client) RenewStamp(ctx context.Context) (Stamp, error) {
+	// Every write renews the mark, and this key never exists.
+	_, err := c.Do(ctx, Txn{Then: []Op{Delete(MarksPrefix)}})
+	return c.Stamp(), err
+}
+
+// Stamp returns the node's current stamp.
+func (c *Client) Stamp() Stamp {
+	stamp, _ := c.fence.state()
+	return stamp
+}
+
+// Replaced is closed when the ledger has been given a new identity that the node may
+// obey. The client stays bound to the old one, as all that the node has read is void.
+func (c *Client) Replaced() <-chan struct{} { return c.fence.replaced }
 
 // Leader returns the endpoint of the member that leads, or "" if none is known to.
 func (c *Client) Leader() string { return c.router.leader() }

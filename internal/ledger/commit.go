@@ -47,7 +47,7 @@ func decodeHead(e Entry) (Head, error) {
 // shows every commit that was acknowledged before the call.
 func Heads(ctx context.Context, kv KV, ids []room.ID) ([]Head, error) {
 	heads := make([]Head, 0, len(ids))
-	for batch := range slices.Chunk(ids, MaxOps) {
+	for batch := range slices.Chunk(ids, MaxOps-fenceOps) {
 		gets := make([]Op, len(batch))
 		for i, id := range batch {
 			gets[i] = Get(HeadKey(id))

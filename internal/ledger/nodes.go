@@ -87,3 +87,15 @@ func SetState(n Node, state State) Txn {
 		Then: []Op{PutJSON(NodeKey(n.Name), n)},
 	}
 }
+
+// Nodes returns the records of a role's nodes, for a caller that has no mirror.
+func Nodes(ctx context.Context, kv KV, role Role) (nodes []Node, err error) {
+	err = scan(ctx, kv, NodesPrefix, func(e Entry) error {
+		n, err := DecodeNode(e)
+		if n.Role == role {
+			nodes = append(nodes, n)
+		}
+		return err
+	})
+	return nodes, err
+}

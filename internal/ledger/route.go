@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -48,6 +49,11 @@ type endpoint struct {
 	conn  atomic.Pointer[grpc.ClientConn]
 	wake  chan struct{}
 	view  view // Guarded by the router's lock.
+	// refused says that the member was found to hold another ledger than the node's.
+	// It gets no route until it passes a check again.
+	refused atomic.Bool
+	// mismatch is why the last such check failed, if the member answered it.
+	mismatch atomic.Pointer[Mismatch]
 }
 
 // view is what a member said when it was last probed. It is zero if the member
@@ -142,6 +148,8 @@ type router struct {
 	endpoints []*endpoint
 	late      atomic.Int32          // How many answers are overdue.
 	trouble   atomic.Pointer[error] // Why a member was last given up on.
+	// vet returns nil if a member that was refused may be used again.
+	vet func(context.Context, *endpoint) error
 
 	mu    sync.Mutex
 	route *route
@@ -150,8 +158,8 @@ type router struct {
 	found chan struct{}
 }
 
-func newRouter(ctx context.Context) *router {
-	return &router{ctx: ctx, found: make(chan struct{})}
+func newRouter(ctx context.Context, vet func(context.Context, *endpoint) error) *router {
+	return &router{ctx: ctx, vet: vet, found: make(chan struct{})}
 }
 
 // await returns the route, once there is a good one.
@@ -167,10 +175,43 @@ func (r *router) await(ctx context.Context) (*route, error) {
 		case <-found:
 		case <-r.ctx.Done():
 		case <-ctx.Done():
+			if mismatch := r.mismatch(); mismatch != nil {
+				return nil, mismatch
+			}
 			return nil, fmt.Errorf("the ledger has no leader in reach; check that the control nodes are up: %w", ctx.Err())
 		}
 	}
 	return nil, fmt.Errorf("the ledger's client is closed: %w", r.ctx.Err())
+}
+
+// refuse takes the route away from a member that holds another ledger than the node's.
+func (r *router) refuse(e *endpoint) {
+	e.refused.Store(true)
+	r.update(e, view{})
+	signal(e.wake)
+}
+
+// reconsider checks a refused member again, given what it has just told a probe.
+func (r *router) reconsider(e *endpoint, v view) {
+	var mismatch *Mismatch
+	if v.leader != 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		defer cancel()
+		err := r.vet(ctx, e)
+		errors.As(err, &mismatch)
+		e.refused.Store(err != nil)
+	}
+	e.mismatch.Store(mismatch)
+}
+
+// mismatch returns why some member that answers is refused, or nil.
+func (r *router) mismatch() *Mismatch {
+	for _, e := range r.endpoints {
+		if mismatch := e.mismatch.Load(); mismatch != nil {
+			return mismatch
+		}
+	}
+	return nil
 }
 
 func (r *router) leader() string {
@@ -211,6 +252,9 @@ func (r *router) keepProbing(e *endpoint) {
 		}
 		v, err := e.probe(r.ctx)
 		answered()
+		if e.refused.Load() {
+			r.reconsider(e, v)
+		}
 		var sound bool
 		inUse, sound = r.update(e, v)
 
@@ -226,9 +270,11 @@ func (r *router) keepProbing(e *endpoint) {
 		}
 
 		pause := probeSpare
-		if !sound || r.late.Load() > 0 {
+		switch {
+		case e.refused.Load():
+		case !sound || r.late.Load() > 0:
 			pause = probeInDoubt
-		} else if inUse || err != nil {
+		case inUse || err != nil:
 			pause = probeInUse
 		}
 		select {
@@ -244,6 +290,9 @@ func (r *router) keepProbing(e *endpoint) {
 func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if e.refused.Load() {
+		v = view{}
+	}
 	if e.view != v {
 		e.view = v
 		r.choose()

@@ -22,6 +22,9 @@ type KV interface {
 // and the longest list of a transaction nested in it may hold this many in all.
 const MaxOps = 128
 
+// fenceOps is how many of MaxOps a bound [Client] takes for its fence.
+const fenceOps = 2
+
 // Txn runs Then if every compare holds, and Else otherwise, at one revision.
 //
 // All compares, the nested ones too, see the ledger as it was before the

@@ -19,7 +19,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, apply func(Update)) {
 		if w.rev == 0 {
 			w.snapshot(ctx, c)
 		} else if via, err := c.router.await(ctx); err == nil {
-			if errors.Is(w.follow(ctx, via), errHistoryLost) {
+			if errors.Is(w.follow(ctx, c, via), errHistoryLost) {
 				w.rev = 0
 			}
 			clock.Sleep(ctx, breather)
@@ -47,7 +47,7 @@ func (w *watch) snapshot(ctx context.Context, kv KV) {
 // follow applies changes for as long as the route and its stream last. It goes by
 // the events alone: a response's header, and in older versions of etcd its notice
 // of progress, may be ahead of events that are still to come.
-func (w *watch) follow(ctx context.Context, via *route) error {
+func (w *watch) follow(ctx context.Context, c *Client, via *route) error {
 	ctx, release := via.bind(ctx)
 	defer release()
 	stream, err := pb.NewWatchClient(via.endpoint.conn.Load()).Watch(ctx)
@@ -56,6 +56,13 @@ func (w *watch) follow(ctx context.Context, via *route) error {
 	}
 	create := &pb.WatchCreateRequest{Key: w.keys.key(w.prefix), RangeEnd: w.keys.key(PrefixEnd(w.prefix)), StartRevision: w.rev + 1}
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}); err != nil {
+		return err
+	}
+	// A stream cannot be fenced, but it ends with the server that it was opened to.
+	// So one fenced read, made after the stream was opened, vouches for all its events.
+	check, cancel := context.WithTimeout(ctx, patience)
+	_, err = c.attempt(check, via, Txn{Then: []Op{Get(IdentityKey)}})
+	if cancel(); err != nil {
 		return err
 	}
 	for {

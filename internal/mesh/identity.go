@@ -9,16 +9,24 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/big"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/format"
 )
 
 // ServerName is in every node's certificate. Nodes prove that they belong to
 // the cell, not which of them they are.
 const ServerName = "node.kiteline"
+
+// formatUnit is the organizational unit in which a certificate gives its node's format.
+const formatUnit = "format %d"
 
 // An Identity is a node's certificate, signed by the cell's authority.
 type Identity struct {
@@ -29,6 +37,11 @@ type Identity struct {
 // NewIdentity derives the cell's authority from the secret, and has it sign a
 // fresh key for a node that is reached at hosts.
 func NewIdentity(secret Secret, name string, hosts ...string) (*Identity, error) {
+	return NewIdentityAt(format.Version, secret, name, hosts...)
+}
+
+// NewIdentityAt is NewIdentity for a node that speaks the given version of the formats.
+func NewIdentityAt(version int, secret Secret, name string, hosts ...string) (*Identity, error) {
 	var authorities []*x509.Certificate
 	for _, each := range secret.All() {
 		root := template("kiteline cell")
@@ -41,6 +54,7 @@ func NewIdentity(secret Secret, name string, hosts ...string) (*Identity, error)
 	}
 
 	own := template(name)
+	own.Subject.OrganizationalUnit = []string{fmt.Sprintf(formatUnit, version)}
 	own.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	own.DNSNames = []string{ServerName}
 	for _, host := range hosts {
@@ -91,15 +105,32 @@ func (id *Identity) TLS() *tls.Config {
 		cell.AddCert(authority)
 	}
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.leaf},
-		ServerName:   ServerName,
-		RootCAs:      cell,
-		ClientCAs:    cell,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
+		MinVersion:       tls.VersionTLS13,
+		Certificates:     []tls.Certificate{id.leaf},
+		ServerName:       ServerName,
+		RootCAs:          cell,
+		ClientCAs:        cell,
+		ClientAuth:       tls.RequireAndVerifyClientCert,
+		VerifyConnection: refuseNewerFormat,
 		// Small first records help a browser paint early. Between nodes they only cost CPU.
 		DynamicRecordSizingDisabled: true,
 	}
+}
+
+// formatWarnings keeps a peer that tries again and again from filling the log.
+var formatWarnings = rate.Sometimes{Interval: 10 * time.Second}
+
+// refuseNewerFormat ends the handshake with a peer whose messages this binary might misread.
+func refuseNewerFormat(state tls.ConnectionState) error {
+	peer, version := state.PeerCertificates[0].Subject, 0
+	for _, unit := range peer.OrganizationalUnit {
+		_, _ = fmt.Sscanf(unit, formatUnit, &version) // Format 1 had no such unit.
+	}
+	err := format.Check("the peer "+peer.CommonName, version)
+	if err != nil {
+		formatWarnings.Do(func() { slog.Error("refusing a peer", "err", err) })
+	}
+	return err
 }
 
 // Files are the paths of an identity in PEM form, which is how etcd wants it.

@@ -61,17 +61,17 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 	return config, nil
 }
 
-func (f *Flags) dialLedger(identity *mesh.Identity) (*ledger.Client, error) {
+func (f *Flags) dialLedger(identity *mesh.Identity, stamp ledger.Stamp) (*ledger.Client, error) {
 	if f.embedded() {
 		endpoints, err := member.Endpoints(f.Join)
 		if err != nil {
 			return nil, err
 		}
-		return ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS()})
+		return ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Node: f.Name, Stamp: stamp})
 	}
 	config, err := f.tls()
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Dial(ledger.Config{Endpoints: f.Etcd, TLS: config, Prefix: f.EtcdPrefix})
+	return ledger.Dial(ledger.Config{Endpoints: f.Etcd, TLS: config, Prefix: f.EtcdPrefix, Node: f.Name, Stamp: stamp})
 }

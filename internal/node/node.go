@@ -46,16 +46,31 @@ type Node struct {
 	// it. It returns their CPU time so far.
 	ChildCPU func() time.Duration
 
-	public    *http.Server   // of a control node or an edge
-	member    *member.Member // of the ledger, if this node has one
+	folder    *folder
+	restart   context.CancelCauseFunc // stops the role
+	refusal   atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
+	public    *http.Server            // of a control node or an edge
+	member    *member.Member          // of the ledger, if this node has one
 	gate      gate
 	announced atomic.Bool
 	draining  chan struct{}
 }
 
-// Run joins the cell and plays a role until ctx ends or the role returns. It
-// waits for as long as it takes the ledger to have a majority.
-func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.Context, *Node) error) error {
+// Options are the steps of a node's start that other packages supply. Each may be nil.
+type Options struct {
+	// Prepare is called once the mesh listens, and before the ledger is consulted.
+	Prepare func(*Node) error
+	// BucketStamp reads the stamp that the stores have saved in S3.
+	BucketStamp func(context.Context, *Node) (ledger.Stamp, error)
+}
+
+// ErrRestart says that the node's process must start again, to forget all that it has read:
+// the ledger was rebuilt, or the stores have shown that it had gone backward.
+var ErrRestart = errors.New("the ledger that this node has followed is no longer valid")
+
+// Run joins the cell and plays a role until ctx ends or the role returns. It waits
+// for as long as it takes the ledger to have a majority, and to match the node's disk.
+func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, play func(context.Context, *Node) error) error {
 	if role != ledger.Store && role != ledger.Control {
 		slackenTimers() // the monitor is also what frees a core that waits for a disk
 	}
@@ -66,6 +81,7 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.C
 	if err != nil {
 		return err
 	}
+	defer n.folder.close()
 	// The runtime outlives ctx, so that a role can still reach its peers as it stops.
 	runtime, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -73,21 +89,38 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, play func(context.C
 	if err := n.listen(runtime); err != nil {
 		return err
 	}
+	if options.Prepare != nil {
+		if err := options.Prepare(n); err != nil {
+			return err
+		}
+	}
 	if self := n.memberIndex(); self >= 0 && n.embedded() {
 		if n.member, err = n.startMember(identity, self); err != nil {
 			return err
 		}
 		defer n.member.Close()
 	}
-	if n.Ledger, err = n.dialLedger(identity); err != nil {
+	if n.Ledger, err = n.dialLedger(identity, n.Stamp()); err != nil {
 		return err
 	}
 	defer n.Ledger.Close()
 
-	if err = n.catchUp(ctx, runtime); err == nil {
+	ctx, n.restart = context.WithCancelCause(ctx)
+	defer n.restart(nil)
+	go func() {
+		select {
+		case <-n.Ledger.Replaced():
+			n.restart(ErrRestart)
+		case <-ctx.Done():
+		}
+	}()
+	if err = n.catchUp(ctx, runtime, options); err == nil {
 		err = play(ctx, n)
 	}
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+	switch {
+	case errors.Is(context.Cause(ctx), ErrRestart):
+		return ErrRestart
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		return nil
 	}
 	return err
@@ -105,17 +138,20 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := os.MkdirAll(flags.Dir, 0o700); err != nil {
-		return nil, nil, fmt.Errorf("make the folder of %s: %w", flags.Name, err)
+	folder, err := openFolder(flags.Dir, ledger.Stamp{Role: role, HoldsLog: role == ledger.Control && flags.embedded()})
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s cannot use its folder: %w", flags.Name, err)
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: flags.LogLevel})).With("node", flags.Name)
 	slog.SetDefault(log)
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return &Node{
+	n := &Node{
 		Flags: flags, Role: role, Secret: secret, Mesh: mesh.New(identity), Clock: clock.New(),
-		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, draining: make(chan struct{}),
-	}, identity, nil
+		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, folder: folder, draining: make(chan struct{}),
+	}
+	n.serveStamp()
+	return n, identity, nil
 }
 
 // memberIndex returns this node's place among the ledger's members, or -1.
@@ -133,7 +169,7 @@ func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, e
 	}
 	m, err := member.Start(member.Config{
 		Members: n.Join, Self: self, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
-		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log,
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Stamp: n.Stamp,
 	})
 	if err != nil {
 		return nil, err
@@ -151,14 +187,21 @@ func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, e
 
 // catchUp waits for the ledger's state and the cell's time, and keeps both
 // current for as long as the runtime lives.
-func (n *Node) catchUp(ctx, runtime context.Context) error {
+func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.Join, Source: n.memberIndex() >= 0}
 	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
 	defer time.AfterFunc(5*time.Second, func() {
-		n.Log.Warn("still waiting for the ledger and the control nodes; check --join or --etcd, and that all share one secret",
-			"join", n.Join, "etcd", n.Etcd, "err", n.Ledger.Trouble())
+		if n.Refusal() == nil {
+			n.Log.Warn("still waiting for the ledger and the control nodes; check --join or --etcd, and that all share one secret",
+				"join", n.Join, "etcd", n.Etcd, "err", n.Ledger.Trouble())
+		}
 	}).Stop()
 
+	stores := newWitnesses(n, options)
+	if err := n.bind(ctx, stores); err != nil {
+		return err
+	}
+	go n.keepStamp(runtime, stores)
 	if n.Role == ledger.Store || n.Role == ledger.Edge {
 		go n.Mirror.FollowNodes(runtime, n.Ledger)
 	} else {

@@ -182,6 +182,10 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
+	if err := n.Refusal(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	if !n.announced.Load() || n.member != nil && !n.member.Voting() {
 		http.Error(w, "this node is still joining its cell", http.StatusServiceUnavailable)
 		return

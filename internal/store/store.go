@@ -38,6 +38,8 @@ type store struct {
 	mirror *ledger.Mirror
 	disk   *disk.Disk
 	peers  *bucket.Disks
+	// refusal returns why the node does not obey the ledger that it reaches, or nil.
+	refusal func() error
 
 	ctx      context.Context // outlives the requests whose copies are still being made
 	unsynced *semaphore.Weighted
@@ -57,7 +59,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		return nil, err
 	}
 	s := &store{
-		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n),
+		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n), refusal: n.Refusal,
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: warningGap},
 	}
@@ -101,6 +103,11 @@ func (s *store) Write(id feed.PackID, r io.Reader, size int, onward []string) (<
 }
 
 func (s *store) save(id feed.PackID, data []byte) error {
+	// A mixer on a new disk may not know that the ledger has gone backward. With no store
+	// to take its packs, it still cannot announce a number a second time.
+	if err := s.refusal(); err != nil {
+		return fmt.Errorf("%s refuses pack %s: %w", s.name, id, err)
+	}
 	err := errBehind
 	if size := int64(len(data)); s.unsynced.TryAcquire(size) {
 		began := time.Now()

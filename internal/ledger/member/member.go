@@ -33,6 +33,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // A member's ports follow its mesh port.
@@ -55,7 +56,9 @@ type Config struct {
 	// CertFile, KeyFile and CAFile are PEM files. The certificate serves for both
 	// ends of a connection, and must be valid for the member's host.
 	CertFile, KeyFile, CAFile string
-	Log                       *slog.Logger
+	// Stamp returns what the node's disk remembers of the ledger.
+	Stamp func() ledger.Stamp `json:"-"`
+	Log   *slog.Logger
 }
 
 // Endpoints returns the addresses at which members serve clients.

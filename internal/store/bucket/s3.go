@@ -41,6 +41,14 @@ type S3 struct {
 
 // OpenS3 returns a node's way to the bucket that its flags name.
 func OpenS3(n *node.Node) (*S3, error) {
+	s, err := dialS3(n)
+	if err == nil {
+		s.writes, s.reads = newPatience(n.Metrics)
+	}
+	return s, err
+}
+
+func dialS3(n *node.Node) (*S3, error) {
 	u, err := url.Parse(n.S3)
 	if err != nil {
 		return nil, fmt.Errorf("--s3: %w", err)
@@ -62,7 +70,6 @@ func OpenS3(n *node.Node) (*S3, error) {
 	}
 	s := &S3{client: *client}
 	s.bucket, s.prefix, _ = strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
-	s.writes, s.reads = newPatience(n.Metrics)
 	return s, nil
 }
 

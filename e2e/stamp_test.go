@@ -1,0 +1,185 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// announced returns every segment of a room that the first edge lists.
+func (c *cell) announced(id room.ID) (segments [][]byte) {
+	c.t.Helper()
+	count, _ := c.segments(id)
+	for n := range count {
+		segments = append(segments, download(c.t, c.file(id, fmt.Sprint(n, ".m4s"))))
+	}
+	return segments
+}
+
+// filesIn returns the contents of every file under a folder, by path.
+func filesIn(dir string) map[string]string {
+	files := map[string]string{}
+	check(filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[path] = string(must(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return files
+}
+
+// The operator restores last night's copy of the control disks under a cell that has
+// gone on since. Every other node must refuse it: those that are running, those that
+// restart, and those that come up on new disks and have no memory of their own.
+func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
+	t.Parallel()
+	c := startManualCell(t)
+	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
+	others := c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)
+	id := c.openShow(3)
+
+	stopNodes(controls...)
+	var backups []string
+	for _, n := range controls {
+		backups = append(backups, copyDir(t, n.dir))
+	}
+	startNodes(controls...)
+	awaitReady(controls...)
+	must(c.operator.Change(t.Context(), id, room.Kick, 2))
+	c.letRun(id, 4)
+	before := c.announced(id)
+	swapDisks := func() {
+		killNodes(controls...)
+		for i, n := range controls {
+			n.dir, backups[i] = backups[i], n.dir
+		}
+		startNodes(controls...)
+	}
+
+	swapDisks()
+	awaitRefusal := func(nodes ...*manualNode) {
+		t.Helper()
+		for _, n := range nodes {
+			n.awaitLog("refusing the ledger")
+			if n.awaitLog("has gone backward"); n.ready() {
+				t.Errorf("%s says that it is ready", n.name)
+			}
+		}
+	}
+	awaitRefusal(c.nodes...)
+	packs := filesIn(filepath.Join(stores[0].dir, "packs"))
+	time.Sleep(8 * time.Second) // long enough to settle and collect a pack
+	if !maps.Equal(packs, filesIn(filepath.Join(stores[0].dir, "packs"))) {
+		t.Error("a store's packs have changed")
+	}
+
+	killNodes(others...)
+	startNodes(stores...)
+	awaitRefusal(stores...)
+	newcomers := []*manualNode{c.add(ledger.Mixer), c.add(ledger.Edge)}
+	stateless := append(c.ofRole(ledger.Relay), c.node("mixer-0"), c.node("edge-0"))
+	startNodes(slices.Concat(stateless, newcomers)...)
+	awaitRefusal(slices.Concat(stateless, newcomers)...)
+	for _, edge := range c.Edges {
+		if status, _ := request(t, http.MethodGet, fmt.Sprintf("%s/live/%s/replay.m3u8", edge, id), "", ""); status != http.StatusServiceUnavailable {
+			t.Errorf("an edge answers %d from the restored ledger", status)
+		}
+	}
+
+	swapDisks()
+	awaitReady(c.nodes...)
+	c.letRun(id, 2)
+	if after := c.announced(id); !slices.EqualFunc(before, after[:len(before)], bytes.Equal) {
+		t.Error("an announced segment has changed")
+	}
+	if out := must(c.verb("seat list " + string(id))); strings.Count(out, "on air")+strings.Count(out, "disconnected") != 2 {
+		t.Errorf("the kick has been undone: %s", out)
+	}
+}
+
+func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
+	t.Parallel()
+	c := startManualCell(t)
+	id := c.openShow(1)
+	store := c.node("store-0")
+	refusesToStart := func(n *manualNode, why string) {
+		t.Helper()
+		n.start()
+		n.awaitLog(why)
+		if <-n.exited; n.cmd.ProcessState.Success() {
+			t.Errorf("%s exits with success", n.name)
+		}
+	}
+
+	t.Log("a folder that is in use, and one of another role")
+	intruder := c.add(ledger.Mixer)
+	intruder.dir = store.dir
+	refusesToStart(intruder, "another process is using")
+	stopNodes(store)
+	files := filesIn(store.dir)
+	refusesToStart(intruder, "belongs to a store node")
+
+	t.Log("a disk of a newer format")
+	stampFile, current, next := filepath.Join(store.dir, node.StampFile), fmt.Sprint(`"format":`, format.Version), fmt.Sprint(`"format":`, format.Version+1)
+	check(os.WriteFile(stampFile, []byte(strings.ReplaceAll(files[stampFile], current, next)), 0o600))
+	refusesToStart(store, "run a newer kiteline")
+	check(os.WriteFile(stampFile, []byte(files[stampFile]), 0o600))
+
+	t.Log("a disk of another cell, which has the same secret")
+	foreign := planCell(t)
+	check(os.WriteFile(foreign.secretFile(), must(os.ReadFile(c.secretFile())), 0o600))
+	foreign.node("store-0").dir = store.dir
+	startNodes(append(foreign.ofRole(ledger.Control), foreign.node("store-0"))...)
+	foreign.node("store-0").awaitLog("but the disk belongs to cell")
+	killNodes(foreign.nodes...)
+	if !maps.Equal(files, filesIn(store.dir)) {
+		t.Error("a disk that was refused has changed")
+	}
+	store.start()
+	awaitReady(store)
+
+	t.Log("a peer of a newer format")
+	secret := must(mesh.ReadSecret(c.secretFile()))
+	for version, accepted := range map[int]bool{format.Version: true, format.Version + 1: false} {
+		config := must(mesh.NewIdentityAt(version, secret, "peer")).TLS()
+		if _, err := node.FetchStamp(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
+			t.Errorf("a peer of format %d gets %v", version, err)
+		}
+	}
+
+	t.Log("a ledger of a newer format")
+	kv := must(ledger.Dial(ledger.Config{Endpoints: must(member.Endpoints(c.join)), TLS: must(mesh.NewIdentity(secret, "test")).TLS()}))
+	defer kv.Close()
+	identity := must(ledger.ReadIdentity(t.Context(), kv))
+	newer := identity
+	newer.Format++
+	must(kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(newer)}}))
+	killNodes(store)
+	store.start()
+	for _, n := range c.ofRole(ledger.Control, ledger.Store, ledger.Edge) {
+		n.awaitLog("run a newer kiteline")
+	}
+	must(kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}}))
+	awaitReady(c.ofRole(ledger.Control, ledger.Store, ledger.Edge)...)
+	c.letRun(id, 1)
+}
+
+func clientWith(config *tls.Config) *http.Client {
+	return &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}}
+}

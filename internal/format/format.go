@@ -1,0 +1,23 @@
+// Package format numbers everything that Kiteline stores, or sends between nodes.
+//
+// One number covers the disks, the ledger and the mesh. A binary refuses any of
+// them that carries a higher number than its own, because it could misread what it
+// finds there, and then delete or overwrite data that it does not understand.
+package format
+
+import "fmt"
+
+// Version is the format that this binary writes, and the newest that it can read.
+// Raise it with any change that an older binary would misread.
+//
+//	1  Builds before disks were stamped. Their disks and ledgers are adopted as they are.
+//	2  Stamps and marks. Packs carry committed heads and records of deletion.
+const Version = 2
+
+// Check returns an error if version, the format of what, is too new for this binary.
+func Check(what string, version int) error {
+	if version <= Version {
+		return nil
+	}
+	return fmt.Errorf("%s has format %d, and this binary knows formats up to %d; run a newer kiteline on this node", what, version, Version)
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+)
+
+// errNoIdentity says that a node other than control has reached a new ledger first.
+var errNoIdentity = errors.New("no control node has started the cell yet")
+
+// errFenced says that a member's ledger is not the one that the client is bound to.
+// The transaction was not run.
+var errFenced = errors.New("this member's ledger lacks the node's mark, or has a new identity")
+
+// A fence ties a client to one ledger, and to that ledger's later states. Once it is
+// bound, every transaction compares the ledger's identity and the node's mark, and
+// every write renews the mark. So the node can neither read from nor write to a
+// ledger that has lost any write of its own.
+type fence struct {
+	// name is the value of the node's mark, for an operator who reads the ledger.
+	name string
+	// replaced is closed when the operator has given the ledger a new identity.
+	replaced     chan struct{}
+	replacedOnce sync.Once
+
+	mu       sync.Mutex
+	stamp    Stamp
+	identity *Compare // It is nil until the fence is bound.
+}
+
+func (f *fence) state() (stamp Stamp, identity *Compare) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.stamp, f.identity
+}
+
+// bind checks the stamp against a ledger, and writes this process's first mark there.
+func (f *fence) bind(ctx context.Context, kv KV) error {
+	for {
+		stamp, _ := f.state()
+		found, err := stamp.inspect(ctx, kv)
+		if err != nil {
+			return err
+		}
+		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
+		write := Put(key, []byte(f.name))
+		if starting {
+			if stamp.Role != Control {
+				return errNoIdentity
+			}
+			found.identity = NewIdentity()
+			write = PutIdentity(found.identity)
+		}
+		res, err := kv.Do(ctx, Txn{If: found.unchanged, Then: []Op{write}})
+		switch {
+		case err != nil:
+			return fmt.Errorf("write the first mark of %s: %w", f.name, err)
+		case res.OK && starting:
+			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, restart the control nodes on their real disks, and nothing is lost",
+				"cell", found.identity.Cell)
+		case res.OK:
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.stamp.Identity, f.stamp.Mark, f.identity = found.identity, Mark{key, res.Rev}, &found.unchanged[0]
+			return nil
+		}
+	}
+}
+
+// do runs t on kv, or returns errFenced.
+func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
+	stamp, identity := f.state()
+	if identity == nil {
+		return kv.Do(ctx, t)
+	}
+	// etcd sends every nested transaction through its log, even one that only reads.
+	// So a transaction is nested only if it has compares of its own.
+	nested := len(t.If) > 0
+	outer := Txn{If: []Compare{*identity, stamp.Mark.held()}, Then: t.Then}
+	if nested {
+		outer.Then = []Op{Nest(t)}
+	}
+	steps, writes := len(outer.Then), t.Writes()
+	if writes {
+		outer.Then = append(slices.Clip(outer.Then), Put(stamp.Mark.Key, []byte(f.name)))
+	}
+	res, err := kv.Do(ctx, outer)
+	switch {
+	case err != nil:
+		return Result{}, err
+	case !res.OK:
+		return Result{}, errFenced
+	case writes:
+		f.advance(res.Rev)
+	}
+	if res.Ops = res.Ops[:steps]; nested {
+		return res.Ops[0], nil
+	}
+	return res, nil
+}
+
+func (f *fence) advance(rev int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stamp.Mark.Rev = max(f.stamp.Mark.Rev, rev)
+}
+
+// vet returns nil if the node may use a ledger that it has refused before.
+func (f *fence) vet(ctx context.Context, kv KV) error {
+	stamp, bound := f.state()
+	identity, err := stamp.Check(ctx, kv)
+	if err == nil && bound != nil && identity != stamp.Identity {
+		f.replacedOnce.Do(func() { close(f.replaced) })
+		return errFenced
+	}
+	return err
+}

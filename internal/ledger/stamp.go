@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/format"
+)
+
+// A node must obey only the ledger that it has seen before, or a later state of it.
+// Revisions alone cannot prove that, because a ledger that was restored from a backup
+// soon reaches its old revisions again with other contents.
+//
+// So each process writes a key that no other process ever writes: its mark. It writes
+// the mark only to a ledger that holds its previous one, and saves it in its folder.
+// A ledger that lacks a saved mark is therefore another ledger or an older copy, and
+// it goes on lacking that mark however long it runs.
+const (
+	// IdentityKey holds the ledger's [Identity].
+	IdentityKey = "identity"
+	// MarksPrefix has one small key for each process that has ever joined the cell.
+	// None is deleted, since a disk that comes back old may name any of them.
+	MarksPrefix = "marks/"
+)
+
+// Identity says whose a ledger is. It is zero for a ledger that no control node has used yet.
+type Identity struct {
+	// Format is the [format.Version] of the ledger's contents.
+	Format int `json:"format"`
+	// Cell is drawn at random when the cell first starts. It outlives every secret.
+	Cell string `json:"cell"`
+	// Lineage starts at 1, and rises each time that the ledger is rebuilt from the stores.
+	Lineage uint64 `json:"lineage"`
+}
+
+// NewIdentity returns the identity of a new cell.
+func NewIdentity() Identity {
+	const cellLength = 12 // 60 bits, in base32
+	return Identity{Format: format.Version, Cell: rand.Text()[:cellLength], Lineage: 1}
+}
+
+// ReadIdentity returns the ledger's identity.
+func ReadIdentity(ctx context.Context, kv KV) (Identity, error) {
+	e, err := read(ctx, kv, IdentityKey)
+	if err != nil {
+		return Identity{}, err
+	}
+	return Decode[Identity](e)
+}
+
+// PutIdentity is the step that replaces the ledger's identity. Every running node then restarts.
+func PutIdentity(id Identity) Op { return PutJSON(IdentityKey, id) }
+
+// A Mark is an acknowledged write of one process's own key. The zero Mark is held by every ledger.
+type Mark struct {
+	Key string `json:"key"`
+	Rev int64  `json:"rev"`
+}
+
+// HeldBy reports whether a ledger holds the mark, given the revision at which m.Key
+// was last written there, or 0 if it is absent.
+func (m Mark) HeldBy(modRev int64) bool { return modRev >= m.Rev }
+
+// held is HeldBy as a compare.
+func (m Mark) held() Compare { return Compare{Key: m.Key, Is: Greater, Rev: m.Rev - 1} }
+
+// A Stamp is what a node remembers of the ledger that it has obeyed. A node that
+// has never joined a cell has no Identity and no Mark, and matches any ledger that it can read.
+type Stamp struct {
+	Identity
+	Role Role `json:"role"`
+	// HoldsLog says that the disk may hold a copy of the ledger: it is a control node's,
+	// in a cell that embeds etcd.
+	HoldsLog bool `json:"holds_log,omitempty"`
+	Mark     Mark `json:"mark"`
+}
+
+// Check returns the ledger's identity. The error is a [*Mismatch] if the node that
+// has this stamp must not obey the ledger.
+func (s Stamp) Check(ctx context.Context, kv KV) (Identity, error) {
+	found, err := s.inspect(ctx, kv)
+	return found.identity, err
+}
+
+// An inspection is what [Stamp.Check] found in a ledger.
+type inspection struct {
+	identity Identity
+	// unchanged holds for as long as the verdict does.
+	unchanged []Compare
+}
+
+func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
+	gets := []Op{Get(IdentityKey)}
+	if s.Mark.Key != "" {
+		gets = append(gets, Get(s.Mark.Key))
+	}
+	res, err := kv.Do(ctx, Txn{Then: gets})
+	if err != nil {
+		return inspection{}, fmt.Errorf("read the ledger's identity: %w", err)
+	}
+	entry := res.Ops[0].Entry()
+	if found.identity, err = Decode[Identity](entry); err != nil {
+		return inspection{}, err
+	}
+	if found.unchanged = []Compare{Absent(IdentityKey)}; entry.Rev != 0 {
+		found.unchanged[0] = ValueIs(IdentityKey, Equal, entry.Value)
+	}
+	switch {
+	case found.identity.Format > format.Version:
+	case s.Mark.Key == "", s.recoveredInto(found.identity):
+		return found, nil
+	case s.Mark.HeldBy(res.Ops[1].Entry().Rev):
+		found.unchanged = append(found.unchanged, s.Mark.held())
+		return found, nil
+	}
+	return found, &Mismatch{Stamp: s, Ledger: found.identity}
+}
+
+// recoveredInto reports whether a ledger was rebuilt by the operator after the node
+// last saw it. That excuses a missing mark, except on a disk that holds a log: the log
+// may have what the rebuilt ledger lacks, so only the operator may discard it.
+func (s Stamp) recoveredInto(ledger Identity) bool {
+	return !s.HoldsLog && s.Cell == ledger.Cell && s.Lineage < ledger.Lineage
+}
+
+// A Mismatch is the reason why a node does not obey a ledger.
+type Mismatch struct {
+	Stamp  Stamp
+	Ledger Identity
+}
+
+// Error says what is wrong, and what the operator can do about it.
+func (m *Mismatch) Error() string {
+	const lost = "if they are lost, run `kiteline recover`"
+	switch own, ledger := m.Stamp, m.Ledger; {
+	case ledger.Format > format.Version:
+		return format.Check("the ledger", ledger.Format).Error()
+	case ledger.Cell == "":
+		return fmt.Sprintf("the ledger is empty, but the disk belongs to cell %s; restart the control nodes on their real disks, or, %s", own.Cell, lost)
+	case ledger.Cell != own.Cell:
+		return fmt.Sprintf("the ledger is of cell %s, but the disk belongs to cell %s; check --dir and --join, and that the control nodes have their real disks, or, %s",
+			ledger.Cell, own.Cell, lost)
+	case ledger.Lineage > own.Lineage:
+		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; restart this node on an empty folder", own.Cell)
+	default:
+		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, which the disk has seen; restart the control nodes on their newest disks, or, %s",
+			own.Cell, own.Mark.Rev, lost)
+	}
+}

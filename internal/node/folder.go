@@ -1,0 +1,147 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// StampFile, in a node's folder, holds the node's [ledger.Stamp].
+//
+// The file has two slots of one disk block each, which are overwritten in turn. So
+// saving needs no free space, and a torn write or a flipped bit leaves the other slot.
+// A slot is one line of JSON. Every later format must keep that, and the key "format".
+const StampFile = "stamp"
+
+const slotSize = 4096
+
+type slot struct {
+	ledger.Stamp
+	Serial uint64 `json:"serial"` // counts the saves
+	CRC    uint32 `json:"crc"`    // of the line as it reads with a CRC of 0
+}
+
+func (s slot) line() []byte {
+	line, _ := json.Marshal(s) // It fails only for types that JSON cannot express.
+	return line
+}
+
+func (s slot) checksum() uint32 {
+	s.CRC = 0
+	return crc32.ChecksumIEEE(s.line())
+}
+
+func (s slot) encode() []byte {
+	s.CRC = s.checksum()
+	return fmt.Appendf(nil, "%-*s\n", slotSize-1, s.line())
+}
+
+// A folder is a node's own directory, which no other process may use meanwhile.
+// Only one goroutine may save at a time.
+type folder struct {
+	dir   *os.File // holds the lock
+	saved atomic.Pointer[slot]
+}
+
+// openFolder locks a folder and reads its stamp, which is blank if it has none. It refuses,
+// and leaves as it is, a folder that is in use, belongs to another role or has a newer format.
+func openFolder(path string, blank ledger.Stamp) (*folder, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{dir: dir}
+	if err := f.load(blank); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *folder) load(blank ledger.Stamp) error {
+	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return fmt.Errorf("another process is using %s; stop it, or choose another --dir", f.dir.Name())
+	}
+	saved, err := readSlots(f.stampPath())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		saved.Stamp = blank
+	case err != nil:
+		return err
+	case saved.Role != blank.Role:
+		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.dir.Name(), saved.Role, blank.Role)
+	}
+	f.saved.Store(&saved)
+	return nil
+}
+
+// readSlots returns the newest sound slot of a stamp file.
+func readSlots(path string) (newest slot, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return slot{}, err
+	}
+	claimed := 0 // the highest format that a slot gives, in a layout that we may not know
+	for line := range slices.Chunk(data, slotSize) {
+		var s slot
+		err := json.Unmarshal(bytes.TrimSpace(line), &s)
+		if claimed = max(claimed, s.Format); err == nil && s.CRC == s.checksum() && s.Serial > newest.Serial {
+			newest = s
+		}
+	}
+	if newest.Serial > 0 {
+		claimed = newest.Format
+	}
+	if err := format.Check(filepath.Dir(path), claimed); err != nil {
+		return slot{}, err
+	}
+	if newest.Serial == 0 {
+		return slot{}, fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this cell and that the ledger is current, delete that file", path)
+	}
+	return newest, nil
+}
+
+func (f *folder) stampPath() string { return filepath.Join(f.dir.Name(), StampFile) }
+
+func (f *folder) stamp() ledger.Stamp { return f.saved.Load().Stamp }
+
+// save makes a stamp durable. After an error, stamp returns the new one all the same.
+func (f *folder) save(stamp ledger.Stamp) error {
+	next := slot{Stamp: stamp, Serial: f.saved.Load().Serial + 1}
+	f.saved.Store(&next)
+	err := writeSynced(f.stampPath(), 0, next.encode(), int64(next.Serial%2)*slotSize)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The file gets its name only when it is whole, since a damaged one stops the node.
+	draft := f.stampPath() + ".new"
+	if err := writeSynced(draft, os.O_CREATE, bytes.Repeat(next.encode(), 2), 0); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, f.stampPath()), f.dir.Sync())
+}
+
+func writeSynced(path string, flags int, data []byte, offset int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, offset)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func (f *folder) close() { _ = f.dir.Close() } // It was only read.
