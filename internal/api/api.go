@@ -38,7 +38,7 @@ type Room struct {
 type CreatedRoom struct {
 	Room
 	HostToken     string `json:"host_token" doc:"The token of the host, who is speaker 1."`
-	AudienceToken string `json:"audience_token" doc:"Lets any viewer who has it ask for a seat, and do nothing else."`
+	AudienceToken string `json:"audience_token" doc:"Lets any viewer who has it ask for a seat, and do nothing else. Its holders are told apart only by their addresses; the route tokens gives one viewer a token of their own."`
 }
 
 // RoomDetail is a room with its seats and the places to watch it.
@@ -48,7 +48,7 @@ type RoomDetail struct {
 	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
 	Watch      []string    `json:"watch" doc:"The watch page's URL at each edge that is up."`
 	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent."`
-	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the asker's own, and good for a day."`
+	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
 }
 
 // ICEServer is a TURN server, in the form that a browser takes.
@@ -85,6 +85,7 @@ type SeatRequest struct {
 // TokenRequest asks for a fresh token for someone whom a room knows already.
 type TokenRequest struct {
 	Speaker room.Speaker `json:"speaker" doc:"1 is the host, and 0 the audience."`
+	Viewer  string       `json:"viewer,omitempty" maxLength:"128" doc:"With speaker 0: the application's own id for one viewer. That viewer gets a rate limit, idempotency keys and one place among the asks, none of which another viewer can take."`
 }
 
 // Token is a bearer token.

@@ -96,7 +96,7 @@ func (c *Client) Invite(ctx context.Context, id room.ID) (Invitation, error) {
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/invitations", nil)
 }
 
-// Ask asks the host for a seat. It takes the audience's token.
+// Ask asks the host for a seat. It takes the audience's token, or a viewer's.
 func (c *Client) Ask(ctx context.Context, id room.ID, name string) (Invitation, error) {
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/asks", SeatRequest{name})
 }
@@ -115,7 +115,13 @@ func (c *Client) JoinAs(ctx context.Context, id room.ID, name string) (room.Even
 // Token returns a fresh token for who, or with Nobody for the audience. It takes
 // the host's token, or the operator's.
 func (c *Client) Token(ctx context.Context, id room.ID, who room.Speaker) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{who})
+	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{Speaker: who})
+}
+
+// ViewerToken returns an audience token for one viewer, under the application's own id
+// for them. It takes the host's token, or the operator's.
+func (c *Client) ViewerToken(ctx context.Context, id room.ID, viewer string) (Token, error) {
+	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{Viewer: viewer})
 }
 
 // Nodes lists the cell's nodes. It takes the operator's token.

@@ -89,9 +89,9 @@ func (s *server) endWHIP(ctx context.Context, in *InRoom) (*output[room.Event], 
 }
 
 // iceServers returns the TURN servers, with the kind of expiring credential that
-// coturn checks under use-auth-secret.
-func (s *server) iceServers(h token.Holder) []api.ICEServer {
-	if len(s.config.TURN) == 0 {
+// coturn checks under use-auth-secret. Any viewer can become an asker, so askers get none.
+func (s *server) iceServers(h token.Holder, seats *room.Seats) []api.ICEServer {
+	if len(s.config.TURN) == 0 || !seats.Admits(h.Speaker) {
 		return []api.ICEServer{}
 	}
 	user := fmt.Sprintf("%d:%s-%d", s.clock.Now().Add(tokenLife).UTC().Unix(), h.Room, h.Speaker)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,8 @@ type Config struct {
 	Webhook    string   `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
 	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
 	TURNSecret string   `name:"turn-secret" and:"turn" help:"The secret from which the TURN servers check credentials (coturn's static-auth-secret). Best given in the environment."`
+
+	TrustedProxies []netip.Prefix `placeholder:"CIDR" help:"The proxies in front of the API, whose X-Forwarded-For is believed. Viewers who share the audience's token are told apart by their addresses."`
 }
 
 // Validate refuses settings that cannot work.
@@ -97,7 +100,7 @@ type server struct {
 	clock   *clock.Clock
 	peers   *http.Client
 	tokens  token.Key
-	roomKey []byte // Turns an idempotency key into a room's id.
+	salt    atomic.Pointer[[]byte] // See roomIDSalt.
 	metrics *metrics
 
 	catalog     *catalog.Catalog
@@ -107,7 +110,7 @@ type server struct {
 	cell     *Cell
 	queue    *queue
 	signals  *signals
-	limiters *otter.Cache[token.Holder, *rate.Limiter]
+	limiters *otter.Cache[any, *rate.Limiter]
 }
 
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
@@ -115,7 +118,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 	metrics := newMetrics(registry, cell)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: clock, peers: peers,
-		tokens: token.NewKey(secret), roomKey: secret.Key("room ids"), metrics: metrics,
+		tokens: token.NewKey(secret), metrics: metrics,
 		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
@@ -128,6 +131,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.plan(ctx) })
+	wg.Go(func() { _, _ = s.roomIDSalt(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -12,13 +11,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-const (
-	// To forget an answer early could make a change happen twice, so whoever asks more than
-	// this within [ledger.AnswerLife] must wait. The guests together get as much as the host.
-	hostAnswers, guestAnswers = 384, 64
-	// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
-	roundAnswers = 4000
-)
+// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
+const roundAnswers = 4000
 
 // A Request is a change to a room, or its opening, on its way through a desk.
 type Request struct {
@@ -28,9 +22,10 @@ type Request struct {
 	// Catalog is one that does not list the room to be opened. If it is not the latest,
 	// it is replaced by that, and the refusal is errNewCatalog.
 	Catalog ledger.Catalog
-	// Change is asked for otherwise, at most once for each Key of each asker.
+	// Change is asked for otherwise, at most once for each Key of each caller.
 	Change room.Change
 	Key    string
+	Caller Caller
 
 	// Answered says that the fields below are final.
 	Answered  bool
@@ -90,8 +85,8 @@ func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]
 	d.cell.open()
 	defer d.cell.close()
 	before, wishes, remembered := d.cell.booked, false, 0
-	for _, file := range files {
-		if remembered += len(file.Answers); remembered > roundAnswers {
+	for i, file := range files {
+		if remembered += len(file.Answers); remembered > roundAnswers && i > 0 {
 			break // The rest wait for the next round.
 		}
 		draft := draft{Amendment: ledger.Amendment{File: file}, cell: d.cell, now: now}
@@ -99,7 +94,7 @@ func (d *Desk) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]
 			if r.Open != nil {
 				r.Placement, r.Refusal = draft.open(*r.Open, &r.Catalog)
 			} else {
-				r.Event, r.Refusal = draft.change(r.Key, r.Change)
+				r.Event, r.Refusal = draft.change(r)
 			}
 		}
 		if draft.altered {
@@ -134,7 +129,9 @@ func (d *draft) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement,
 		return room.Placement{}, usedUp(d.ID)
 	}
 	if p := d.Placement; p.Version > 0 {
-		if asked := terms(ask); asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking.Speakers != p.Booking.Speakers {
+		asked := terms(ask)
+		asked.Booking.At, asked.Booking.Fill = p.Booking.At, p.Booking.Fill
+		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking {
 			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", d.ID)
 		}
 		return p, nil
@@ -155,23 +152,27 @@ func (d *draft) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement,
 	return p, refusal
 }
 
-func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
-	a := ledger.Answer{Key: xxhash.Sum64String(key), At: d.now, Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By}}
+func (d *draft) change(r *Request) (room.Event, *api.Error) {
+	c := r.Change
+	a := ledger.Answer{
+		Key: xxhash.Sum64String(r.Key), Caller: r.Caller.ID, Class: d.classOf(r), At: d.now,
+		Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By, Name: nameIn(c)},
+	}
 	for _, earlier := range d.Answers {
-		if earlier.Key == a.Key && earlier.Event.By == c.By {
-			return repeat(earlier, c)
+		if earlier.Key == a.Key && earlier.SameCaller(a) {
+			return d.replay(earlier, c)
 		}
 	}
 	if refusal := missing(d.File); refusal != nil {
 		return room.Event{}, refusal
 	}
-	next, event, err := d.Seats.Apply(c)
+	next, event, err := d.apply(c)
 	refusal := refusalOf(d.ID, err)
 	if d.Seats.Ended || c.By != room.Nobody && !d.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
-	if !d.hasRoomFor(c.By) {
+	if !d.withinBudget(a) && (err != nil || !d.withdraws(c.Op, &next)) {
 		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", d.ID)
 	}
 	if refusal == nil {
@@ -186,7 +187,18 @@ func (d *draft) change(key string, c room.Change) (room.Event, *api.Error) {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
 	d.Answers, d.altered = append(d.Answers, a), true
-	return repeat(a, c)
+	return outcome(a)
+}
+
+// apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.
+func (d *draft) apply(c room.Change) (room.Seats, room.Event, error) {
+	seats := d.Seats
+	if c.Op == room.Ask {
+		if who := seats.Displaced(c.Origin); who != room.Nobody {
+			seats, _, _ = seats.Apply(room.Change{Op: room.Leave, Speaker: who, By: who}) // An asker may always leave.
+		}
+	}
+	return seats.Apply(c)
 }
 
 // missing refuses a request for a room that has no state.
@@ -198,31 +210,4 @@ func missing(f ledger.File) *api.Error {
 		return refuse(api.NotFound, "there is no room %q", f.ID)
 	}
 	return nil
-}
-
-// repeat gives an answer to the change that asks for it.
-func repeat(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
-	switch {
-	case a.Event.Op != c.Op || c.Op != room.Invite && c.Op != room.Ask && a.Event.Speaker != c.Speaker:
-		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
-	case a.Code != "":
-		return room.Event{}, refusalIn(a)
-	}
-	return a.Event, nil
-}
-
-func refusalIn(a ledger.Answer) *api.Error { return refuse(api.Code(a.Code), "%s", a.Reason) }
-
-// hasRoomFor forgets the answers that are old, and reports whether one more of an
-// asker's can be remembered.
-func (d *draft) hasRoomFor(asker room.Speaker) bool {
-	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return old.Old(d.now) })
-	asked := map[room.Speaker]int{}
-	for _, a := range d.Answers {
-		asked[a.Event.By]++
-	}
-	if asker == room.Host {
-		return asked[asker] < hostAnswers
-	}
-	return asked[asker] < guestAnswers && len(d.Answers)-asked[room.Host] < hostAnswers
 }

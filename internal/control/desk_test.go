@@ -126,7 +126,7 @@ func TestNoCrowdOfRequestsPushesOutAnAnswer(t *testing.T) {
 	for _, asker := range []struct {
 		by    room.Speaker
 		limit int
-	}{{2, guestAnswers}, {room.Host, hostAnswers}} {
+	}{{2, budgets[seatedClass].each}, {room.Host, budgets[hostClass].each}} {
 		var last *Request
 		for i := range asker.limit + 1 {
 			last = &Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: asker.by}}

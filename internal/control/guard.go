@@ -2,62 +2,57 @@ package control
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/maypok86/otter/v2"
-	"golang.org/x/time/rate"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// ranks orders the roles. Each may use the routes of those before it.
-var ranks = []token.Role{token.Audience, token.Guest, token.Host, token.Operator}
-
-// allowances limit the requests that one node takes from one holder. Every exit
-// makes the room's mixer do its work again, so a guest must not be able to make
-// them faster than parts are saved. A room's whole audience is one holder. The
-// operator is limited by admission and the desk's queue.
-var allowances = map[token.Role]struct {
-	perSecond rate.Limit
-	burst     int
-}{
-	token.Audience: {0.5, 10},
-	token.Guest:    {1, 30},
-	token.Host:     {4, 100},
+// permitted lists who, besides the operator, may use a route that is meant for a role. A guest
+// may not ask for a seat: an ask yields a new guest's token, which would outlive a kick.
+var permitted = map[token.Role][]token.Role{
+	token.Audience: {token.Audience, token.Host},
+	token.Guest:    {token.Guest, token.Host},
+	token.Host:     {token.Host},
 }
 
-const (
-	// maxHolders bounds the limiters. One that is pushed out starts afresh.
-	maxHolders = 100_000
-	// holderMemory is longer than any allowance takes to fill up again.
-	holderMemory = time.Minute
-)
-
-func newLimiters() *otter.Cache[token.Holder, *rate.Limiter] {
-	return otter.Must(&otter.Options[token.Holder, *rate.Limiter]{
-		MaximumSize:      maxHolders,
-		ExpiryCalculator: otter.ExpiryAccessing[token.Holder, *rate.Limiter](holderMemory),
-	})
-}
-
-type holderKey struct{}
+type clientKey struct{}
 
 // holder returns who made a request that has passed its guard.
-func holder(ctx context.Context) token.Holder { return ctx.Value(holderKey{}).(token.Holder) }
+func holder(ctx context.Context) client { return ctx.Value(clientKey{}).(client) }
+
+// caller returns the client as the desk knows it.
+func (c client) caller() Caller {
+	if c.Role == token.Host || c.Role == token.Guest {
+		return Caller{Role: c.Role}
+	}
+	return Caller{c.Role, hashOf(string(c.Room), string(c.Role), c.Viewer, c.address.String())}
+}
+
+// hashOf is a cryptographic hash, since a viewer who could choose a colliding identity would be another.
+func hashOf(fields ...string) uint64 {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", fields))
+	return binary.BigEndian.Uint64(sum[:])
+}
 
 // guard checks the token before anything else of a request is read.
-func (s *server) guard(least token.Role) func(huma.Context, func(huma.Context)) {
+func (s *server) guard(meantFor token.Role) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		h, refusal := s.authorize(ctx, least)
+		c, refusal := s.authorize(ctx, meantFor)
 		if refusal == nil {
-			next(huma.WithValue(ctx, holderKey{}, h))
+			connlimit.FromContext(ctx.Context()).Progress(connlimit.Anonymous)
+			next(huma.WithValue(ctx, clientKey{}, c))
 			return
 		}
 		s.metrics.answered(refusal)
@@ -70,34 +65,32 @@ func (s *server) guard(least token.Role) func(huma.Context, func(huma.Context)) 
 	}
 }
 
-func (s *server) authorize(ctx huma.Context, least token.Role) (token.Holder, *api.Error) {
+func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.Error) {
 	text, ok := strings.CutPrefix(ctx.Header("Authorization"), "Bearer ")
-	if !ok && ctx.Method() == http.MethodGet && least == token.Guest {
+	if !ok && ctx.Method() == http.MethodGet && meantFor == token.Guest {
 		text = ctx.Query("access_token") // A browser's EventSource can set no header.
 	}
 	if text == "" {
-		return token.Holder{}, refuse(api.Unauthorized, "this takes a token, in the header 'Authorization: Bearer TOKEN'")
+		return client{}, refuse(api.Unauthorized, "this takes a token, in the header 'Authorization: Bearer TOKEN'")
 	}
 	// The room clock does not step, so a node whose wall clock does locks nobody out.
 	h, err := s.tokens.Check(text, s.clock.Now().UTC())
+	c := client{Holder: h}
+	if h.Role == token.Audience && h.Viewer == "" {
+		r, _ := humago.Unwrap(ctx)
+		c.address = clientAddress(r, s.config.TrustedProxies)
+	}
 	switch {
 	case err != nil:
-		return h, refuse(api.Unauthorized, "%v", err)
+		return c, refuse(api.Unauthorized, "%v", err)
 	case h.Role == token.Operator:
-		return h, nil
-	case slices.Index(ranks, h.Role) < slices.Index(ranks, least):
-		return h, refuse(api.Forbidden, "that takes at least the %s's token, and this is the %s's", least, h.Role)
+		return c, nil
+	case !slices.Contains(permitted[meantFor], h.Role):
+		return c, refuse(api.Forbidden, "that takes the %s's token, and this is the %s's", meantFor, h.Role)
 	case h.Room != room.ID(ctx.Param("room")):
-		return h, refuse(api.Forbidden, "the token is for another room")
-	case !s.allow(h):
-		return h, refuse(api.RateLimited, "too many requests have been made with this token; wait a moment")
+		return c, refuse(api.Forbidden, "the token is for another room")
+	case !s.allow(c):
+		return c, refuse(api.RateLimited, "too many requests have been made with this token; wait a moment")
 	}
-	return h, nil
-}
-
-func (s *server) allow(h token.Holder) bool {
-	limiter, _ := s.limiters.ComputeIfAbsent(h, func() (*rate.Limiter, bool) {
-		return rate.NewLimiter(allowances[h.Role].perSecond, allowances[h.Role].burst), false
-	})
-	return limiter.Allow()
+	return c, nil
 }

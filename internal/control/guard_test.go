@@ -33,7 +33,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
 		"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
 		"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},
-		"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host guest asker kicked audience"},
+		"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience"},
 	}
 	for _, route := range newFront(t, Config{}).described() {
 		row, listed := table[route]
@@ -99,7 +99,7 @@ func TestAGuestWhoFloodsIsLimitedAlone(t *testing.T) {
 		return res
 	}
 	res := mute(tokens[2])
-	for tries := 0; res.StatusCode == http.StatusOK && tries < 10*allowances[token.Guest].burst; tries++ {
+	for tries := 0; res.StatusCode == http.StatusOK && tries < 10*rateLimits[token.Guest].burst; tries++ {
 		res = mute(tokens[2])
 	}
 	if res.StatusCode != api.RateLimited.Status() || res.Header.Get("Retry-After") == "" {

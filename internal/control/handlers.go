@@ -28,7 +28,7 @@ type InRoom struct {
 
 // Keyed is the part of a request that makes it safe to repeat.
 type Keyed struct {
-	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Any text that is new to this change, such as a UUID. It is remembered for a minute, and for a room's opening for good."`
+	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Unguessable text that is new to this change, such as a UUID. Each caller has keys of their own. It is remembered for a minute, and for a room's opening for good."`
 }
 
 func (k Keyed) key() string {
@@ -68,8 +68,12 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	Body *api.NewRoom
 },
 ) (*output[api.CreatedRoom], error) {
+	salt, err := s.roomIDSalt(ctx)
+	if err != nil {
+		return nil, reply(refuse(api.Unavailable, "%v", err))
+	}
 	// The id follows from the key, so all the tries of one request open one room.
-	mac := hmac.New(sha256.New, s.roomKey)
+	mac := hmac.New(sha256.New, salt)
 	mac.Write([]byte(in.key()))
 	r := &Request{Room: room.IDFrom(mac.Sum(nil)), Open: cmp.Or(in.Body, &api.NewRoom{})}
 	if refusal := s.open(ctx, r); refusal != nil {
@@ -79,8 +83,25 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	return respond(api.CreatedRoom{Room: opened, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil)
 }
 
-func (s *server) sign(id room.ID, who room.Speaker) string {
-	return s.tokens.Sign(token.Speaker(id, who), s.clock.Now().Add(tokenLife).UTC())
+// roomIDSalt reads the salt once. A cell's first salt is derived from its secret, as all
+// ids were before the ledger kept one.
+func (s *server) roomIDSalt(ctx context.Context) ([]byte, error) {
+	if salt := s.salt.Load(); salt != nil {
+		return *salt, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	salt, err := ledger.RoomIDSalt(ctx, s.ledger, s.secret.Key("room ids"))
+	if err == nil {
+		s.salt.Store(&salt)
+	}
+	return salt, err
+}
+
+func (s *server) sign(id room.ID, who room.Speaker) string { return s.signFor(token.Speaker(id, who)) }
+
+func (s *server) signFor(h token.Holder) string {
+	return s.tokens.Sign(h, s.clock.Now().Add(tokenLife).UTC())
 }
 
 func describe(r ledger.Room) api.Room {
@@ -143,7 +164,7 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	detail := api.RoomDetail{
 		Room: describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
-		ICEServers: s.iceServers(holder(ctx)),
+		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
 	}
 	for _, n := range s.mirror.Nodes(ledger.Control, ledger.Edge) {
 		switch {
@@ -162,7 +183,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 	if c.Op != room.Ask {
 		c.By = holder(ctx).Speaker
 	}
-	r := &Request{Room: id, Key: k.key(), Change: c}
+	r := &Request{Room: id, Key: k.key(), Caller: holder(ctx).caller(), Change: c}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, s.recall(ctx, id, refusal)
 	}
@@ -186,7 +207,12 @@ func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invit
 }
 
 func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*output[api.Invitation], error) {
-	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Ask, Name: in.Body.Name})
+	c, k := holder(ctx), Keyed{in.key()}
+	origin := room.Origin{Viewer: c.caller().ID, Identified: !c.address.IsValid(), At: s.clock.Now()}
+	if c.Role != token.Audience {
+		origin.Viewer = hashOf(k.Key) // The host and the operator ask for a different viewer each time.
+	}
+	return s.nameGuest(ctx, in.Room, k, room.Change{Op: room.Ask, Name: in.Body.Name, Origin: origin})
 }
 
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
@@ -199,11 +225,16 @@ func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Chan
 
 func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*output[api.Token], error) {
 	who := in.Body.Speaker
+	if in.Body.Viewer != "" && who != room.Nobody {
+		return nil, reply(refuse(api.BadRequest, "only the audience's token can name a viewer; send speaker 0"))
+	}
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	if refusal == nil && who != room.Nobody && !r.Seats.Knows(who) {
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
 	}
-	return respond(api.Token{Token: s.sign(in.Room, who)}, refusal)
+	h := token.Speaker(in.Room, who)
+	h.Viewer = in.Body.Viewer
+	return respond(api.Token{Token: s.signFor(h)}, refusal)
 }
 
 func (s *server) follow(ctx context.Context, in *struct {
@@ -219,6 +250,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 		return nil, reply(refusal)
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
+	st.operator = holder(ctx).Role == token.Operator
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		s.signals.serve(ctx.Context(), w, st)

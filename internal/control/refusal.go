@@ -87,7 +87,8 @@ func init() {
 				reasons = append(reasons, err.Error())
 			}
 		}
-		refusal := refuse(api.BadRequest, "%s", strings.Join(reasons, "; "))
+		// A body of many unknown fields would otherwise get an answer many times its size.
+		refusal := refuse(api.BadRequest, "%.1000s", strings.Join(reasons, "; "))
 		if status >= http.StatusInternalServerError {
 			refusal.Code = api.Unavailable
 		}

@@ -16,10 +16,13 @@ import (
 // maxBody is several times a browser's offer for eight slots.
 const maxBody = 512 << 10
 
+// maxJSON bounds every body that carries no SDP.
+const maxJSON = 4 << 10
+
 const description = `Rooms, seats and signaling. Any control node serves any request.
 
-A change may carry an Idempotency-Key. Asked again under the same key, of any node, it gets the same answer and
-happens once. Every refusal has a code for programs and a reason for people.`
+A change may carry an Idempotency-Key. Asked again by the same caller under the same key, of any node, it gets the
+same answer and happens once. Every refusal has a code for programs and a reason for people.`
 
 // routes returns the API. All but its description and the pages takes a token.
 func (s *server) routes() http.Handler {
@@ -40,8 +43,8 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", token.Audience, "Ask for a seat")), s.ask)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/tokens", token.Host, "Renew a token")), s.renew)
 	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", token.Guest, "Change a seat"), s.changeSeat)
-	huma.Register(a, s.route("POST /v1/rooms/{room}/offers", token.Guest, "Connect to a relay"), s.offer)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/whip", token.Guest, "Take a seat by WHIP")), s.whip)
+	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", token.Guest, "Connect to a relay")), s.offer)
+	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", token.Guest, "Take a seat by WHIP"))), s.whip)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", token.Guest, "End a WHIP session"), s.endWHIP)
 	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", token.Guest, "Follow a room")), s.follow)
 	huma.Register(a, s.route("GET /v1/nodes", token.Operator, "List the nodes"), s.listNodes)
@@ -50,22 +53,27 @@ func (s *server) routes() http.Handler {
 	return welcome(mux)
 }
 
-// route describes an operation for which a token must have at least the role least.
+// route describes an operation that is meant for the role least.
 func (s *server) route(pattern string, least token.Role, summary string) huma.Operation {
 	method, path, _ := strings.Cut(pattern, " ")
 	who := map[token.Role]string{
 		token.Operator: "the operator's token",
 		token.Host:     "the token of the room's host, or the operator's",
 		token.Guest:    "the token of any of the room's speakers, or the operator's",
-		token.Audience: "any token of the room, or the operator's",
+		token.Audience: "the token of the room's audience or of one viewer, the host's, or the operator's",
 	}
 	return huma.Operation{
 		Method: method, Path: path, Summary: summary, Description: "Takes " + who[least] + ".",
 		OperationID:  strings.ToLower(strings.ReplaceAll(summary, " ", "-")),
-		MaxBodyBytes: maxBody,
+		MaxBodyBytes: maxJSON,
 		Security:     []map[string][]string{{"token": {}}},
 		Middlewares:  huma.Middlewares{s.guard(least)},
 	}
+}
+
+func withSDP(op huma.Operation) huma.Operation {
+	op.MaxBodyBytes = maxBody
+	return op
 }
 
 func created(op huma.Operation) huma.Operation {

@@ -12,6 +12,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -26,6 +27,9 @@ const (
 	pingGrid = 50 * time.Millisecond
 	// writePatience is how long a client may leave its socket full.
 	writePatience = 10 * time.Second
+	// maxStreams bounds one speaker's streams at one node. A further one closes their oldest,
+	// which is most likely a connection that has died unnoticed.
+	maxStreams = 8
 )
 
 // signals tells speakers what happens in their rooms.
@@ -118,6 +122,10 @@ func (s *signals) lateIn(r *ledger.Room) (late []room.Speaker) {
 func (s *signals) add(st *stream) (remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	others := func(other *stream) bool { return other.who != st.who || other.operator || st.operator }
+	if own := slices.DeleteFunc(slices.Clone(s.streams[st.room]), others); len(own) >= maxStreams {
+		own[len(own)-maxStreams].cancel()
+	}
 	s.streams[st.room] = append(s.streams[st.room], st)
 	s.metrics.streams.Inc()
 	return func() {
@@ -133,7 +141,10 @@ func (s *signals) add(st *stream) (remove func()) {
 
 // serve writes a stream to w until its client goes, or has heard all there is.
 func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) {
+	ctx, st.cancel = context.WithCancel(ctx)
+	defer st.cancel()
 	defer s.add(st)()
+	slot, trust := connlimit.FromContext(ctx), connlimit.Anonymous
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no")
@@ -149,6 +160,9 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			return
 		case <-st.wake:
 			r, _ := s.mirror.Room(st.room)
+			if r.Seats.Admits(st.who) {
+				trust = connlimit.Authenticated
+			}
 			text, last = st.news(&r, s.lateIn(&r))
 		case <-ping.C:
 			if !s.inTouch() {
@@ -166,6 +180,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 		} else if err != nil || last {
 			return
 		}
+		slot.Progress(trust)
 		ping.Reset(api.PingInterval - time.Duration(s.clock.Now())%pingGrid)
 	}
 }
@@ -184,6 +199,9 @@ type stream struct {
 	room room.ID
 	who  room.Speaker
 	wake chan struct{}
+
+	operator bool // The operator's streams have no bound.
+	cancel   context.CancelFunc
 
 	seats  int64 // The version told, or -1.
 	relays api.Relays

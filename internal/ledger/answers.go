@@ -28,11 +28,17 @@ func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
 type Answer struct {
 	Key uint64     `json:"key"` // a hash of the idempotency key
 	At  clock.Time `json:"at"`
+	// Caller tells apart those who share an Event.By. Class names the budget that the answer counts against.
+	Caller uint64 `json:"caller,omitempty"`
+	Class  string `json:"class,omitempty"`
 	// Event is the change as it happened, or as it was asked for if it was refused.
 	Event  room.Event `json:"event"`
 	Code   string     `json:"code,omitempty"` // of a refusal
 	Reason string     `json:"reason,omitempty"`
 }
+
+// SameCaller reports whether two answers are for the same client.
+func (a Answer) SameCaller(b Answer) bool { return a.Event.By == b.Event.By && a.Caller == b.Caller }
 
 // Old reports whether the answer may be forgotten.
 func (a Answer) Old(now clock.Time) bool { return now.Sub(a.At) > AnswerLife }

@@ -46,9 +46,12 @@ func (h History) with(e Event) History {
 	return slices.Concat(h, packed, History(e.Name))
 }
 
-// Public returns s as a client is shown it, without its history.
+// Public returns s as a client is shown it, without its history or the origins of its asks.
 func (s Seats) Public() Seats {
-	s.History = nil
+	s.History, s.Asking = nil, slices.Clone(s.Asking)
+	for i := range s.Asking {
+		s.Asking[i].Origin = Origin{}
+	}
 	return s
 }
 

@@ -34,6 +34,8 @@ type Change struct {
 	Speaker Speaker
 	// By is who asks. The operator acts as the Host, and a viewer as Nobody.
 	By Speaker
+	// Origin is where an Ask comes from. Other changes ignore it.
+	Origin Origin
 	// Name is what to call whoever joins or asks. Other changes ignore it.
 	Name string
 }
@@ -77,6 +79,7 @@ const (
 type Asker struct {
 	Speaker Speaker `json:"speaker"`
 	Name    string  `json:"name,omitempty"`
+	Origin  Origin  `json:"origin,omitzero" hidden:"true"`
 }
 
 // A Seat is one microphone.
@@ -153,7 +156,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.Version++
 	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.Find(c.Speaker)}
 
-	if err := next.change(&e, c.Name); err != nil {
+	if err := next.change(&e, c.Name, c.Origin); err != nil {
 		return s, Event{}, err
 	}
 	if next.Find(next.Spotlight) < 0 {
@@ -182,7 +185,7 @@ func (s *Seats) permit(c Change) error {
 }
 
 // change makes the change that e describes, and completes e.
-func (s *Seats) change(e *Event, name string) (err error) {
+func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 	asker := s.asker(e.Speaker)
 	switch e.Op {
 	case Invite:
@@ -193,7 +196,7 @@ func (s *Seats) change(e *Event, name string) (err error) {
 			return ErrQueueFull
 		}
 		e.Speaker, e.By, e.Seat, e.Name = s.nextGuest(), Nobody, -1, name
-		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name}})
+		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name, origin}})
 	case Accept:
 		if asker < 0 {
 			return ErrNotAsking

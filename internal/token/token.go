@@ -35,17 +35,20 @@ type Holder struct {
 	Role    Role         `json:"role"`
 	Room    room.ID      `json:"room,omitempty"`
 	Speaker room.Speaker `json:"speaker"`
+	// Viewer is the application's identity for one member of the audience. It is
+	// empty in the token that a room's whole audience shares.
+	Viewer string `json:"viewer,omitempty"`
 }
 
 // Speaker returns the holder of a token for one room. Nobody is its audience.
 func Speaker(id room.ID, who room.Speaker) Holder {
 	switch who {
 	case room.Nobody:
-		return Holder{Audience, id, who}
+		return Holder{Role: Audience, Room: id}
 	case room.Host:
-		return Holder{Host, id, who}
+		return Holder{Role: Host, Room: id, Speaker: who}
 	}
-	return Holder{Guest, id, who}
+	return Holder{Role: Guest, Room: id, Speaker: who}
 }
 
 // ForOperator returns an operator's token for the cell with this secret.

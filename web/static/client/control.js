@@ -67,9 +67,13 @@ export class Control {
     return this.request("GET", `/v1/rooms/${this.room}`);
   }
 
-  /** Returns a token with which viewers can ask for a seat. It takes the host's. @returns {Promise<string>} */
-  async audienceToken() {
-    return (await this.request("POST", `/v1/rooms/${this.room}/tokens`, { speaker: 0 })).token;
+  /**
+   * Returns a token with which viewers can ask for a seat. It takes the host's.
+   * @param {string} [viewer] The application's id for one viewer, whose limits are then their own.
+   * @returns {Promise<string>}
+   */
+  async audienceToken(viewer) {
+    return (await this.request("POST", `/v1/rooms/${this.room}/tokens`, { speaker: 0, viewer })).token;
   }
 
   /**

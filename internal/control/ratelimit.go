@@ -1,0 +1,118 @@
+package control
+
+import (
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+type rateLimit struct {
+	perSecond rate.Limit
+	burst     int
+}
+
+// rateLimits bound the requests that one node takes from one client. Every exit makes the
+// room's mixer do its work again, so a guest must not be able to make them faster than
+// parts are saved. The operator is limited by admission and the desk's queue.
+var rateLimits = map[token.Role]rateLimit{
+	token.Audience: {0.5, 10},
+	token.Guest:    {1, 30},
+	token.Host:     {4, 100},
+}
+
+// crowdLimit bounds each of a room's crowds together.
+var crowdLimit = rateLimit{10, 100}
+
+const (
+	// maxLimiters bounds the token buckets. One that is pushed out starts afresh.
+	maxLimiters = 100_000
+	// limiterLife is longer than any bucket takes to fill up again.
+	limiterLife = time.Minute
+)
+
+// A client is who made a request.
+type client struct {
+	token.Holder
+	// address is set only for the plain audience token, whose holders nothing else tells apart.
+	address netip.Addr
+}
+
+// A crowd is a group of one room's clients whose number has no bound. Limits for each of
+// them would leave the ledger's work unbounded, so the group has a limit too.
+type crowd struct {
+	room room.ID
+	kind string
+}
+
+// newLimiters returns token buckets by client and by crowd.
+func newLimiters() *otter.Cache[any, *rate.Limiter] {
+	return otter.Must(&otter.Options[any, *rate.Limiter]{
+		MaximumSize:      maxLimiters,
+		ExpiryCalculator: otter.ExpiryAccessing[any, *rate.Limiter](limiterLife),
+	})
+}
+
+// allow charges the client's own bucket first, so that one client cannot empty its crowd's.
+func (s *server) allow(c client) bool {
+	if !s.take(c, rateLimits[c.Role]) {
+		return false
+	}
+	kind := s.crowdOf(c)
+	return kind == "" || s.take(crowd{c.Room, kind}, crowdLimit)
+}
+
+func (s *server) take(key any, limit rateLimit) bool {
+	limiter, _ := s.limiters.ComputeIfAbsent(key, func() (*rate.Limiter, bool) { return rate.NewLimiter(limit.perSecond, limit.burst), false })
+	return limiter.Allow()
+}
+
+// crowdOf returns the kind of the client's crowd, or "" if it is in none.
+func (s *server) crowdOf(c client) string {
+	switch {
+	case c.Role == token.Host:
+		return ""
+	case c.Viewer != "":
+		return "identified viewers"
+	case c.Role == token.Audience:
+		return "anonymous viewers"
+	}
+	// A revoked token cannot be refused from the mirror: it may be retrying a change that was made.
+	r, live := s.mirror.Room(c.Room)
+	if tooNew := c.Speaker > room.Host+room.Speaker(r.Seats.Guests); live && (tooNew || r.Seats.Knows(c.Speaker)) {
+		return ""
+	}
+	return "former guests"
+}
+
+// clientAddress returns the network that a request comes from. Each proxy appends its peer to
+// X-Forwarded-For, so the client is the last hop that is not a trusted proxy. Those before it may be forged.
+func clientAddress(r *http.Request, proxies []netip.Prefix) netip.Addr {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	addr, _ := netip.ParseAddr(host)
+	for _, hop := range slices.Backward(strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")) {
+		forwarded, err := parseHop(strings.TrimSpace(hop))
+		if err != nil || !slices.ContainsFunc(proxies, func(p netip.Prefix) bool { return p.Contains(addr.Unmap()) }) {
+			break
+		}
+		addr = forwarded
+	}
+	return connlimit.Network(addr)
+}
+
+// parseHop accepts a port after the address, as some load balancers write one.
+func parseHop(hop string) (netip.Addr, error) {
+	if withPort, err := netip.ParseAddrPort(hop); err == nil {
+		return withPort.Addr(), nil
+	}
+	return netip.ParseAddr(hop)
+}
