@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -18,7 +19,18 @@ import (
 // relayPatience is how long a relay may take to answer an offer. A dead one is silent.
 const relayPatience = 3 * time.Second
 
+// checkOffer refuses an oversized SDP before it has cost a relay or the ledger anything.
+func checkOffer(id room.ID, sdp string) *api.Error {
+	if err := rtc.CheckLimits(sdp); err != nil {
+		return refusalOf(id, fmt.Errorf("%w: %w", trunk.ErrBadOffer, err))
+	}
+	return nil
+}
+
 func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[api.Answer], error) {
+	if refusal := checkOffer(in.Room, in.Body.SDP); refusal != nil {
+		return nil, reply(refusal)
+	}
 	return respond(s.connect(ctx, in.Room, in.Keyed, in.Body))
 }
 
@@ -67,6 +79,9 @@ func (s *server) whip(ctx context.Context, in *struct {
 	RawBody []byte `contentType:"application/sdp"`
 },
 ) (*whipSession, error) {
+	if refusal := checkOffer(in.Room, string(in.RawBody)); refusal != nil {
+		return nil, reply(refusal)
+	}
 	who := holder(ctx).Speaker
 	_, refusal := s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Join, Speaker: who, Name: in.Name})
 	joined := refusal == nil

@@ -46,6 +46,7 @@ var codes = []struct {
 	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},
 	{trunk.ErrNotHere, api.Moved},
+	{trunk.ErrTooManyOffers, api.RateLimited},
 }
 
 // refusalOf returns the refusal that err stands for in a room, or nil for nil.

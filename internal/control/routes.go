@@ -9,12 +9,13 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/web"
 )
 
-// maxBody is several times a browser's offer for eight slots.
-const maxBody = 512 << 10
+// maxBody holds the largest SDP offer, with its line ends escaped as JSON.
+const maxBody = rtc.MaxSDP + 32<<10
 
 // maxJSON bounds every body that carries no SDP.
 const maxJSON = 4 << 10

@@ -197,8 +197,11 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 		return countFlood
 	}
 	defer c.timeline.endReports()
-	measured := false
+	measured, read := false, 0
 	for m := range rtc.Messages(messages) {
+		if read++; read%messagesPerCost == 0 && !c.feedbackLimit.take(now, feedbackCost, connBurst) {
+			return countFlood
+		}
 		switch m.Type {
 		case rtc.SenderReport:
 			c.receiveReport(now, m)

@@ -184,6 +184,8 @@ func (c *core) receive(now clock.Time, d rtc.Datagram) { c.counts[c.route(now, d
 func (c *core) route(now clock.Time, d rtc.Datagram) count {
 	protocol, conn := rtc.Classify(d.Data), c.byAddr[d.Addr]
 	switch {
+	case len(d.Data) > rtc.MaxDatagram && (protocol != rtc.DTLS || len(d.Data) > maxDTLSDatagram):
+		return countGarbage
 	case protocol == rtc.STUN:
 		return c.receiveCheck(now, d)
 	case conn == nil:

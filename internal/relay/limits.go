@@ -16,11 +16,25 @@ const (
 	mediaByteCost   = 6 * time.Microsecond
 	// A listener in a full room, losing 15%, sends about 150 requests a second.
 	feedbackCost = 2 * time.Millisecond
+	// Four bytes of a NACK name 17 packets, so a datagram pays feedbackCost again for
+	// each messagesPerCost reports and packets that it names.
+	messagesPerCost = 128
 	// Checks and handshakes come by the dozen.
 	setupCost = 20 * time.Millisecond
 
 	connBurst = 1500 * time.Millisecond
 )
+
+// One speaker may make 12 offers at once, and then two a second, through any control nodes. Each
+// replaces their last unfinished handshake, so this bounds their handshakes too.
+const (
+	offerCost  = 500 * time.Millisecond
+	offerBurst = 12 * offerCost
+)
+
+// maxDTLSDatagram is the most that pion/dtls reads. Some stacks put a whole flight in one datagram, and
+// leave it to IP to fragment. Any other datagram must fit rtc.MaxDatagram, since its cost grows with its size.
+const maxDTLSDatagram = 8192
 
 // An allowance is a token bucket whose tokens are time. The zero value is full.
 type allowance struct {

@@ -14,6 +14,9 @@ const (
 	flushAt = 64 << 10
 	// maxCars is how many datagrams of the largest size the kernel takes as one train.
 	maxCars = rtc.MaxTrain / rtc.MaxDatagram
+	// sortWindow is how many packets are sorted into trains at a time. Sorting takes the square of
+	// their number if their sizes all differ. A full room's tick has about 60 at most, unless it is abused.
+	sortWindow = 96
 )
 
 // A parcel is one datagram on its way to one listener: an RTP packet, or feedback.
@@ -80,9 +83,12 @@ func (o *outbox) depart(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) 
 	if o.empty() {
 		return false
 	}
-	for !o.empty() {
-		o.couple(to, cipher)
+	for parcels := range slices.Chunk(o.parcels, sortWindow) {
+		for len(parcels) > 0 {
+			parcels = o.couple(parcels, to, cipher)
+		}
 	}
+	o.parcels = o.parcels[:0]
 	if len(o.sealed) >= flushAt {
 		o.flush()
 	}
@@ -90,11 +96,12 @@ func (o *outbox) depart(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) 
 }
 
 // couple makes one train: all that can have its size, and one smaller parcel as its tail.
-func (o *outbox) couple(to netip.AddrPort, cipher *rtc.Cipher) {
-	start, size := len(o.sealed), o.trainSize()
-	cars, rest := 0, o.parcels[:0]
-	for i := range o.parcels {
-		if p := &o.parcels[i]; cars < maxCars-1 && !blocked(rest, p) && p.fits(size) {
+// It returns the parcels that are left.
+func (o *outbox) couple(parcels []parcel, to netip.AddrPort, cipher *rtc.Cipher) []parcel {
+	start, size := len(o.sealed), trainSize(parcels)
+	cars, rest := 0, parcels[:0]
+	for i := range parcels {
+		if p := &parcels[i]; cars < maxCars-1 && !blocked(rest, p) && p.fits(size) {
 			p.padTo(size)
 			o.seal(cipher, p)
 			cars++
@@ -106,16 +113,16 @@ func (o *outbox) couple(to netip.AddrPort, cipher *rtc.Cipher) {
 		o.seal(cipher, &rest[tail])
 		rest = slices.Delete(rest, tail, tail+1)
 	}
-	o.parcels = rest
 	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to, Data: o.sealed[start:], Segment: size - cipher.Saving()})
+	return rest
 }
 
 // trainSize returns the largest size that the largest free parcel can share with another.
-func (o *outbox) trainSize() int {
-	engine := &o.parcels[largestFree(o.parcels, math.MaxInt)]
+func trainSize(parcels []parcel) int {
+	engine := &parcels[largestFree(parcels, math.MaxInt)]
 	size := engine.size()
-	for i := range o.parcels {
-		if other := o.parcels[i].size(); other > size && engine.fits(other) {
+	for i := range parcels {
+		if other := parcels[i].size(); other > size && engine.fits(other) {
 			size = other
 		}
 	}

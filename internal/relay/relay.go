@@ -20,6 +20,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"net"
 	"net/netip"
@@ -65,6 +66,14 @@ type relay struct {
 
 	mu    sync.Mutex
 	rooms map[room.ID]*posting
+	// offers limits each speaker who has made an offer lately.
+	offers map[seated]allowance
+}
+
+// seated names one speaker of one room.
+type seated struct {
+	room    room.ID
+	speaker room.Speaker
 }
 
 // A posting is a room that one of our loops has.
@@ -122,6 +131,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
+	r.offers = map[seated]allowance{}
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -280,6 +290,7 @@ func (r *relay) sweep() int {
 			delete(r.rooms, id)
 		}
 	}
+	maps.DeleteFunc(r.offers, func(_ seated, a allowance) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
 }
 
@@ -293,8 +304,23 @@ func (r *relay) home(id room.ID) *loop {
 	return r.loops[0]
 }
 
+// allowOffer charges a speaker for an offer, before any work is done on it.
+func (r *relay) allowOffer(who seated) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a := r.offers[who]
+	allowed := a.take(r.node.Clock.Now(), offerCost, offerBurst)
+	r.offers[who] = a
+	return allowed
+}
+
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
+	who := seated{o.Room, o.Speaker}
+	if !r.allowOffer(who) {
+		r.counters[countOfferRefused].Inc()
+		return "", trunk.ErrTooManyOffers
+	}
 	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
 		return "", err
 	}
@@ -310,7 +336,7 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if l == nil {
 		return "", trunk.ErrNotHere
 	}
-	credentials, admitted := l.newCredentials(), make(chan error, 1)
+	credentials, admitted := l.newCredentials(who), make(chan error, 1)
 	l.post(func(now clock.Time) {
 		var err error
 		credentials, err = l.core.admit(now, o, offer, credentials)

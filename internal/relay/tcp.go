@@ -3,30 +3,36 @@ package relay
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
-	"net"
 	"net/netip"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
 const (
-	// maxBridges bounds the speakers on TCP, who take two files and two goroutines
-	// each. Further connections are closed at once.
+	// maxBridges bounds a relay's ICE-TCP connections, which take two files and two goroutines
+	// each. A newcomer evicts the one with the least claim, so strangers go before speakers.
 	maxBridges = 2048
+	// maxSeatBridges bounds one speaker's. A browser opens one from each of its addresses, and
+	// keeps those of its last offer until the next has connected.
+	maxSeatBridges = 2 * maxAddresses
 	// acceptPause keeps us from spinning while the process is out of files.
 	acceptPause = 100 * time.Millisecond
 )
 
-// newCredentials returns credentials whose fragment opens with the loop's lane,
-// which is all that a bridge needs to know.
-func (l *loop) newCredentials() rtc.Credentials {
+var ufragSeed = maphash.MakeSeed()
+
+// newCredentials returns ICE credentials whose username fragment is LANE+SEAT+RANDOM. From that a bridge
+// finds the loop, and tells which of its connections belong to one speaker.
+func (l *loop) newCredentials(who seated) rtc.Credentials {
 	c := rtc.NewCredentials()
-	c.Ufrag = fmt.Sprintf("%d+%s", l.core.lane, c.Ufrag)
+	c.Ufrag = fmt.Sprintf("%d+%x+%s", l.core.lane, maphash.Comparable(ufragSeed, who), c.Ufrag)
 	return c
 }
 
@@ -43,32 +49,72 @@ func (r *relay) portOf(ufrag string) (netip.AddrPort, bool) {
 // listenTCP serves speakers whose networks block UDP, on the port after the mesh's.
 func (r *relay) listenTCP(running *sync.WaitGroup) error {
 	local, public := r.loops[0].socket.Addr(), r.loops[0].public
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(netip.AddrPortFrom(local.Addr(), local.Port()+1)))
+	listener, err := connlimit.Listen(netip.AddrPortFrom(local.Addr(), local.Port()+1).String())
 	if err != nil {
 		return fmt.Errorf("%w; a relay needs the TCP port after --port", err)
 	}
 	r.publicTCP = netip.AddrPortFrom(public.Addr(), public.Port()+1)
 	context.AfterFunc(r.ctx, func() { _ = listener.Close() })
+	b := &bridges{relay: r, all: connlimit.NewPool(maxBridges), bySeat: map[string]*connlimit.Pool{}}
 	running.Go(func() {
-		for bridges := make(chan struct{}, maxBridges); r.ctx.Err() == nil; {
-			conn, err := listener.AcceptTCP()
+		for r.ctx.Err() == nil {
+			conn, err := listener.Accept()
 			if err != nil {
 				time.Sleep(acceptPause)
 				continue
 			}
-			select {
-			case bridges <- struct{}{}:
-				running.Go(func() { r.bridge(conn); <-bridges })
-			default:
-				r.counters[countBridgeRefused].Inc()
-				_ = conn.Close()
-			}
+			running.Go(func() { b.serve(conn.(*connlimit.Conn)) })
 		}
 	})
 	return nil
 }
 
-func (r *relay) bridge(conn *net.TCPConn) {
-	err := rtc.Bridge(r.ctx, conn, r.portOf)
+// bridges are the relay's ICE-TCP connections.
+type bridges struct {
+	relay *relay
+	all   *connlimit.Pool
+
+	mu     sync.Mutex
+	bySeat map[string]*connlimit.Pool // by the LANE+SEAT of an authenticated fragment
+}
+
+// serve bridges a connection until it ends, or is evicted from any pool in which it holds a slot.
+func (b *bridges) serve(conn *connlimit.Conn) {
+	ctx, cancel := context.WithCancel(b.relay.ctx)
+	defer cancel()
+	evict := func() {
+		b.relay.counters[countBridgeRefused].Inc()
+		cancel()
+	}
+	// The bridge's UDP socket is a second file, and takes a second of the process's slots.
+	slots := []*connlimit.Slot{conn.Slot, b.all.Admit(conn.Source(), evict), connlimit.Process().Admit(conn.Source(), evict)}
+	var seat string
+	err := rtc.Bridge(ctx, conn.TCPConn, b.relay.portOf, func(ufrag string) {
+		if seat == "" {
+			seat = ufrag[:max(1, strings.LastIndexByte(ufrag, '+'))]
+			slots = append(slots, b.admitToSeat(seat, evict))
+		}
+		for _, slot := range slots {
+			slot.Progress(connlimit.Authenticated)
+		}
+	})
 	slog.Debug("a TCP connection has ended", "from", conn.RemoteAddr(), "err", err)
+
+	for _, slot := range slots {
+		slot.Release()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if pool := b.bySeat[seat]; pool != nil && pool.Len() == 0 {
+		delete(b.bySeat, seat)
+	}
+}
+
+func (b *bridges) admitToSeat(seat string, evict func()) *connlimit.Slot {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bySeat[seat] == nil {
+		b.bySeat[seat] = connlimit.NewPool(maxSeatBridges)
+	}
+	return b.bySeat[seat].Admit(connlimit.Source{}, evict)
 }

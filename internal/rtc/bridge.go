@@ -8,7 +8,10 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -20,14 +23,23 @@ const (
 	// second of a full room. When TCP stalls, later datagrams are dropped, as a
 	// router would drop them, and repair and congestion control go on as for UDP.
 	bridgeBuffer = 64 << 10
+
+	// A frame may cost its sender two bytes, and costs us a system call. So a bridge forwards at most
+	// this many a second, and TCP holds back the rest. A speaker's limit is above what a loop accepts.
+	strangerFrames = 4
+	speakerFrames  = 1200
 )
 
 // Bridge carries one ICE-TCP connection (RFC 6544) to a loop's UDP port and back,
 // so that the loop need not know TCP. The first frame must be a binding request,
 // from whose fragment route finds the port; the loop does all the authenticating.
-// Bridge returns, with conn closed, when either side fails or ctx ends.
-func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (netip.AddrPort, bool)) error {
+// The loop sends only to an address that has passed an ICE check, so each of its datagrams
+// is reported to authenticated, with that fragment, on a single goroutine.
+// Bridge returns, with conn closed and its goroutines ended, when either side fails or ctx ends.
+func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (netip.AddrPort, bool), authenticated func(ufrag string)) error {
 	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// The deadline for reading moves only when the loop answers.
 	_ = conn.SetDeadline(time.Now().Add(strangerLife))
@@ -47,11 +59,33 @@ func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (ne
 	if err != nil {
 		return fmt.Errorf("opening a bridge to %s: %w", port, err)
 	}
-	defer loop.Close()
 	_ = loop.SetReadBuffer(bridgeBuffer)
+	_ = loop.SetReadDeadline(time.Now().Add(strangerLife))
 
-	go writeFrames(conn, loop)
+	var writing sync.WaitGroup
+	defer func() {
+		_, _ = loop.Close(), conn.Close()
+		writing.Wait()
+	}()
+	pace := rate.NewLimiter(strangerFrames, strangerFrames)
+	trust := sync.OnceFunc(func() {
+		pace.SetLimit(speakerFrames)
+		pace.SetBurst(speakerFrames)
+	})
+	writing.Go(func() {
+		defer cancel()
+		writeFrames(conn, loop, func() { trust(); authenticated(binding.Ufrag) })
+	})
 	for ; err == nil; frame, err = readFrame(frames, buffer) {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
+		if Classify(frame) == STUN {
+			// Otherwise a speaker could open with any fragment, and have the loop vouch for it.
+			if check, ok := ParseBinding(frame); ok && check.Ufrag != binding.Ufrag {
+				return errors.New("a check names another connection than the first did")
+			}
+		}
 		_, _ = loop.Write(frame) // a datagram may be lost
 	}
 	return err
@@ -70,15 +104,16 @@ func readFrame(r io.Reader, buffer []byte) ([]byte, error) {
 	return buffer[:size], err
 }
 
-func writeFrames(to *net.TCPConn, from *net.UDPConn) {
-	defer to.Close()
+func writeFrames(to *net.TCPConn, from *net.UDPConn, beforeEach func()) {
 	for buffer := make([]byte, 2+MaxDatagram+MaxPadding); ; {
 		n, err := from.Read(buffer[2:])
 		if err != nil {
 			return
 		}
+		beforeEach()
 		be.PutUint16(buffer, uint16(n))
-		_ = to.SetDeadline(time.Now().Add(bridgeLife))
+		deadline := time.Now().Add(bridgeLife)
+		_, _ = to.SetDeadline(deadline), from.SetReadDeadline(deadline)
 		if _, err := to.Write(buffer[:2+n]); err != nil {
 			return
 		}

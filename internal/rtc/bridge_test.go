@@ -50,7 +50,7 @@ func TestABridgeCarriesOnlyWhatOpensWithACheck(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		go func() { _ = Bridge(t.Context(), conn, route) }()
+		go func() { _ = Bridge(t.Context(), conn, route, func(string) {}) }()
 		echoed := 0
 		for _, frame := range c.frames {
 			_, _ = peer.Write(append(be.AppendUint16(nil, uint16(len(frame))), frame...))

@@ -13,8 +13,40 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// maxSections leaves room for a data channel or two, which are turned down.
-const maxSections = Kinds*room.MaxSeats + 2
+// The limits on a session description. Chromium's offer for a full room, with three
+// simulcast layers and a data channel, has 54 KB in 1,750 lines of at most 145 bytes.
+const (
+	// MaxSDP is the size of the largest description, in bytes.
+	MaxSDP = 192 << 10
+
+	maxLines      = 6000
+	maxLineLength = 2048 // in bytes; it also bounds the formats of an m-line
+	// maxSections allows a few more m-lines than a full room needs. They are rejected in the answer.
+	maxSections = Kinds*room.MaxSeats + 6
+)
+
+// CheckLimits returns an error, fit to show to a client, if a session description is too large to
+// be parsed. It makes one pass and allocates nothing, so control calls it before any relay is asked.
+func CheckLimits(text string) error {
+	if len(text) > MaxSDP {
+		return fmt.Errorf("the SDP has %d bytes, and may have %d", len(text), MaxSDP)
+	}
+	lines, sections := 0, 0
+	for line := range strings.Lines(text) {
+		if strings.HasPrefix(line, "m=") {
+			sections++
+		}
+		switch lines++; {
+		case lines > maxLines:
+			return fmt.Errorf("the SDP has more than %d lines", maxLines)
+		case len(line) > maxLineLength:
+			return fmt.Errorf("line %d of the SDP has %d bytes, and may have %d", lines, len(line), maxLineLength)
+		case sections > maxSections:
+			return fmt.Errorf("the SDP has more than %d media sections", maxSections)
+		}
+	}
+	return nil
+}
 
 // A role is what a media section is for: the speaker's own media, or one of its slots.
 type role uint8
@@ -34,6 +66,9 @@ type session struct {
 }
 
 func parseSession(text string) (*session, error) {
+	if err := CheckLimits(text); err != nil {
+		return nil, err
+	}
 	d := new(session)
 	if err := d.UnmarshalString(text); err != nil {
 		return nil, fmt.Errorf("the SDP is malformed: %w", err)

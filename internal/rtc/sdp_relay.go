@@ -51,6 +51,8 @@ type section struct {
 	kind Kind
 	role role
 	slot int
+	// formats has each payload type once, in the order of the a=rtpmap lines.
+	formats []format
 }
 
 // ParseOffer reads a speaker's offer, and has them send sound in the given codec
@@ -96,7 +98,7 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 // assign makes the first section of a kind that can send the uplink, and the next that can receive the slots.
 func (o *Offer) assign(m *sdp.MediaDescription) section {
 	kind, known := map[string]Kind{"audio": Audio, "video": Video}[m.MediaName.Media]
-	s := section{MediaDescription: m, kind: kind, role: refused}
+	s := section{MediaDescription: m, kind: kind, role: refused, formats: readFormats(m)}
 	hasUplink := slices.ContainsFunc(o.sections, func(other section) bool { return other.role == uplink && other.kind == kind })
 	switch {
 	case !known || s.has("inactive", ""):
@@ -154,24 +156,40 @@ func (o *Offer) chooseTransportCC(s section) {
 	}
 }
 
+// readFormats pairs a section's a=rtpmap and a=fmtp lines, in one pass. RTP has only 128
+// payload types, so however long the section is, the result is short.
+func readFormats(m *sdp.MediaDescription) (formats []format) {
+	var mapped [128]bool
+	var parameters [128]string
+	for _, a := range m.Attributes {
+		if a.Key != "rtpmap" && a.Key != "fmtp" {
+			continue
+		}
+		number, rest, _ := strings.Cut(a.Value, " ")
+		switch payloadType, err := strconv.ParseUint(number, 10, 7); {
+		case err != nil:
+		case a.Key == "fmtp":
+			parameters[payloadType] = rest
+		case !mapped[payloadType]:
+			mapped[payloadType], formats = true, append(formats, format{payloadType: uint8(payloadType), name: rest})
+		}
+	}
+	for i := range formats {
+		formats[i].parameters = parameters[formats[i].payloadType]
+	}
+	return formats
+}
+
 // findFormat returns the first payload type of a codec that has all the wanted
 // parameters, and its parameters.
 func (s section) findFormat(codec string, wanted ...string) (uint8, string) {
-	for _, a := range s.Attributes {
-		number, name, _ := strings.Cut(a.Value, " ")
-		payloadType, err := strconv.ParseUint(number, 10, 7)
-		if a.Key != "rtpmap" || !strings.EqualFold(name, codec) || err != nil {
+	for _, f := range s.formats {
+		if !strings.EqualFold(f.name, codec) {
 			continue
 		}
-		var parameters string
-		for _, b := range s.Attributes {
-			if rest, ok := strings.CutPrefix(b.Value, number+" "); ok && b.Key == "fmtp" {
-				parameters = rest
-			}
-		}
-		lacks := func(parameter string) bool { return !strings.Contains(strings.ToLower(parameters)+";", parameter) }
-		if !slices.ContainsFunc(wanted, lacks) {
-			return uint8(payloadType), parameters
+		parameters := strings.ToLower(f.parameters) + ";"
+		if !slices.ContainsFunc(wanted, func(w string) bool { return !strings.Contains(parameters, w) }) {
+			return f.payloadType, f.parameters
 		}
 	}
 	return 0, ""

@@ -16,7 +16,7 @@ import (
 // OfferPath is where a relay takes offers on the mesh.
 const OfferPath = "/relay/offers"
 
-// maxOffer is many times a browser's offer of eighteen m-lines.
+// maxOffer bounds a request and its answer. It leaves room for JSON to escape the largest SDP.
 const maxOffer = 1 << 20
 
 // An Offer is a seated speaker's request for a connection to one relay. Control
@@ -38,6 +38,8 @@ var (
 	ErrNotSeated = room.ErrNotSeated
 	ErrNotHere   = errors.New("this relay does not carry the room; read its placement again")
 	ErrBusy      = errors.New("the relay has too many connections to set up; try again shortly")
+	// ErrTooManyOffers is the speaker's own doing, where ErrBusy is not.
+	ErrTooManyOffers = errors.New("this speaker has made too many offers; wait a second before the next")
 )
 
 var refusals = map[int]error{
@@ -45,6 +47,7 @@ var refusals = map[int]error{
 	http.StatusForbidden:          ErrNotSeated,
 	http.StatusMisdirectedRequest: ErrNotHere,
 	http.StatusTooManyRequests:    ErrBusy,
+	http.StatusConflict:           ErrTooManyOffers,
 }
 
 // Send passes the offer to the relay at the mesh address addr, and returns its
