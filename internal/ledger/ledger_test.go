@@ -20,7 +20,9 @@ import (
 )
 
 // startEtcd returns a client of a new cluster of one member, once that answers.
-func startEtcd(t *testing.T) *ledger.Client {
+func startEtcd(t *testing.T) *ledger.Client { return dial(t, startMember(t)) }
+
+func startMember(t *testing.T) ledger.Config {
 	t.Helper()
 	identity, err := mesh.NewIdentity(mesh.Secret("a secret for the ledger's tests"), "member", "127.0.0.1")
 	must(t, err)
@@ -41,7 +43,12 @@ func startEtcd(t *testing.T) *ledger.Client {
 	t.Cleanup(m.Close)
 	endpoints, err := member.Endpoints(cfg.Members)
 	must(t, err)
-	c, err := ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Prefix: "/a cell/"})
+	return ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Prefix: "/a cell/"}
+}
+
+func dial(t *testing.T, cfg ledger.Config) *ledger.Client {
+	t.Helper()
+	c, err := ledger.Dial(cfg)
 	must(t, err)
 	t.Cleanup(c.Close)
 	eventually(t, "etcd leads", func() bool { return c.Leader() != "" })

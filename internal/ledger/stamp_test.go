@@ -1,0 +1,95 @@
+package ledger_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+)
+
+func TestWhichLedgersAStampMatches(t *testing.T) {
+	ours := ledger.Identity{Format: format.Version, Cell: "ours", Lineage: 2}
+	with := func(change func(*ledger.Identity)) ledger.Identity { id := ours; change(&id); return id }
+	theirs := with(func(id *ledger.Identity) { id.Cell = "theirs" })
+	recovered := with(func(id *ledger.Identity) { id.Lineage++ })
+	unrecovered := with(func(id *ledger.Identity) { id.Lineage-- })
+	newer := with(func(id *ledger.Identity) { id.Format++ })
+
+	// A mark that the ledger holds is at revision 2, so one at revision 3 is ahead of it.
+	store := func(rev int64) ledger.Stamp {
+		return ledger.Stamp{Identity: ours, Role: ledger.Store, Mark: ledger.Mark{Key: "marks/a", Rev: rev}}
+	}
+	member := func(rev int64) ledger.Stamp { s := store(rev); s.HoldsLog = true; return s }
+	for name, tc := range map[string]struct {
+		stamp   ledger.Stamp
+		ledger  ledger.Identity
+		refusal string
+	}{
+		"a new disk":                          {ledger.Stamp{}, theirs, ""},
+		"a disk that is current":              {store(2), ours, ""},
+		"a disk that came back old":           {store(1), ours, ""},
+		"a ledger that came back old":         {store(3), ours, "has gone backward"},
+		"another cell":                        {store(3), theirs, "the ledger is of cell theirs"},
+		"an empty ledger":                     {store(3), ledger.Identity{}, "the ledger is empty"},
+		"a recovered ledger":                  {store(3), recovered, ""},
+		"a ledger from before a recovery":     {store(3), unrecovered, "has gone backward"},
+		"a member that took part in recovery": {member(2), recovered, ""},
+		"a member whose log may have more":    {member(3), recovered, "on an empty folder"},
+		"a newer format":                      {store(2), newer, "run a newer kiteline"},
+		"a newer format, and a new disk":      {ledger.Stamp{}, newer, "run a newer kiteline"},
+	} {
+		kv := memory.New()
+		write(t, kv, ledger.Put("marks/a", nil), ledger.PutIdentity(tc.ledger))
+		_, err := tc.stamp.Check(t.Context(), kv)
+		if (err == nil) != (tc.refusal == "") || err != nil && !strings.Contains(err.Error(), tc.refusal) {
+			t.Errorf("%s: want %q, got %v", name, tc.refusal, err)
+		}
+	}
+}
+
+// To a bound client, a ledger that has lost its mark looks like one that was restored
+// from a backup and has long since passed its old revisions.
+func TestABoundClientNeitherReadsNorWritesALedgerThatLacksItsMark(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	cfg.Stamp.Role = ledger.Control
+	node := dial(t, cfg)
+	must(t, node.Bind(t.Context()))
+	if rev := write(t, node, ledger.Put("k/a", nil)); node.Stamp().Mark.Rev != rev {
+		t.Errorf("a write at revision %d leaves the mark at %+v", rev, node.Stamp().Mark)
+	}
+
+	mark := node.Stamp().Mark.Key
+	write(t, operator, ledger.Delete(mark))
+	var watched atomic.Bool
+	go node.Watch(t.Context(), "k/", func(ledger.Update) { watched.Store(true) })
+	for _, txn := range []ledger.Txn{
+		{Then: []ledger.Op{ledger.Get("k/a")}},
+		{If: []ledger.Compare{ledger.Absent("k/a")}, Else: []ledger.Op{ledger.Put("k/b", nil)}},
+	} {
+		_, err := node.Do(t.Context(), txn)
+		if _, ok := errors.AsType[*ledger.Mismatch](err); !ok {
+			t.Errorf("%+v gives %v", txn, err)
+		}
+	}
+	res, err := operator.Do(t.Context(), ledger.Txn{If: []ledger.Compare{ledger.Absent("k/b"), ledger.Absent(mark)}})
+	if must(t, err); !res.OK || watched.Load() {
+		t.Errorf("the node has written (%v) or watched (%v)", !res.OK, watched.Load())
+	}
+
+	write(t, operator, ledger.Put(mark, nil))
+	eventually(t, "the node follows its own ledger again", watched.Load)
+
+	recovered := node.Stamp().Identity
+	recovered.Lineage++
+	write(t, operator, ledger.PutIdentity(recovered))
+	if _, err := node.RenewStamp(t.Context()); err == nil {
+		t.Error("the node has written to a ledger with a new identity")
+	}
+	<-node.Replaced()
+}
