@@ -9,6 +9,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot restore packs that belong on it. Bring the other stores back."}
+      - alert: KitelineLedgerRefused
+        expr: kiteline_ledger_refused > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses the ledger, which is another cell's, has gone backward or is too new. Its log says what to do."}
       - alert: KitelineDiskRots
         expr: increase(kiteline_store_damaged_packs_total[1h]) > 0
         labels: {severity: ticket}

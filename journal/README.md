@@ -29,6 +29,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 ## Order and ownership
 
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
+- [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.

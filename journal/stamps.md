@@ -1,0 +1,54 @@
+# How does a node know that a ledger is its own, and has not gone backward?
+
+**The rule.** Each process writes a ledger key that no other process ever writes, its *mark*, with every write and at
+least once a second. It saves the mark's revision in its folder, with the cell's name, the ledger's lineage and the
+format: its *stamp*. Every transaction compares the mark. A ledger that lacks it is another cell's or an older copy, and
+the node obeys nothing until its own ledger is back. A starting node also checks the stores' stamps, or the S3 bucket's.
+
+## The problem
+
+At 108a10a a node believed whichever etcd answered at `--join`. With the control disks restored from a copy, intact stores
+took every pack since the copy for one that had never been committed, and deleted 93 of 118 in 15 s. The mixers then
+composed the same numbers again, and 26 announced segments came back with other bytes. An older store binary erased a
+recording because it did not know the format that led to it.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| | why not |
+|---|---|
+| Remember the highest revision seen | A restored ledger reaches that revision again within seconds, on heartbeats alone. A store that starts a minute later sees nothing wrong. |
+| Name each bootstrap of etcd, and keep the chain of them, as PostgreSQL does with timelines | It is exact for the embedded etcd, but an operator's own etcd is restored without our bootstrap, and its tools can raise the revision on purpose. |
+| One key for each node's name | A control node that was restored together with its ledger goes on writing the same key in the old copy, until that passes the real disk's mark. The real log would then be deleted as needless. |
+| The first node that notices writes "halt" into the ledger | One store disk from a clone of the cell would stop the whole cell. |
+| **One key for each process** | Nobody renews a mark in a ledger that lacks it, so the verdict never changes with time, and needs no memory beyond the stamp. |
+
+Marks are never deleted, because a disk that comes back old may name any of them. They cost about 50 bytes for each start of a node.
+
+## What the fence costs
+
+CPU time of one transaction, client and server together, with one embedded member and eight callers. Three runs of 1,200
+each, alternately, on a busy machine.
+
+| | unfenced | fenced |
+|---|---|---|
+| a commit of 50 heads | 1.45 to 1.62 ms | 1.36 to 1.55 ms |
+| a read of 50 heads | 0.62 to 0.77 ms | 0.61 to 0.70 ms |
+| one put | 224 to 269 µs | 262 to 319 µs |
+| one get | 130 to 139 µs | 136 to 161 µs |
+
+So it is lost in the noise for the transactions that carry the load. etcd sends any nested transaction through its log, even
+one that only reads, so the fence is added to a transaction's own compares where it has none, and wraps it otherwise.
+
+## What we got wrong
+
+The first version asked the stores afresh at each try. In its first test the restored control nodes refused the ledger, as they
+should, until the test killed the stores: with no witness left, they started to serve. A node now keeps each store's last stamp.
+The same gap was open for stores that start late, so a node that sees no store up goes on asking them.
+
+## Where it ends
+
+- A running node notices the loss of any of its own writes. A restarted one has a mark that is up to a second old, and so does a
+  running edge, which only reads. A copy that is less than a second older than the ledger that it replaces can pass.
+- If the stores' disks are restored together with the control disks, and every other node has a new folder, nothing remembers the later state.
