@@ -15,10 +15,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
@@ -32,6 +32,8 @@ const (
 	// up to maxHookWait.
 	minHookWait = 250 * time.Millisecond
 	maxHookWait = 30 * time.Second
+	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
+	maxDeliveries = 3 * ledger.RoomsPerTxn
 )
 
 const webhookPurpose = "webhooks"
@@ -52,6 +54,16 @@ type webhook struct {
 	*server
 	client *http.Client
 	behind map[room.ID]retry // The rooms that may have something to tell.
+
+	inFlight map[room.ID]bool
+	done     chan delivery // It has space for all that are in flight.
+}
+
+// A delivery is the outcome of one POST to the receiver.
+type delivery struct {
+	room   room.ID
+	record ledger.Txn // Records that the receiver accepted it.
+	err    error
 }
 
 type retry struct {
@@ -61,10 +73,13 @@ type retry struct {
 
 func (s *server) callWebhook(ctx context.Context) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = ledger.RoomsPerTxn
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxDeliveries, maxDeliveries
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	w := &webhook{s, &http.Client{Transport: transport, Timeout: hookPatience, CheckRedirect: stay}, map[room.ID]retry{}}
+	w := &webhook{
+		server: s, client: &http.Client{Transport: transport, Timeout: hookPatience, CheckRedirect: stay},
+		behind: map[room.ID]retry{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
+	}
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
 	for tick := time.Tick(hookInterval); ; {
@@ -83,61 +98,67 @@ func (s *server) callWebhook(ctx context.Context) {
 		s.cell.open()
 		first := s.cell.first(s.name)
 		s.cell.close()
+		err := w.finish(ctx)
 		if first {
-			w.catchUp(ctx)
+			err = cmp.Or(w.start(ctx), err)
+		}
+		if err != nil {
+			slog.Warn("the webhook is behind, and will be tried again", "err", err)
 		}
 	}
 }
 
-// catchUp tries once for each room that is due, a batch at a time.
-func (w *webhook) catchUp(ctx context.Context) {
+// start begins a delivery for each room that is due, and forgets those that are up to date.
+// It waits for none of them, so a receiver that hangs on one room delays no other.
+func (w *webhook) start(ctx context.Context) error {
 	var due []room.ID
 	for id, r := range w.behind {
-		if time.Now().After(r.at) {
+		if !w.inFlight[id] && time.Now().After(r.at) {
 			due = append(due, id)
 		}
 	}
-	for batch := range slices.Chunk(due, ledger.RoomsPerTxn) {
-		for _, id := range batch {
-			wait := min(max(2*w.behind[id].wait, minHookWait), maxHookWait)
-			w.behind[id] = retry{time.Now().Add(wait), wait}
+	for ids := range slices.Chunk(due, ledger.RoomsPerTxn) {
+		if len(w.inFlight)+len(ids) > maxDeliveries {
+			break
 		}
-		if err := w.tell(ctx, batch); err != nil {
-			slog.Warn("the webhook is behind, and will be tried again", "err", err)
-			return
+		told, err := ledger.ReadTold(ctx, w.ledger, ids)
+		if err != nil {
+			return err
+		}
+		for i, id := range ids {
+			r, live := w.mirror.Room(id)
+			if !live || told[i].Rev != 0 && told[i].Version >= r.Seats.Version {
+				delete(w.behind, id)
+				continue
+			}
+			w.inFlight[id] = true
+			go func() { w.done <- delivery{id, ledger.Tell(id, told[i], r.Seats.Version), w.deliver(ctx, r, told[i])} }()
 		}
 	}
+	return nil
 }
 
-// tell delivers what is new in each room, and forgets those that are up to date.
-func (w *webhook) tell(ctx context.Context, ids []room.ID) (err error) {
-	told, err := ledger.ReadTold(ctx, w.ledger, ids)
-	if err != nil {
-		return err
-	}
-	rooms, errs := make([]ledger.Room, len(ids)), make([]error, len(ids))
-	var wg sync.WaitGroup
-	for i, id := range ids {
-		var live bool
-		if rooms[i], live = w.mirror.Room(id); !live || told[i].Rev != 0 && told[i].Version >= rooms[i].Seats.Version {
-			delete(w.behind, id)
+// finish records the deliveries that were accepted, and backs off the rooms of those that failed.
+func (w *webhook) finish(ctx context.Context) (err error) {
+	var accepted []ledger.Txn
+	for range len(w.done) {
+		d := <-w.done
+		delete(w.inFlight, d.room)
+		if d.err != nil {
+			wait := min(max(2*w.behind[d.room].wait, minHookWait), maxHookWait)
+			w.behind[d.room], err = retry{time.Now().Add(wait), wait}, d.err
 			continue
 		}
-		wg.Go(func() { errs[i] = w.deliver(ctx, rooms[i], told[i]) })
+		// The room stays behind until the next read shows that this was recorded.
+		accepted, w.behind[d.room] = append(accepted, d.record), retry{}
 	}
-	wg.Wait()
-
-	var accepted []ledger.Txn
-	for i, id := range ids {
-		if _, tried := w.behind[id]; tried && errs[i] == nil {
-			// The room stays behind until the next read shows that this was recorded.
-			accepted, w.behind[id] = append(accepted, ledger.Tell(id, told[i], rooms[i].Seats.Version)), retry{}
+	for batch := range slices.Chunk(accepted, ledger.RoomsPerTxn) {
+		if _, _, err := ledger.DoEach(ctx, w.ledger, batch); err != nil {
+			clock.Sleep(ctx, time.Second) // A ledger that refuses writes must not cause a repeat on every tick.
+			return err
 		}
 	}
-	if len(accepted) > 0 {
-		_, _, err = ledger.DoEach(ctx, w.ledger, accepted)
-	}
-	return cmp.Or(append(errs, err)...)
+	return err
 }
 
 func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) error {

@@ -86,3 +86,25 @@ func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
 		t.Error("the room was never retired")
 	}
 }
+
+func TestAReceiverThatHangsOnOneRoomDelaysNoOther(t *testing.T) {
+	hanging, heard := make(chan struct{}), make(chan error, 100)
+	var first atomic.Pointer[http.Request]
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); first.CompareAndSwap(nil, r) {
+			close(hanging)
+			<-r.Context().Done()
+		} else {
+			heard <- first.Load().Context().Err()
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	f := newFront(t, Config{Webhook: receiver.URL})
+	go f.servers[0].callWebhook(t.Context())
+	f.show(0)
+	<-hanging
+	f.show(0)
+	if <-heard != nil {
+		t.Error("the second room waited until the first room's delivery had timed out")
+	}
+}

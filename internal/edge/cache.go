@@ -2,11 +2,13 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"kiteline.dev/kiteline/internal/feed"
 )
@@ -19,19 +21,25 @@ const (
 	// that within lostTimeout and try another edge.
 	fetchTimeout = 1500 * time.Millisecond
 	lostTimeout  = 150 * time.Millisecond
+	// maxColdReads bounds the store reads in flight for replays. A live part is fetched once for
+	// all its viewers, but every request for an old one can be a miss.
+	maxColdReads = 64
 )
+
+var errColdReads = errors.New("this edge is busy with other replays; try another")
 
 // A cache holds saved bytes. However many ask for the same, it fetches once.
 type cache struct {
 	saved   *otter.Cache[feed.Ref, []byte]
 	fetch   func(context.Context, feed.Ref) ([]byte, error)
+	cold    *semaphore.Weighted
 	fetched atomic.Int64
 	lost    atomic.Bool
 	probing atomic.Bool
 }
 
 func newCache(bytes uint64, fetch func(context.Context, feed.Ref) ([]byte, error)) *cache {
-	return &cache{fetch: fetch, saved: otter.Must(&otter.Options[feed.Ref, []byte]{
+	return &cache{fetch: fetch, cold: semaphore.NewWeighted(maxColdReads), saved: otter.Must(&otter.Options[feed.Ref, []byte]{
 		MaximumWeight:    bytes,
 		Weigher:          func(ref feed.Ref, _ []byte) uint32 { return ref.Size },
 		ExpiryCalculator: otter.ExpiryAccessing[feed.Ref, []byte](keepUnread),
@@ -41,6 +49,20 @@ func newCache(bytes uint64, fetch func(context.Context, feed.Ref) ([]byte, error
 // read returns what ref points at. The result is shared, and must not be changed.
 func (c *cache) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	return c.saved.Get(ctx, ref, c)
+}
+
+// readCold is read for what is not live. A miss waits its turn, so that it cannot delay live parts.
+func (c *cache) readCold(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	if data, ok := c.saved.GetIfPresent(ref); ok {
+		return data, nil
+	}
+	wait, cancel := context.WithTimeout(ctx, blockLimit)
+	defer cancel()
+	if c.cold.Acquire(wait, 1) != nil {
+		return nil, errColdReads
+	}
+	defer c.cold.Release(1)
+	return c.read(ctx, ref)
 }
 
 // Load is otter's way to fill a miss. It goes on if the viewer who caused it

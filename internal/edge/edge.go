@@ -33,6 +33,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
 	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds.downloads = newDownloads(feeds)
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
@@ -46,7 +47,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 func (s *hls) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file}", lane{s})
-	mux.HandleFunc("GET /live/{room}/"+recordingName, s.download)
+	mux.Handle("GET /live/{room}/"+recordingName, s.downloads)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
@@ -67,6 +68,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 		counter("kiteline_edge_served_total", "Playlists, parts and segments served.", s.served.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
+		counter("kiteline_edge_downloads_evicted_total", "Downloads that were ended to make room for a new one.", s.downloads.active.Evicted),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_edge_blocked", Help: "Requests that wait for the next part."},
 			func() float64 { return float64(s.blocked.Load()) }),
 	)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -76,6 +77,7 @@ type heads struct {
 	catalog *catalog.Catalog
 	now     func() clock.Time
 	hurry   chan struct{}
+	lookups *semaphore.Weighted // see maxLookups
 	// delays is how long after its last frame each part that was waited for came.
 	delays prometheus.Histogram
 
@@ -103,7 +105,10 @@ func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 		Name: "kiteline_edge_announce_delay_seconds", Help: "How long after its last frame was captured each awaited part was announced.",
 		Buckets: []float64{.5, .6, .7, .8, 1, 1.5, 2, 3, 4}, // past 2 s, players stall
 	})
-	return &heads{delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), rooms: map[room.ID]*watched{}, next: make(chan struct{})}
+	return &heads{
+		delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), lookups: semaphore.NewWeighted(maxLookups),
+		rooms: map[room.ID]*watched{}, next: make(chan struct{}),
+	}
 }
 
 // known returns the last view of a room, which may be a little old, or nil.
@@ -116,11 +121,13 @@ func (h *heads) known(id room.ID) *view {
 	return nil
 }
 
-// fresh returns a view that was read after the call began, so it is at least as
-// new as anything that the caller has seen at another edge.
-func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
+// reread waits for the next read of a room's head. Callers go through fresh.
+func (h *heads) reread(ctx context.Context, id room.ID) (*view, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.lost && h.rooms[id] == nil {
+		return nil, errLedgerLost // before watch, or made-up ids would pile up for as long as it is lost
+	}
 	w := h.watch(id)
 	if w.view != nil && w.view.Ended && h.now().Sub(w.read) < trustFor {
 		return w.view, nil

@@ -94,12 +94,12 @@ func (a answer) writeTo(w http.ResponseWriter) {
 
 // hls serves feeds as LL-HLS.
 type hls struct {
-	heads *heads
-	cache *cache
-	cell  *ledger.Mirror // of its nodes
-	// served and refused count answers. blocked counts the requests that wait, and
-	// downloads the recordings being sent.
-	served, refused, blocked, downloads atomic.Int64
+	heads     *heads
+	cache     *cache
+	downloads *downloads
+	cell      *ledger.Mirror // of its nodes
+	// served and refused count answers. blocked counts the requests that wait.
+	served, refused, blocked atomic.Int64
 }
 
 func (s *hls) answer(ctx context.Context, r request) answer {
@@ -300,7 +300,12 @@ func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (ans
 }
 
 func (s *hls) part(ctx context.Context, v *view, part feed.Part) ([]byte, error) {
-	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
+	read := func(ref feed.Ref) ([]byte, error) {
+		if part.Segment()+window < v.Next.Segment() { // The live playlist no longer lists it.
+			return s.cache.readCold(ctx, ref)
+		}
+		return s.cache.read(ctx, ref)
+	}
 	ref, err := feed.Locate(&v.Head, part, read)
 	if err != nil {
 		return nil, err

@@ -110,8 +110,9 @@ type reply struct {
 func (o *origin) routes() http.Handler {
 	parts := newCache(1<<20, o.fetch)
 	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
+	s.downloads = newDownloads(s)
 	go s.heads.follow(o.t.Context())
-	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines() })
+	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines(); s.downloads.layouts.known.StopAllGoroutines() })
 	return s.routes()
 }
 

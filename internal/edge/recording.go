@@ -1,107 +1,132 @@
 package edge
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
 	recordingName = "recording.mp4"
-	// maxDownloads keeps recordings, which are read as fast as they are taken, from
-	// crowding out the live feeds. One that takes nothing for downloadStall loses its place.
-	maxDownloads  = 8
+	// downloadReads bounds the store reads of all downloads together, so that they cannot crowd
+	// out the live feeds. A download holds no place here while it waits for its client.
+	downloadReads = 8
+	// maxDownloads bounds their memory. One more evicts the one that has been stalled longest.
+	maxDownloads = 128
+	// downloadStall is how long a client may take over one part.
 	downloadStall = 30 * time.Second
-	// locators read a recording's index side by side, each a run of locatorParts.
-	locators     = 8
-	locatorParts = 256
 )
 
-var errDownloads = errors.New("this edge is busy with other downloads; try another, or later")
-
-// download serves a feed's whole segments as one fragmented MP4, which is its
+// downloads serves each feed's whole segments as one fragmented MP4, which is its
 // initialization section and its parts joined. Ranges let a client seek and resume.
-func (s *hls) download(w http.ResponseWriter, r *http.Request) {
+type downloads struct {
+	hls     *hls
+	layouts *layouts
+	active  *connlimit.Pool
+	reads   *semaphore.Weighted
+}
+
+func newDownloads(s *hls) *downloads {
+	return &downloads{s, newLayouts(s.cache), connlimit.NewPool(maxDownloads), semaphore.NewWeighted(downloadReads)}
+}
+
+func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	defer s.downloads.Add(-1)
-	if s.downloads.Add(1) > maxDownloads {
-		s.refusal(errDownloads).writeTo(w)
-		return
-	}
 	id := room.ID(r.PathValue("room"))
-	file, err := s.openRecording(r.Context(), id)
+	l, err := d.layoutOf(r.Context(), id)
 	if err != nil {
-		s.refusal(err).writeTo(w)
+		d.hls.refusal(err).writeTo(w)
 		return
 	}
-	file.read = func(ref feed.Ref) ([]byte, error) {
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(downloadStall)) // a test's recorder has none
-		return s.cache.fetch(r.Context(), ref)                                            // past the cache, which is for what many watch
+	// Each range costs the stores a whole part, and one header can name a thousand.
+	// RFC 9110 lets a server ignore the header.
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		r.Header.Del("Range")
 	}
+
+	conn, deadline := connlimit.FromContext(r.Context()), &writeDeadline{w: w}
+	slot := d.active.Admit(conn.Source(), deadline.expire)
+	defer slot.Release()
+	defer deadline.detach()
+	file := &recording{layout: l, read: func(ref feed.Ref) ([]byte, error) {
+		data, err := d.read(r.Context(), ref)
+		slot.Progress(connlimit.Anonymous)
+		conn.Progress(connlimit.Anonymous)
+		deadline.renew()
+		return data, err
+	}}
 	w.Header().Set("Content-Type", "video/mp4")
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.mp4"`, id))
 	w.Header().Set("Cache-Control", never)
-	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, file.refs[len(file.refs)-1].CRC, len(file.refs)))
-	s.served.Add(1)
-	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, file.ends[len(file.ends)-1]))
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, len(l.refs)))
+	d.hls.served.Add(1)
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.ends[len(l.ends)-1]))
+}
+
+func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {
+	if !id.Valid() {
+		return layout{}, errNoRoom
+	}
+	v, err := d.hls.heads.fresh(ctx, id)
+	if err != nil {
+		return layout{}, err
+	}
+	parts := feed.FirstPart(v.Next.Segment())
+	if parts == 0 {
+		return layout{}, errNoFile
+	}
+	return d.layouts.get(ctx, id, &v.Head, parts)
+}
+
+// read goes past the cache, which is for what many watch.
+func (d *downloads) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	if err := d.reads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer d.reads.Release(1)
+	return d.hls.cache.fetch(ctx, ref)
+}
+
+// A writeDeadline lets another goroutine interrupt a response that is blocked in a write.
+type writeDeadline struct {
+	mu sync.Mutex
+	w  http.ResponseWriter // nil once the deadline is final, or the handler has returned
+}
+
+func (d *writeDeadline) renew()  { d.set(time.Now().Add(downloadStall), false) }
+func (d *writeDeadline) expire() { d.set(time.Unix(0, 0), true) }
+func (d *writeDeadline) detach() { d.set(time.Now().Add(downloadStall), true) }
+
+func (d *writeDeadline) set(t time.Time, final bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.w != nil {
+		_ = http.NewResponseController(d.w).SetWriteDeadline(t) // If the connection has gone, the write says so.
+	}
+	if final {
+		d.w = nil
+	}
 }
 
 // A recording is saved pieces, read as one file by one reader.
 type recording struct {
-	refs []feed.Ref
-	ends []int64 // of each piece, in the file
+	layout
 	read func(feed.Ref) ([]byte, error)
 
 	// The piece that was read last.
 	ref  feed.Ref
 	data []byte
-}
-
-func (s *hls) openRecording(ctx context.Context, id room.ID) (*recording, error) {
-	if !id.Valid() {
-		return nil, errNoRoom
-	}
-	v, err := s.heads.fresh(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	parts := feed.FirstPart(v.Next.Segment())
-	if parts == 0 {
-		return nil, errNoFile
-	}
-	file := &recording{refs: make([]feed.Ref, 1+parts)}
-	file.refs[0] = v.Init
-
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(locators)
-	page := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
-	for first := feed.Part(0); first < parts; first += locatorParts {
-		group.Go(func() (err error) {
-			for part := first; part < min(first+locatorParts, parts) && err == nil && ctx.Err() == nil; part++ {
-				file.refs[1+part], err = feed.Locate(&v.Head, part, page)
-			}
-			return cmp.Or(err, ctx.Err())
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	var size int64
-	for _, ref := range file.refs {
-		size += int64(ref.Size)
-		file.ends = append(file.ends, size)
-	}
-	return file, nil
 }
 
 // ReadAt implements io.ReaderAt, but not for concurrent use.
