@@ -30,6 +30,7 @@ type cli struct {
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List and drain nodes."`
 	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the cell will admit."`
+	Recover  recoverCmd  `cmd:"" group:"Operate a cell" help:"Rebuild the ledger from the stores, after every control disk was lost or restored from a backup."`
 	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print a token for the operator or for a room, or the webhook's secret."`
 	Secret   secretCmd   `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`
 }

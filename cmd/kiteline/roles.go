@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/mixer"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/recovery"
 	"kiteline.dev/kiteline/internal/relay"
 	"kiteline.dev/kiteline/internal/store"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -19,6 +20,9 @@ import (
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
 	options := node.Options{BucketStamp: bucket.ReadStamp}
+	if role == ledger.Store {
+		options.Prepare = recovery.ServeDisk
+	}
 	err := node.Run(ctx, role, flags, options, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
 	if errors.Is(err, node.ErrRestart) {
 		slog.Warn("restarting", "why", err)

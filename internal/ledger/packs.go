@@ -19,12 +19,15 @@ const (
 	settledPrefix = "packs/settled/" // WRITER: how many of its packs are settled
 	keptPrefix    = "packs/kept/"    // WRITER/SEQ
 	voidPrefix    = "packs/void/"    // WRITER/SEQ
+	closedPrefix  = "packs/closed/"  // WRITER: the packs that a recovery did not find
 )
 
 // voidsPerTxn keeps Settle within MaxOps.
 const voidsPerTxn = 100
 
 func settledKey(writer uint64) string { return fmt.Sprintf("%s%016x", settledPrefix, writer) }
+
+func closedKey(writer uint64) string { return fmt.Sprintf("%s%016x", closedPrefix, writer) }
 
 func packKey(prefix string, id feed.PackID) string {
 	return fmt.Sprintf("%s%016x/%016x", prefix, id.Writer, id.Seq)
@@ -51,8 +54,21 @@ type Writer struct {
 	Settled uint64
 	// Marked lists, in order, the later packs that a commit has marked as kept.
 	Marked []uint64
+	// Closed says that the writer is from before a recovery, and is settled no further.
+	Closed bool
+	// Missing lists the settled packs that the recovery found on no store. They were
+	// probably void, but nothing proves it, so a copy that turns up is kept.
+	Missing []Span
 
 	rev int64
+}
+
+// A Span is the packs of one writer in [From, To).
+type Span struct{ From, To uint64 }
+
+// Misses reports whether a pack is in w.Missing.
+func (w Writer) Misses(seq uint64) bool {
+	return slices.ContainsFunc(w.Missing, func(s Span) bool { return s.From <= seq && seq < s.To })
 }
 
 // Reach returns one past the highest of w's packs that the ledger has heard of.
@@ -65,7 +81,7 @@ func (w Writer) Reach() uint64 {
 
 // Writers returns every writer that has claimed a room, ordered by ID.
 func Writers(ctx context.Context, kv KV) ([]Writer, error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{GetPrefix(settledPrefix), GetPrefix(keptPrefix)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetPrefix(settledPrefix), GetPrefix(keptPrefix), GetPrefix(closedPrefix)}})
 	if err != nil {
 		return nil, fmt.Errorf("list the writers of packs: %w", err)
 	}
@@ -77,6 +93,10 @@ func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 		}
 		marked[id.Writer] = append(marked[id.Writer], id.Seq)
 	}
+	closed := map[string]Entry{}
+	for _, e := range res.Ops[2].Entries {
+		closed[e.Key] = e
+	}
 	var writers []Writer
 	for _, e := range res.Ops[0].Entries {
 		w := Writer{rev: e.Rev}
@@ -85,6 +105,12 @@ func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 		}
 		if w.Settled, err = Decode[uint64](e); err != nil {
 			return nil, err
+		}
+		if missing, ok := closed[closedKey(w.ID)]; ok {
+			w.Closed = true
+			if w.Missing, err = Decode[[]Span](missing); err != nil {
+				return nil, err
+			}
 		}
 		// A commit that is repeated late marks its pack again.
 		w.Marked = slices.DeleteFunc(marked[w.ID], func(seq uint64) bool { return seq < w.Settled })
@@ -110,7 +136,7 @@ func Settle(ctx context.Context, kv KV, w Writer, keepBefore, voidBefore uint64)
 		t.If = append(t.If, Absent(packKey(keptPrefix, next)))
 		t.Then = append(t.Then, Put(packKey(voidPrefix, next), nil))
 	}
-	if next.Seq == w.Settled {
+	if next.Seq == w.Settled || w.Closed {
 		return nil
 	}
 	t.Then = append(t.Then,

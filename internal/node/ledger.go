@@ -61,6 +61,11 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 	return config, nil
 }
 
+// DialLedger returns an unfenced client of the ledger that the flags name, for the operator's tools.
+func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
+	return f.dialLedger(identity, ledger.Stamp{})
+}
+
 func (f *Flags) dialLedger(identity *mesh.Identity, stamp ledger.Stamp) (*ledger.Client, error) {
 	if f.embedded() {
 		endpoints, err := member.Endpoints(f.Join)

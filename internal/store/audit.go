@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +54,7 @@ func (a *auditor) audit(ctx context.Context) error {
 			if !a.stock.startAudit(shelf, end) {
 				continue
 			}
-			missing, failure := a.auditShelf(ctx, shelf, end)
+			missing, failure := a.auditShelf(ctx, w, shelf, end)
 			if wanting += missing; failure != nil {
 				a.stock.auditAgain(shelf)
 				err = cmp.Or(err, failure)
@@ -81,7 +83,7 @@ func (a *auditor) rollCall(now time.Time) {
 
 // auditShelf deals with the packs of a shelf before end, which are settled. It
 // returns how many it should have and could not get.
-func (a *auditor) auditShelf(ctx context.Context, shelf pack.Shelf, end uint64) (int, error) {
+func (a *auditor) auditShelf(ctx context.Context, w ledger.Writer, shelf pack.Shelf, end uint64) (int, error) {
 	voids, err := ledger.Voids(ctx, a.kv, shelf.Writer, shelf.First, end)
 	if err != nil {
 		return 0, err
@@ -90,6 +92,8 @@ func (a *auditor) auditShelf(ctx context.Context, shelf pack.Shelf, end uint64) 
 	if err != nil {
 		return 0, err
 	}
+	// A pack that a recovery did not find is wanted only if a store has come back with it.
+	elsewhere := sync.OnceValue(func() []uint64 { return slices.Concat(slices.Collect(maps.Values(a.survey(ctx, shelf)))...) })
 	var wanted, surplus []feed.PackID
 	for seq := shelf.First; seq < end; seq++ {
 		id := shelf.Pack(seq)
@@ -102,7 +106,7 @@ func (a *auditor) auditShelf(ctx context.Context, shelf pack.Shelf, end uint64) 
 			wanted = append(wanted, id)
 		case here && !a.isHome(id):
 			surplus = append(surplus, id)
-		case !here && a.isHome(id):
+		case !here && a.isHome(id) && (!w.Misses(seq) || slices.Contains(elsewhere(), seq)):
 			wanted = append(wanted, id)
 		}
 	}

@@ -133,17 +133,10 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest, fr
 }
 
 func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error) {
-	tail, err := e.shelving.tail(ctx, id, pack.UsualTail)
-	if size := pack.TailSize(tail); err == nil && size > len(tail) {
-		tail, err = e.shelving.tail(ctx, id, size)
-	}
+	entries, err := pack.ReadTable(ctx, id, e.shelving.tail)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	entries, err := pack.Table(id, tail)
 	var rooms []room.ID
 	for _, entry := range entries {
 		if entry.Room != "" {

@@ -12,6 +12,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 // A process is one node, through all its restarts.
 type process struct {
 	name  string
+	role  ledger.Role
+	addr  string // at which other nodes reach it
 	args  []string
 	log   string
 	debug string // the address of its health checks

@@ -135,6 +135,8 @@ func (c *Command) open(ctx context.Context, cell *cell) (*demo, error) {
 
 func (c *Command) secretFile() string { return filepath.Join(c.Dir, "secret") }
 
+var errRunning = errors.New("another `kiteline up`")
+
 // lock claims a cell's folder. The kernel lets go when the process ends.
 func lock(dir string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -146,7 +148,7 @@ func lock(dir string) (*os.File, error) {
 	}
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		f.Close()
-		return nil, fmt.Errorf("another `kiteline up` is using %s; stop it, or choose another --dir", dir)
+		return nil, fmt.Errorf("%w is using %s; stop it, or choose another --dir", errRunning, dir)
 	}
 	return f, nil
 }
@@ -176,7 +178,7 @@ func (c *Command) plan(adminToken string) *cell {
 			}
 			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role})
 			debug := fmt.Sprintf("%s:%d", host, port+portsPerNode-1)
-			cl.processes = append(cl.processes, &process{name: name, debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
+			cl.processes = append(cl.processes, &process{name: name, role: s.role, addr: fmt.Sprintf("%s:%d", host, port), debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
 				string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
 				"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
 			}, flagsFor(s.role, c.Flag...)...)})

@@ -166,6 +166,39 @@ func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error
 	return seqs, ctx.Err()
 }
 
+// Shelves returns the shelves that hold any pack, at the cost of one request for each.
+func (s *S3) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
+	root := ""
+	if s.prefix != "" {
+		root = path.Clean(s.prefix) + "/"
+	}
+	for after := ""; ; {
+		key, err := s.keyAfter(ctx, root, after)
+		if key == "" {
+			return shelves, err
+		}
+		var id feed.PackID
+		_, err = fmt.Sscanf(strings.TrimPrefix(key, root), "%x/%d", &id.Writer, &id.Seq)
+		if after = key; err == nil && key == s.key(id) {
+			shelf := pack.ShelfOf(id)
+			shelves, after = append(shelves, shelf), s.key(shelf.Pack(shelf.First+pack.ShelfSize-1))
+		}
+	}
+}
+
+// keyAfter returns the first key with a prefix that sorts after another, or "".
+func (s *S3) keyAfter(ctx context.Context, prefix, after string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: 1}) {
+		if object.Err != nil {
+			return "", fmt.Errorf("list the S3 bucket %s: %w", s.bucket, object.Err)
+		}
+		return object.Key, nil
+	}
+	return "", ctx.Err()
+}
+
 // Delete removes a pack, if it exists.
 func (s *S3) Delete(ctx context.Context, id feed.PackID) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)

@@ -35,10 +35,15 @@ type Disk struct {
 	built           sync.Map // the shelves whose folders are known to be durable
 }
 
+// ReadOnly returns a disk that may only be listed and read. It changes nothing in dir.
+func ReadOnly(dir string) *Disk {
+	return &Disk{packs: filepath.Join(dir, "packs"), incoming: filepath.Join(dir, "incoming")}
+}
+
 // Open prepares dir, and needs no free space if it has been opened before. Media is refused
 // once less than keepFree, a share of the file system's bytes or of its inodes, is left.
 func Open(dir string, keepFree float64) (*Disk, error) {
-	d := &Disk{packs: filepath.Join(dir, "packs"), incoming: filepath.Join(dir, "incoming")}
+	d := ReadOnly(dir)
 	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), syncDir(dir), syncDir(filepath.Dir(dir)))
 	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
 	for _, e := range unfinished {

@@ -9,6 +9,7 @@
 package pack
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -157,6 +158,19 @@ func Table(id feed.PackID, tail []byte) ([]Entry, error) {
 		return nil, fmt.Errorf("the table of pack %s is %w", id, ErrDamaged)
 	}
 	return entries, nil
+}
+
+// ReadTable returns the table of a saved pack. tail returns the pack's last size bytes,
+// or all if it is shorter.
+func ReadTable(ctx context.Context, id feed.PackID, tail func(ctx context.Context, id feed.PackID, size int) ([]byte, error)) ([]Entry, error) {
+	data, err := tail(ctx, id, UsualTail)
+	if size := TailSize(data); err == nil && size > len(data) {
+		data, err = tail(ctx, id, size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Table(id, data)
 }
 
 // cutTable returns the table within a pack's tail, if its checksum holds.

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
+var roomPrefixes = []string{SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, answersKey(""), refusalsPrefix, toldKey("")}
+
+// Remains is what a ledger knows before it is rebuilt: nothing if it is new, and old
+// facts if it was restored from a backup.
+type Remains struct {
+	Identity Identity
+	Stores   []Node
+	Writers  []Writer
+	Feeds    []Feed // of live rooms too
+	Catalog  Catalog
+
+	rev int64 // at which the reading began
+}
+
+// HasRooms reports whether a room was ever opened in the ledger.
+func (r *Remains) HasRooms() bool { return len(r.Feeds) > 0 || r.Catalog.Rev != 0 }
+
+// ReadRemains reads a ledger that is about to be rebuilt.
+func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey)}})
+	if err != nil {
+		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
+	}
+	r.rev = res.Rev
+	var errs [5]error
+	r.Identity, errs[0] = Decode[Identity](res.Ops[0].Entry())
+	r.Stores, errs[1] = Nodes(ctx, kv, Store)
+	r.Writers, errs[2] = Writers(ctx, kv)
+	errs[3] = scan(ctx, kv, HeadsPrefix, func(e Entry) error {
+		h, err := decodeHead(e)
+		r.Feeds = append(r.Feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
+		return err
+	})
+	r.Catalog, errs[4] = ReadCatalog(ctx, kv)
+	return r, errors.Join(errs[:]...)
+}
+
+// CloseWriter records that w's packs were found by a recovery: all before w.Settled are
+// kept, apart from those in w.Missing. None of them is void, or can become so, because
+// the ledger that knew which had been committed is lost.
+func CloseWriter(ctx context.Context, kv KV, w Writer) error {
+	all := func(prefix string) Op {
+		from := fmt.Sprintf("%s%016x/", prefix, w.ID)
+		return DeleteRange(from, PrefixEnd(from))
+	}
+	steps := []Op{PutJSON(settledKey(w.ID), w.Settled), PutJSON(closedKey(w.ID), w.Missing), all(keptPrefix), all(voidPrefix)}
+	if _, err := kv.Do(ctx, Txn{Then: steps}); err != nil {
+		return fmt.Errorf("record the packs of writer %x: %w", w.ID, err)
+	}
+	return nil
+}
+
+// Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
+// in one transaction. The catalog's packs must be durable, and their writer closed.
+// Rebuild changes nothing if a room was opened or deleted since from was read.
+func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity) error {
+	t := Txn{
+		If:   append(Warrant{Seen: from.rev}.txn().If, NotSince(IdentityKey, from.rev), NotSince(deletionsKey, from.rev)),
+		Then: []Op{PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil)},
+	}
+	for _, prefix := range roomPrefixes {
+		t.Then = append(t.Then, DeleteRange(prefix, PrefixEnd(prefix)))
+	}
+	res, err := kv.Do(ctx, t)
+	if err == nil && !res.OK {
+		err = errors.New("it has changed since it was read")
+	}
+	if err != nil {
+		return fmt.Errorf("rewrite the ledger: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+// Command is `kiteline recover`.
+type Command struct {
+	Join       []string `placeholder:"HOST:PORT" help:"The control nodes, which must be running on empty folders or on a restored backup."`
+	Store      []string `placeholder:"HOST:PORT" help:"Every store of the cell, also one that is down. They must be running."`
+	SecretFile string   `type:"path" placeholder:"FILE" help:"The file with the cell's secret."`
+	S3         string   `name:"s3" env:"KITELINE_S3" placeholder:"URL" help:"The cell's bucket, in place of --store."`
+	S3Region   string   `name:"s3-region" env:"KITELINE_S3_REGION" default:"us-east-1" help:"The bucket's region (${default})."`
+
+	DryRun bool          `help:"Report what would be recovered, and change nothing."`
+	Force  bool          `help:"Go on although two or more stores are absent, or saved data cannot be read."`
+	Wait   time.Duration `default:"20s" help:"How long to wait for the ledger, and for a store, to answer (${default})."`
+
+	node.EtcdFlags `group:"An etcd of your own"`
+}
+
+// Run rebuilds the ledger.
+func (c *Command) Run(ctx context.Context) error {
+	if c.SecretFile == "" || len(c.Join)+len(c.Etcd) == 0 || len(c.Store) == 0 && c.S3 == "" {
+		return errors.New("give --secret-file, --join or --etcd, and --store or --s3")
+	}
+	secret, err := mesh.ReadSecret(c.SecretFile)
+	if err != nil {
+		return err
+	}
+	identity, err := mesh.NewIdentity(secret, "recover")
+	if err != nil {
+		return err
+	}
+	flags := node.Flags{Join: c.Join, S3: c.S3, S3Region: c.S3Region, EtcdFlags: c.EtcdFlags}
+	kv, err := flags.DialLedger(identity)
+	if err != nil {
+		return err
+	}
+	defer kv.Close()
+
+	r := &recovery{kv: kv, inS3: c.S3 != "", force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
+		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
+	}
+	if r.inS3 {
+		err = c.openBucket(ctx, r, flags)
+	} else {
+		err = c.reachStores(ctx, r, mesh.New(identity))
+	}
+	if err != nil {
+		return err
+	}
+	if r.remains, err = ledger.ReadRemains(ctx, kv); err != nil {
+		return err
+	}
+	if !r.inS3 {
+		r.absent = append(r.absent, c.unnamed(r.remains.Stores)...)
+	}
+	return r.run(ctx)
+}
+
+func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags) error {
+	s3, err := bucket.OpenS3(&node.Node{Flags: flags, Metrics: prometheus.NewRegistry()})
+	if err != nil {
+		return err
+	}
+	stamp, err := await(ctx, c.Wait, s3.Stamp)
+	r.sources, r.stamps = []source{s3Source{s3}}, []ledger.Stamp{stamp}
+	return err
+}
+
+// reachStores sorts the stores into those that answer and those that are absent.
+func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) error {
+	addrs := slices.Compact(slices.Sorted(slices.Values(c.Store)))
+	stamps, errs := make([]ledger.Stamp, len(addrs)), make([]error, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		asking.Go(func() { stamps[i], errs[i] = await(ctx, c.Wait, storeSource{m.HTTP, addr}.Stamp) })
+	}
+	asking.Wait()
+	for i, addr := range addrs {
+		switch {
+		case errs[i] != nil:
+			fmt.Fprintf(r.out, "The store at %s does not answer: %v\n", addr, errs[i])
+			r.absent = append(r.absent, addr)
+		case stamps[i].Role != ledger.Store:
+			return fmt.Errorf("--store: the node at %s is a %s node", addr, stamps[i].Role)
+		default:
+			r.sources, r.stamps = append(r.sources, storeSource{m.HTTP, addr}), append(r.stamps, stamps[i])
+		}
+	}
+	if len(r.sources) == 0 {
+		return cmp.Or(ctx.Err(), errors.New("no store answers; start them, and check --store and --secret-file"))
+	}
+	return ctx.Err()
+}
+
+// unnamed returns the stores of a restored ledger that --store leaves out. A store may have
+// a new address, so they count only if the ledger has more stores than were named.
+func (c *Command) unnamed(known []ledger.Node) (addrs []string) {
+	for _, store := range known {
+		if !slices.Contains(c.Store, store.Addr) && len(c.Store)+len(addrs) < len(known) {
+			addrs = append(addrs, store.Addr)
+		}
+	}
+	return addrs
+}
+
+// await calls ask until it succeeds, or until the time is up.
+func await[T any](ctx context.Context, patience time.Duration, ask func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if v, err := ask(ctx); err == nil || !clock.Sleep(ctx, patience/100) {
+			return v, err
+		}
+	}
+}

@@ -1,0 +1,248 @@
+// Package recovery is `kiteline recover`: it rebuilds the ledger from the packs, after
+// every control disk was lost or rolled back.
+//
+// It believes only positive records. A recording is what its furthest committed head
+// says, so a part that was saved and then refused stays out. A recording is deleted only
+// if a tombstone says so. Recovery adds packs and never changes or removes one, and its
+// last step alone makes the ledger usable, so it can be interrupted and run again.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// recordsPerPack keeps a pack of the catalog small enough for a store that is full.
+	recordsPerPack = 400
+	// progressInterval is the time between two lines of progress.
+	progressInterval = 2 * time.Second
+	// maxListed bounds each list of rooms or packs in the report.
+	maxListed = 20
+)
+
+var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
+
+// A recovery is one run of the command.
+type recovery struct {
+	kv      ledger.KV
+	remains ledger.Remains
+	// sources are the stores that answer, or the bucket, and stamps are theirs.
+	sources []source
+	stamps  []ledger.Stamp
+	// absent names the cell's other stores.
+	absent []string
+	// inS3 says that packs may be absent by the million, because those with nothing left in them are deleted.
+	inS3 bool
+
+	force, dryRun bool
+	out           io.Writer
+}
+
+func (r *recovery) run(ctx context.Context) error {
+	identity, err := r.nextIdentity(ctx)
+	if err != nil {
+		return err
+	}
+	if len(r.absent) >= bucket.Quorum {
+		const risk = "%d stores are absent (%s). A pack may be on those two alone, so recordings could come back short or not at all, and deleted ones could return"
+		if err := r.accept(fmt.Sprintf(risk, len(r.absent), strings.Join(r.absent, ", "))); err != nil {
+			return err
+		}
+	}
+	inv, err := r.takeInventory(ctx)
+	if err != nil {
+		return err
+	}
+	recordings, err := inv.recordings(ctx, r.remains.Feeds)
+	if err != nil {
+		return err
+	}
+	if losses := r.report(inv, recordings); losses {
+		if err := r.accept("some of what was saved cannot be read on the stores that were named"); err != nil {
+			return err
+		}
+	}
+	if r.dryRun {
+		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
+		return nil
+	}
+
+	root, err := r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now())))
+	if err == nil {
+		err = r.closeWriters(ctx, inv)
+	}
+	if err == nil {
+		err = ledger.Rebuild(ctx, r.kv, r.remains, root, identity)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; it is safe to run the command again", err)
+	}
+	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as lineage %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.Lineage)
+	return nil
+}
+
+// accept returns nil if the operator has agreed to a risk.
+func (r *recovery) accept(risk string) error {
+	if !r.force && !r.dryRun {
+		return fmt.Errorf("%s. Nothing was changed. Start and name every store that still exists, or pass --force to go on without them", risk)
+	}
+	fmt.Fprintf(r.out, "Warning: %s.\n", risk)
+	return nil
+}
+
+// nextIdentity returns the identity for the rebuilt ledger, or why the ledger must be left alone.
+func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
+	current := r.remains.Identity
+	if err := format.Check("the ledger", current.Format); err != nil {
+		return ledger.Identity{}, err
+	}
+	// A store that obeys the ledger may be a wiped one that has joined a new cell. Those that refuse it say whose the packs are.
+	var refusing []string
+	for _, stamp := range r.stamps {
+		if err := format.Check("a store", stamp.Format); err != nil {
+			return ledger.Identity{}, err
+		}
+		_, err := stamp.Check(ctx, r.kv)
+		if _, mismatch := errors.AsType[*ledger.Mismatch](err); mismatch {
+			refusing = append(refusing, stamp.Cell)
+		} else if err != nil {
+			return ledger.Identity{}, err
+		}
+	}
+	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
+	next := ledger.Identity{Format: format.Version}
+	switch {
+	case len(refusing) > 1:
+		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one", strings.Join(refusing, ", "))
+	case len(refusing) == 1:
+		next.Cell = refusing[0]
+	case r.remains.HasRooms():
+		return next, errHealthy
+	default:
+		// Disks of format 1 have no stamp, and adopt a ledger that knows nothing of their packs.
+		if shelves, err := newInventory(r.sources).shelves(ctx); len(shelves) == 0 {
+			return next, cmp.Or(err, errHealthy)
+		}
+		next.Cell = cmp.Or(current.Cell, ledger.NewIdentity().Cell)
+	}
+	if next.Cell != current.Cell && r.remains.HasRooms() {
+		return next, fmt.Errorf("the stores belong to cell %s, but the ledger is of cell %s and has rooms of its own; check --join, or start the control nodes on empty folders",
+			next.Cell, current.Cell)
+	}
+	for _, seen := range append(slices.Clip(r.stamps), ledger.Stamp{Identity: current}) {
+		if seen.Cell == next.Cell {
+			next.Lineage = max(next.Lineage, seen.Lineage)
+		}
+	}
+	next.Lineage++
+	return next, nil
+}
+
+func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
+	inv := newInventory(r.sources)
+	shelves, err := inv.shelves(ctx)
+	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()
+	for i := 0; err == nil && i < len(shelves); i++ {
+		progress.Do(func() {
+			fmt.Fprintf(r.out, "Reading the packs' tables: %d%%, %d packs, %d rooms\n", 100*i/len(shelves), inv.packs, len(inv.rooms))
+		})
+		err = inv.scan(ctx, shelves[i])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; nothing was changed. Run the command again, and stop a store first if it keeps failing", err)
+	}
+	fmt.Fprintf(r.out, "Read the tables of %d packs in %v.\n", inv.packs, time.Since(began).Round(time.Millisecond))
+	return inv, nil
+}
+
+// report prints what was found, and returns whether anything is lost that should be there.
+func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool) {
+	var segments uint64
+	var headless, holed, damaged []string
+	for _, rec := range recordings {
+		segments += rec.head.Next.Segment()
+		if rec.headless {
+			headless = append(headless, string(rec.room))
+		}
+		if rec.lostParts > 0 {
+			holed = append(holed, fmt.Sprintf("%s (%d of %d parts)", rec.room, rec.lostParts, rec.head.Next))
+		}
+	}
+	for _, id := range inv.damaged {
+		damaged = append(damaged, id.String())
+	}
+	fmt.Fprintf(r.out, "Found %d recordings with %d segments, and %d that were deleted and stay so.\n", len(recordings)-len(headless), segments, len(inv.deleted))
+	list := func(what string, items []string) {
+		if len(items) > 0 {
+			fmt.Fprintf(r.out, "%s (%d):\n  %s\n", what, len(items), strings.Join(items[:min(len(items), maxListed)], "\n  "))
+		}
+	}
+	list("Rooms of an older build with no saved head. Their bytes are kept, but their recordings are empty", headless)
+	list("Recordings with parts that no store holds. Those parts are served again if a store comes back with them", holed)
+	list("Packs that are damaged on every store. They may have held the end of a recording, or a deletion", damaged)
+	return len(holed)+len(damaged) > 0
+}
+
+// writeCatalog saves a new catalog in packs of a new writer, and returns its root.
+func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, records []catalog.Record) (root feed.Ref, err error) {
+	w, tree := inv.writer(rand.Uint64(), 0), catalog.New(inv.read)
+	for batch := range slices.Chunk(records, recordsPerPack) {
+		b := pack.NewBuilder(feed.PackID{Writer: w.ID, Seq: w.Settled})
+		if root, err = tree.Enter(ctx, root, batch, b); err != nil {
+			return root, err
+		}
+		if err := r.save(ctx, b.Finish()); err != nil {
+			return root, fmt.Errorf("save the catalog: %w", err)
+		}
+		w.Settled++
+	}
+	return root, nil
+}
+
+// save writes a pack to every source. The stores drop the copies that they do not need once they are running.
+func (r *recovery) save(ctx context.Context, p pack.Pack) error {
+	var failures []error
+	for _, s := range r.sources {
+		if err := s.Write(ctx, p); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(r.sources)-len(failures) < min(bucket.Quorum, len(r.sources)) {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+// closeWriters tells the ledger which packs exist, so that the stores keep and repair them.
+func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
+	for _, w := range r.remains.Writers {
+		inv.writer(w.ID, w.Reach())
+	}
+	for _, w := range inv.writers {
+		if r.inS3 {
+			w.Missing = nil // Only stores with disks look for missing packs.
+		}
+		if err := ledger.CloseWriter(ctx, r.kv, *w); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// parallelReads hides the latency of S3, and keeps the disks' queues full.
+	parallelReads = 64
+	// keptCheckpoints is how many of a room's furthest checkpoints are remembered, in
+	// case the furthest cannot be read.
+	keptCheckpoints = 3
+)
+
+// An inventory is what the tables of all the packs say. Its size follows the number of
+// rooms, plus one bit for each part.
+type inventory struct {
+	sources []source
+
+	mu      sync.Mutex
+	rooms   map[room.ID]*roomTraces
+	deleted map[catalog.Key]bool
+	writers map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
+	packs   int
+	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
+	damaged []feed.PackID
+}
+
+// roomTraces is what the packs hold of one room.
+type roomTraces struct {
+	parts       bitset       // the numbers of its parts, committed or not
+	checkpoints []pack.Entry // the furthest first
+	cataloged   []feed.Ref   // its entries in any version of the catalog
+}
+
+func newInventory(sources []source) *inventory {
+	return &inventory{sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{}}
+}
+
+// shelves returns the shelves of all the sources, in order.
+func (inv *inventory) shelves(ctx context.Context) ([]pack.Shelf, error) {
+	var all []pack.Shelf
+	for _, s := range inv.sources {
+		shelves, err := s.Shelves(ctx)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, shelves...)
+	}
+	slices.SortFunc(all, func(a, b pack.Shelf) int {
+		return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.First, b.First))
+	})
+	return slices.Compact(all), nil
+}
+
+// scan reads the table of each pack on a shelf, from one of its copies. Shelves must be scanned in order.
+func (inv *inventory) scan(ctx context.Context, shelf pack.Shelf) error {
+	holders := map[uint64][]source{}
+	for _, s := range inv.sources {
+		seqs, err := s.List(ctx, shelf)
+		if err != nil {
+			return err
+		}
+		for _, seq := range seqs {
+			holders[seq] = append(holders[seq], s)
+		}
+	}
+	seqs := slices.Sorted(maps.Keys(holders))
+	for _, seq := range seqs {
+		w := inv.writer(shelf.Writer, seq)
+		w.Settled++
+		inv.packs++
+	}
+	return inParallel(ctx, seqs, func(ctx context.Context, seq uint64) error {
+		// Each store takes its share of the reads.
+		first := int(seq % uint64(len(holders[seq])))
+		return inv.scanPack(ctx, shelf.Pack(seq), slices.Concat(holders[seq][first:], holders[seq][:first]))
+	})
+}
+
+// writer returns a writer's record, extended to reach pack number end. The packs that this adds are missing.
+func (inv *inventory) writer(id, end uint64) *ledger.Writer {
+	w := inv.writers[id]
+	if w == nil {
+		w = &ledger.Writer{ID: id}
+		inv.writers[id] = w
+	}
+	if w.Settled < end {
+		w.Missing, w.Settled = append(w.Missing, ledger.Span{From: w.Settled, To: end}), end
+	}
+	return w
+}
+
+func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []source) error {
+	entries, err := firstSound(holders, func(s source) ([]pack.Entry, error) { return pack.ReadTable(ctx, id, s.Tail) })
+	var deleted []catalog.Key
+	for _, e := range entries {
+		if e.Kind == pack.Tombstone || e.Kind == pack.CatalogPage {
+			keys, failure := readDeletions(ctx, holders, e)
+			if deleted = append(deleted, keys...); failure != nil && !errors.Is(failure, errUnreadable) {
+				return failure
+			}
+			err = cmp.Or(err, failure)
+		}
+	}
+	if errors.Is(err, errUnreadable) {
+		err = inv.noteDamage(ctx, id)
+	}
+	if err != nil {
+		return err
+	}
+
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	for _, key := range deleted {
+		inv.deleted[key] = true
+	}
+	for _, e := range entries {
+		if e.Room != "" {
+			inv.room(e.Room).note(e)
+		}
+	}
+	return nil
+}
+
+// noteDamage records a pack of which no copy is sound, if it may have been acknowledged.
+// One with a single copy was not, unless a second store has failed as well.
+func (inv *inventory) noteDamage(ctx context.Context, id feed.PackID) error {
+	copies := 0
+	for _, s := range inv.sources {
+		switch _, err := s.Tail(ctx, id, 1); {
+		case err == nil || errors.Is(err, pack.ErrDamaged):
+			copies++
+		case !errors.Is(err, fs.ErrNotExist):
+			return err
+		}
+	}
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if copies >= min(bucket.Quorum, len(inv.sources)) && !slices.Contains(inv.damaged, id) {
+		inv.damaged = append(inv.damaged, id)
+	}
+	return nil
+}
+
+func readDeletions(ctx context.Context, holders []source, e pack.Entry) ([]catalog.Key, error) {
+	data, err := firstSound(holders, func(s source) ([]byte, error) { return s.Read(ctx, e.Ref) })
+	if err != nil {
+		return nil, err
+	}
+	return catalog.DeletedKeys(e.Kind, data)
+}
+
+func (inv *inventory) room(id room.ID) *roomTraces {
+	if inv.rooms[id] == nil {
+		inv.rooms[id] = new(roomTraces)
+	}
+	return inv.rooms[id]
+}
+
+func (t *roomTraces) note(e pack.Entry) {
+	switch {
+	case e.Kind == pack.Part && e.Ref.Size > 0:
+		t.parts.set(uint64(e.Part))
+	case e.Kind == pack.Head:
+		t.cataloged = append(t.cataloged, e.Ref)
+	case e.Kind == pack.Checkpoint:
+		e.Room = "" // Each entry has a copy of the name, which need not stay in memory.
+		t.checkpoints = append(t.checkpoints, e)
+		slices.SortFunc(t.checkpoints, func(a, b pack.Entry) int { return cmp.Compare(b.Part, a.Part) })
+		t.checkpoints = t.checkpoints[:min(len(t.checkpoints), keptCheckpoints)]
+	}
+}
+
+// read returns the bytes that ref proves, from any source.
+func (inv *inventory) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	return firstSound(inv.sources, func(s source) ([]byte, error) { return s.Read(ctx, ref) })
+}
+
+// errUnreadable says that every source answered, and that none has a sound copy.
+var errUnreadable = errors.New("no store has a sound copy")
+
+// firstSound reads from one source after another, until one has a sound copy. It stops at a
+// source that fails to answer, since to go on would mistake silence for absence.
+func firstSound[T any](sources []source, read func(source) (T, error)) (none T, _ error) {
+	var last error
+	for _, s := range sources {
+		v, err := read(s)
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, pack.ErrDamaged) {
+			return v, err
+		}
+		last = err
+	}
+	return none, fmt.Errorf("%w: %w", errUnreadable, last)
+}
+
+// inParallel calls do for each item, until a call fails.
+func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(parallelReads)
+	for _, item := range items {
+		if running.Err() != nil {
+			break
+		}
+		group.Go(func() error { return do(running, item) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+type bitset []uint64
+
+func (b *bitset) set(i uint64) {
+	if short := int(i/64) + 1 - len(*b); short > 0 {
+		*b = append(*b, make(bitset, short)...)
+	}
+	(*b)[i/64] |= 1 << (i % 64)
+}
+
+func (b bitset) has(i uint64) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
