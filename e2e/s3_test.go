@@ -142,4 +142,6 @@ func TestACellRunsOnS3(t *testing.T) {
 	c.awaitUnserved(c.demo)
 	eventually(t, "the recording to be erased", func() bool { return !s3.holds(first) && !s3.holds([]byte(c.demo)) })
 	c.checkRecording(other, c.end(other))
+
+	c.recoverOnS3(recordings{other: c.announced(other)}, c.demo)
 }

@@ -1,0 +1,285 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/disk"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// mostSegmentsLost is the 2 s that a recovery may take from a room that was live.
+const mostSegmentsLost = 2
+
+// runRecover runs `kiteline recover`, and returns all that it printed.
+func runRecover(t *testing.T, args ...string) (string, error) {
+	out, err := exec.Command(kiteline, append([]string{"recover"}, args...)...).CombinedOutput()
+	t.Logf("kiteline recover %s:\n%s", strings.Join(args, " "), out)
+	return string(out), err
+}
+
+func (c *manualCell) recover(flags ...string) (string, error) {
+	flags = append(flags, "--secret-file", c.secretFile(), "--join", strings.Join(c.join, ","))
+	for _, n := range c.ofRole(ledger.Store) {
+		flags = append(flags, "--store", n.addr())
+	}
+	return runRecover(c.t, flags...)
+}
+
+// recordings holds what viewers were given of each room, segment by segment.
+type recordings map[room.ID][][]byte
+
+// checkRecovered checks that a room which was live has ended with the segments that were
+// announced, less 2 s at most, and returns them.
+func (c *cell) checkRecovered(id room.ID, before [][]byte) [][]byte {
+	c.t.Helper()
+	c.awaitEnded(id)
+	after := c.announced(id)
+	if len(after) < len(before)-mostSegmentsLost {
+		c.t.Errorf("room %s had %d segments, and has %d after the recovery", id, len(before), len(after))
+	}
+	if common := min(len(before), len(after)); !slices.EqualFunc(before[:common], after[:common], bytes.Equal) {
+		c.t.Errorf("a segment of room %s has changed", id)
+	}
+	c.checkRecording(id, len(after))
+	return after
+}
+
+// checkWhole checks that rooms which had ended are exactly as they were.
+func (c *cell) checkWhole(ended recordings) {
+	c.t.Helper()
+	for id, before := range ended {
+		c.awaitEnded(id)
+		if after := c.announced(id); !slices.EqualFunc(before, after, bytes.Equal) {
+			c.t.Errorf("room %s had ended with %d segments, and now has %d or other ones", id, len(before), len(after))
+		}
+	}
+}
+
+func (c *cell) awaitEnded(id room.ID) {
+	c.t.Helper()
+	eventually(c.t, "room "+string(id)+" to be served as ended", func() bool {
+		replay, _ := tryDownload(c.file(id, "replay.m3u8"))
+		return bytes.HasSuffix(replay, []byte("#EXT-X-ENDLIST\n"))
+	})
+}
+
+// savedParts returns one past the highest part of a room on the disk of a store.
+func savedParts(store *manualNode, id room.ID) (next feed.Part) {
+	d := disk.ReadOnly(store.dir)
+	for _, shelf := range must(d.Shelves()) {
+		for _, seq := range must(d.List(shelf)) {
+			data, _ := os.ReadFile(d.Path(shelf.Pack(seq))) // It may have been collected since.
+			entries, _ := pack.Contents(shelf.Pack(seq), data)
+			for _, e := range entries {
+				if e.Room == id && e.Kind == pack.Part {
+					next = max(next, e.Part+1)
+				}
+			}
+		}
+	}
+	return next
+}
+
+func signalNodes(signal syscall.Signal, nodes ...*manualNode) {
+	for _, n := range nodes {
+		check(n.cmd.Process.Signal(signal))
+	}
+}
+
+// openWithKey asks for a room under an idempotency key, until control gives a final answer.
+func (c *cell) openWithKey(key string) (answer struct {
+	ID   room.ID
+	Code api.Code
+},
+) {
+	c.t.Helper()
+	eventually(c.t, "an answer to the opening of a room", func() bool {
+		r := must(http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.API[0]+"/v1/rooms", nil))
+		r.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, "Idempotency-Key": {key}}
+		res := must(http.DefaultClient.Do(r))
+		defer res.Body.Close()
+		check(json.NewDecoder(res.Body).Decode(&answer))
+		return res.StatusCode < http.StatusInternalServerError
+	})
+	return answer
+}
+
+// One cell goes through three disasters, and keeps all its earlier recordings through each.
+func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
+	t.Parallel()
+	c := startManualCell(t)
+	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
+	wipe := func(nodes ...*manualNode) {
+		for _, n := range nodes {
+			check(os.RemoveAll(n.dir))
+		}
+	}
+	mustRecover := func(flags ...string) {
+		t.Helper()
+		if _, err := c.recover(flags...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	mustRefuse := func(why string, flags ...string) {
+		t.Helper()
+		if out, err := c.recover(flags...); err == nil || !strings.Contains(out, why) {
+			t.Fatalf("the command should have refused with %q", why)
+		}
+	}
+
+	t.Log("Every control disk is lost. One store was down for a deletion, and a kick has fenced off saved parts.")
+	kicked, deleted := c.openShow(3), c.openShow(1)
+	keyed := c.openWithKey("once").ID
+	mustRefuse("nothing to recover", "--force")
+	// While the stores are frozen, the parts with the guest in them wait to be saved. The kick then fences them off.
+	kickBehindTheStores := func(guest room.Speaker, frozen ...*manualNode) {
+		signalNodes(syscall.SIGSTOP, frozen...)
+		time.Sleep(2 * time.Second)
+		must(c.operator.Change(t.Context(), kicked, room.Kick, guest))
+	}
+	kickBehindTheStores(3, stores...)
+	signalNodes(syscall.SIGCONT, stores...)
+	c.letRun(kicked, 9) // The parts are mixed again, and the head gets an index page.
+	c.end(keyed)
+	c.end(deleted)
+	kept := recordings{keyed: c.announced(keyed)}
+	killNodes(stores[2])
+	c.deleteRecording(deleted)
+
+	before := c.announced(kicked)
+	kickBehindTheStores(2, stores[:2]...)
+	announced, _ := c.segments(kicked)
+	killNodes(controls...)
+	signalNodes(syscall.SIGCONT, stores[:2]...)
+	eventually(t, "a whole fenced segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })
+	wipe(controls...)
+	startNodes(append(controls, stores[2])...)
+	stores[2].awaitLog("refusing the ledger")
+	if savedParts(stores[2], deleted) == 0 {
+		t.Fatal("the store that missed the deletion should still have the recording's bytes")
+	}
+
+	packs := filesIn(filepath.Join(stores[2].dir, "packs"))
+	if mustRecover("--dry-run"); !maps.Equal(packs, filesIn(filepath.Join(stores[2].dir, "packs"))) {
+		t.Error("a dry run has changed a store's packs")
+	}
+	mustRecover()
+	awaitReady(c.nodes...)
+	if kept[kicked] = c.checkRecovered(kicked, before); len(kept[kicked]) > announced || len(kept[kicked]) < announced-mostSegmentsLost {
+		t.Errorf("%d segments were announced before the kick, and %d are recovered", announced, len(kept[kicked]))
+	}
+	c.checkWhole(kept)
+	c.awaitUnserved(deleted)
+	eventually(t, "every store to erase the deleted recording", func() bool { return !c.onDisks([]byte(deleted)) })
+	if again := c.openWithKey("once"); again.Code != api.KeyReused {
+		t.Errorf("the key of a recovered room gives %+v", again)
+	}
+	mustRefuse("nothing to recover")
+
+	t.Log("The control disks are rolled back, the mixer dies with them, and a store is absent.")
+	known := c.openShow(1)
+	stopNodes(controls...)
+	var backups []string
+	for _, n := range controls {
+		backups = append(backups, copyDir(t, n.dir))
+	}
+	startNodes(controls...)
+	awaitReady(controls...)
+	unknown := c.openShow(1)
+	c.deleteRecording(keyed) // from the catalog
+	delete(kept, keyed)
+	c.letRun(unknown, 4)
+	live := recordings{known: c.announced(known), unknown: c.announced(unknown)}
+	killNodes(slices.Concat(c.ofRole(ledger.Control, ledger.Mixer), stores[:2])...)
+	for i, n := range controls {
+		n.dir = backups[i]
+	}
+	startNodes(c.ofRole(ledger.Control, ledger.Mixer)...)
+	stores[2].awaitLog("has gone backward")
+	mustRefuse("2 stores are absent", "--wait=2s")
+	stores[1].start()
+	stores[1].awaitLog("refusing the ledger")
+	mustRecover("--wait=2s")
+	stores[0].start()
+	awaitReady(c.nodes...)
+	c.checkWhole(kept)
+	for id, before := range live {
+		kept[id] = c.checkRecovered(id, before)
+	}
+	c.awaitUnserved(keyed)
+	c.awaitUnserved(deleted)
+
+	t.Log("All is lost but a copy of one store's folder.")
+	for _, n := range stores {
+		eventually(t, n.name+" to have every pack", func() bool {
+			metrics, _ := tryDownload("http://" + n.debugAddr() + "/metrics")
+			return bytes.Contains(metrics, []byte("\nkiteline_store_wanting_packs 0\n"))
+		})
+	}
+	killNodes(c.nodes...)
+	backup := copyDir(t, stores[1].dir)
+	wipe(c.nodes...)
+	stores[1].dir = backup
+	startNodes(c.nodes...)
+	mustRecover()
+	awaitReady(c.nodes...)
+	c.checkWhole(kept)
+	c.awaitUnserved(keyed)
+	for id, segments := range kept {
+		eventually(t, "a wiped store to copy the recordings", func() bool { return savedParts(stores[0], id).Segment() >= uint64(len(segments)) })
+	}
+	fresh := c.openShow(1)
+	c.checkRecording(fresh, c.end(fresh))
+}
+
+// recoverOnS3 takes a cell of `kiteline up` through the rollback and then the loss of its control disks.
+func (c *cell) recoverOnS3(kept recordings, deleted room.ID) {
+	t := c.t
+	controls := must(filepath.Glob(filepath.Join(c.dir, "control-?")))
+	c.stop()
+	var backups []string
+	for _, dir := range controls {
+		backups = append(backups, copyDir(t, dir))
+	}
+	c.start()
+
+	for _, restored := range []bool{true, false} {
+		live := c.openShow(1)
+		c.letRun(live, 3)
+		before := c.announced(live)
+		c.stop()
+		// On S3 no node needs its disk, so the bucket is the only witness.
+		for _, dir := range must(filepath.Glob(filepath.Join(c.dir, "*-?"))) {
+			check(os.RemoveAll(dir))
+		}
+		for i := 0; restored && i < len(controls); i++ {
+			check(os.Rename(backups[i], controls[i]))
+		}
+		if _, err := runRecover(t, "--dir", c.dir, "--port", strconv.Itoa(c.port)); err != nil {
+			t.Fatal(err)
+		}
+		c.start()
+		c.checkWhole(kept)
+		kept[live] = c.checkRecovered(live, before)
+		c.awaitUnserved(deleted)
+	}
+	if out, err := runRecover(t, "--dir", c.dir); err == nil || !strings.Contains(out, "nothing to recover") {
+		t.Error("the command should have refused a healthy cell")
+	}
+}
