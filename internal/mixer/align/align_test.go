@@ -455,3 +455,16 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAFrozenPictureLeavesTheFeedUntilTheNextComes(t *testing.T) {
+	g := &guest{stalls: between(2*second, 8*second)}
+	r := newRig(t, feed.Standard, g)
+	for _, step := range []struct {
+		to      time.Duration
+		showing bool
+	}{{4 * second, true}, {6 * second, false}, {7 * second, false}, {9 * second, true}} {
+		if r.runTo(step.to); g.showing != step.showing {
+			t.Errorf("at %v, showing is %v", step.to, g.showing)
+		}
+	}
+}

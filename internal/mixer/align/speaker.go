@@ -21,6 +21,10 @@ const (
 	// a cut puts it right. It is under a packet's length, so a cut loses none whole.
 	soundSlack = 10 * time.Millisecond
 
+	// maxHold is how long a speaker's last picture is repeated when no new one comes. After
+	// that their tile is removed until one does. No failover takes longer.
+	maxHold = 3 * time.Second
+
 	// maxStreams is a connection to each relay, and the two that those replaced.
 	maxStreams = 4
 	// A speaker earns credit to have 64 frames a second decoded, and may save up for
@@ -131,6 +135,9 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 				image, held, p.shown = p.image, false, true
 			}
 		}
+		if g.frame(i).Sub(cur.picture.capture).Abs() > maxHold {
+			image = nil
+		}
 		if image != nil {
 			tile.Picture, tile.Held = image, held
 			c.Frames[i] = append(c.Frames[i], tile)
@@ -175,7 +182,7 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 }
 
 // forget drops what was captured before a time, but for the last picture shown,
-// which may be held for ever.
+// which may still be held.
 func (s *speaker) forget(before clock.Time) {
 	var held place
 	for _, p := range s.pictures {
