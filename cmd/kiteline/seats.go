@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -27,13 +28,21 @@ type seatCmd struct {
 	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, or decline a viewer who asked."`
 }
 
-func printSeats(w io.Writer, seats room.Seats) {
+// seating is a room's seats, and which of their speakers are disconnected.
+type seating struct {
+	room.Seats
+	api.Presence
+}
+
+func printSeats(w io.Writer, seats seating) {
 	fmt.Fprintln(w, "SEAT\tSPEAKER\tNAME\tSTATE")
 	for i, seat := range seats.Seat {
 		state := "on air"
 		switch {
 		case seat.Speaker == room.Nobody:
 			continue
+		case slices.Contains(seats.Disconnected, seat.Speaker):
+			state = "disconnected"
 		case !seat.Live():
 			state = "muted"
 		case seat.Speaker == seats.Spotlight:
@@ -49,9 +58,9 @@ func printSeats(w io.Writer, seats room.Seats) {
 type seatListCmd struct{ inRoom }
 
 func (c *seatListCmd) Run(ctx context.Context) error {
-	return operateAcross(&c.operator, func(cell *api.Client) (room.Seats, error) {
+	return operateAcross(&c.operator, func(cell *api.Client) (seating, error) {
 		r, err := cell.Room(ctx, c.Room)
-		return r.State, err
+		return seating{r.State, r.Presence}, err
 	}, printSeats)
 }
 

@@ -137,7 +137,7 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 		func(w io.Writer, r api.RoomDetail) {
 			printRooms(w, []api.Room{r.Room})
 			fmt.Fprintln(w)
-			printSeats(w, r.State)
+			printSeats(w, seating{r.State, r.Presence})
 			fmt.Fprintln(w, "\nFEED")
 			for _, url := range r.Feeds {
 				fmt.Fprintln(w, url)

@@ -44,6 +44,7 @@ type CreatedRoom struct {
 // RoomDetail is a room with its seats and the places to watch it.
 type RoomDetail struct {
 	Room
+	Presence
 	State      room.Seats  `json:"state"`
 	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
 	Watch      []string    `json:"watch" doc:"The watch page's URL at each edge that is up."`

@@ -31,10 +31,17 @@ const (
 
 // A Signal is one message of a room's signaling. Exactly one field is set.
 type Signal struct {
-	Seats  *room.Seats `json:"seats,omitempty" doc:"The whole state. It opens a new stream, and one that is too far behind to resume."`
-	Event  *room.Event `json:"event,omitempty" doc:"The next change in the room's order."`
-	Relays *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
-	Notice *Notice     `json:"notice,omitempty" doc:"Sent to the speaker whom it is about, and to the host."`
+	Seats    *room.Seats `json:"seats,omitempty" doc:"The whole state. It opens a new stream, and one that is too far behind to resume."`
+	Event    *room.Event `json:"event,omitempty" doc:"The next change in the room's order."`
+	Relays   *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
+	Notice   *Notice     `json:"notice,omitempty" doc:"Sent to the speaker whom it is about, and to the host."`
+	Presence *Presence   `json:"presence,omitempty" doc:"Sent at the start, and whenever it changes."`
+}
+
+// Presence says who has a seat but no media connection. It is an observation, and has
+// no place in the room's order.
+type Presence struct {
+	Disconnected []room.Speaker `json:"disconnected" nullable:"false" doc:"The seated speakers from whom no relay has received anything for 3 s. Each keeps their seat until the cell's seat timeout, a minute by default."`
 }
 
 // Relays names the two relays to which a speaker holds connections. A connection

@@ -29,6 +29,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/token"
@@ -38,6 +39,8 @@ import (
 type Config struct {
 	NodeRooms int    `placeholder:"N" help:"The most rooms on any one relay or mixer. By default, that is worked out from their cores and what their rooms are seen to cost."`
 	Admission string `enum:"on,off" default:"on" help:"With off, nothing is refused for lack of capacity. That is only for finding out what a cell can carry."`
+
+	presence.Timeouts
 
 	Webhook    string   `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
 	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
@@ -54,7 +57,7 @@ func (c *Config) Validate() error {
 	if u, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 		return errors.New("--webhook must be an http or https URL")
 	}
-	return nil
+	return c.Timeouts.Validate()
 }
 
 func (c *Config) admits() bool { return c.Admission != "off" }
@@ -131,6 +134,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.plan(ctx) })
+	wg.Go(func() { s.trackPresence(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalt(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	waits                     prometheus.Histogram
 	answers, deeds, hooks     *prometheus.CounterVec
+	timeouts                  *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
 	streams                   prometheus.Gauge
 }
@@ -25,6 +26,7 @@ func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
 		answers:   with.NewCounterVec(counter("answers_total", "Requests that the desk answered or a guard turned away, by their outcome."), []string{"code"}),
 		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
 		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
+		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
 		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the desk's queue was full.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),

@@ -240,6 +240,9 @@ func (f *front) follow(c *api.Client, id room.ID) (expect func(...string)) {
 				lines <- fmt.Sprint(s.Event.Version, " ", s.Event.Op, " ", s.Event.Speaker)
 			case s.Relays != nil:
 				lines <- "on " + s.Relays.Primary.Node
+			case s.Presence != nil && len(s.Presence.Disconnected) == 0:
+			case s.Presence != nil:
+				lines <- fmt.Sprint("disconnected ", s.Presence.Disconnected)
 			default:
 				lines <- fmt.Sprintf("%+v", *s.Notice)
 			}
@@ -295,7 +298,7 @@ func TestAClientTooFarBehindGetsTheWholeState(t *testing.T) {
 		r.Seats, _, _ = r.Seats.Apply(room.Change{Op: room.Invite, By: room.Host})
 	}
 	for after, want := range []string{`id: 65` + "\n" + `data: {"seats":`, `id: 2` + "\n" + `data: {"event":`} {
-		if text, _ := newStream("r", room.Host, int64(after)).news(&r, nil); !strings.HasPrefix(string(text), want) {
+		if text, _ := newStream("r", room.Host, int64(after)).news(&r, nil, nil); !strings.HasPrefix(string(text), want) {
 			t.Errorf("after version %d, it hears %.60q", after, text)
 		}
 	}

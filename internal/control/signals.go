@@ -48,6 +48,8 @@ type signals struct {
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
 	late    map[string][]ledger.Guest // By mixer.
+	// disconnected is the latest from trackPresence.
+	disconnected map[room.ID][]room.Speaker
 }
 
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
@@ -163,7 +165,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if r.Seats.Admits(st.who) {
 				trust = connlimit.Authenticated
 			}
-			text, last = st.news(&r, s.lateIn(&r))
+			text, last = st.news(&r, s.lateIn(&r), s.disconnectedIn(&r))
 		case <-ping.C:
 			if !s.inTouch() {
 				ping.Reset(4 * pingGrid)
@@ -203,9 +205,10 @@ type stream struct {
 	operator bool // The operator's streams have no bound.
 	cancel   context.CancelFunc
 
-	seats  int64 // The version told, or -1.
-	relays api.Relays
-	late   []room.Speaker
+	seats    int64 // The version told, or -1.
+	relays   api.Relays
+	late     []room.Speaker
+	presence *api.Presence // nil until the first is told
 }
 
 func newStream(id room.ID, who room.Speaker, seats int64) *stream {
@@ -215,7 +218,7 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 }
 
 // news returns what the client has yet to hear of r, and whether that is the last.
-func (st *stream) news(r *ledger.Room, late []room.Speaker) (text []byte, last bool) {
+func (st *stream) news(r *ledger.Room, late, disconnected []room.Speaker) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
 	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
@@ -230,6 +233,10 @@ func (st *stream) news(r *ledger.Room, late []room.Speaker) (text []byte, last b
 		}
 	}
 	st.late = late
+	if st.presence == nil || !slices.Equal(st.presence.Disconnected, disconnected) {
+		st.presence = &api.Presence{Disconnected: disconnected}
+		text = api.AppendSignal(text, api.Signal{Presence: st.presence})
+	}
 	return text, false
 }
 

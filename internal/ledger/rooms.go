@@ -174,6 +174,15 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 	return Txn{If: []Compare{Unchanged(PlaceKey(id), from)}, Then: []Op{PutJSON(PlaceKey(id), p)}}
 }
 
+// Vacate is the transaction that replaces a room's seats after a timeout has freed
+// some or ended the room. It fails if the seats or the placement have changed since r.
+func Vacate(r Room, seats room.Seats) Txn {
+	return Txn{
+		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
+		Then: []Op{PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)},
+	}
+}
+
 // Retire is the transaction that removes all of a room but its last answers and its
 // feed, which must have ended.
 func Retire(id room.ID, only ...Compare) Txn {

@@ -35,6 +35,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -154,6 +155,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
+	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
 	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
 	if err != nil {

@@ -29,6 +29,7 @@ type seat struct {
 	streams []*stream
 	spellAt clock.Time // when we learned of the spell
 	tally   tally
+	contact contact
 
 	picture *stream    // the one with the latest whole keyframe
 	sound   *stream    // the one with the latest sound

@@ -61,6 +61,7 @@ type stage struct {
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
+	presence      roomPresence
 
 	link       link
 	linkNeeded clock.Time
@@ -86,6 +87,7 @@ func (s *stage) update(now clock.Time, to charge) {
 			s.core.close(seat.conn)
 			s.core.close(seat.pending)
 			seat.tally.asked = [2]clock.Time{}
+			seat.contact = s.newContact(now)
 		}
 		if next.Live() != seat.Live() || next.Since != seat.Since {
 			seat.tally.turn(now, seat.Live())
@@ -99,6 +101,7 @@ func (s *stage) update(now clock.Time, to charge) {
 		}
 		seat.Seat = next
 	}
+	s.notePresence(now)
 }
 
 func (s *stage) seatOf(speaker room.Speaker) (int, bool) {
@@ -227,6 +230,7 @@ func (s *stage) askForRepairs(now clock.Time) {
 
 func (s *stage) tidy(now clock.Time) {
 	s.tidied = now
+	s.notePresence(now)
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.endStreams(func(st *stream) bool {

@@ -14,12 +14,13 @@ const Remembered = 64
 // memory. That is why it is packed.
 //
 // An event is its op, its seat, its speaker in four bytes, and its name after a
-// byte of length. Who asked needs only a flag: if not the host, it was the speaker.
+// byte of length. Two flags beside the op say who asked: the host, the cell, or else the speaker.
 type History []byte
 
 const (
 	eventHeader = 7
 	byHost      = 0x80
+	byCell      = 0x40
 )
 
 var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End}
@@ -38,6 +39,8 @@ func (h History) with(e Event) History {
 	packed := History{byte(slices.Index(ops, e.Op)), byte(e.Seat)}
 	if e.By == Host {
 		packed[0] |= byHost
+	} else if e.Reason != "" {
+		packed[0] |= byCell
 	}
 	packed = append(binary.BigEndian.AppendUint32(packed, uint32(e.Speaker)), byte(len(e.Name)))
 	if events := h.split(); len(events) == Remembered {
@@ -65,12 +68,15 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 	for _, b := range packed[len(packed)-int(s.Version-version):] {
 		version++
 		e := Event{
-			Version: version, Op: ops[b[0]&^byHost], Seat: int(int8(b[1])),
+			Version: version, Op: ops[b[0]&^(byHost|byCell)], Seat: int(int8(b[1])),
 			Speaker: Speaker(binary.BigEndian.Uint32(b[2:])), Name: string(b[eventHeader:]),
 		}
-		if b[0]&byHost != 0 {
+		switch {
+		case b[0]&byHost != 0:
 			e.By = Host
-		} else if e.Op != Ask {
+		case b[0]&byCell != 0:
+			e.Reason = reasons[e.Op]
+		case e.Op != Ask:
 			e.By = e.Speaker
 		}
 		events = append(events, e)

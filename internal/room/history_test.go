@@ -15,6 +15,7 @@ func TestHistoryGivesBackTheLatestEvents(t *testing.T) {
 		for range rapid.IntRange(0, 8*Remembered).Draw(t, "changes") {
 			c := Change{Op: rapid.SampledFrom(ops[:len(ops)-1]).Draw(t, "op"), Speaker: speakers.Draw(t, "who"), By: speakers.Draw(t, "by")}
 			c.Name = rapid.StringN(0, maxName, -1).Draw(t, "name")
+			c.Timeout = rapid.SampledFrom([]Reason{"", "", "", Disconnected, Empty}).Draw(t, "timeout")
 			if next, e, err := seats.Apply(c); err == nil {
 				seats, all = next, append(all, e)
 			}

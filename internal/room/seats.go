@@ -27,6 +27,17 @@ const (
 	Spotlight Op = "spotlight" // fills the feed with one speaker, or with Nobody shows the grid
 )
 
+// A Reason says why the cell itself made a change that nobody asked for.
+type Reason string
+
+// The reasons. Each belongs to one kind of change.
+const (
+	Disconnected Reason = "disconnected" // a Leave: the speaker was disconnected for too long
+	Empty        Reason = "empty"        // an End: no speaker was connected for too long
+)
+
+var reasons = map[Op]Reason{Leave: Disconnected, End: Empty}
+
 // A Change is something that a speaker asks of a room.
 type Change struct {
 	Op Op
@@ -38,6 +49,8 @@ type Change struct {
 	Origin Origin
 	// Name is what to call whoever joins or asks. Other changes ignore it.
 	Name string
+	// Timeout is set if the cell itself makes the change. By is then Nobody.
+	Timeout Reason
 }
 
 // An Event is a change that happened, at its place in the room's order.
@@ -45,13 +58,16 @@ type Event struct {
 	Version uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
 	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight"`
 	Speaker Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
-	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer as 0."`
+	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
 	Seat    int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
 	Name    string  `json:"name,omitempty" doc:"What to call whoever joined or asked."`
+	Reason  Reason  `json:"reason,omitempty" enum:"disconnected,empty" doc:"Set if a timeout made the change: the leave of a speaker who was disconnected for too long, who may join again, or the end of an empty room."`
 }
 
 // Change returns the change that, applied to the version before, makes e.
-func (e Event) Change() Change { return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Name: e.Name} }
+func (e Event) Change() Change {
+	return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Name: e.Name, Timeout: e.Reason}
+}
 
 // Why a change is refused.
 var (
@@ -154,7 +170,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	}
 	next := s
 	next.Version++
-	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.Find(c.Speaker)}
+	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.Find(c.Speaker), Reason: c.Timeout}
 
 	if err := next.change(&e, c.Name, c.Origin); err != nil {
 		return s, Event{}, err
@@ -166,7 +182,8 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	return next, e, nil
 }
 
-// permit lets the host do anything, a guest look after their own seat, and a viewer ask.
+// permit lets the host do anything, a guest look after their own seat, a viewer ask,
+// and the cell make the change that a reason stands for.
 func (s *Seats) permit(c Change) error {
 	own := c.Speaker == c.By && slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op)
 	switch {
@@ -174,7 +191,9 @@ func (s *Seats) permit(c Change) error {
 		return ErrEnded
 	case !utf8.ValidString(c.Name) || utf8.RuneCountInString(c.Name) > maxName || strings.ContainsFunc(c.Name, unicode.IsControl):
 		return ErrBadName
-	case c.By == Nobody && c.Op == Ask:
+	case c.Timeout != "" && (c.By != Nobody || c.Timeout != reasons[c.Op]):
+		return ErrForbidden
+	case c.By == Nobody && (c.Op == Ask || c.Timeout != ""):
 		return nil
 	case !s.Knows(c.By):
 		return ErrNotInvited

@@ -1,0 +1,127 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// presenceInterval is how often the relays are asked for their reports. Three or
+// four in a row must go unanswered to break a count.
+const presenceInterval = presence.MaxReportAge / 4
+
+// A relayReport is a relay's answer, with the time at which it was asked for.
+type relayReport struct {
+	presence.Report
+	relay string
+	asked clock.Time
+}
+
+// trackPresence drives a [presence.Tracker] until ctx ends. Every control node runs
+// one and acts on it. The writes are compare-and-swap, so the first of them wins.
+func (s *server) trackPresence(ctx context.Context) {
+	tracker := presence.NewTracker(s.config.Timeouts)
+	monotonic := clock.New() // The room clock may be stepped, which would lengthen an absence.
+	reports := make(chan relayReport)
+	ask, step := time.NewTicker(presenceInterval), time.NewTimer(presenceInterval)
+	defer ask.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-reports:
+			tracker.Hear(r.asked, r.relay, r.Report)
+		case <-ask.C:
+			for _, relay := range s.mirror.Nodes(ledger.Relay) {
+				if relay.State != ledger.Down { // One that is down may not know the seats.
+					go s.askRelay(ctx, monotonic.Now(), relay, reports)
+				}
+			}
+			step.Reset(presenceInterval / 5) // An answer that takes longer serves the next step.
+		case <-step.C:
+			outcome := tracker.Step(monotonic.Now(), s.signals.inTouch(), s.mirror.Room)
+			s.signals.setDisconnected(outcome.Disconnected)
+			// The rest come up again at the next step.
+			batch := outcome.Expired[:min(len(outcome.Expired), ledger.RoomsPerTxn)]
+			if err := s.applyTimeouts(ctx, batch); err != nil && ctx.Err() == nil {
+				slog.Warn("cannot free seats or end empty rooms just now", "err", err)
+			}
+		}
+	}
+}
+
+// askRelay sends a relay's report to reports, if the relay answers in time.
+func (s *server) askRelay(ctx context.Context, now clock.Time, relay ledger.Node, reports chan<- relayReport) {
+	ctx, cancel := context.WithTimeout(ctx, presence.MaxReportAge)
+	defer cancel()
+	report, err := presence.Fetch(ctx, s.peers, relay.Addr)
+	if err != nil {
+		slog.Debug("no presence report", "peer", relay.Name, "err", err)
+		return
+	}
+	select {
+	case reports <- relayReport{report, relay.Name, now}:
+	case <-ctx.Done():
+	}
+}
+
+// applyTimeouts enters the changes in their rooms' order, for each room that is still as the tracker saw it.
+func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) error {
+	if len(expired) == 0 {
+		return nil
+	}
+	txns := make([]ledger.Txn, len(expired))
+	for i, e := range expired {
+		seats := e.Room.Seats
+		for _, c := range e.Changes {
+			var err error
+			if seats, _, err = seats.Apply(c); err != nil {
+				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
+			}
+		}
+		txns[i] = ledger.Vacate(e.Room, seats)
+	}
+	written, _, err := ledger.DoEach(ctx, s.ledger, txns)
+	for i, ok := range written {
+		if !ok {
+			continue
+		}
+		for _, c := range expired[i].Changes {
+			s.metrics.timeouts.WithLabelValues(string(c.Timeout)).Inc()
+			if id := expired[i].Room.ID; c.Op == room.End {
+				slog.Info("ended an empty room", "room", id, "after", s.config.EmptyRoomTimeout)
+			} else {
+				slog.Info("freed the seat of a disconnected speaker", "room", id, "speaker", c.Speaker, "after", s.config.SeatTimeout)
+			}
+		}
+	}
+	return err
+}
+
+// setDisconnected takes the disconnected speakers of all rooms, and wakes the streams of those that have changed.
+func (s *signals) setDisconnected(latest map[room.ID][]room.Speaker) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, rooms := range [...]map[room.ID][]room.Speaker{s.disconnected, latest} {
+		for id := range rooms {
+			if !slices.Equal(s.disconnected[id], latest[id]) {
+				s.wake(id)
+			}
+		}
+	}
+	s.disconnected = latest
+}
+
+// disconnectedIn returns those of a room's seated speakers whom no relay hears. It is never nil.
+func (s *signals) disconnectedIn(r *ledger.Room) []room.Speaker {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(append([]room.Speaker{}, s.disconnected[r.ID]...), func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
+}

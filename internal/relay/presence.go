@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// contact is when the speaker in a seat last showed signs of life. It outlives their connections.
+type contact struct {
+	// joined is when they took the seat. It is 0 if they had it before this relay got the room.
+	joined clock.Time
+	// received is their last authentic datagram: SRTP, SRTCP or a STUN check, over UDP or TCP.
+	received clock.Time
+	// expected is the latest of received, their last SDP offer, and when this relay took the room over.
+	expected clock.Time
+}
+
+// roomPresence is one room's share of a [presence.Report]. It is kept ready, so that
+// a report need not visit every connection.
+type roomPresence struct {
+	silent                       [room.MaxSeats]room.Speaker // by seat; Nobody where it is free, or its speaker is heard
+	vacant, receiving, expecting bool
+}
+
+// newContact returns the contact of a speaker whom the ledger shows in a seat for the first time.
+func (s *stage) newContact(now clock.Time) contact {
+	if s.inherited == now {
+		return contact{expected: now}
+	}
+	return contact{joined: now}
+}
+
+// notePresence brings the room's presence up to date.
+func (s *stage) notePresence(now clock.Time) {
+	p := roomPresence{vacant: true}
+	for i := range s.seats {
+		seat := &s.seats[i]
+		if seat.Speaker == room.Nobody {
+			continue
+		}
+		last := &seat.contact
+		for _, c := range [...]*conn{seat.conn, seat.pending} {
+			if c == nil {
+				continue
+			}
+			// Until its first STUN check, a connection's heard is the time of its offer.
+			if last.expected = max(last.expected, c.heard); len(c.checked) > 0 {
+				last.received = max(last.received, c.heard)
+			}
+		}
+		if now.Sub(max(last.received, last.joined)) > presence.Silence {
+			p.silent[i] = seat.Speaker
+		}
+		p.vacant = false
+		p.receiving = p.receiving || now.Sub(last.received) <= presence.Silence
+		// A client whose checks go unanswered for consentLife must give up its connection
+		// (RFC 7675). So one that is still running has sent a new offer by then.
+		p.expecting = p.expecting || now.Sub(last.expected) <= consentLife
+	}
+	s.presence = p
+}
+
+// reportPresence returns the share of the relay's report that covers the core's rooms.
+func (c *core) reportPresence() presence.Report {
+	r := presence.Report{Silent: map[room.ID][]room.Speaker{}}
+	for _, s := range c.stages {
+		p := &s.presence
+		if p.vacant || p.silent != [room.MaxSeats]room.Speaker{} {
+			r.Silent[s.charge.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
+		}
+		r.Receiving, r.Expecting = r.Receiving || p.receiving, r.Expecting || p.expecting
+	}
+	return r
+}
+
+// reportPresence asks every loop for its share. A loop that is stuck cannot hear its
+// speakers, and then there is no report.
+func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
+	r.mu.Lock()
+	all := presence.Report{Run: r.node.Run, Silent: map[room.ID][]room.Speaker{}}
+	r.mu.Unlock()
+	shares := make(chan presence.Report, len(r.loops))
+	for _, l := range r.loops {
+		select {
+		case l.mailbox <- func(clock.Time) { shares <- l.core.reportPresence() }:
+		case <-ctx.Done():
+			return presence.Report{}, ctx.Err()
+		}
+	}
+	for range r.loops {
+		select {
+		case share := <-shares:
+			maps.Copy(all.Silent, share.Silent)
+			all.Receiving, all.Expecting = all.Receiving || share.Receiving, all.Expecting || share.Expecting
+		case <-ctx.Done():
+			return presence.Report{}, ctx.Err()
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// expectPresence checks the reports of both relays.
+func (c *cell) expectPresence(want string) {
+	c.Helper()
+	for i, r := range c.relays {
+		p := r.core.reportPresence()
+		if got := fmt.Sprintf("%v receiving=%v expecting=%v", p.Silent, p.Receiving, p.Expecting); got != want {
+			c.Fatalf("the %s reports %q, want %q", relayNames[i], got, want)
+		}
+	}
+}
+
+func TestARelayReportsWhomItDoesNotHear(t *testing.T) {
+	c := newCell(t)
+	c.announce()
+	c.expectPresence("map[room:[]] receiving=false expecting=false")
+
+	host, guest := c.join(wire{}), c.join(wire{})
+	c.change(room.Mute, host.id)
+	c.run(10 * time.Second)
+	guest.active = nil // Only STUN checks come from here on.
+	c.run(10 * time.Second)
+	c.expectPresence("map[] receiving=true expecting=true")
+
+	guest.up.loss = 1
+	c.run(3500 * ms)
+	c.expectPresence("map[room:[2]] receiving=true expecting=true")
+
+	host.up.loss = 1
+	c.run(3500 * ms)
+	c.expectPresence("map[room:[1 2]] receiving=false expecting=true")
+	c.run(consentLife)
+	c.expectPresence("map[room:[1 2]] receiving=false expecting=false")
+
+	// An offer shows that somebody is trying, but not that they can reach us.
+	for _, r := range c.relays {
+		if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: host.id}, testOffer, rtc.NewCredentials()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, d := range []time.Duration{time.Second, 25 * time.Second} {
+		c.run(d)
+		c.expectPresence("map[room:[1 2]] receiving=false expecting=true")
+	}
+
+	host.up.loss = 0
+	host.connect(primary)
+	host.connect(standby)
+	c.run(time.Second)
+	c.expectPresence("map[room:[2]] receiving=true expecting=true")
+}
+
+func TestANewSpeakerHasTimeToConnectBeforeBeingReported(t *testing.T) {
+	c := newCell(t)
+	c.change(room.Join, room.Host)
+	c.run(2 * time.Second)
+	c.expectPresence("map[] receiving=false expecting=false")
+	c.run(1500 * ms)
+	c.expectPresence("map[room:[1]] receiving=false expecting=false")
+}
+
+func TestARelayThatTakesARoomOverExpectsItsSpeakers(t *testing.T) {
+	c := newCell(t)
+	for _, r := range c.relays {
+		r.epoch++
+	}
+	c.change(room.Join, room.Host)
+	c.expectPresence("map[room:[1]] receiving=false expecting=true")
+}
