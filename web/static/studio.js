@@ -10,6 +10,8 @@ const FAREWELLS = {
   left: "You have left your seat.",
   kicked: "The host has removed you from the room.",
   ended: "The show has ended.",
+  disconnected: "Your connection was lost for too long, so your seat was freed.",
+  empty: "The show has ended, as nobody was connected any more.",
   refused: "You have lost your seat, as this link no longer works.",
 };
 
@@ -80,7 +82,7 @@ async function takeSeat() {
 function draw() {
   const { seats, state } = speaker;
   const own = seats.find(({ self }) => self);
-  ui.onAir.hidden = !own || own.mutedBy !== 0 || !speaker.relay;
+  ui.onAir.hidden = !own || own.mutedBy !== 0 || own.disconnected || !speaker.relay;
   for (const [id, tile] of tiles) {
     if (!seats.some((seat) => seat.speaker === id)) tile.remove(), tiles.delete(id);
   }
@@ -100,9 +102,11 @@ function drawTile(seat) {
   const [video, note] = [tile.querySelector("video"), tile.querySelector("span")];
   if (video.srcObject !== seat.stream) video.srcObject = seat.stream;
   tile.classList.toggle("talking", seat.talking);
+  tile.classList.toggle("disconnected", seat.disconnected && !seat.self);
   tile.style.order = seat.seat;
   [note.textContent, note.className] =
-    seat.mutedBy ? ["muted", "quiet"]
+    seat.disconnected ? [seat.self ? "reconnecting…" : "disconnected", "bad"]
+    : seat.mutedBy ? ["muted", "quiet"]
     : !speaker.relay ? ["connecting…", "warn"]
     : seat.late ? ["too late for the feed: viewers miss them", "bad"]
     : seat.poor ? ["poor link", "warn"]
@@ -142,7 +146,7 @@ function drawAsking() {
 
 function farewell(state) {
   closeDevices();
-  ui.why.textContent = FAREWELLS[state];
+  ui.why.textContent = FAREWELLS[speaker.reason ?? state];
   ui.again.hidden = state !== "left";
   if (state === "ended") Object.assign(ui.watch, { search: "?replay", textContent: "Watch the recording" });
   show(ui.over);

@@ -15,6 +15,8 @@ export const SELF = -1;
 export class Activity {
   /** @type {Set<number>} */
   talking = new Set();
+  /** The slots on which RTP has arrived between the last two updates. @type {Set<number>} */
+  receiving = new Set();
   /** @type {Map<number, number>} */
   #poorAt = new Map();
   /** @type {Map<string, any>} */
@@ -28,11 +30,13 @@ export class Activity {
   /** @param {any[]} stats A connection's, whose sections are ours and then two for each slot. */
   update(stats) {
     this.talking.clear();
+    this.receiving.clear();
     for (const now of stats) {
       const before = this.#last.get(now.id) ?? now;
       const grown = (/** @type {string} */ field) => now[field] - before[field];
       const slot = now.type === "inbound-rtp" ? Math.floor(now.mid / 2) - 1 : SELF;
       if (Math.sqrt(grown("totalAudioEnergy") / grown("totalSamplesDuration")) > TALKING_LEVEL) this.talking.add(slot);
+      if (slot !== SELF && grown("packetsReceived") > 0) this.receiving.add(slot);
       if (grown("totalFreezesDuration") > POOR_FREEZE || now.fractionLost > POOR_LOSS || now.roundTripTime > POOR_ROUND_TRIP_S) {
         this.#poorAt.set(slot, performance.now());
       }

@@ -2,12 +2,12 @@
 
 /**
  * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end"} Op
- * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string}} SeatEvent
+ * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string, reason?: "disconnected" | "empty"}} SeatEvent
  * @typedef {{speaker?: number, name?: string}} Person
  * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post}} Relays
- * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}}} Signal
+ * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[]}}} Signal
  */
 
 /** The speaker who hosts a room. */
@@ -62,7 +62,7 @@ export class Control {
     this.speaker = claims.speaker;
   }
 
-  /** @returns {Promise<{state: Seats, feeds: string[], watch: string[], ice_servers: RTCIceServer[] | null}>} */
+  /** @returns {Promise<{state: Seats, disconnected: number[], feeds: string[], watch: string[], ice_servers: RTCIceServer[] | null}>} */
   show() {
     return this.request("GET", `/v1/rooms/${this.room}`);
   }

@@ -15,6 +15,7 @@ import { HOST, Refusal } from "./control.js";
  * @property {boolean} talking
  * @property {boolean} poor Their link, or ours, has lately been bad enough to notice.
  * @property {boolean} late Their frames keep coming too late for the feed.
+ * @property {boolean} disconnected Nothing has come from them for 3 s. Hide their video, which is frozen. They keep the seat for a minute.
  * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
  */
 
@@ -44,6 +45,8 @@ export class Speaker extends EventTarget {
   state = "new";
   /** Why the state is "refused". @type {Error | undefined} */
   error;
+  /** Set if a timeout made the state "left" or "ended". @type {import("./control.js").SeatEvent["reason"]} */
+  reason;
   /** How often we have changed relay. */
   moves = 0;
   /** The viewers who ask for a seat, oldest first. @type {import("./control.js").Person[]} */
@@ -62,6 +65,8 @@ export class Speaker extends EventTarget {
   #activity = new Activity();
   /** @type {Set<number>} */
   #late = new Set();
+  /** @type {number[]} */
+  #disconnected = [];
   /** @type {import("./control.js").Relays} */
   #relays = { version: 0 };
   /** @type {Connection[]} */
@@ -119,10 +124,12 @@ export class Speaker extends EventTarget {
     const own = this.#seats.findIndex(({ speaker }) => speaker === this.#control.speaker);
     return this.#seats.flatMap(({ speaker, name = "", muted_by: mutedBy = 0 }, seat) => {
       if (!speaker) return [];
-      const slot = seat === own ? SELF : seat > own ? seat - 1 : seat;
+      const slot = seat === own ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
       return {
         seat, speaker, name, mutedBy, self: slot === SELF, spotlit: speaker === this.#spotlight,
         talking: !mutedBy && this.#activity.talking.has(slot), poor: this.#activity.isPoor(slot), late: this.#late.has(speaker),
+        // Media that arrives outranks signaling, which may be down while a speaker returns.
+        disconnected: this.#disconnected.includes(speaker) && !this.#activity.receiving.has(slot),
         // A seat is discarded as soon as we are told, whatever a relay still sends.
         stream: mutedBy ? null : slot === SELF ? this.#media : (this.#active?.slots[slot] ?? null),
       };
@@ -140,7 +147,7 @@ export class Speaker extends EventTarget {
   }
 
   /** @param {import("./control.js").Signal} signal */
-  #hear({ seats, event, relays, notice }) {
+  #hear({ seats, event, relays, notice, presence }) {
     if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
     if (seats) this.#silenced = new Set(seats.silenced);
     // A stream opens with the relays, and then repeats the notices that still stand.
@@ -148,13 +155,14 @@ export class Speaker extends EventTarget {
     if (event) this.#apply(event);
     if (relays && relays.version > this.#relays.version) this.#place(relays);
     if (notice) this.#late[notice.late ? "add" : "delete"](notice.speaker);
+    if (presence) this.#disconnected = presence.disconnected;
 
     const own = this.seats.find(({ self }) => self);
     // The relay enforces a mute. Not to send at all is for our own peace of mind.
     for (const track of this.#media.getTracks()) track.enabled = !own?.mutedBy;
-    if (seats?.ended || event?.op === "end") this.#finish("ended");
+    if (seats?.ended || event?.op === "end") this.#finish("ended", event?.reason);
     else if (event?.op === "kick" && event.speaker === this.#control.speaker) this.#finish("kicked");
-    else if (!own && ((event ?? seats)?.version ?? -1) >= this.#joinedAt) this.#finish("left");
+    else if (!own && ((event ?? seats)?.version ?? -1) >= this.#joinedAt) this.#finish("left", event?.reason);
     else this.dispatchEvent(new Event("change"));
   }
 
@@ -239,10 +247,11 @@ export class Speaker extends EventTarget {
     this.dispatchEvent(new Event("change"));
   }
 
-  /** @param {string} state */
-  #finish(state) {
+  /** @param {string} state @param {Speaker["reason"]} [reason] */
+  #finish(state, reason) {
     if (this.state !== "seated") return;
     this.state = /** @type {Speaker["state"]} */ (state);
+    this.reason = reason;
     this.#stop.abort();
     for (const c of this.#connections) c.close();
     this.#active = undefined;
