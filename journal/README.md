@@ -35,6 +35,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
+- [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.
 - [Limping nodes](limping-nodes.md) give up their work, although they still beat, and one whose beats only lag is spared it.
 - [Admission](admission.md) scales a list price by what the nodes measure.
