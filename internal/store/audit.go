@@ -35,10 +35,12 @@ type auditor struct {
 	pace      *rate.Limiter
 	downSince map[string]time.Time
 	present   []ledger.Node
+	// gapped holds the shelves with packs that a recovery did not find. Any store that comes up may have them.
+	gapped map[pack.Shelf]bool
 }
 
 func newAuditor(s *store) *auditor {
-	return &auditor{store: s, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}}
+	return &auditor{store: s, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Shelf]bool{}}
 }
 
 func (a *auditor) audit(ctx context.Context) error {
@@ -78,6 +80,11 @@ func (a *auditor) rollCall(now time.Time) {
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
 		a.stock.auditAllAgain()
 	}
+	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Rev == y.Rev }) {
+		for shelf := range a.gapped {
+			a.stock.auditAgain(shelf)
+		}
+	}
 	a.present = present
 }
 
@@ -93,7 +100,10 @@ func (a *auditor) auditShelf(ctx context.Context, w ledger.Writer, shelf pack.Sh
 		return 0, err
 	}
 	// A pack that a recovery did not find is wanted only if a store has come back with it.
-	elsewhere := sync.OnceValue(func() []uint64 { return slices.Concat(slices.Collect(maps.Values(a.survey(ctx, shelf)))...) })
+	elsewhere := sync.OnceValue(func() []uint64 {
+		a.gapped[shelf] = true
+		return slices.Concat(slices.Collect(maps.Values(a.survey(ctx, shelf)))...)
+	})
 	var wanted, surplus []feed.PackID
 	for seq := shelf.First; seq < end; seq++ {
 		id := shelf.Pack(seq)

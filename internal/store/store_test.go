@@ -258,3 +258,19 @@ func TestPartsThatAreSavedAfterTheirDeletionAreErased(t *testing.T) {
 		c.save(2)
 	}
 }
+
+func TestAPackThatARecoveryDidNotFindIsRestoredOnlyIfItTurnsUp(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	c.converge(three)
+	returning := c.stores[0].dir
+	for i := range c.stores {
+		c.start(i, t.TempDir(), Config{})
+	}
+	c.must(ledger.CloseWriter(t.Context(), c.kv, ledger.Writer{ID: writer, Settled: 2, Missing: []ledger.Span{{From: 0, To: 2}}}))
+	c.must(c.stores[1].auditor.audit(t.Context()))
+
+	c.start(0, returning, Config{})
+	c.converge(three)
+	c.readAll()
+}

@@ -1,0 +1,428 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/disk"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A cell is a ledger in memory, a real publisher, and three stores on real disks.
+// Each pack goes to two of them, which is the least that a write may leave.
+type cell struct {
+	testing.TB
+	kv      *memory.Ledger
+	dirs    []string
+	disks   []*disk.Disk
+	sources []source
+	stamp   ledger.Stamp
+	written int
+
+	publisher *publish.Publisher
+	next      map[room.ID]publish.Part
+	now       clock.Time
+	// format1 leaves the checkpoints unrecognizable, as if an older build had written the packs.
+	format1 bool
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(err error) { must(0, err) }
+
+func newCell(t testing.TB) *cell {
+	c := &cell{TB: t, kv: memory.New(), publisher: publish.New(1), next: map[room.ID]publish.Part{}}
+	c.stamp = ledger.Stamp{Identity: ledger.NewIdentity(), Role: ledger.Store}
+	c.do(ledger.PutIdentity(c.stamp.Identity))
+	for range 3 {
+		dir, mux := t.TempDir(), http.NewServeMux()
+		serveDisk(mux, dir)
+		server := httptest.NewTLSServer(mux)
+		t.Cleanup(server.Close)
+		client := server.Client()
+		client.Transport.(*http.Transport).MaxIdleConnsPerHost = parallelReads
+		c.dirs, c.disks = append(c.dirs, dir), append(c.disks, must(disk.Open(dir, 0)))
+		c.sources = append(c.sources, storeSource{client, server.Listener.Addr().String()})
+	}
+	return c
+}
+
+func (c *cell) do(ops ...ledger.Op) int64 {
+	return must(c.kv.Do(c.Context(), ledger.Txn{Then: ops})).Rev
+}
+
+func (c *cell) Write(_ context.Context, p pack.Pack) error {
+	data := bytes.Join(p.Chunks, nil)
+	if c.format1 {
+		b := pack.NewBuilder(p.ID)
+		for _, e := range must(pack.Contents(p.ID, data)) {
+			if e.Kind == pack.Checkpoint || e.Kind == pack.Tombstone {
+				e.Label = pack.Label{Kind: pack.Erased}
+			}
+			b.Add(e.Label, pack.Slice(data, e.Ref))
+		}
+		data = bytes.Join(b.Finish().Chunks, nil)
+	}
+	c.written++
+	return errors.Join(c.disks[c.written%3].Put(p.ID, data), c.disks[(c.written+1)%3].Put(p.ID, data))
+}
+
+func (c *cell) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	return newInventory(c.sources).read(ctx, ref)
+}
+
+// publish saves and commits a part for each letter, one at a time. A full stop ends the feed.
+func (c *cell) publish(id room.ID, letters string) {
+	if _, open := c.next[id]; !open {
+		c.do(ledger.NewFeed(id, feed.Standard))
+		c.publisher.Claim(ledger.Bid{Room: id, Epoch: 1}, []byte("^"))
+		c.settle()
+	}
+	for _, letter := range letters {
+		part := c.next[id]
+		if part.Last = letter == '.'; !part.Last {
+			part.Data = []byte{byte(letter)}
+		}
+		if part.Number == 0 {
+			part.Anchor = 1
+		}
+		c.publisher.Add(part)
+		c.settle()
+	}
+}
+
+func (c *cell) settle() {
+	for range 6 {
+		c.now = c.now.Add(feed.SegmentDuration)
+		jobs, _ := c.publisher.Poll(c.now)
+		for _, job := range jobs {
+			check(job.Run(c.Context(), c.kv, c))
+			c.publisher.Finish(c.now, job)
+		}
+	}
+	for _, o := range c.publisher.Outcomes() {
+		c.next[o.Room] = publish.Part{Room: o.Room, Turn: o.Turn, SeatsRev: max(o.SeatsRev, c.next[o.Room].SeatsRev), Number: o.Head.Next}
+	}
+}
+
+func (c *cell) kick(id room.ID) {
+	c.do(ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.ExitKey(id), nil))
+}
+
+func (c *cell) delete(id room.ID) { check(catalog.NewDeleter(c.kv, c.Write).Delete(c.Context(), id)) }
+
+// archive moves the ended feeds to the catalog, as a store does.
+func (c *cell) archive() {
+	ctx, b := c.Context(), pack.NewBuilder(feed.PackID{Writer: uint64(100 + c.written)})
+	ended, current := must(ledger.EndedFeeds(ctx, c.kv)), must(ledger.ReadCatalog(ctx, c.kv))
+	root := must(catalog.New(c.Read).Amend(ctx, current.Root, ended, b))
+	p := b.Finish()
+	check(c.Write(ctx, p))
+	check(ledger.MoveToCatalog(ctx, c.kv, ended, current, root, p.ID))
+}
+
+// backUp returns a copy of the ledger.
+func (c *cell) backUp() *memory.Ledger {
+	backup := memory.New()
+	for _, e := range must(c.kv.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetRange("a", "z", 0)}})).Ops[0].Entries {
+		must(backup.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(e.Key, e.Value)}}))
+	}
+	return backup
+}
+
+// replaceLedger has the stores note the ledger in their stamp, and then loses it.
+func (c *cell) replaceLedger(by *memory.Ledger) {
+	c.stamp.Mark = ledger.Mark{Key: ledger.MarksPrefix + "store", Rev: c.do(ledger.Put(ledger.MarksPrefix+"store", nil))}
+	c.kv = by
+}
+
+func (c *cell) recovery() *recovery {
+	return &recovery{
+		kv: c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
+		sources: slices.Clone(c.sources), stamps: []ledger.Stamp{c.stamp},
+	}
+}
+
+// feeds returns what a viewer gets of each room.
+func (c *cell) feeds(ids ...room.ID) string {
+	ctx, tree := c.Context(), catalog.New(c.Read)
+	read := func(ref feed.Ref) ([]byte, error) { return c.Read(ctx, ref) }
+	var texts []string
+	for i, status := range must(tree.Statuses(ctx, c.kv, ids)) {
+		text := [...]string{catalog.Unknown: "unknown", catalog.Recorded: "", catalog.Deleted: "deleted"}[status]
+		head, recorded, err := tree.Head(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, ids[i])
+		if check(err); recorded != head.Ended {
+			c.Errorf("room %s has not ended", ids[i])
+		}
+		for part := range head.Next {
+			text += string(must(read(must(feed.Locate(&head, part, read)))))
+		}
+		texts = append(texts, fmt.Sprint(ids[i], "=", text))
+	}
+	return strings.Join(texts, " ")
+}
+
+func (c *cell) eachFile(store int, do func(path string)) {
+	for _, path := range must(filepath.Glob(filepath.Join(c.dirs[store], "packs", "*", "*"))) {
+		do(path)
+	}
+}
+
+// eventful returns a cell with rooms of each kind, that has just lost its ledger.
+func eventful(t *testing.T) *cell {
+	c := newCell(t)
+	c.publish("cataloged", "abcdefghijklmnopqrst.")
+	c.publish("deleted", "abcd.")
+	c.archive()
+	c.delete("deleted")
+	c.publish("ended", "ab.")
+	c.publish("live", "abcdef")
+	c.publish("kicked", "abc")
+	c.kick("kicked")
+	c.publish("kicked", "Xd")
+	c.kick("kicked")
+	c.publish("kicked", "Y")
+	c.replaceLedger(memory.New())
+	return c
+}
+
+func (c *cell) wantEventful() {
+	c.Helper()
+	const want = "cataloged=abcdefghijklmnopqrst deleted=deleted ended=ab live=abcd kicked=abcd other=unknown"
+	if got := c.feeds("cataloged", "deleted", "ended", "live", "kicked", "other"); got != want {
+		c.Errorf("recovered %s\nwant      %s", got, want)
+	}
+	if _, err := c.stamp.Check(c.Context(), c.kv); err != nil {
+		c.Errorf("the stores refuse the rebuilt ledger: %v", err)
+	}
+}
+
+func TestOneBadStoreCostsNothing(t *testing.T) {
+	faults := map[string]func(c *cell, r *recovery, store int){
+		"absent": func(_ *cell, r *recovery, store int) {
+			r.sources, r.absent = slices.Delete(r.sources, store, store+1), []string{"one"}
+		},
+		"wiped": func(c *cell, _ *recovery, store int) { c.eachFile(store, func(path string) { check(os.Remove(path)) }) },
+		"with damaged tables": func(c *cell, _ *recovery, store int) {
+			c.eachFile(store, func(path string) { check(os.Truncate(path, 10)) })
+		},
+		"with damaged entries": func(c *cell, _ *recovery, store int) {
+			c.eachFile(store, func(path string) {
+				data := must(os.ReadFile(path))
+				clear(data[:len(data)-pack.TailSize(data)])
+				check(os.WriteFile(path, data, 0o600))
+			})
+		},
+	}
+	for name, fault := range faults {
+		for store := range 3 {
+			t.Run(fmt.Sprint("store ", store, " ", name), func(t *testing.T) {
+				t.Parallel()
+				c := eventful(t)
+				r := c.recovery()
+				fault(c, r, store)
+				check(r.run(t.Context()))
+				c.wantEventful()
+			})
+		}
+	}
+}
+
+// An interruption fails every write, to the ledger or to a store, after a number of them.
+type interruption struct{ writesLeft int }
+
+func (i *interruption) write() error {
+	if i.writesLeft--; i.writesLeft < 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+type interruptedLedger struct {
+	ledger.KV
+	*interruption
+}
+
+func (l interruptedLedger) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
+	if t.Writes() && l.write() != nil {
+		return ledger.Result{}, context.Canceled
+	}
+	return l.KV.Do(ctx, t)
+}
+
+type interruptedSource struct {
+	source
+	*interruption
+}
+
+func (s interruptedSource) Write(ctx context.Context, p pack.Pack) error {
+	if err := s.write(); err != nil {
+		return err
+	}
+	return s.source.Write(ctx, p)
+}
+
+func TestARecoveryThatIsInterruptedAtAnyWriteCanBeRunAgain(t *testing.T) {
+	for writes := 0; ; writes++ {
+		c, cut := eventful(t), &interruption{writes}
+		r := c.recovery()
+		r.kv = interruptedLedger{r.kv, cut}
+		for i, s := range r.sources {
+			r.sources[i] = interruptedSource{s, cut}
+		}
+		if r.run(t.Context()) == nil {
+			return
+		}
+		if _, err := c.stamp.Check(t.Context(), c.kv); err == nil {
+			t.Fatalf("the stores obey a ledger whose recovery stopped after %d writes", writes)
+		}
+		check(c.recovery().run(t.Context()))
+		c.wantEventful()
+	}
+}
+
+func TestRecordingsOfFormat1AreRecoveredWhereAHeadIsKnownAndNeverDeleted(t *testing.T) {
+	c := newCell(t)
+	c.format1 = true
+	c.publish("cataloged", "ab.")
+	c.publish("deleted-early", "ab.")
+	c.publish("deleted-late", "ab.")
+	c.archive()
+	c.delete("deleted-early")
+	c.archive()
+	c.delete("deleted-late")
+	c.publish("in-backup", "abcde")
+	backup := c.backUp()
+	c.publish("in-backup", "fgh")
+	c.publish("headless", "abcd.")
+	c.replaceLedger(backup)
+
+	check(c.recovery().run(t.Context()))
+	const want = "cataloged=ab deleted-early=deleted deleted-late=deleted in-backup=abcd headless="
+	if got := c.feeds("cataloged", "deleted-early", "deleted-late", "in-backup", "headless"); got != want {
+		t.Errorf("recovered %s\nwant      %s", got, want)
+	}
+	ctx := t.Context()
+	if due := must(catalog.New(c.Read).EndedBefore(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, c.now, nil)); slices.Contains(due, "headless") {
+		t.Error("a retention would delete the room without a head at once")
+	}
+}
+
+func TestNoPackFromBeforeARecoveryIsOrBecomesVoid(t *testing.T) {
+	c, ctx := newCell(t), t.Context()
+	c.publish("live", "ab")
+	backup := c.backUp()
+	c.publish("live", "cdefg")
+	// A store that was restored with the ledger obeys it, and gives up packs that were committed later.
+	check(ledger.Settle(ctx, backup, must(ledger.Writers(ctx, backup))[0], 5, 5))
+	c.replaceLedger(backup)
+	check(c.recovery().run(ctx))
+
+	for _, w := range must(ledger.Writers(ctx, c.kv)) {
+		check(ledger.Settle(ctx, c.kv, w, 100, 100))
+		if voids := must(ledger.Voids(ctx, c.kv, w.ID, 0, 100)); len(voids) > 0 {
+			t.Errorf("packs %v of writer %d are void", voids, w.ID)
+		}
+	}
+	if got := c.feeds("live"); got != "live=abcdef" {
+		t.Errorf("recovered %s", got)
+	}
+}
+
+func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
+	everywhere := func(c *cell, id feed.PackID, do func(path string) error) {
+		for _, d := range c.disks {
+			_ = do(d.Path(id)) // One of the three has no copy.
+		}
+	}
+	for _, test := range []struct {
+		want     string
+		forcible bool
+		prepare  func(c *cell) *recovery
+	}{
+		{"has rooms of its own", false, func(c *cell) *recovery {
+			c.do(ledger.PutIdentity(ledger.NewIdentity()), ledger.NewFeed("theirs", feed.Standard))
+			return c.recovery()
+		}},
+		{"different cells", false, func(c *cell) *recovery {
+			r := c.recovery()
+			r.stamps = append(r.stamps, ledger.Stamp{Identity: ledger.NewIdentity(), Mark: c.stamp.Mark})
+			return r
+		}},
+		{"newer kiteline", false, func(c *cell) *recovery {
+			c.stamp.Format++
+			return c.recovery()
+		}},
+		{"has changed since", false, func(c *cell) *recovery {
+			r := c.recovery()
+			c.delete("ended")
+			return r
+		}},
+		{"cannot be read", true, func(c *cell) *recovery {
+			everywhere(c, feed.PackID{Writer: 1, Seq: 3}, os.Remove)
+			return c.recovery()
+		}},
+		{"cannot be read", true, func(c *cell) *recovery {
+			shelves := must(newInventory(c.sources).shelves(c.Context()))
+			tombstones := shelves[len(shelves)-1].Pack(0) // The deleter's is the only writer with a large number.
+			everywhere(c, tombstones, func(path string) error { return os.Truncate(path, 10) })
+			return c.recovery()
+		}},
+	} {
+		c := eventful(t)
+		r := test.prepare(c)
+		if err := r.run(t.Context()); err == nil || !strings.Contains(err.Error(), test.want) {
+			t.Errorf("got %v, want %q", err, test.want)
+		}
+		if r.force = true; (r.run(t.Context()) == nil) != test.forcible {
+			t.Errorf("--force should override %q: %v", test.want, test.forcible)
+		}
+	}
+}
+
+// BenchmarkRecovery recovers 5,000 rooms from 20,000 packs of 100 rooms each.
+func BenchmarkRecovery(b *testing.B) {
+	const packs, rooms, roomsPerPack = 20_000, 5000, 100
+	c := newCell(b)
+	seqs := make([]int, packs)
+	for i := range seqs {
+		seqs[i] = i
+	}
+	check(inParallel(b.Context(), seqs, func(_ context.Context, seq int) error {
+		id, part := feed.PackID{Writer: 1, Seq: uint64(seq)}, feed.Part(seq*roomsPerPack/rooms)
+		builder, head := pack.NewBuilder(id), (&feed.Head{Profile: feed.Standard}).Encode()
+		for i := range roomsPerPack {
+			name := room.ID(fmt.Sprintf("%016d", (seq*roomsPerPack+i)%rooms))
+			builder.Add(pack.Label{Room: name, Kind: pack.Checkpoint, Part: part}, head)
+			builder.Add(pack.Label{Room: name, Kind: pack.Part, Part: part}, []byte("part"))
+		}
+		return c.disks[seq%3].Put(id, bytes.Join(builder.Finish().Chunks, nil))
+	}))
+	for b.Loop() {
+		c.replaceLedger(memory.New())
+		check(c.recovery().run(b.Context()))
+	}
+	b.ReportMetric(packs*float64(b.N)/b.Elapsed().Seconds(), "packs/s")
+}
