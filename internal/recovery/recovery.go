@@ -190,6 +190,9 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 		damaged = append(damaged, id.String())
 	}
 	fmt.Fprintf(r.out, "Found %d recordings with %d segments, and %d that were deleted and stay so.\n", len(recordings)-len(headless), segments, len(inv.deleted))
+	if inv.empty > 0 && inv.empty+len(r.absent) >= bucket.Quorum {
+		fmt.Fprintf(r.out, "Warning: %d stores are empty and %d are absent. What was saved or deleted on those alone is not known.\n", inv.empty, len(r.absent))
+	}
 	list := func(what string, items []string) {
 		if len(items) > 0 {
 			fmt.Fprintf(r.out, "%s (%d):\n  %s\n", what, len(items), strings.Join(items[:min(len(items), maxListed)], "\n  "))
