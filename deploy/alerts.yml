@@ -61,7 +61,23 @@ groups:
         expr: max by (resource) (kiteline_control_fill) > 0.85
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "The cell will soon refuse rooms for lack of {{ $labels.resource }}. Add a node."}
+        annotations: {summary: "The cell will soon refuse rooms for lack of {{ $labels.resource }}. Add a node, or free space on the disks."}
+      - alert: KitelineStoreWillFill
+        expr: |
+          predict_linear(kiteline_store_free_bytes[30m], 6 * 3600) < 0
+            or predict_linear(kiteline_store_free_inodes[30m], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "At this rate the disk of {{ $labels.instance }} is full within six hours. Delete recordings, or add a store."}
+      - alert: KitelineDiskIsLow
+        expr: max by (node) (kiteline_control_disk_fill) > 0.95
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.node }} is short of bytes or inodes, and may close admission. See 'A full disk' in docs/operating.md."}
+      - alert: KitelineDiskIsFull
+        expr: max by (node) (kiteline_control_disk_full) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} cannot write to its disk. With a second like it, feeds hold. See 'A full disk' in docs/operating.md."}
       - alert: KitelineNodeIsDown
         expr: max by (role) (kiteline_control_nodes{state="down"}) > 0
         for: 5m

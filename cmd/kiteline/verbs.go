@@ -109,11 +109,12 @@ func operateAcross[T any](o *operator, ask func(*api.Client) (T, error), table f
 }
 
 type roomCmd struct {
-	List   roomListCmd   `cmd:"" help:"List the live rooms."`
-	Show   roomShowCmd   `cmd:"" help:"Show a room's seats and its feed's URLs."`
-	Create roomCreateCmd `cmd:"" help:"Open a room, and print its host's token."`
-	End    roomEndCmd    `cmd:"" help:"End a room. Its recording stays."`
-	Delete roomDeleteCmd `cmd:"" help:"Delete an ended room's recording, for good."`
+	List       roomListCmd       `cmd:"" help:"List the live rooms."`
+	Show       roomShowCmd       `cmd:"" help:"Show a room's seats and its feed's URLs."`
+	Create     roomCreateCmd     `cmd:"" help:"Open a room, and print its host's token."`
+	End        roomEndCmd        `cmd:"" help:"End a room. Its recording stays."`
+	Recordings roomRecordingsCmd `cmd:"" help:"List the oldest recordings, and their sizes."`
+	Delete     roomDeleteCmd     `cmd:"" help:"Delete an ended room's recording, for good."`
 }
 
 func printRooms(w io.Writer, rooms []api.Room) {
@@ -192,9 +193,9 @@ type nodeCmd struct {
 }
 
 func printNodes(w io.Writer, nodes []api.Node) {
-	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL")
+	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK")
 	for _, n := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk))
 	}
 }
 
@@ -228,6 +229,11 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tRESERVE\n", capacity.Rooms, left)
 			for _, r := range capacity.Resources {
 				fmt.Fprintf(w, "%s\t%.0f%%\t%s\n", r.Name, 100*r.Fill, r.Reserve)
+			}
+			for _, r := range capacity.Resources {
+				if r.Shortage != "" {
+					fmt.Fprintf(w, "\nNew rooms are refused: %s.\n", r.Shortage)
+				}
 			}
 		})
 }

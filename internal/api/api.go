@@ -7,6 +7,8 @@
 package api
 
 import (
+	"time"
+
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -128,7 +130,23 @@ type Node struct {
 	Rooms    int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
 	Standbys int     `json:"standbys" doc:"The rooms for which a relay stands by."`
 	Fill     float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
+	Disk     *Disk   `json:"disk,omitempty" doc:"Of a store, or of a control node that holds the ledger."`
 }
+
+// Disk is the space that a node has left.
+type Disk struct {
+	State      string  `json:"state" enum:"ok,low,full" doc:"A low disk no longer counts for admission. On a full one a store refuses media, and a member of the ledger cannot start."`
+	Fill       float64 `json:"fill" doc:"From 0 to 1, in bytes or in inodes, whichever is fuller. The disk is low at 1."`
+	FreeBytes  int64   `json:"free_bytes" doc:"Beyond what the node keeps in reserve."`
+	FreeInodes int64   `json:"free_inodes" doc:"Beyond what the node keeps in reserve, or -1 if the file system has no limit."`
+}
+
+// The states of a [Disk].
+const (
+	DiskOK   = "ok"
+	DiskLow  = "low"
+	DiskFull = "full"
+)
 
 // NodeList holds every node that has ever registered, by role and then by name.
 type NodeList struct {
@@ -144,9 +162,24 @@ type Capacity struct {
 
 // Resource is one thing that a cell can run out of.
 type Resource struct {
-	Name    string  `json:"name" enum:"relay,mixer,store,disk,edge,cores,engine"`
-	Fill    float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
-	Reserve string  `json:"reserve" doc:"The loss that the reserve covers."`
+	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,edge,cores,engine"`
+	Fill     float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
+	Reserve  string  `json:"reserve" doc:"The loss that the reserve covers."`
+	Shortage string  `json:"shortage,omitempty" doc:"For disks that keep new rooms out: which they are, and what to do."`
+}
+
+// Recording is what has been saved of a room's feed.
+type Recording struct {
+	ID       room.ID   `json:"id"`
+	Live     bool      `json:"live" doc:"The room must be ended before its recording can be deleted."`
+	Until    time.Time `json:"until,omitzero" doc:"When the last saved part was captured."`
+	Segments uint64    `json:"segments" doc:"Each is one second long."`
+	Bytes    int64     `json:"bytes" doc:"An estimate of the size of one copy."`
+}
+
+// RecordingList holds the oldest recordings, in the order in which they end.
+type RecordingList struct {
+	Recordings []Recording `json:"recordings"`
 }
 
 // Deletion answers a request to delete a recording.

@@ -91,6 +91,12 @@ func (c *Client) DeleteRecording(ctx context.Context, id room.ID) (Deletion, err
 	return call[Deletion](ctx, c, http.MethodDelete, roomPath(id)+"/recording", nil)
 }
 
+// Recordings lists up to limit recordings, oldest first. It takes the operator's token.
+func (c *Client) Recordings(ctx context.Context, limit int) ([]Recording, error) {
+	list, err := call[RecordingList](ctx, c, http.MethodGet, fmt.Sprint("/v1/recordings?limit=", limit), nil)
+	return list.Recordings, err
+}
+
 // Invite names a new guest. It takes the host's token, or the operator's.
 func (c *Client) Invite(ctx context.Context, id room.ID) (Invitation, error) {
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/invitations", nil)

@@ -55,7 +55,7 @@ func (c *Cell) admitRoom(now clock.Time, id room.ID, ask api.NewRoom) (room.Plac
 	}
 	g, fill := c.fullest(c.booked.plus(t.booked, 1))
 	if fill > 1 && c.config.admits() {
-		return p, refuse(api.AtCapacity, "the cell is at capacity (%s); try again later, or add nodes", g.name)
+		return p, refuse(api.AtCapacity, "the cell is at capacity (%s); %s", g.name, cmp.Or(g.shortage, "try again later, or add nodes"))
 	}
 	if c.config.admits() && c.config.NodeRooms == 0 && c.rushed(now, &t.placement) {
 		refusal := refuse(api.AtCapacity, "rooms are opening faster than the relays can connect their speakers; try again in a moment")
@@ -145,7 +145,10 @@ func (c *Cell) Capacity() api.Capacity {
 	var resources []api.Resource
 	for _, g := range c.gauges {
 		// Of the sets of cores, which come last, only the fullest is shown.
-		r := api.Resource{Name: g.name, Fill: g.fill(c.booked), Reserve: g.reserve}
+		r := api.Resource{Name: g.name, Fill: g.shownFill(c.booked), Reserve: g.reserve}
+		if g.fill(c.booked.plus(priceOf(&room.Placement{}, usualSpeakers), 1)) > 1 {
+			r.Shortage = g.shortage
+		}
 		if last := len(resources) - 1; last < 0 || resources[last].Name != r.Name {
 			resources = append(resources, r)
 		} else if r.Fill > resources[last].Fill {
@@ -174,6 +177,7 @@ func (c *Cell) Nodes() []api.Node {
 			if n.Fill = m.busy / (fullLoad * m.cores()); m.carries() {
 				n.Fill = m.fill(0)
 			}
+			n.Disk = c.describeDisk(m)
 			nodes = append(nodes, n)
 		}
 	}

@@ -26,6 +26,15 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			}
 		}
 	}
+	controlDisks := func(free ...int64) func(*world) {
+		return func(w *world) {
+			for i, bytes := range free {
+				w.start(ledger.Control, i, fmt.Sprint("z", i))
+				beat := &w.node(fmt.Sprint("control-", i)).beat
+				beat.DiskSize, beat.DiskFree = 1e9, bytes
+			}
+		}
+	}
 	for _, c := range []struct {
 		name   string
 		config Config
@@ -41,6 +50,18 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"the stores' speed", Config{}, 2, stores(func(b *ledger.Beat) { b.Throughput = 5.1e6 }), 50},
 		{"the disks' space", Config{}, 2, stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e9, 50e6+30*60*102e3 }), 30},
 		{"a full disk", Config{}, 2, stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e9, 1e6 }), 0},
+		{"the disks' inodes", Config{}, 2, stores(func(b *ledger.Beat) { b.Inodes, b.InodesFree = 1e5, 5000+20*120 }), 20},
+		{"one full store of three", Config{}, 2, func(w *world) {
+			stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e12, 1e12 })(w)
+			w.node("store-1").beat.DiskFree = 0
+		}, 0},
+		{"not one full store of four", Config{}, 2, func(w *world) {
+			stores(func(b *ledger.Beat) { b.DiskSize, b.DiskFree = 1e12, 1e12 })(w)
+			w.start(ledger.Store, 3, "z3")
+			w.node("store-3").beat.DiskSize = 1e12
+		}, sixesPerCore},
+		{"not one low control disk of three", Config{}, 2, controlDisks(1e9, 1e9, 1e6), sixesPerCore},
+		{"two low control disks of three", Config{}, 2, controlDisks(1e9, 1e6, 1e6), 0},
 		{"cores that the nodes share", Config{}, 2, func(w *world) {
 			for _, f := range w.nodes {
 				f.beat.CoreSet = "one"

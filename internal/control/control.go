@@ -74,7 +74,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.signals.freshness.outrun = n.Outrun
-	report := func() ledger.Beat { return ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())} }
+	report := func() ledger.Beat {
+		return n.ReportLedgerDisk(ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())})
+	}
 	if err := n.Announce(ctx, report); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -22,11 +21,6 @@ const (
 	// controlCores is the most of a control node's work that is taken to last. The
 	// rest is the opening of rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
-	// A disk is full at diskFloor of its size or maxDiskFloor bytes, and must hold
-	// diskHorizon more of every room that is admitted.
-	diskFloor    = 0.05
-	maxDiskFloor = 10 << 30
-	diskHorizon  = time.Minute
 	copies       = 3
 	// unknown is the limit of a gauge for which no node has reported one yet.
 	unknown = 1 << 62
@@ -43,6 +37,10 @@ type gauge struct {
 	// the reserve is there to be used.
 	limit, guestLimit float64
 	reserve           string
+	// taken is what a disk already holds. It is outside the limit, and only shown to the operator.
+	taken float64
+	// shortage tells the operator what is wrong when the gauge is full, and what to do.
+	shortage string
 }
 
 func (g *gauge) use(p price) float64 {
@@ -56,6 +54,9 @@ func (g *gauge) use(p price) float64 {
 // fill returns the share of the limit that p would use. It is finite.
 func (g *gauge) fill(p price) float64 { return g.use(p) / max(g.limit, 1e-9) }
 
+// shownFill is fill for the operator. Both reach 1 together.
+func (g *gauge) shownFill(p price) float64 { return (g.taken + g.use(p)) / max(g.taken+g.limit, 1e-9) }
+
 // calibrate sets the gauges, and each relay's and mixer's size, from the roster
 // and the meter.
 func (c *Cell) calibrate() {
@@ -67,8 +68,9 @@ func (c *Cell) calibrate() {
 		c.gauges = append(c.gauges, g)
 	}
 	if stores := c.up(ledger.Store); len(stores) > 0 {
-		c.gauges = append(c.gauges, syncGauge(stores), diskGauge(stores))
+		c.gauges = append(c.gauges, syncGauge(stores))
 	}
+	c.gauges = append(c.gauges, c.diskGauges()...)
 	if edges := c.up(ledger.Edge); len(edges) > 0 {
 		// An edge's work follows its viewers, who are not booked.
 		g := reserved(ledger.Edge, c.roster[ledger.Edge])
@@ -178,18 +180,6 @@ func syncGauge(stores []*member) gauge {
 		g.reserve = "any one store"
 	}
 	g.rates[feedBytes] = min(1, copies/max(1, float64(len(stores)-1)))
-	return g
-}
-
-// diskGauge watches the fullest disk, since packs are spread evenly over all.
-func diskGauge(stores []*member) gauge {
-	g := gauge{name: "disk", limit: unknown, reserve: "a twentieth of each disk"}
-	g.rates[feedBytes] = diskHorizon.Seconds() * min(1, copies/float64(len(stores)))
-	for _, m := range stores {
-		if size := float64(m.beat.DiskSize); size > 0 {
-			g.limit = min(g.limit, max(0, float64(m.beat.DiskFree)-min(diskFloor*size, maxDiskFloor)))
-		}
-	}
 	return g
 }
 

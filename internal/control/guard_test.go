@@ -21,6 +21,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"POST /v1/rooms":                    {"", "operator"},
 		"GET /v1/rooms":                     {"", "operator"},
 		"DELETE /v1/rooms/{room}/recording": {"", "operator"},
+		"GET /v1/recordings":                {"", "operator"},
 		"GET /v1/nodes":                     {"", "operator"},
 		"GET /v1/capacity":                  {"", "operator"},
 		"POST /v1/nodes/{node}/drain":       {"", "operator"},

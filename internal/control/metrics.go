@@ -49,6 +49,8 @@ var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
 	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more rooms would be admitted, or -1 if nothing limits that.", nil, nil)
 	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes.", []string{"role", "state"}, nil)
+	diskDesc  = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
+	fullDesc  = prometheus.NewDesc("kiteline_control_disk_full", "1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
 	fillDesc  = prometheus.NewDesc("kiteline_control_fill", "The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
 )
 
@@ -57,6 +59,8 @@ func (census) Describe(descs chan<- *prometheus.Desc) {
 	descs <- leftDesc
 	descs <- fillDesc
 	descs <- nodesDesc
+	descs <- diskDesc
+	descs <- fullDesc
 }
 
 func (r census) Collect(out chan<- prometheus.Metric) {
@@ -69,6 +73,11 @@ func (r census) Collect(out chan<- prometheus.Metric) {
 	nodes := map[[2]string]float64{}
 	for _, n := range r.cell.Nodes() {
 		nodes[[2]string{n.Role, n.State}]++
+		if n.Disk != nil {
+			full := map[bool]float64{true: 1}[n.Disk.State == api.DiskFull]
+			out <- prometheus.MustNewConstMetric(diskDesc, prometheus.GaugeValue, n.Disk.Fill, n.Name, n.Role)
+			out <- prometheus.MustNewConstMetric(fullDesc, prometheus.GaugeValue, full, n.Name, n.Role)
+		}
 	}
 	for labels, count := range nodes {
 		out <- prometheus.MustNewConstMetric(nodesDesc, prometheus.GaugeValue, count, labels[:]...)

@@ -20,6 +20,9 @@ const (
 	afterlife = 30 * time.Second
 	// limbo is how long it keeps it for a webhook that has not accepted its end.
 	limbo = time.Hour
+	// fullGrace is how long the mixer of an ended room may wait for space in the stores.
+	// After that the feed is closed without its unsaved parts.
+	fullGrace = 10 * time.Second
 )
 
 // A Planner passes verdicts on nodes, and keeps every room on nodes that are up.
@@ -38,9 +41,9 @@ type Planner struct {
 	ended  map[room.ID]ending
 }
 
-// An ending is when a planner first saw that a room had ended, and when it next
-// tries to retire it.
-type ending struct{ seen, due clock.Time }
+// An ending is when a planner first saw that a room had ended, when it next
+// tries to retire it, and when it next tries to close its feed if the stores are full.
+type ending struct{ seen, due, closeDue clock.Time }
 
 // A Deed is one thing that a planner did.
 type Deed struct {
@@ -58,6 +61,7 @@ const (
 	Tended     DeedKind = "tended"     // Given a new standby, or taken from a draining node.
 	Rebalanced DeedKind = "rebalanced" // Moved to even out the load.
 	Retired    DeedKind = "retired"
+	CutShort   DeedKind = "cut short" // Its feed was ended at the last saved part, because the stores are full.
 )
 
 // NewPlanner returns the planner of the control node called self.
@@ -162,16 +166,20 @@ func (p *Planner) window() []*tenant {
 	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
 }
 
-// retirements returns a batch of the rooms that ended at least an afterlife ago.
+// retirements returns a batch of the rooms that ended at least an afterlife ago, and
+// of those whose feeds full stores may be keeping open.
 func (p *Planner) retirements(now clock.Time) (deeds []Deed) {
-	ended := map[room.ID]ending{}
+	ended, full := map[room.ID]ending{}, p.cell.storesAreFull()
 	for _, t := range p.cell.rooms {
 		if !t.ended {
 			continue
 		}
 		e, seen := p.ended[t.id]
 		if !seen {
-			e = ending{now, now.Add(afterlife)}
+			e = ending{now, now.Add(afterlife), now.Add(fullGrace)}
+		}
+		if full && now >= e.closeDue && len(deeds) < ledger.RoomsPerTxn {
+			deeds, e.closeDue = append(deeds, Deed{Kind: CutShort, Subject: string(t.id)}), now.Add(fullGrace)
 		}
 		if now >= e.due && len(deeds) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
@@ -186,7 +194,8 @@ func (p *Planner) retirements(now clock.Time) (deeds []Deed) {
 	return deeds
 }
 
-// retire removes the state of those rooms whose mixer has finished their feed.
+// retire removes the state of those rooms whose mixer has finished their feed, and cuts
+// short those feeds that are still open.
 func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Deed) ([]Deed, error) {
 	ids := make([]room.ID, len(candidates))
 	for i, d := range candidates {
@@ -195,8 +204,12 @@ func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Deed) (
 	heads, err := ledger.Heads(ctx, kv, ids)
 	var deeds []Deed
 	for i, head := range heads {
-		if head.Ended {
-			deeds = append(deeds, candidates[i])
+		switch d := candidates[i]; {
+		case d.Kind == Retired && head.Ended:
+			deeds = append(deeds, d)
+		case d.Kind == CutShort && !head.Ended && head.Rev != 0:
+			d.txn = ledger.CloseFeed(ids[i], head)
+			deeds = append(deeds, d)
 		}
 	}
 	if len(deeds) == 0 {

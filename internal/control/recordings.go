@@ -62,3 +62,26 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }
+
+func (s *server) listRecordings(ctx context.Context, in *struct {
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+},
+) (*output[api.RecordingList], error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	feeds, err := s.catalog.Oldest(ctx, s.ledger, in.Limit)
+	if err != nil {
+		return nil, reply(refuse(api.Unavailable, "list the recordings: %v", err))
+	}
+	list := api.RecordingList{Recordings: []api.Recording{}}
+	for _, f := range feeds {
+		r := api.Recording{ID: f.Room, Segments: f.Next.Segment()}
+		state, known := s.mirror.Room(f.Room)
+		r.Live = known && !state.Seats.Ended
+		for _, ref := range f.Recent { // The last parts stand for all.
+			r.Until, r.Bytes = f.End().UTC(), r.Bytes+int64(ref.Size)*int64(f.Next)/int64(len(f.Recent))
+		}
+		list.Recordings = append(list.Recordings, r)
+	}
+	return respond(list, nil)
+}

@@ -61,16 +61,20 @@ type Feed struct {
 	Head
 }
 
-// EndedFeeds returns the feeds in the ledger that have ended, the deleted ones too.
-func EndedFeeds(ctx context.Context, kv KV) (feeds []Feed, err error) {
+// Feeds returns the feeds whose heads are in the ledger, the deleted ones too.
+func Feeds(ctx context.Context, kv KV) (feeds []Feed, err error) {
 	err = scan(ctx, kv, HeadsPrefix, func(e Entry) error {
 		h, err := decodeHead(e)
-		if h.Ended {
-			feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
-		}
+		feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
 		return err
 	})
 	return feeds, err
+}
+
+// EndedFeeds returns those of [Feeds] that have ended.
+func EndedFeeds(ctx context.Context, kv KV) ([]Feed, error) {
+	feeds, err := Feeds(ctx, kv)
+	return slices.DeleteFunc(feeds, func(f Feed) bool { return !f.Ended }), err
 }
 
 // MovesPerTxn keeps MoveToCatalog within [MaxOps].

@@ -95,7 +95,12 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		}
 	}
 	if self := n.memberIndex(); self >= 0 && n.embedded() {
-		if n.member, err = n.startMember(identity, self); err != nil {
+		member.MakeSpace(filepath.Join(n.Dir, "ledger"))
+		err := n.AwaitSpace(ctx, func() (err error) {
+			n.member, err = n.startMember(identity, self)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		defer n.member.Close()

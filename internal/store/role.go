@@ -94,7 +94,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 }
 
 func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
-	s, err := open(ctx, n, n.Ledger, cfg)
+	var s *store
+	err := n.AwaitSpace(ctx, func() (err error) {
+		s, err = open(ctx, n, n.Ledger, cfg)
+		return err
+	})
 	if err != nil {
 		return duties{}, err
 	}

@@ -131,7 +131,10 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 		AutoCompactionRetention: history,
 		MaxWALFiles:             2,
 		MaxSnapFiles:            2,
-		MaxTxnOps:               ledger.MaxOps,
+		// At its quota etcd raises an alarm that refuses every write, those that end rooms too, until
+		// an operator clears it by hand. Admission limits the database instead, by the space on the disks.
+		QuotaBackendBytes: -1,
+		MaxTxnOps:         ledger.MaxOps,
 
 		// The rest are etcd's defaults.
 		BackendFreelistType:         bolt.FreelistMapType,

@@ -30,6 +30,7 @@ type reserves struct {
 	dir            string
 	mu             sync.Mutex
 	toStart, toRun space.Reserve
+	database       atomic.Int64                 // The size in bytes of the database that was last measured.
 	lacking        atomic.Pointer[space.Amount] // What must be freed before etcd can start.
 }
 
@@ -40,14 +41,16 @@ func newReserves(dir string) *reserves {
 	return r
 }
 
-// footprint returns the space in which etcd can start with the database in folder, which may
-// be "". That is two WAL files, the database with as much again for its growth, and some slack.
-func footprint(folder string) space.Amount {
-	var database int64
+// measure returns two amounts of space for an etcd with the database in folder, which may be "".
+// It can start in least: two WAL files, a copy of the database and a few small files. A reserve
+// holds ample, which is more, so that it still suffices after the database has grown on a full disk.
+func (r *reserves) measure(folder string) (least, ample space.Amount) {
 	if info, err := os.Stat(datadir.ToBackendFileName(folder)); err == nil && folder != "" {
-		database = info.Size()
+		r.database.Store(info.Size())
 	}
-	return space.Amount{Bytes: 2*wal.SegmentSizeBytes + 2*database + 4<<20, Inodes: 24}
+	database := r.database.Load()
+	least = space.Amount{Bytes: 2*wal.SegmentSizeBytes + database + 1<<20, Inodes: 14}
+	return least, least.Plus(space.Amount{Bytes: database + 4<<20, Inodes: 10})
 }
 
 // suffice reports whether etcd could start with the database in folder, using the reserves if it must.
@@ -56,7 +59,8 @@ func (r *reserves) suffice(folder string) bool {
 	defer r.mu.Unlock()
 	var lacking space.Amount
 	if free, _, err := space.Of(r.dir); err == nil { // Otherwise etcd will say what is wrong with the disk.
-		lacking = footprint(folder).Minus(free.Plus(r.toRun.Held()).Plus(r.toStart.Held()))
+		least, _ := r.measure(folder)
+		lacking = least.Minus(free.Plus(r.toRun.Held()).Plus(r.toStart.Held()))
 	}
 	r.lacking.Store(&lacking)
 	return lacking == space.Amount{}
@@ -66,8 +70,9 @@ func (r *reserves) suffice(folder string) bool {
 func (r *reserves) releaseToStart(folder string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	_, ample := r.measure(folder)
 	for _, reserve := range []space.Reserve{r.toRun, r.toStart} {
-		if free, _, _ := space.Of(r.dir); !free.Covers(footprint(folder)) {
+		if free, _, _ := space.Of(r.dir); !free.Covers(ample) {
 			reserve.Release()
 		}
 	}
@@ -77,13 +82,14 @@ func (r *reserves) releaseToStart(folder string) {
 func (r *reserves) adjust(folder string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	need := footprint(folder)
-	working := need.Times(0.5) // It holds the next WAL file and a snapshot from the leader.
-	if free, _, err := space.Of(r.dir); err == nil && !free.Covers(working) {
+	least, ample := r.measure(folder)
+	// Half of a reserve holds the next WAL file and a snapshot from the leader.
+	if free, _, err := space.Of(r.dir); err == nil && !free.Covers(ample.Times(0.5)) {
 		r.toRun.Release()
 	}
-	if r.toStart.Grow(need, working) == (space.Amount{}) {
-		r.toRun.Grow(need, need)
+	// Being able to start again comes first, and leaves the database only a little to grow in.
+	if r.toStart.Grow(ample, ample.Minus(least).Times(0.5)) == (space.Amount{}) {
+		r.toRun.Grow(ample, ample)
 	}
 }
 
@@ -103,4 +109,21 @@ func (m *Member) DiskFull() error {
 		return fmt.Errorf("the disk is full, and the ledger's log on it is intact: free %v on the file system of %s", lacking, m.cfg.Dir)
 	}
 	return nil
+}
+
+// Space returns the size of the member's file system, and how much of it is free beyond both
+// reserves and as much again for etcd's growth. Both are zero if they cannot be measured.
+func (m *Member) Space() (free, size space.Amount) {
+	r := m.reserves
+	free, size, _ = space.Of(r.dir)
+	_, ample := r.measure("")
+	return free.Plus(r.toStart.Held()).Plus(r.toRun.Held()).Minus(ample.Times(3)), size
+}
+
+// MakeSpace lets the caller write a few small files beside the member's folder dir before
+// [Start], even if the disk is full. It takes their space from a reserve.
+func MakeSpace(dir string) {
+	if free, _, err := space.Of(dir); err == nil {
+		newReserves(dir).toStart.Spend(space.Amount{Bytes: 64 << 10}.Minus(free))
+	}
 }

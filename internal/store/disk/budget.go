@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/space"
@@ -63,6 +64,7 @@ type budget struct {
 	reserve     space.Reserve
 	reserveSize space.Amount
 	lacking     atomic.Pointer[space.Amount] // what the reserve is short of
+	refusedAt   atomic.Pointer[time.Time]    // when media was last refused
 	// writing is held exclusively while the reserve changes, so that space which is
 	// released for one write is not taken by another.
 	writing sync.RWMutex
@@ -94,14 +96,19 @@ func (b *budget) check(need space.Amount) error {
 }
 
 // use runs write, which makes one file of that many bytes and may be repeated, if its priority allows.
-func (b *budget) use(bytes int, p priority, write func() error) error {
+func (b *budget) use(bytes int, p priority, write func() error) (err error) {
 	if p == media {
+		defer func() {
+			if errors.Is(err, ErrFull) {
+				b.refusedAt.Store(new(time.Now()))
+			}
+		}()
 		if err := b.check(space.Amount{Bytes: int64(bytes), Inodes: 1}); err != nil {
 			return err
 		}
 	}
 	b.writing.RLock()
-	err := write()
+	err = write()
 	b.writing.RUnlock()
 	if space.IsFull(err) && p != media {
 		err = b.useReserve(bytes, p, write)
@@ -110,6 +117,13 @@ func (b *budget) use(bytes int, p priority, write func() error) error {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
+}
+
+// refusing reports whether media has just been refused. A mixer retries many times a second, so
+// this stays true while a feed is held, even by a quota that the free space does not show.
+func (b *budget) refusing() bool {
+	at := b.refusedAt.Load()
+	return at != nil && time.Since(*at) < time.Second
 }
 
 // useReserve releases only as much as one write needs, and takes back at once what is
@@ -144,8 +158,12 @@ func (d *Disk) Space() (free, size space.Amount) {
 	return free.Minus(d.space.unavailable(size)), size
 }
 
-// Full returns [ErrFull], and how much to free, if a pack of the largest size would be refused.
-// On a small file system that size is taken to be half of the reserve.
+// Full returns [ErrFull], and how much to free, if media is being refused or a pack of the largest
+// size would be. On a small file system that size is taken to be half of the reserve.
 func (d *Disk) Full() error {
-	return d.space.check(space.Amount{Bytes: d.space.reserveSize.Bytes / 2, Inodes: 1})
+	err := d.space.check(space.Amount{Bytes: d.space.reserveSize.Bytes / 2, Inodes: 1})
+	if err == nil && d.space.refusing() {
+		return fmt.Errorf("%w: free space, or raise the quota, on the file system of %s", ErrFull, d.space.dir)
+	}
+	return err
 }
