@@ -65,23 +65,13 @@ func (c *cell) endAndDelete(id room.ID) {
 	})
 }
 
-// announced returns the segments that a room's replay lists now.
-func (c *cell) announced(id room.ID) (segments [][]byte) {
-	c.t.Helper()
-	eventually(c.t, "the replay", func() bool { _, ok := tryDownload(c.file(id, "replay.m3u8")); return ok })
-	count, _ := c.segments(id)
-	for n := range count {
-		segments = append(segments, download(c.t, c.file(id, fmt.Sprint(n, ".m4s"))))
-	}
-	return segments
-}
-
 // wantUnchanged reads a room's segments through a new edge process, which has cached nothing.
 func (c *manualCell) wantUnchanged(id room.ID, before [][]byte) {
 	c.t.Helper()
 	edge := c.node("edge-0")
 	killNodes(edge)
 	edge.start()
+	awaitReady(edge)
 	if now := c.announced(id); len(now) < len(before) || !slices.EqualFunc(before, now[:len(before)], bytes.Equal) {
 		c.t.Errorf("of the %d segments that room %s had announced, some are changed or gone", len(before), id)
 	}
