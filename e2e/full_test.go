@@ -44,9 +44,13 @@ func (c *cell) awaitRefusal(reason string) {
 
 func (c *cell) openQuietRoom() (id room.ID) {
 	c.t.Helper()
+	var refusal string
 	eventually(c.t, "a room to be admitted", func() bool {
 		r, err := c.operator.CreateRoom(c.t.Context(), api.NewRoom{Speakers: 1})
-		id = r.ID
+		if id = r.ID; err != nil && err.Error() != refusal {
+			refusal = err.Error()
+			c.t.Log(refusal)
+		}
 		return err == nil
 	})
 	return id
