@@ -182,7 +182,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	t.Parallel()
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)
-	disks := onSmallDisks(t, space.Amount{Bytes: 192 << 20, Inodes: 400}, controls)
+	disks := onSmallDisks(t, space.Amount{Bytes: 224 << 20, Inodes: 400}, controls)
 	// The second disk runs out of inodes, and the others out of bytes.
 	fill := func(which ...int) {
 		for _, i := range which {
@@ -210,7 +210,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	awaitReserves := func() {
 		awaitReady(controls...)
 		for i := range controls {
-			eventually(t, "the reserves", func() bool { return usage(reserves(i)).Covers(space.Amount{Bytes: 64 << 20, Inodes: 48}) })
+			eventually(t, "the reserves", func() bool { return usage(reserves(i)).Covers(space.Amount{Bytes: 100 << 20, Inodes: 48}) })
 		}
 	}
 	startNodes(c.nodes...)

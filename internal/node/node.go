@@ -174,7 +174,7 @@ func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, e
 	}
 	m, err := member.Start(member.Config{
 		Members: n.Join, Self: self, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
-		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Stamp: n.Stamp,
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Stamp: n.Stamp, Restart: Restart,
 	})
 	if err != nil {
 		return nil, err

@@ -108,7 +108,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 }
 
 func (m *Member) serverConfig(id uint64) config.ServerConfig {
-	log := etcdLogger(m.cfg.Log)
+	log := etcdLogger(m.cfg.Log).WithOptions(m.restartIfFull()...)
 	return config.ServerConfig{
 		Name:        m.cfg.Members[m.cfg.Self],
 		DataDir:     m.disk.folder(id),

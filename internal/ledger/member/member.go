@@ -56,6 +56,8 @@ type Config struct {
 	// CertFile, KeyFile and CAFile are PEM files. The certificate serves for both
 	// ends of a connection, and must be valid for the member's host.
 	CertFile, KeyFile, CAFile string
+	// Restart replaces the process by a new one, and returns only if that fails. It may be nil.
+	Restart func() error `json:"-"`
 	// Stamp returns what the node's disk remembers of the ledger.
 	Stamp func() ledger.Stamp `json:"-"`
 	Log   *slog.Logger

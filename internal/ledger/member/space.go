@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/space"
@@ -19,6 +22,9 @@ import (
 // etcd preallocates two WAL files when it starts. At its default of 64 MB each they would be
 // nearly all that a member needs in order to start, and so nearly all of its reserves.
 func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+// databaseStep is how many bytes bbolt adds to the database's file at a time.
+const databaseStep = 16 << 20
 
 // reserves keep a member working on a disk that something else has filled.
 //
@@ -48,9 +54,9 @@ func (r *reserves) measure(folder string) (least, ample space.Amount) {
 	if info, err := os.Stat(datadir.ToBackendFileName(folder)); err == nil && folder != "" {
 		r.database.Store(info.Size())
 	}
-	database := r.database.Load()
+	database := max(databaseStep, r.database.Load())
 	least = space.Amount{Bytes: 2*wal.SegmentSizeBytes + database + 1<<20, Inodes: 14}
-	return least, least.Plus(space.Amount{Bytes: database + 4<<20, Inodes: 10})
+	return least, least.Plus(space.Amount{Bytes: database / 4, Inodes: 10})
 }
 
 // suffice reports whether etcd could start with the database in folder, using the reserves if it must.
@@ -87,9 +93,12 @@ func (r *reserves) adjust(folder string) {
 	if free, _, err := space.Of(r.dir); err == nil && !free.Covers(ample.Times(0.5)) {
 		r.toRun.Release()
 	}
+	// The database's file is sparse. Without this, etcd's next commit would fail as soon as the disk
+	// was full, before a reserve could be released.
+	space.Preallocate(datadir.ToBackendFileName(folder), databaseStep/16)
 	// Being able to start again comes first, and leaves the database only a little to grow in.
 	if r.toStart.Grow(ample, ample.Minus(least).Times(0.5)) == (space.Amount{}) {
-		r.toRun.Grow(ample, ample)
+		r.toRun.Grow(ample, ample.Times(0.75))
 	}
 }
 
@@ -111,13 +120,13 @@ func (m *Member) DiskFull() error {
 	return nil
 }
 
-// Space returns the size of the member's file system, and how much of it is free beyond both
-// reserves and as much again for etcd's growth. Both are zero if they cannot be measured.
+// Space returns the size of the member's file system, and how much of it is free once both
+// reserves are whole. Both are zero if they cannot be measured.
 func (m *Member) Space() (free, size space.Amount) {
 	r := m.reserves
 	free, size, _ = space.Of(r.dir)
 	_, ample := r.measure("")
-	return free.Plus(r.toStart.Held()).Plus(r.toRun.Held()).Minus(ample.Times(3)), size
+	return free.Plus(r.toStart.Held()).Plus(r.toRun.Held()).Minus(ample.Times(2)), size
 }
 
 // MakeSpace lets the caller write a few small files beside the member's folder dir before
@@ -126,4 +135,30 @@ func MakeSpace(dir string) {
 	if free, _, err := space.Of(dir); err == nil {
 		newReserves(dir).toStart.Spend(space.Amount{Bytes: 64 << 10}.Minus(free))
 	}
+}
+
+// restartIfFull makes etcd's logger restart the process, where it would end it, if a write
+// failed for lack of space. etcd cannot go on after that, but a new process uses the reserves
+// or waits for space, and so needs no supervisor.
+func (m *Member) restartIfFull() []zap.Option {
+	return []zap.Option{
+		zap.WithFatalHook(fullHook{m.cfg, zapcore.WriteThenFatal}), zap.WithPanicHook(fullHook{m.cfg, zapcore.WriteThenPanic}),
+	}
+}
+
+type fullHook struct {
+	cfg       Config
+	otherwise zapcore.CheckWriteHook
+}
+
+func (h fullHook) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	full := func(f zapcore.Field) bool {
+		err, _ := f.Interface.(error)
+		return space.IsFull(err)
+	}
+	if h.cfg.Restart != nil && slices.ContainsFunc(fields, full) {
+		h.cfg.Log.Error("restarting, because the disk is full; the ledger's log on it is intact", "dir", h.cfg.Dir)
+		h.cfg.Log.Error("cannot restart", "err", h.cfg.Restart())
+	}
+	h.otherwise.OnWrite(entry, fields)
 }
