@@ -29,13 +29,26 @@ type fault struct {
 	wires  map[*node][2]*network.Wire // of a degrade: out of each node, and into it
 	record record.Fault
 	undo   context.CancelFunc
+	dying  []*node // those of its nodes that it has yet to kill; see dyingTime
 }
 
-// A step is the moment at which a fault begins or is undone.
+// dyingTime is how long a store runs on after the start of a fault that takes data from it. Meanwhile what it has in
+// flight gets nowhere: in a power loss its syncs never finish, and in a wipe or a rewind it can't reach the other stores.
+// A real failure catches writes in flight in the same way. But here they take about a millisecond, so an instant kill
+// would almost never show that a store, or a mixer, had taken one for done.
+const dyingTime = 500 * time.Millisecond
+
+// takesData reports whether the action kills a store and takes something from its disk.
+func takesData(do scenario.Action) bool { return do.Kills() && do != scenario.Kill }
+
+// kills reports whether the fault holds one of its nodes dead by now.
+func (f *fault) kills(n *node) bool { return f.Do.Kills() && !slices.Contains(f.dying, n) }
+
+// A step is something that is done about a fault at some time.
 type step struct {
-	at     time.Duration
-	fault  *fault
-	begins bool
+	at    time.Duration
+	fault *fault
+	do    func(context.Context, record.Clock, *fault) error
 }
 
 // Play does faults of the cluster's scenario, each at its time, and returns them as they were applied. It returns when
@@ -45,10 +58,15 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenar
 	faults := make([]*fault, len(planned))
 	for i, f := range planned {
 		faults[i] = &fault{Fault: f, draw: rand.New(rand.NewPCG(c.cfg.Scenario.Seed, uint64(i)))}
-		steps = append(steps, step{f.At, faults[i], true})
+		steps = append(steps, step{f.At, faults[i], c.begin})
+		undone := record.Never
 		if f.For != nil && f.Do != scenario.Corrupt {
-			steps = append(steps, step{f.At + *f.For, faults[i], false})
+			undone = f.At + *f.For
 		}
+		if takesData(f.Do) {
+			steps = append(steps, step{min(f.At+dyingTime, undone, clock.Duration), faults[i], c.killDying})
+		}
+		steps = append(steps, step{undone, faults[i], c.end})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 
@@ -56,12 +74,7 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenar
 		if err != nil || s.at > clock.Duration || !clock.Reach(ctx, s.at) {
 			break
 		}
-		if s.begins {
-			err = c.begin(ctx, clock, s.fault)
-		} else {
-			err = c.end(clock, s.fault)
-		}
-		if err != nil {
+		if err = s.do(ctx, clock, s.fault); err != nil {
 			err = fmt.Errorf("%v: %w", s.fault, err)
 		}
 	}
@@ -129,9 +142,25 @@ func (c *Cluster) begin(ctx context.Context, clock record.Clock, f *fault) error
 	if f.Do != scenario.Corrupt {
 		c.active = append(c.active, f)
 	}
+	f.dying = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.role != scenario.Store || !takesData(f.Do) })
 	err := c.reconcile()
 	slog.Info(string(f.Do), "nodes", f.record.Nodes, "at", f.record.At.Round(time.Millisecond))
 	for _, n := range f.nodes {
+		if !slices.Contains(f.dying, n) {
+			err = errors.Join(err, c.strike(ctx, f, n))
+		}
+	}
+	return err
+}
+
+// killDying kills the stores that the fault had let run on, and takes their data.
+func (c *Cluster) killDying(ctx context.Context, _ record.Clock, f *fault) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stores := f.dying
+	f.dying = nil
+	err := c.reconcile()
+	for _, n := range stores {
 		err = errors.Join(err, c.strike(ctx, f, n))
 	}
 	return err
@@ -159,7 +188,7 @@ func (c *Cluster) strike(ctx context.Context, f *fault, n *node) error {
 	return nil
 }
 
-func (c *Cluster) end(clock record.Clock, f *fault) error {
+func (c *Cluster) end(_ context.Context, clock record.Clock, f *fault) error {
 	f.undo()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -180,8 +209,10 @@ func (c *Cluster) plight(n *node) (p plight) {
 	for _, f := range c.active {
 		switch {
 		case !slices.Contains(f.nodes, n):
-		case f.Do.Kills():
+		case f.kills(n):
 			p.dead = true
+		case f.Do == scenario.PowerLoss:
+			p.slow += 2 * dyingTime // No sync finishes before the kill.
 		case f.Do == scenario.Drain:
 			p.drained = true
 		case f.Do == scenario.Pause:
@@ -243,7 +274,13 @@ func (c *Cluster) paths() map[network.Path]network.Condition {
 
 // parted returns the hosts that a fault keeps one of its nodes from talking to.
 func (c *Cluster) parted(f *fault, n *node) (hosts []*network.Host) {
-	if f.Do != scenario.Cut && !f.Do.Kills() {
+	if f.Do.Damages() && slices.Contains(f.dying, n) {
+		for _, store := range c.role(scenario.Store) {
+			hosts = append(hosts, store.host)
+		}
+		return hosts
+	}
+	if f.Do != scenario.Cut && !f.kills(n) {
 		return nil
 	}
 	// Speakers and viewers share a host, but never a node: only edges hear from viewers.
