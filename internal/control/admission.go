@@ -24,11 +24,12 @@ const (
 	// their room's standing, so that a flood's guests, who press against their own
 	// ceiling, never reach that of the rooms that were there before: up to earlyMargin
 	// for having opened in an emptier cell, and up to seniorMargin for having opened
-	// before the newest room, half of it for seniorAge.
+	// before the newest room. A flood's rooms are admitted over a few seconds, so the
+	// first seniorAge earns nothing, and the next earns half of that margin.
 	churnMargin  = 0.04
 	earlyMargin  = 0.02
 	seniorMargin = 0.10
-	seniorAge    = 10 * time.Second
+	seniorAge    = 5 * time.Second
 )
 
 // terms fills in what a request for a room leaves open.
@@ -115,7 +116,7 @@ func (c *Cell) admitGuest(r ledger.Room, next room.Seats) (takes bool, _ *api.Er
 // overfilled names a resource that is past the ceiling for t's guests, if any is.
 func (c *Cell) overfilled(t *tenant) string {
 	booking := t.placement.Booking
-	age := float64(max(0, c.newest.Sub(booking.At)))
+	age := float64(max(0, c.newest.Sub(booking.At)-seniorAge))
 	ceiling := 1 + earlyMargin*(1-booking.Fill) + seniorMargin*age/(age+float64(seniorAge))
 	for _, g := range c.gauges {
 		// What was admitted stays admitted, however the meter has wavered since.

@@ -163,33 +163,43 @@ func TestDesksRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
 	}
 }
 
-// flood opens all the rooms that fit, and then seats guests in them until none does.
-func (w *world) flood() {
-	ids := w.open(400, sixes)
+// flood asks for n rooms, which is more than fit, and then seats guests in them until none does.
+func (w *world) flood(n int, ask api.NewRoom) {
+	ids := w.open(n, ask)
 	for range room.MaxSeats {
 		for _, id := range ids {
 			w.seat(id)
 		}
 	}
-	if len(ids) == 400 || w.seat(ids[len(ids)-1]) != api.AtCapacity {
+	if len(ids) == n || w.seat(ids[len(ids)-1]) != api.AtCapacity {
 		w.Fatal("the flood did not fill the cell")
 	}
 }
 
 func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
-	w := newWorld(t, Config{}, 3, 4)
-	first := w.open(100, sixes)
-	w.pass(15 * time.Second)
-	w.flood()
-	if _, fill := w.cell.fullest(w.cell.booked); fill > 1+churnMargin+earlyMargin+seniorMargin/2 {
-		t.Errorf("the flood filled the cell to %.2f", fill)
-	}
-	// They may use the reserve, too, while it is needed.
-	w.node("relay-0").dead = true
-	w.pass(2 * time.Second)
-	for _, id := range first[len(first)-20:] {
-		if code := w.seat(id); code != "" {
-			t.Fatalf("a guest of %s was refused: %s", id, code)
+	for _, c := range []struct {
+		relays, mixers, earlier int
+		wait                    time.Duration
+		flood, speakers         int
+		most                    float64
+	}{
+		{2, 3, 60, 5 * time.Second, 300, 4, 1 + churnMargin + earlyMargin},
+		{3, 4, 100, 15 * time.Second, 400, 6, 1.07}, // This flood takes 5.5 s to open, so its first rooms have some seniority.
+	} {
+		w := newWorld(t, Config{}, c.relays, c.mixers)
+		first := w.open(c.earlier, sixes)
+		w.pass(c.wait)
+		w.flood(c.flood, api.NewRoom{Speakers: c.speakers})
+		if _, fill := w.cell.fullest(w.cell.booked); fill > c.most {
+			t.Errorf("%+v: the flood filled the cell to %.3f", c, fill)
+		}
+		// They may use the reserve, too, while it is needed.
+		w.node("relay-0").dead = true
+		w.pass(2 * time.Second)
+		for _, id := range first[len(first)-20:] {
+			if code := w.seat(id); code != "" {
+				t.Fatalf("%+v: a guest of %s was refused: %s", c, id, code)
+			}
 		}
 	}
 }
@@ -200,7 +210,7 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 	for _, id := range ids {
 		w.seat(id)
 	}
-	if m := w.cell.member("relay-0"); m.rooms != len(ids) || m.fill(0) > 1+churnMargin+earlyMargin+seniorMargin/2 {
+	if m := w.cell.member("relay-0"); m.rooms != len(ids) || m.fill(0) > 1+churnMargin+earlyMargin {
 		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.rooms, len(ids), m.fill(0))
 	}
 }
