@@ -7,10 +7,10 @@ OPENH264 := libopenh264-7
 CELLS := $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 16 ? 1 : n > 32 ? 4 : n / 8)))
 HLS := web/static/vendor/hls.min.js
 
-.PHONY: help run build test lint unit e2e bench tools clean
+.PHONY: help run build test lint unit e2e mutants bench tools clean
 
 help: ## Show this list
-	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-6s %s\n", $$1, $$2}' Makefile
+	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
 
 run: build ## Start a whole cell with a demo room, and print where to watch it
 	@scripts/need $(OPENH264) || echo "Rooms of real cameras are off without $(OPENH264). All else works."
@@ -27,11 +27,14 @@ lint: $(LINT) $(HLS) ## Check format and style
 	cd web && npx tsc -p jsconfig.json
 
 unit: tools ## Test the packages, under the race detector
-	go test -race $$(go list ./audit ./cmd/... ./internal/... | grep -v /sim$$)
+	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m ./e2e/...
+
+mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about six minutes
+	go run ./mutants
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench

@@ -1,0 +1,80 @@
+package main
+
+// A mutant is one server bug, and the run that must catch it.
+type mutant struct {
+	name     string
+	scenario string // in scenarios/extra
+	breaks   string // the promise
+	// The bug is planted by replacing the one occurrence of old in file.
+	file, old, new string
+}
+
+var mutants = []mutant{
+	{
+		// A commit is accepted although someone was kicked or muted after its parts were mixed.
+		name: "no-seat-fence", scenario: "stale-seats.yaml", breaks: "absent",
+		file: "internal/ledger/commit.go",
+		old:  ", NotSince(ExitKey(a.Room), a.SeatsRev)",
+		new:  "",
+	},
+	{
+		// A mixer may commit after it was replaced. A claim raises the epoch by rewriting the head, so the compare of
+		// the head's revision is the only epoch fence, and the number fence goes with it.
+		name: "no-epoch-fence", scenario: "late-commits.yaml", breaks: "saved",
+		file: "internal/ledger/commit.go",
+		old:  "Unchanged(head, a.From), ",
+		new:  "",
+	},
+	{
+		// A store acknowledges a pack at once, and writes and syncs it afterwards.
+		name: "early-ack", scenario: "power-loss.yaml", breaks: "saved",
+		file: "internal/store/store.go",
+		old:  "start(s.name, func() error { return s.save(id, buf.Data) })",
+		new: `start(s.name, func() error {
+			buf.Hold()
+			go func() { defer buf.Release(); _ = s.save(id, buf.Data) }()
+			return nil
+		})`,
+	},
+	{
+		// A mixer commits once one store has the pack. The other two copies are still made, a moment later.
+		name: "one-copy", scenario: "lost-disk.yaml", breaks: "saved",
+		file: "internal/store/bucket/disks.go",
+		old:  "need := min(Quorum, len(line))",
+		new:  "need := 1",
+	},
+	{
+		// A relay sends listeners only the first byte of each video packet but a frame's first.
+		name: "cut-packets", scenario: "plain.yaml", breaks: "speaker_delay",
+		file: "internal/relay/slot.go",
+		old:  "s.midFrame = !p.Marker",
+		new: `if s.midFrame && len(p.Payload) > 1 {
+			p.Payload = p.Payload[:1]
+		}
+		s.midFrame = !p.Marker`,
+	},
+	{
+		// The same cut on the way into the mix, where no speaker can see it.
+		name: "cut-packets-to-mixer", scenario: "plain.yaml", breaks: "mix_complete",
+		file: "internal/mixer/align/stream.go",
+		old:  "decoded, err := s.eye.Decode(s.payloads)",
+		new: `for i := 1; i < len(s.payloads); i++ {
+			s.payloads[i] = s.payloads[i][:1]
+		}
+		decoded, err := s.eye.Decode(s.payloads)`,
+	},
+	{
+		// Every feed is saved and served with an init section that is not fMP4.
+		name: "garbage-init", scenario: "plain.yaml", breaks: "content",
+		file: "internal/media/synthetic/engine.go",
+		old:  "{ return e.init }",
+		new:  "{ return noise[:len(e.init)] }",
+	},
+	{
+		// The mixer plays the first 55% of every audio packet, and says so truthfully in the feed.
+		name: "short-audio", scenario: "plain.yaml", breaks: "mix_complete",
+		file: "internal/media/synthetic/engine.go",
+		old:  "PCM: expand(payload)",
+		new:  "PCM: expand(payload[:len(payload)*55/100])",
+	},
+}

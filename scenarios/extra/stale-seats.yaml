@@ -1,0 +1,14 @@
+# The only mixer is cut off from control, and goes on mixing speakers who are muted or kicked meanwhile.
+# When the cut heals, only the seat fence keeps those parts out of the feed.
+name: stale-seats
+seed: 1
+ramp: 3s
+duration: 16s
+cluster: {control: 1, relay: 2, mixer: 1, store: 3, edge: 1}
+rooms:
+  - name: talk
+    count: 10
+    speakers: {4: 1}
+    seat_ops: {join: 12, kick: 12, mute: 30, unmute: 6}
+faults:
+  - {at: 2s, do: cut, node: "mixer:0", from: ["control:0"], for: 4s}
