@@ -136,6 +136,7 @@ const readBackLimit = 30 * time.Second
 // watch does the faults and takes the measurements while the crew drives its load.
 func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	run := record.Run{Scenario: b.Scenario}
+	c.OnFault = func(applied []record.Fault) { crew.announceOutages(b.Scenario, applied) }
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		crew.clock.Reach(crew.ctx, 0)

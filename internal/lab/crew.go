@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
 // A crew is the workers of one machine, as their parent sees them.
@@ -150,6 +151,13 @@ func (c *crew) order(o order, but *line) {
 		if h.line != but {
 			_ = h.send(o) // listen notices a worker that is gone
 		}
+	}
+}
+
+// announceOutages tells every viewer when the faults put the cluster in an outage. Only then may a viewer jump.
+func (c *crew) announceOutages(s *scenario.Scenario, faults []record.Fault) {
+	if outages := check.Outages(s.Cluster, faults); len(outages) > 0 {
+		c.order(order{Outages: outages}, nil)
 	}
 }
 

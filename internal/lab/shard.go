@@ -65,6 +65,7 @@ func (s Shard) Drive(ctx context.Context) error {
 	defer crew.dismiss()
 	slog.Info("driving a shard of "+s.Scenario.Name, "workers", len(crew.workers), "ramp_ends", crew.clock.Zero.UTC())
 
+	crew.announceOutages(s.Scenario, plannedFaults(s.Scenario))
 	usage := meter(crew, func() map[string]proc.Usage { return map[string]proc.Usage{} })
 	if err := crew.awaitLoad(); err != nil {
 		return err
@@ -85,12 +86,41 @@ func (s Shard) Drive(ctx context.Context) error {
 	)
 }
 
+// plannedFaults returns a scenario's faults as someone else is expected to apply them. A shard learns the real ones
+// only afterwards, so this is all that it can tell its viewers. Nodes that are picked at run time are taken to differ.
+func plannedFaults(s *scenario.Scenario) (faults []record.Fault) {
+	picked := map[scenario.Role]int{}
+	names := func(selectors scenario.Selectors) (nodes []string) {
+		for _, sel := range selectors {
+			switch {
+			case sel.Clients():
+				nodes = append(nodes, string(sel.Role))
+			case sel.Pick == scenario.Numbered:
+				nodes = append(nodes, sel.Role.Node(sel.Index))
+			default:
+				nodes = append(nodes, sel.Role.Node(picked[sel.Role]%s.Cluster[sel.Role]))
+				picked[sel.Role]++
+			}
+		}
+		return nodes
+	}
+	for _, f := range s.Faults {
+		planned := record.Fault{At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Nodes: names(f.Node), From: names(f.From)}
+		if f.For != nil {
+			planned.Undone = f.At + *f.For
+		}
+		faults = append(faults, planned)
+	}
+	return faults
+}
+
 // An OutsideFault is one that was done to a cluster while shards drove it.
 type OutsideFault struct {
 	Cell   int             `json:"cell,omitempty"`
 	At     time.Time       `json:"at"`
 	Undone time.Time       `json:"undone,omitzero"`
 	Do     scenario.Action `json:"do"`
+	Delay  time.Duration   `json:"delay_ns,omitempty"` // see record.Fault
 	Nodes  []string        `json:"nodes"`
 	Leader string          `json:"leader,omitempty"`
 	From   []string        `json:"from,omitempty"`
@@ -132,7 +162,7 @@ func Check(dirs []string, faults []OutsideFault, clockError time.Duration) (*rep
 		if f.Cell < 0 || f.Cell >= first.Cells {
 			return nil, fmt.Errorf("a fault is in cell %d, but the shards drove %d, counting from 0", f.Cell, first.Cells)
 		}
-		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
+		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
 		if !f.Undone.IsZero() {
 			applied.Undone = f.Undone.Sub(first.Zero)
 		}

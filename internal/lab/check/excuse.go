@@ -74,8 +74,10 @@ func (f fault) String() string {
 // excuses is all that a run's faults excuse. The zero value excuses nothing.
 type excuses struct {
 	faults []fault
-	// outages are the times in which only what is never excused is judged, with the 10 s after each.
+	// outages are the times in which the cluster is out of service, with the 10 s after each.
 	outages record.Spans
+	// unrecorded are those of them through which not even the recording is judged.
+	unrecorded record.Spans
 	// weakened are the times in which some node is down, with the 10 s after each.
 	weakened record.Spans
 }
@@ -86,6 +88,7 @@ func newExcuses(run record.Run) excuses {
 		e.faults = append(e.faults, fault{Fault: f, index: i})
 	}
 	e.outages, e.weakened = downTimes(run.Scenario.Cluster, e.faults)
+	e.unrecorded = unrecordedTimes(run.Scenario.Cluster, e.faults)
 	return e
 }
 
@@ -137,21 +140,26 @@ func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 	return spans
 }
 
-// inFeed returns the capture times that mix_complete does not judge in the room. An outage reaches back as far as a
-// fault does. If it takes the room's mixer, the frames in that mixer's hands were due in the outage and nobody is
-// left to save them, so it reaches back as far as the end of a room does.
+// inFeed returns the capture times that mix_complete does not judge in the room. A short outage of control or the
+// stores excuses nothing, unless the room's relay or mixer has a fault in it.
+//
+// An outage that does excuse reaches back as far as a fault does. If it takes the room's mixer, the frames in that
+// mixer's hands were due in the outage and nobody is left to save them, so it reaches back as far as the end of a room does.
 func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
 		if f.on(r.Relays) || f.on(r.Mixers) {
 			spans = append(spans, f.frames())
 		}
 	}
+	for _, outage := range e.unrecorded {
+		spans = append(spans, record.Span{From: outage.From - framesBefore, To: outage.To})
+	}
 	for _, outage := range e.outages {
-		before := framesBefore
 		if e.failed(r.Mixers, outage) {
-			before = beforeLeaving
+			spans = append(spans, record.Span{From: outage.From - beforeLeaving, To: outage.To})
+		} else if e.failed(r.Relays, outage) {
+			spans = append(spans, record.Span{From: outage.From - framesBefore, To: outage.To})
 		}
-		spans = append(spans, record.Span{From: outage.From - before, To: outage.To})
 	}
 	return spans
 }

@@ -22,6 +22,15 @@ func with(plant func(*sample), do scenario.Action, nodes ...string) func(*sample
 	}
 }
 
+// lasting sets how many seconds the last fault of plant lasts.
+func lasting(seconds float64, plant func(*sample)) func(*sample) {
+	return func(s *sample) {
+		plant(s)
+		f := &s.Faults[len(s.Faults)-1]
+		f.Undone = f.At + sec(seconds)
+	}
+}
+
 func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 	unheard := func(from, to float64) func(*sample) {
 		return func(s *sample) { s.delayAll(rtc.Video, during(from, to), record.Never) }
@@ -53,11 +62,17 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 			with(unmixed(10, 11), scenario.Kill, "mixer")(s)
 			s.quiet.Mixers = append(s.quiet.Mixers, record.Visit{At: sec(9.9), Node: "mixer-9"})
 		}, mixGroup},
-		{"an outage, and 10 s after, in the feed", with(unmixed(9.5, 24), scenario.Kill, "store-0", "store-1"), nothing},
-		{"an outage, not earlier", with(unmixed(9.1, 24), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"not an outage of the stores, in the feed", with(unmixed(11, 12), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"nor of control", with(unmixed(11, 12), scenario.Kill, "control-1", "control-2"), mixGroup},
+		{"nor of stores that are cut off", with(unmixed(11, 12), scenario.Cut, "store-0", "store-1", "store-2"), mixGroup},
+		{"nor one of 20 s", lasting(20.01, with(unmixed(11, 12), scenario.Kill, "store-0", "store-1")), mixGroup},
+		{"but a longer one", func(s *sample) { unmixed(20, 36)(s); s.fault(15.5, scenario.Kill, "store-0", "store-1").Undone = sec(35.8) }, nothing},
+		{"or one that takes the relay", with(unmixed(9.5, 24), scenario.Kill, "store-0", "store-1", "relay"), nothing},
+		{"an outage of another role, and 10 s after", with(unmixed(9.5, 24), scenario.Kill, "edge-0", "edge-1"), nothing},
+		{"that outage, not earlier", with(unmixed(9.1, 24), scenario.Kill, "edge-0", "edge-1"), mixGroup},
 		{"an outage that takes the mixer", with(unmixed(8.5, 24), scenario.Kill, "store-0", "store-1", "mixer"), nothing},
 		{"nor that one earlier", with(unmixed(8.1, 24), scenario.Kill, "store-0", "store-1", "mixer"), mixGroup},
-		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "store-0", "store-1"), mixGroup},
+		{"an outage, not later", with(unmixed(10, 24.4), scenario.Kill, "edge-0", "edge-1"), mixGroup},
 		{"an outage, not where the relay lives", with(unheard(15, 16), scenario.Kill, "control-0", "control-1"), delayGroup},
 		{"nor where it is degraded", besieged(scenario.Degrade), delayGroup},
 		{"nor where it is cut from a node", besieged(scenario.Cut, "mixer-0"), delayGroup},
@@ -332,6 +347,29 @@ func TestWhatWasExcusedIsStillReported(t *testing.T) {
 	if !r.OK || r.Promises["speaker_delay"].Excused != frames || r.HoldMax != 1500 || r.PlayerStallMax != 1500 ||
 		r.SpeakerGapMax < 2000 || r.SpeakerDelay.Video.P99 > 400 {
 		t.Errorf("%d frames were excused: %+v", r.Promises["speaker_delay"].Excused, r)
+	}
+}
+
+func TestOneStoreOfTwoIsAnOutage(t *testing.T) {
+	cluster := map[scenario.Role]int{scenario.Control: 3, scenario.Relay: 1, scenario.Mixer: 2, scenario.Store: 2, scenario.Edge: 2}
+	for _, c := range []struct {
+		fault  record.Fault
+		outage bool
+	}{
+		{record.Fault{Do: scenario.Kill}, true},
+		{record.Fault{Do: scenario.Pause}, true},
+		{record.Fault{Do: scenario.Cut}, true},
+		{record.Fault{Do: scenario.Cut, From: []string{"mixer-0"}}, false},
+		{record.Fault{Do: scenario.SlowDisk, Delay: sec(1.1)}, true},
+		{record.Fault{Do: scenario.SlowDisk, Delay: sec(1)}, false},
+		{record.Fault{Do: scenario.Degrade, Delay: sec(1.1)}, true},
+		{record.Fault{Do: scenario.Degrade, Delay: sec(0.2)}, false},
+		{record.Fault{Do: scenario.Drain}, false},
+	} {
+		c.fault.At, c.fault.Undone, c.fault.Nodes = sec(1), sec(5), []string{"store-1"}
+		if got := Outages(cluster, []record.Fault{c.fault}); got.Covers(during(1, 15)) != c.outage {
+			t.Errorf("%+v: the outages are %v", c.fault, got)
+		}
 	}
 }
 

@@ -9,8 +9,15 @@ import (
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
-// recoveryTime is how long after its end an outage, or a node's being down, still excuses.
-const recoveryTime = 10 * time.Second
+const (
+	// recoveryTime is how long after its end an outage, or a node's being down, still excuses.
+	recoveryTime = 10 * time.Second
+	// longestRecorded is the longest outage of control or the stores that the recording must survive: 20 s, plus the
+	// time that the lab itself may take to undo a fault of that length.
+	longestRecorded = 20*time.Second + 250*time.Millisecond
+	// longestDelay is how much a store may be delayed before a cell with only two is in an outage.
+	longestDelay = time.Second
+)
 
 // needs lists for each role the others without which its nodes are of no use. A node that is cut from every node of
 // one of them is as good as down.
@@ -22,14 +29,40 @@ var needs = map[scenario.Role][]scenario.Role{
 	scenario.Edge:    {scenario.AllViewers, scenario.Control, scenario.Store},
 }
 
+// Outages returns the times in which a cluster is in an outage under these faults, each with the 10 s after it.
+// An outage whose faults have not been undone lasts until record.Never.
+func Outages(cluster map[scenario.Role]int, applied []record.Fault) record.Spans {
+	faults := make([]fault, len(applied))
+	for i, f := range applied {
+		faults[i].Fault = f
+	}
+	outages, _ := downTimes(cluster, faults)
+	return outages
+}
+
 // downTimes returns when the cluster was out of service, and when any node was down, each with its recovery.
 func downTimes(cluster map[scenario.Role]int, faults []fault) (outages, weakened record.Spans) {
+	return withRecovery(timesWhen(cluster, faults, moment.outOfService)), withRecovery(timesWhen(cluster, faults, moment.weakened))
+}
+
+// unrecordedTimes returns, each with its recovery, the outages through which no recording is judged: those that
+// lasted over 20 s, and those that were not of control or the stores alone.
+func unrecordedTimes(cluster map[scenario.Role]int, faults []fault) record.Spans {
+	ofOtherRoles := timesWhen(cluster, faults, func(m moment) bool { return m.without(scenario.Control, scenario.Store).outOfService() })
+	return withRecovery(slices.DeleteFunc(timesWhen(cluster, faults, moment.outOfService), func(outage record.Span) bool {
+		return outage.Length() <= longestRecorded && !ofOtherRoles.Touches(outage)
+	}))
+}
+
+// timesWhen returns the times at which the cluster's state met a condition.
+func timesWhen(cluster map[scenario.Role]int, faults []fault, holds func(moment) bool) record.Spans {
 	changes := []record.Time{record.Never}
 	for _, f := range faults {
 		changes = append(changes, f.At, f.Undone)
 	}
 	slices.Sort(changes)
 	changes = slices.Compact(changes)
+	var spans []record.Span
 	for i, at := range changes[:len(changes)-1] {
 		m := moment{cluster: cluster}
 		for _, f := range faults {
@@ -37,15 +70,18 @@ func downTimes(cluster map[scenario.Role]int, faults []fault) (outages, weakened
 				m.faults = append(m.faults, f)
 			}
 		}
-		span := record.Span{From: at, To: min(changes[i+1]+recoveryTime, record.Never)}
-		if m.outOfService() {
-			outages = append(outages, span)
-		}
-		if m.weakened() {
-			weakened = append(weakened, span)
+		if holds(m) {
+			spans = append(spans, record.Span{From: at, To: changes[i+1]})
 		}
 	}
-	return record.Union(outages...), record.Union(weakened...)
+	return record.Union(spans...)
+}
+
+func withRecovery(times record.Spans) record.Spans {
+	for i := range times {
+		times[i].To = min(times[i].To+recoveryTime, record.Never)
+	}
+	return record.Union(times...)
 }
 
 func roleOf(node string) scenario.Role {
@@ -59,7 +95,17 @@ type moment struct {
 	faults  []fault
 }
 
-// outOfService reports whether control has no majority, more than one store is down, or a role has no node.
+// without returns the state that the cluster would be in if the nodes of some roles had no faults.
+func (m moment) without(roles ...scenario.Role) moment {
+	m.faults = slices.Clone(m.faults)
+	for i, f := range m.faults {
+		m.faults[i].Nodes = slices.DeleteFunc(slices.Clone(f.Nodes), func(node string) bool { return slices.Contains(roles, roleOf(node)) })
+	}
+	return m
+}
+
+// outOfService reports whether control has no majority, more than one store is down, or a role has no node. A cell
+// with only two stores needs both, because it never announces a single copy.
 func (m moment) outOfService() bool {
 	for _, role := range scenario.Roles {
 		up := len(slices.DeleteFunc(m.nodes(role), m.down))
@@ -67,7 +113,19 @@ func (m moment) outOfService() bool {
 			return true
 		}
 	}
-	return false
+	return m.cluster[scenario.Store] == 2 && slices.ContainsFunc(m.nodes(scenario.Store), m.blocksWrites)
+}
+
+// blocksWrites reports whether a store is killed, paused, cut off, or delayed by over 1 s.
+func (m moment) blocksWrites(store string) bool {
+	var delay time.Duration
+	for _, f := range m.faults {
+		if slices.Contains(f.Nodes, store) {
+			delay += f.Delay
+		}
+	}
+	m.faults = slices.DeleteFunc(slices.Clone(m.faults), func(f fault) bool { return !f.excuses() })
+	return m.down(store) || delay > longestDelay
 }
 
 // weakened reports whether any node is down. To admission, one that is cut or degraded in part is down as well.

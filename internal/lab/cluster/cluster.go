@@ -20,6 +20,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/token"
@@ -46,6 +47,8 @@ type Access struct {
 // A Cluster is a running cluster.
 type Cluster struct {
 	Access Access
+	// OnFault, if set, is called by Play each time that it has applied or undone a fault, with all those so far.
+	OnFault func([]record.Fault)
 
 	cfg      Config
 	nodes    []*node

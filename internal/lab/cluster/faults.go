@@ -76,6 +76,8 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenar
 		}
 		if err = s.do(ctx, clock, s.fault); err != nil {
 			err = fmt.Errorf("%v: %w", s.fault, err)
+		} else if c.OnFault != nil {
+			c.OnFault(begun(faults))
 		}
 	}
 	for _, f := range faults {
@@ -101,6 +103,16 @@ func (f *fault) filled(clock record.Clock) (first record.Time) {
 		}
 	}
 	return first
+}
+
+// begun returns the records of the faults that have been applied so far.
+func begun(faults []*fault) (records []record.Fault) {
+	for _, f := range faults {
+		if f.nodes != nil {
+			records = append(records, f.record)
+		}
+	}
+	return records
 }
 
 // Snapshot saves the disks that a fault may rewind, as they are now.
@@ -139,6 +151,7 @@ func (c *Cluster) begin(ctx context.Context, clock record.Clock, f *fault) error
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f.record.At, f.record.Undone, f.record.Do = clock.Now(), record.Never, f.Do
+	f.record.Delay = f.Delay()
 	if f.Do != scenario.Corrupt {
 		c.active = append(c.active, f)
 	}

@@ -24,6 +24,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/lab/viewer"
 	"kiteline.dev/kiteline/internal/speaker"
 )
 
@@ -45,6 +46,9 @@ func (j Job) holds(i int) bool { return j.Shard.has(i) && j.Worker.has(i/max(1, 
 
 // A Worker does a Job: first Drive, then ReadBack, then Save.
 type Worker struct {
+	// Outages is what the worker's viewers have been told. It may be set at any time.
+	Outages viewer.Outages
+
 	job       Job
 	clock     record.Clock
 	venues    []venue       // of the whole scenario

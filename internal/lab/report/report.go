@@ -146,7 +146,7 @@ type Steal struct {
 	PerSecond []float64 `json:"per_second"`
 }
 
-// An Outage is a time in which only what is never excused was judged.
+// An Outage is a time in which only the never-excused, speaker_delay and the recording were judged.
 type Outage struct {
 	From float64 `json:"from_s"`
 	To   float64 `json:"to_s"`

@@ -108,7 +108,7 @@ func (r *Report) writeFaults(table io.Writer) {
 	}
 	for _, o := range r.Outages {
 		fmt.Fprintf(table,
-			"From %.1fs to %.1fs the cluster was out of service or recovering: only the never-excused were judged.\n", o.From, o.To)
+			"From %.1fs to %.1fs the cluster was in an outage or recovering from it: viewers and seat times were not judged.\n", o.From, o.To)
 	}
 }
 

@@ -52,6 +52,17 @@ type Fault struct {
 
 func (f Fault) String() string { return fmt.Sprintf("the %s of %v at %v", f.Do, f.Node, f.At) }
 
+// Delay returns what a slow disk adds to each sync, or the most that a degrade adds to each packet.
+func (f Fault) Delay() time.Duration {
+	switch f.Do {
+	case SlowDisk:
+		return f.By
+	case Degrade:
+		return f.Link.Delay + f.Link.Jitter
+	}
+	return 0
+}
+
 // repairTime is how long the system is given to restore its copies before the next disk of a role may be damaged.
 const repairTime = 20 * time.Second
 

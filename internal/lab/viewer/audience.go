@@ -3,7 +3,8 @@
 // A viewer is an LL-HLS player without a decoder. It has a connection of its own, starts PART-HOLD-BACK behind the
 // playlist's end, uses blocking reloads, downloads and fingerprints every byte, and plays in real time. It turns to
 // a random other edge on an error or when an answer is 750 ms overdue, plays at 1.2 times speed while it is more
-// than the hold-back and a part behind the playlist's end, and never skips unless it was held for over 3 s.
+// than the hold-back and a part behind the playlist's end, and never skips, except to the live
+// end in an outage that the lab has told it of.
 //
 // To be light, a viewer is one goroutine with no timer but its socket's deadline, and the viewers of a room share
 // the parsing of playlists whose bytes are the same. They share nothing that they would have had to download.
@@ -15,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -41,6 +43,23 @@ type Config struct {
 	Seed  uint64
 	// Shared must be set, in every process, on a room that more than one process watches.
 	Shared bool
+	// Outages says when viewers may jump to the live end. If it is nil they never do.
+	Outages *Outages
+}
+
+// Outages holds the times in which the cluster is in an outage or recovering from one, as far as the lab knows them
+// yet. It is safe for concurrent use.
+type Outages struct{ times atomic.Pointer[record.Spans] }
+
+// Set replaces the times.
+func (o *Outages) Set(times record.Spans) { o.times.Store(&times) }
+
+func (o *Outages) has(t record.Time) bool {
+	if o == nil {
+		return false
+	}
+	times := o.times.Load()
+	return times != nil && times.Has(t)
 }
 
 // An Audience is those viewers of one room that this process plays.

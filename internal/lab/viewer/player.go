@@ -9,9 +9,7 @@ import (
 const (
 	// catchUp is the speed of a player that has fallen behind the playlist's end.
 	catchUp = 1.2
-	// maxHold is the stall after which a player gives up its place and rejoins at the live end. It also does so
-	// when several shorter ones have put it this much further behind than it may ever be without a fault. Either
-	// breaks a promise unless the cluster was out of service, so rejoining hides nothing.
+	// maxHold is how long a player waits for its first picture before it starts again at the live end.
 	maxHold = 3 * time.Second
 	// seam is how far the dates of consecutive pieces may disagree without counting as a jump. It allows for their
 	// rounding and stays under half of the shortest frame.
@@ -27,16 +25,17 @@ type player struct {
 
 	holdBack, partTarget time.Duration
 
-	state  playerState
-	now    record.Time
-	from   record.Time   // the capture time at which it was last placed
-	placed record.Time   // and when
-	shown  record.Time   // the capture time on the screen
-	buffer []record.Span // downloaded and not yet played, in capture time
-	fresh  bool          // the first in the buffer has not been begun
-	listed time.Duration // in the playlist and not yet downloaded
-	done   bool          // nothing more will come, so an empty buffer is no stall
-	worst  time.Duration // the farthest behind capture since this was last reset
+	state   playerState
+	now     record.Time
+	from    record.Time   // the capture time at which it was last placed
+	placed  record.Time   // and when
+	shown   record.Time   // the capture time on the screen
+	buffer  []record.Span // downloaded and not yet played, in capture time
+	fresh   bool          // the first in the buffer has not been begun
+	seeking bool          // nothing has been begun since it was placed
+	listed  time.Duration // in the playlist and not yet downloaded
+	done    bool          // nothing more will come, so an empty buffer is no stall
+	worst   time.Duration // the farthest behind capture since this was last reset
 }
 
 type playerState uint8
@@ -54,7 +53,7 @@ func (p *player) place(at record.Time) {
 	if p.showing() {
 		at = max(at, p.shown)
 	}
-	p.state, p.from, p.placed, p.buffer = filling, at, p.now, p.buffer[:0]
+	p.state, p.from, p.placed, p.buffer, p.seeking = filling, at, p.now, p.buffer[:0], true
 }
 
 // add gives the player a piece that has just been downloaded, and says how much more is listed.
@@ -111,9 +110,13 @@ func (p *player) play(most time.Duration) {
 
 func (p *player) begin(captured record.Time) {
 	if by := captured - p.shown; by.Abs() > seam {
-		p.story.Jumps = append(p.story.Jumps, record.Jump{At: p.now, By: by})
+		jump := record.Jump{At: p.now, By: by}
+		if p.seeking {
+			jump.At = p.placed
+		}
+		p.story.Jumps = append(p.story.Jumps, jump)
 	}
-	p.shown, p.fresh = captured, false
+	p.shown, p.fresh, p.seeking = captured, false, false
 	if p.reached != nil {
 		p.reached(captured, p.now)
 	}
@@ -127,9 +130,6 @@ func (p *player) stall(until record.Time) {
 	last := &stalls[len(stalls)-1]
 	last.To, p.story.Stalls = until, stalls
 	p.move(until-p.now, 0)
-	if p.state == playing && (last.Length() > maxHold || p.now-p.shown > record.MaxBehind+maxHold) {
-		p.state = adrift
-	}
 }
 
 // move lets time pass while media is played at an even speed, and notes any part of it spent too far behind.

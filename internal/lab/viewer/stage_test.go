@@ -25,6 +25,7 @@ const (
 type stage struct {
 	clock record.Clock
 
+	outages Outages                // that the viewers are told of
 	pause   record.Span            // in which nothing is announced; what was captured meanwhile follows at its end
 	silent  map[string]record.Span // in which an edge takes requests and never answers
 	window  int                    // the segments in the live playlist
@@ -108,7 +109,7 @@ func (p pipes) Close() error   { close(p); return nil }
 func (p pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (s *stage) audience(t *testing.T, edges ...string) *Audience {
-	cfg := Config{Clock: s.clock, Name: "room", ID: "room"}
+	cfg := Config{Clock: s.clock, Name: "room", ID: "room", Outages: &s.outages}
 	for _, name := range edges {
 		cfg.Edges = append(cfg.Edges, Edge{name, name})
 	}

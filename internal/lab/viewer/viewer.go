@@ -52,6 +52,15 @@ func (v *viewer) step(ctx context.Context) {
 	if v.list != nil && v.player.state == adrift {
 		v.join()
 	}
+	if v.mayJump() {
+		if at, _ := v.list.start(); v.player.now-at <= record.MaxBehind {
+			v.join()
+		} else if v.probe == nil {
+			v.ahead = v.ahead[:0]
+			v.reload(ctx) // There is no live end to jump to yet. It keeps its place in case the outage is over first.
+			return
+		}
+	}
 	v.planAhead()
 	switch {
 	case v.list == nil || !v.list.reaches(v.want) && !v.list.ended:
@@ -63,6 +72,14 @@ func (v *viewer) step(ctx context.Context) {
 	default:
 		v.proceed(ctx)
 	}
+}
+
+// mayJump reports whether the viewer may jump to the live end: it is over 4 s behind capture, in an outage. That
+// includes every viewer who has been held for over 3 s, since none plays within 1 s of capture.
+func (v *viewer) mayJump() bool {
+	p := &v.player
+	behind := p.state == playing && !p.seeking && p.now-p.shown > record.MaxBehind
+	return behind && v.audience.Outages.has(p.now) && v.list.running() && !v.list.ended
 }
 
 // planAhead lists the requests that the viewer knows it will make. A real player has them in flight together, on
@@ -94,11 +111,7 @@ func (v *viewer) catchUp() { v.player.advance(v.audience.Clock.Now()) }
 func (v *viewer) join() {
 	want := v.list.next
 	if v.list.running() {
-		stale := record.MaxBehind
-		if !v.player.showing() {
-			stale += maxHold
-		}
-		if at, from := v.list.start(); v.player.now-at <= stale {
+		if at, from := v.list.start(); v.player.now-at <= record.MaxBehind+maxHold {
 			v.player.place(at)
 			want = from
 		}

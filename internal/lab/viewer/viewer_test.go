@@ -29,9 +29,9 @@ var toTheMillisecond = cmp.Comparer(func(a, b time.Duration) bool { return (a - 
 // capture. The part that ends at 10 s is due at 10.6 s, and the viewer needs it at 12.1 s.
 func TestAPauseInTheFeed(t *testing.T) {
 	for _, c := range []struct {
-		name  string
-		pause record.Span
-		want  record.Viewer
+		name          string
+		pause, outage record.Span
+		want          record.Viewer
 	}{
 		{name: "is hidden by the hold-back", pause: span(10500, 12100)},
 		{
@@ -47,7 +47,22 @@ func TestAPauseInTheFeed(t *testing.T) {
 			},
 		},
 		{
-			name: "of over 3 s makes the viewer rejoin at the live end", pause: span(10500, 20100),
+			name: "is never skipped outside an outage", pause: span(10500, 16100), outage: span(0, 16000),
+			want: record.Viewer{
+				Stalls:     []record.Span{span(12100, 16100)},
+				Excursions: []record.Excursion{{Span: span(13500, 29100), Behind: ms(6600)}},
+			},
+		},
+		{
+			name: "in an outage, makes a viewer who is over 4 s behind jump", pause: span(10500, 14100), outage: span(10500, 24100),
+			want: record.Viewer{
+				Stalls:     []record.Span{span(12100, 14100)},
+				Excursions: []record.Excursion{{Span: span(13500, 14100), Behind: ms(4600)}},
+				Jumps:      []record.Jump{{At: ms(14100), By: ms(2000)}},
+			},
+		},
+		{
+			name: "in an outage, makes a viewer who was held for over 3 s jump", pause: span(10500, 20100), outage: span(10500, 30100),
 			want: record.Viewer{
 				Stalls:     []record.Span{span(12100, 20100)},
 				Excursions: []record.Excursion{{Span: span(13500, 20100), Behind: ms(10600)}},
@@ -59,6 +74,7 @@ func TestAPauseInTheFeed(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newStage()
 				s.pause = c.pause
+				s.outages.Set(record.Spans{c.outage})
 				got := s.watch(t, s.audience(t, "edge-0"), 1, span(1600, 30000))
 				if got.Running != ms(2600) || got.FirstPicture.Quantile(1) != 0 {
 					t.Errorf("the feed ran at %v, and the first picture took %v", got.Running, got.FirstPicture.Quantile(1))
@@ -107,6 +123,7 @@ func TestTheProbeRejoinsLikeAnyViewerAndStillReadsEverything(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage()
 		s.pause = span(10500, 20100)
+		s.outages.Set(record.Spans{span(10500, 30100)})
 		a := s.audience(t, "edge-0")
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
