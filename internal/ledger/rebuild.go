@@ -65,10 +65,11 @@ func CloseWriter(ctx context.Context, kv KV, w Writer) error {
 
 // Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
 // in one transaction. The catalog's packs must be durable, and their writer closed.
-// Rebuild changes nothing if a room was opened or deleted since from was read.
+// Rebuild changes nothing if, since from was read, a room was opened or deleted or another
+// recovery has finished. The first control node may give an empty ledger an identity meanwhile.
 func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity) error {
 	t := Txn{
-		If:   append(Warrant{Seen: from.rev}.txn().If, NotSince(IdentityKey, from.rev), NotSince(deletionsKey, from.rev)),
+		If:   append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
 		Then: []Op{PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil)},
 	}
 	for _, prefix := range roomPrefixes {

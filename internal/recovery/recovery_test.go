@@ -250,6 +250,14 @@ func TestOneBadStoreCostsNothing(t *testing.T) {
 	}
 }
 
+func TestControlMayStartANewCellWhileThePacksAreRead(t *testing.T) {
+	c := eventful(t)
+	r := c.recovery()
+	c.do(ledger.PutIdentity(ledger.NewIdentity()))
+	check(r.run(t.Context()))
+	c.wantEventful()
+}
+
 // An interruption fails every write, to the ledger or to a store, after a number of them.
 type interruption struct{ writesLeft int }
 
