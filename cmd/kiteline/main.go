@@ -28,7 +28,7 @@ type cli struct {
 	Pages    pagesCmd    `cmd:"" group:"Operate a cell" help:"Print links to the studio and to the status page."`
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
-	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List and drain nodes."`
+	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List, drain and remove nodes, and change the ledger's members."`
 	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the cell will admit."`
 	Recover  recoverCmd  `cmd:"" group:"Operate a cell" help:"Rebuild the ledger from the stores, after every control disk was lost or restored from a backup."`
 	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print a token for the operator or for a room, or the webhook's secret."`

@@ -188,8 +188,15 @@ func (c *roomEndCmd) Run(ctx context.Context) error {
 }
 
 type nodeCmd struct {
-	List  nodeListCmd  `cmd:"" help:"List the nodes, and how full each is."`
-	Drain nodeDrainCmd `cmd:"" help:"Have a node hand over its rooms and then stop."`
+	List   nodeListCmd   `cmd:"" help:"List the nodes, and how full each is."`
+	Drain  nodeDrainCmd  `cmd:"" help:"Have a node hand over its rooms and then stop."`
+	Remove nodeRemoveCmd `cmd:"" help:"Forget a retired node of any role. A control node also leaves the ledger."`
+
+	Members     nodeMembersCmd     `cmd:"" help:"List the control nodes that hold the ledger."`
+	Add         nodeAddCmd         `cmd:"" help:"Make a running control node a member of the ledger."`
+	Replace     nodeReplaceCmd     `cmd:"" help:"Put a running control node in the place of a member."`
+	Demote      nodeDemoteCmd      `cmd:"" help:"Take a member out of the ledger. If it is running, it goes on serving the API."`
+	ForceQuorum nodeForceQuorumCmd `cmd:"" help:"Restart a ledger that waits for members which are gone for good. It states the risks, and asks first."`
 }
 
 func printNodes(w io.Writer, nodes []api.Node) {

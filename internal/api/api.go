@@ -148,9 +148,35 @@ const (
 	DiskFull = "full"
 )
 
-// NodeList holds every node that has ever registered, by role and then by name.
+// NodeList holds every node that has registered and not been removed, by role and then by name.
 type NodeList struct {
 	Nodes []Node `json:"nodes"`
+}
+
+// Removal says whether there was such a node to remove.
+type Removal struct {
+	Removed   bool `json:"removed"`
+	WasMember bool `json:"was_member,omitempty" doc:"The node was a member of the ledger, and is leaving it."`
+}
+
+// Member is a control node that holds the ledger, or is about to.
+type Member struct {
+	Name  string `json:"name,omitempty" doc:"Absent if no node is registered at the address."`
+	Addr  string `json:"addr"`
+	State string `json:"state" enum:"leader,voter,learner,waiting,refused,silent"`
+}
+
+// MemberList is the ledger's members. A change is complete when Joining and Leaving are absent.
+type MemberList struct {
+	Members []Member `json:"members"`
+	Joining string   `json:"joining,omitempty" doc:"The address of a node that is being added."`
+	Leaving string   `json:"leaving,omitempty" doc:"The address of a member that is being removed."`
+}
+
+// MemberChange adds a member, removes one, or with both replaces one.
+type MemberChange struct {
+	Add    string `json:"add,omitempty" maxLength:"300" doc:"The name or HOST:PORT of a control node that is running."`
+	Remove string `json:"remove,omitempty" maxLength:"300" doc:"The name or HOST:PORT of a member. If it is running, it goes on serving the API."`
 }
 
 // Capacity is how much more the cell will admit.

@@ -142,6 +142,22 @@ func (c *Client) Drain(ctx context.Context, name string) (Node, error) {
 	return call[Node](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(name)+"/drain", nil)
 }
 
+// RemoveNode makes the cell forget a node that is down. It takes the operator's token.
+func (c *Client) RemoveNode(ctx context.Context, name string) (Removal, error) {
+	return call[Removal](ctx, c, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil)
+}
+
+// Members lists the ledger's members. It takes the operator's token.
+func (c *Client) Members(ctx context.Context) (MemberList, error) {
+	return call[MemberList](ctx, c, http.MethodGet, "/v1/members", nil)
+}
+
+// ChangeMembers starts a change of the ledger's members, and returns without waiting
+// for its end. It takes the operator's token.
+func (c *Client) ChangeMembers(ctx context.Context, change MemberChange) (MemberList, error) {
+	return call[MemberList](ctx, c, http.MethodPost, "/v1/members", change)
+}
+
 // Capacity says how much more the cell will admit. It takes the operator's token.
 func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
 	return call[Capacity](ctx, c, http.MethodGet, "/v1/capacity", nil)

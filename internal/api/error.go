@@ -23,6 +23,7 @@ const (
 	Seated       Code = "seated"       // room.ErrSeated
 	NotSeated    Code = "not_seated"   // room.ErrNotSeated or ErrNotAsking
 	Moved        Code = "moved"        // the relay does not carry the room; signaling says which do
+	Unsafe       Code = "unsafe"       // the change of nodes would cost the ledger its quorum, or packs their copies
 	AtCapacity   Code = "at_capacity"  // ask again after RetryAfter, with a new key
 	RateLimited  Code = "rate_limited" // this try did nothing; ask again after RetryAfter, with the same key
 	Unavailable  Code = "unavailable"  // the outcome is unknown; ask another node, with the same key
@@ -55,7 +56,7 @@ func (c Code) Status() int {
 // Error is the body of every refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,at_capacity,rate_limited,unavailable"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`

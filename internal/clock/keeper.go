@@ -34,10 +34,9 @@ type Keeper struct {
 	Clock *Clock
 	Wall  func() time.Time
 	HTTP  *http.Client
-	// Sources are the addresses of the control nodes that keep the time.
-	Sources []string
-	// Source says that this node is one of them.
-	Source bool
+	// Sources returns the addresses of the control nodes that keep the time now, and
+	// whether this node is one of them.
+	Sources func() (addrs []string, includeSelf bool)
 
 	set     atomic.Bool
 	fastest map[string]time.Duration // the least round trip to each peer
@@ -68,10 +67,11 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 // then starts the clock afresh.
 func (k *Keeper) Set(ctx context.Context, rest []string) error {
 	for {
-		k.ask(ctx, k.Sources) // pays for the handshakes, which would spoil the round trip
-		sources := k.ask(ctx, k.Sources)
+		addrs, isSource := k.Sources()
+		k.ask(ctx, addrs) // pays for the handshakes, which would spoil the round trip
+		sources := k.ask(ctx, addrs)
 		by, ok := medianOfSet(sources)
-		if !ok && k.Source {
+		if !ok && isSource {
 			k.ask(ctx, rest)
 			if by, ok = medianOfSet(k.ask(ctx, rest)); !ok && len(sources) > 0 {
 				by, ok = medianWall(sources), true
@@ -97,12 +97,13 @@ func (k *Keeper) Keep(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			k.follow(k.ask(ctx, k.Sources))
+			addrs, isSource := k.Sources()
+			k.follow(k.ask(ctx, addrs), isSource)
 		}
 	}
 }
 
-func (k *Keeper) follow(sources []offset) {
+func (k *Keeper) follow(sources []offset, isSource bool) {
 	if k.fastest == nil {
 		k.fastest = map[string]time.Duration{}
 	}
@@ -119,7 +120,7 @@ func (k *Keeper) follow(sources []offset) {
 	case by.Abs() > stepBeyond:
 		slog.Warn("the room clock disagrees with the cell's, and steps", "by", by)
 		k.Clock.steer(by, 0)
-	case k.Source:
+	case isSource:
 		k.Clock.steer(0, by+clamp(medianWall(sources), utcPull))
 	default:
 		k.Clock.steer(0, by)

@@ -51,7 +51,7 @@ func (c *cell) step(name string, by time.Duration) {
 // boot starts a node whose wall clock is off by skew. It has no time yet.
 func (c *cell) boot(name string, skew time.Duration) *Keeper {
 	c.step(name, skew)
-	k := &Keeper{Clock: New(), HTTP: &http.Client{Transport: c}, Sources: sources, Source: len(name) == 1}
+	k := &Keeper{Clock: New(), HTTP: &http.Client{Transport: c}, Sources: func() ([]string, bool) { return sources, len(name) == 1 }}
 	k.Clock.steer(skew, 0)
 	k.Wall = func() time.Time {
 		c.mu.Lock()

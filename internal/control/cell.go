@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -101,6 +102,10 @@ func (c *Cell) close() { c.mu.Unlock() }
 
 func (c *Cell) enrol(nodes []ledger.Node) {
 	c.roster = map[ledger.Role][]*member{}
+	maps.DeleteFunc(c.members, func(name string, m *member) bool { // The operator has removed these.
+		_, listed := slices.BinarySearchFunc(nodes, name, func(n ledger.Node, name string) int { return cmp.Compare(n.Name, name) })
+		return m.Rev != 0 && !listed
+	})
 	for _, n := range nodes {
 		m := c.member(n.Name)
 		if n.Run != m.Run {

@@ -27,6 +27,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
@@ -74,6 +75,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.signals.freshness.outrun = n.Outrun
+	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
 	report := func() ledger.Beat {
 		return n.ReportLedgerDisk(ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())})
 	}
@@ -111,6 +113,9 @@ type server struct {
 	catalog     *catalog.Catalog
 	deleter     *catalog.Deleter
 	lastCatalog atomic.Pointer[ledger.Catalog] // that the desk has seen
+
+	memberStates func(context.Context, ledger.Members) map[string]ledgermember.State
+	onS3         bool
 
 	cell     *Cell
 	queue    *queue

@@ -25,6 +25,9 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"GET /v1/nodes":                     {"", "operator"},
 		"GET /v1/capacity":                  {"", "operator"},
 		"POST /v1/nodes/{node}/drain":       {"", "operator"},
+		"DELETE /v1/nodes/{node}":           {"", "operator"},
+		"GET /v1/members":                   {"", "operator"},
+		"POST /v1/members":                  {`{"add":"control-1"}`, "operator"},
 		"DELETE /v1/rooms/{room}":           {"", "operator host"},
 		"POST /v1/rooms/{room}/invitations": {"", "operator host"},
 		"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
@@ -54,6 +57,9 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			refused = refused || name == "asker" && res.StatusCode == api.NotSeated.Status()
 			// The room is live, so whoever gets past the guard to its recording is told to wait.
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
+			// So is the node. And a ledger in memory, like an operator's own etcd, has no members to list or change.
+			passed = passed || route == "DELETE /v1/nodes/{node}" && res.StatusCode == api.Live.Status()
+			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
 			}

@@ -6,7 +6,6 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -264,28 +263,4 @@ func (s *server) listNodes(context.Context, *struct{}) (*output[api.NodeList], e
 
 func (s *server) capacity(context.Context, *struct{}) (*output[api.Capacity], error) {
 	return respond(s.cell.Capacity(), nil)
-}
-
-// drain marks a node, and leaves the rest to it and to the planner. A node that
-// is down or draining already needs nothing.
-func (s *server) drain(ctx context.Context, in *struct {
-	Name string `path:"node"`
-},
-) (*output[api.Node], error) {
-	n, ok := s.mirror.Node(in.Name)
-	if !ok {
-		return nil, reply(refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name))
-	}
-	if n.State == ledger.Up {
-		ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-		defer cancel()
-		if res, err := s.ledger.Do(ctx, ledger.SetState(n, ledger.Draining)); err != nil || !res.OK {
-			return nil, reply(refuse(api.Unavailable, "cannot mark %s as draining just now; ask again", n.Name))
-		}
-		n.State = ledger.Draining
-	}
-	nodes := s.cell.Nodes()
-	drained := nodes[slices.IndexFunc(nodes, func(other api.Node) bool { return other.Name == n.Name })]
-	drained.State = string(n.State)
-	return respond(drained, nil)
 }

@@ -51,6 +51,9 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", token.Guest, "Follow a room")), s.follow)
 	huma.Register(a, s.route("GET /v1/nodes", token.Operator, "List the nodes"), s.listNodes)
 	huma.Register(a, s.route("POST /v1/nodes/{node}/drain", token.Operator, "Drain a node"), s.drain)
+	huma.Register(a, s.route("DELETE /v1/nodes/{node}", token.Operator, "Remove a retired node"), s.removeNode)
+	huma.Register(a, s.route("GET /v1/members", token.Operator, "List the members of the ledger"), s.listMembers)
+	huma.Register(a, s.route("POST /v1/members", token.Operator, "Change the members of the ledger"), s.changeMembers)
 	huma.Register(a, s.route("GET /v1/capacity", token.Operator, "Show the room that is left"), s.capacity)
 	return welcome(mux)
 }

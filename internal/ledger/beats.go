@@ -41,6 +41,9 @@ type Beat struct {
 	Inodes     int64 `json:"inodes,omitempty"`
 	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// Covers names the stores that have been down for a while, once this store holds
+	// every pack that is its to keep without them.
+	Covers []string `json:"covers,omitempty"`
 	// Unreachable names the relays and stores that the node cannot reach.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Trip is the least time that any of the node's last few beats took to commit.

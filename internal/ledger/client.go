@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type Client struct {
 	router *router
 	fence  *fence
 	stop   context.CancelFunc
+	tls    *tls.Config
 	probes sync.WaitGroup
 }
 
@@ -55,24 +57,48 @@ type Config struct {
 
 // Dial returns a client, without waiting for any member.
 func Dial(cfg Config) (*Client, error) {
-	if len(cfg.Endpoints) == 0 {
-		return nil, errors.New("dial the ledger: no member was named")
-	}
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{keys: keyspace(cfg.Prefix), fence: &fence{name: cfg.Node, stamp: cfg.Stamp, replaced: make(chan struct{})}, stop: stop}
+	c := &Client{keys: keyspace(cfg.Prefix), fence: &fence{name: cfg.Node, stamp: cfg.Stamp, replaced: make(chan struct{})}, stop: stop, tls: cfg.TLS}
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
-	for _, addr := range cfg.Endpoints {
-		e, err := dialEndpoint(addr, cfg.TLS)
-		if err != nil {
-			c.Close()
-			return nil, err
-		}
-		c.router.endpoints = append(c.router.endpoints, e)
-	}
-	for _, e := range c.router.endpoints {
-		c.probes.Go(func() { c.router.keepProbing(e) })
+	if err := c.SetEndpoints(cfg.Endpoints); err != nil {
+		c.Close()
+		return nil, err
 	}
 	return c, nil
+}
+
+// SetEndpoints connects to the members that are new, and disconnects from those that addrs lacks.
+func (c *Client) SetEndpoints(addrs []string) error {
+	if len(addrs) == 0 {
+		return errors.New("dial the ledger: no member was named")
+	}
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return nil
+	}
+	endpoints := slices.Clone(r.all())
+	for _, addr := range addrs {
+		if slices.ContainsFunc(endpoints, func(e *endpoint) bool { return e.addr == addr }) {
+			continue
+		}
+		e, err := dialEndpoint(r.ctx, addr, c.tls)
+		if err != nil {
+			r.endpoints.Store(&endpoints)
+			return err
+		}
+		endpoints = append(endpoints, e)
+		c.probes.Go(func() { r.keepProbing(e) })
+	}
+	r.endpoints.Store(new(slices.DeleteFunc(endpoints, func(e *endpoint) bool {
+		unlisted := !slices.Contains(addrs, e.addr)
+		if unlisted {
+			e.drop()
+		}
+		return unlisted
+	})))
+	return nil
 }
 
 // Do implements [KV]. A transaction that only reads is repeated until it is
@@ -175,9 +201,8 @@ func (c *Client) Trouble() error {
 
 // Close ends the client's calls, watches and connections.
 func (c *Client) Close() {
+	c.router.mu.Lock() // SetEndpoints must start no probe once we wait for them.
 	c.stop()
+	c.router.mu.Unlock()
 	c.probes.Wait()
-	for _, e := range c.router.endpoints {
-		_ = e.conn.Load().Close() // It fails only if it was closed before.
-	}
 }

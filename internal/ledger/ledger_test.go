@@ -34,14 +34,15 @@ func startMember(t *testing.T) ledger.Config {
 	}
 	var m *member.Member
 	for range 10 { // The ports may be taken.
-		cfg.Members = []string{net.JoinHostPort(cfg.Listen, fmt.Sprint(20000+rand.IntN(10000)))}
+		cfg.Self = net.JoinHostPort(cfg.Listen, fmt.Sprint(20000+rand.IntN(10000)))
+		cfg.Seeds = []string{cfg.Self}
 		if m, err = member.Start(cfg); err == nil {
 			break
 		}
 	}
 	must(t, err)
 	t.Cleanup(m.Close)
-	endpoints, err := member.Endpoints(cfg.Members)
+	endpoints, err := member.Endpoints(cfg.Seeds)
 	must(t, err)
 	return ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Prefix: "/a cell/"}
 }
@@ -75,7 +76,14 @@ func eventually(t *testing.T, what string, holds func() bool) {
 func onBoth(t *testing.T, test func(*testing.T, ledger.Ledger)) {
 	t.Parallel()
 	t.Run("etcd", func(t *testing.T) { test(t, startEtcd(t)) })
-	t.Run("memory", func(t *testing.T) { test(t, memory.New()) })
+	t.Run("memory", func(t *testing.T) { test(t, newTwin(t)) })
+}
+
+// newTwin returns a ledger in memory at the revision of a new etcd, whose first write is its member list.
+func newTwin(t *testing.T) ledger.Ledger {
+	twin := memory.New()
+	write(t, twin, ledger.Put(ledger.MembersKey, nil))
+	return twin
 }
 
 func write(t *testing.T, kv ledger.KV, ops ...ledger.Op) int64 {
@@ -93,10 +101,10 @@ func TestNestedComparesSeeThePastAndReadsThePresent(t *testing.T) {
 			ledger.Nest(ledger.Txn{If: []ledger.Compare{ledger.Present("a")}, Then: []ledger.Op{ledger.Put("b", nil)}}),
 		}})
 		must(t, err)
-		want := ledger.Result{Rev: 2, OK: true, Ops: []ledger.Result{
-			{Rev: 2},
-			{Rev: 2, OK: true, Ops: []ledger.Result{{Rev: 2, Entries: []ledger.Entry{{Key: "a", Value: []byte("1"), Rev: 2}}}}},
-			{Rev: 2},
+		want := ledger.Result{Rev: 3, OK: true, Ops: []ledger.Result{
+			{Rev: 3},
+			{Rev: 3, OK: true, Ops: []ledger.Result{{Rev: 3, Entries: []ledger.Entry{{Key: "a", Value: []byte("1"), Rev: 3}}}}},
+			{Rev: 3},
 		}}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
@@ -178,7 +186,7 @@ func (g *generator) ops(depth int) (ops []ledger.Op) {
 
 func TestMemoryAnswersAsEtcdDoes(t *testing.T) {
 	t.Parallel()
-	etcd, twin := startEtcd(t), memory.New()
+	etcd, twin := startEtcd(t), newTwin(t)
 	g := generator{Rand: rand.New(rand.NewPCG(1, 1))}
 	for range 500 {
 		g.written = map[string]bool{}

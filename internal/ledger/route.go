@@ -45,6 +45,8 @@ const (
 // endpoint is the client's connection to one member.
 type endpoint struct {
 	addr  string
+	ctx   context.Context // Ends when the endpoint is dropped, or the client is closed.
+	drop  context.CancelFunc
 	creds credentials.TransportCredentials
 	conn  atomic.Pointer[grpc.ClientConn]
 	wake  chan struct{}
@@ -75,8 +77,9 @@ func (v view) beats(w view) bool {
 	return v.term > w.term || v.term == w.term && v.leads() && !w.leads()
 }
 
-func dialEndpoint(addr string, config *tls.Config) (*endpoint, error) {
+func dialEndpoint(ctx context.Context, addr string, config *tls.Config) (*endpoint, error) {
 	e := &endpoint{addr: addr, creds: insecure.NewCredentials(), wake: make(chan struct{}, 1)}
+	e.ctx, e.drop = context.WithCancel(ctx)
 	if config != nil {
 		e.creds = credentials.NewTLS(config)
 	}
@@ -144,10 +147,10 @@ func (r *route) bind(ctx context.Context) (context.Context, context.CancelFunc) 
 
 // router probes the members, and keeps a route to the best of them.
 type router struct {
-	ctx       context.Context // Ends when the client is closed.
-	endpoints []*endpoint
-	late      atomic.Int32          // How many answers are overdue.
-	trouble   atomic.Pointer[error] // Why a member was last given up on.
+	ctx       context.Context             // Ends when the client is closed.
+	endpoints atomic.Pointer[[]*endpoint] // Replaced under mu.
+	late      atomic.Int32                // How many answers are overdue.
+	trouble   atomic.Pointer[error]       // Why a member was last given up on.
 	// vet returns nil if a member that was refused may be used again.
 	vet func(context.Context, *endpoint) error
 
@@ -159,8 +162,12 @@ type router struct {
 }
 
 func newRouter(ctx context.Context, vet func(context.Context, *endpoint) error) *router {
-	return &router{ctx: ctx, vet: vet, found: make(chan struct{})}
+	r := &router{ctx: ctx, vet: vet, found: make(chan struct{})}
+	r.endpoints.Store(new([]*endpoint))
+	return r
 }
+
+func (r *router) all() []*endpoint { return *r.endpoints.Load() }
 
 // await returns the route, once there is a good one.
 func (r *router) await(ctx context.Context) (*route, error) {
@@ -206,7 +213,7 @@ func (r *router) reconsider(e *endpoint, v view) {
 
 // mismatch returns why some member that answers is refused, or nil.
 func (r *router) mismatch() *Mismatch {
-	for _, e := range r.endpoints {
+	for _, e := range r.all() {
 		if mismatch := e.mismatch.Load(); mismatch != nil {
 			return mismatch
 		}
@@ -238,19 +245,24 @@ func (r *router) expectAnswer() (answered func()) {
 }
 
 func (r *router) probeAll() {
-	for _, e := range r.endpoints {
+	for _, e := range r.all() {
 		signal(e.wake)
 	}
 }
 
+// keepProbing probes e until it is dropped, and then takes any route off it and disconnects.
 func (r *router) keepProbing(e *endpoint) {
+	defer func() {
+		r.update(e, view{})
+		_ = e.conn.Load().Close() // It fails only if it was closed before.
+	}()
 	heard, failures, inUse := time.Now(), 0, false
-	for r.ctx.Err() == nil {
+	for e.ctx.Err() == nil {
 		answered := func() {}
 		if inUse {
 			answered = r.expectAnswer()
 		}
-		v, err := e.probe(r.ctx)
+		v, err := e.probe(e.ctx)
 		answered()
 		if e.refused.Load() {
 			r.reconsider(e, v)
@@ -262,7 +274,7 @@ func (r *router) keepProbing(e *endpoint) {
 			heard, failures = time.Now(), 0
 		} else if failures >= knockAfter {
 			r.trouble.Store(&err)
-			if failures == knockAfter && e.awaitMachine(r.ctx) || time.Since(heard) > redialAfter {
+			if failures == knockAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue
@@ -280,7 +292,7 @@ func (r *router) keepProbing(e *endpoint) {
 		select {
 		case <-time.After(pause):
 		case <-e.wake:
-		case <-r.ctx.Done():
+		case <-e.ctx.Done():
 		}
 	}
 }
@@ -305,11 +317,11 @@ func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
 }
 
 func (r *router) choose() {
-	best := r.endpoints[0]
+	best := r.all()[0]
 	if r.route != nil {
 		best = r.route.endpoint
 	}
-	for _, e := range r.endpoints {
+	for _, e := range r.all() {
 		if e.view.beats(best.view) {
 			best = e
 		}

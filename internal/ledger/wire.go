@@ -18,6 +18,9 @@ func (k keyspace) key(key string) []byte {
 
 var relations = [...]pb.Compare_CompareResult{Equal: pb.Compare_EQUAL, Less: pb.Compare_LESS, Greater: pb.Compare_GREATER}
 
+// Request returns t in etcd's terms, for a member that runs it on its own server.
+func (t Txn) Request() *pb.TxnRequest { return keyspace("").encodeTxn(t) }
+
 func (k keyspace) encodeTxn(t Txn) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: each(t.If, k.encodeCompare), Success: each(t.Then, k.encodeOp), Failure: each(t.Else, k.encodeOp)}
 }

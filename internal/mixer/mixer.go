@@ -111,6 +111,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	m.cutters.carryOut = m.cut
 	m.report()
 	n.ChildCPU = real.CPUTime
+	n.Unready = func() error { return bucket.Unwritable(n, saved) }
 	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 

@@ -18,7 +18,7 @@ type Flags struct {
 	Listen     string     `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
 	Advertise  string     `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
 	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P and up, one for each of a relay's cores."`
-	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger, in the same order on every node. A control node that is not listed serves the API only."`
+	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger. They are the members of a new cell; later, one current member is enough to find the rest. A control node that is not a member serves the API only."`
 	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
 	TLSCert    string     `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API or the feeds over HTTPS with this PEM certificate chain. A renewed file is picked up within a minute."`
 	TLSKey     string     `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"The certificate's private key."`

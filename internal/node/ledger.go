@@ -63,12 +63,12 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 
 // DialLedger returns an unfenced client of the ledger that the flags name, for the operator's tools.
 func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
-	return f.dialLedger(identity, ledger.Stamp{})
+	return f.dialLedger(identity, f.Join, ledger.Stamp{})
 }
 
-func (f *Flags) dialLedger(identity *mesh.Identity, stamp ledger.Stamp) (*ledger.Client, error) {
+func (f *Flags) dialLedger(identity *mesh.Identity, seeds []string, stamp ledger.Stamp) (*ledger.Client, error) {
 	if f.embedded() {
-		endpoints, err := member.Endpoints(f.Join)
+		endpoints, err := member.Endpoints(seeds)
 		if err != nil {
 			return nil, err
 		}

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,15 +44,20 @@ type Node struct {
 	// ChildCPU may be set before Announce, by a role whose child processes work for
 	// it. It returns their CPU time so far.
 	ChildCPU func() time.Duration
+	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
+	Unready func() error
 
-	folder    *folder
-	restart   context.CancelCauseFunc // stops the role
-	refusal   atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
-	public    *http.Server            // of a control node or an edge
-	member    *member.Member          // of the ledger, if this node has one
-	gate      gate
-	announced atomic.Bool
-	draining  chan struct{}
+	folder     *folder
+	restart    context.CancelCauseFunc // stops the role
+	refusal    atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
+	public     *http.Server            // of a control node or an edge
+	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
+	gate       gate
+	memberUp   atomic.Bool // The HTTP servers start first, and may use member once this is set.
+	memberList atomic.Pointer[ledger.Members]
+	registered atomic.Pointer[ledger.Node]
+	ledgerSeen atomic.Pointer[time.Time] // when a write was last known to succeed
+	draining   chan struct{}
 }
 
 // Options are the steps of a node's start that other packages supply. Each may be nil.
@@ -94,18 +98,19 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 			return err
 		}
 	}
-	if self := n.memberIndex(); self >= 0 && n.embedded() {
+	if n.hasMember() {
 		member.MakeSpace(filepath.Join(n.Dir, "ledger"))
 		err := n.AwaitSpace(ctx, func() (err error) {
-			n.member, err = n.startMember(identity, self)
+			n.member, err = n.startMember(identity)
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		defer n.member.Close()
+		n.memberUp.Store(true)
 	}
-	if n.Ledger, err = n.dialLedger(identity, n.Stamp()); err != nil {
+	if n.Ledger, err = n.dialLedger(identity, n.seeds(), n.Stamp()); err != nil {
 		return err
 	}
 	defer n.Ledger.Close()
@@ -159,21 +164,15 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	return n, identity, nil
 }
 
-// memberIndex returns this node's place among the ledger's members, or -1.
-func (n *Node) memberIndex() int {
-	if n.Role != ledger.Control {
-		return -1
-	}
-	return slices.Index(n.Join, n.Addr())
-}
+func (n *Node) hasMember() bool { return n.Role == ledger.Control && n.embedded() }
 
-func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, error) {
+func (n *Node) startMember(identity *mesh.Identity) (*member.Member, error) {
 	files, err := identity.WriteFiles(filepath.Join(n.Dir, "tls"))
 	if err != nil {
 		return nil, fmt.Errorf("write the certificates for etcd: %w", err)
 	}
 	m, err := member.Start(member.Config{
-		Members: n.Join, Self: self, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
+		Self: n.Addr(), Seeds: n.Join, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
 		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Stamp: n.Stamp, Restart: Restart,
 	})
 	if err != nil {
@@ -193,7 +192,7 @@ func (n *Node) startMember(identity *mesh.Identity, self int) (*member.Member, e
 // catchUp waits for the ledger's state and the cell's time, and keeps both
 // current for as long as the runtime lives.
 func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
-	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.Join, Source: n.memberIndex() >= 0}
+	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.members}
 	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
 	defer time.AfterFunc(5*time.Second, func() {
 		if n.Refusal() == nil {
@@ -207,6 +206,9 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 		return err
 	}
 	go n.keepStamp(runtime, stores)
+	if err := n.followMembers(ctx, runtime); err != nil {
+		return err
+	}
 	if n.Role == ledger.Store || n.Role == ledger.Edge {
 		go n.Mirror.FollowNodes(runtime, n.Ledger)
 	} else {
@@ -237,7 +239,8 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 		registered, err := ledger.Register(ctx, n.Ledger, record)
 		if err == nil {
 			n.Run = registered.Run
-			n.announced.Store(true)
+			n.ledgerSeen.Store(new(time.Now()))
+			n.registered.Store(&registered)
 			go ledger.KeepBeating(ctx, n.Ledger, registered, n.withCPU(report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
@@ -250,7 +253,7 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 }
 
 // Outrun reports whether this node has a member of the ledger, and that is far slower than another.
-func (n *Node) Outrun() bool { return n.member != nil && n.member.Outrun() }
+func (n *Node) Outrun() bool { return n.member != nil && n.member.Degraded() }
 
 // Draining is closed when the operator asks this node to hand over and stop.
 func (n *Node) Draining() <-chan struct{} { return n.draining }

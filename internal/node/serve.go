@@ -179,26 +179,12 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
-
-func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
-	if err := n.Refusal(); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	if !n.announced.Load() || n.member != nil && !n.member.Voting() {
-		http.Error(w, "this node is still joining its cell", http.StatusServiceUnavailable)
-		return
-	}
-	alive(w, r)
-}
-
 func (n *Node) debugRoutes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", alive)
 	mux.HandleFunc("GET /readyz", n.ready)
 	metrics := prometheus.Gatherers{n.Metrics}
-	if n.memberIndex() >= 0 && n.embedded() {
+	if n.hasMember() {
 		metrics = append(metrics, member.Metrics)
 	}
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))

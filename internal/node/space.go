@@ -24,7 +24,7 @@ func (n *Node) AwaitSpace(ctx context.Context, step func() error) error {
 
 // ReportLedgerDisk adds to a heartbeat the state of the disk of this node's member of the ledger, if it has one.
 func (n *Node) ReportLedgerDisk(beat ledger.Beat) ledger.Beat {
-	if n.member != nil {
+	if _, listed := n.members(); listed && n.member != nil {
 		free, size := n.member.Space()
 		beat.SetDisk(free, size, n.member.DiskFull() != nil)
 	}

@@ -92,6 +92,9 @@ func (n *Node) keepStamp(ctx context.Context, stores *witnesses) {
 		if log.verdict(err); stamp != n.Stamp() {
 			log.saved(n.folder.save(stamp))
 		}
+		if err == nil {
+			n.ledgerSeen.Store(new(time.Now()))
+		}
 		isUp := func(store ledger.Node) bool { return store.State != ledger.Down }
 		if err == nil && !slices.ContainsFunc(n.Mirror.Nodes(ledger.Store), isUp) && isMismatch(stores.check(ctx)) {
 			n.restart(ErrRestart)

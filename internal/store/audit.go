@@ -64,6 +64,14 @@ func (a *auditor) audit(ctx context.Context) error {
 		}
 	}
 	a.metrics.wanting.Set(float64(wanting))
+	var covered []string
+	for _, s := range a.mirror.Nodes(ledger.Store) {
+		absent := !a.downSince[s.Name].IsZero() && !slices.ContainsFunc(a.present, func(p ledger.Node) bool { return p.Name == s.Name })
+		if absent && wanting == 0 && err == nil && ctx.Err() == nil {
+			covered = append(covered, s.Name)
+		}
+	}
+	a.covers.Store(&covered)
 	return err
 }
 
@@ -79,6 +87,7 @@ func (a *auditor) rollCall(now time.Time) {
 	})
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
 		a.stock.auditAllAgain()
+		a.covers.Store(nil)
 	}
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Rev == y.Rev }) {
 		for shelf := range a.gapped {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -82,9 +83,23 @@ func (s *store) report() ledger.Beat {
 	free, size := s.disk.Space()
 	beat.SetDisk(free, size, s.disk.Full() != nil)
 	beat.Unreachable = s.peers.Unreachable()
+	if covers := s.covers.Load(); covers != nil {
+		beat.Covers = *covers
+	}
 	s.metrics.free.Set(float64(free.Bytes))
 	s.metrics.freeInodes.Set(float64(free.Inodes))
 	return beat
+}
+
+// unready returns why the store cannot take packs, or nil.
+func (s *store) unready() error {
+	if err := s.disk.Full(); err != nil {
+		return err
+	}
+	if failure := s.writeFailure.Load(); failure != nil {
+		return fmt.Errorf("the disk has failed its latest write: %w", *failure)
+	}
+	return nil
 }
 
 type metrics struct {

@@ -105,6 +105,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	if err := s.tendDisk(ctx); err != nil {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
+	n.Unready = s.unready
 	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain}, nil
 }

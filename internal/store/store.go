@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +33,9 @@ var errBehind = errors.New("the disk is too far behind")
 
 // A store is the role on a disk.
 type store struct {
+	covers       atomic.Pointer[[]string] // See ledger.Beat.
+	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
+
 	name   string
 	log    *slog.Logger
 	kv     ledger.KV
@@ -116,6 +120,9 @@ func (s *store) save(id feed.PackID, data []byte) error {
 		if took := time.Since(began); !errors.Is(err, disk.ErrFull) { // A refusal says nothing of the disk's speed.
 			s.gauge.note(len(data), took)
 			s.metrics.syncs.Observe(took.Seconds())
+			if s.writeFailure.Store(nil); err != nil {
+				s.writeFailure.Store(&err)
+			}
 		}
 	}
 	if err != nil {

@@ -83,7 +83,7 @@ func newCell(t testing.TB) *cell {
 	members := []string{freeAddr(), freeAddr(), freeAddr()}
 	for i := range members {
 		c.configs = append(c.configs, Config{
-			Members: members, Self: i, Listen: "127.0.0.1", Dir: t.TempDir(),
+			Seeds: members, Self: members[i], Listen: "127.0.0.1", Dir: t.TempDir(),
 			CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
 		})
 	}

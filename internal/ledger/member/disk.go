@@ -1,8 +1,11 @@
 package member
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -12,6 +15,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/ioutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -22,14 +26,22 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
+
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 const (
-	// Each life keeps etcd's data in a folder of its own, named after its identity.
+	// Each incarnation keeps etcd's data in a folder of its own, named after its ID.
 	folderPrefix = "life-"
-	// A folder has this suffix until it is whole.
+	// A folder has this suffix while it is being made or deleted.
 	draftSuffix = ".draft"
-	// era is the step by which a founding raises the term. It puts the new log
+	// A folder holds this file from a bootstrap's start until its check has passed.
+	provisionalFile = "provisional"
+	// listFile holds the member list, followed by a line with the CRC-32 of that JSON.
+	listFile = "members"
+	// inherited is the Cluster of a ledger that was made by a build which kept no member list.
+	inherited = "inherited"
+	// era is the step by which a bootstrap raises the term. It puts the new log
 	// ahead of every older one, even of one that could not be read at the time.
 	era = 1_000_000
 )
@@ -38,14 +50,15 @@ const (
 type disk struct {
 	dir       string
 	log       *slog.Logger
-	condemned []string // The folders from which a founding has failed.
+	condemned []string // The folders from which a bootstrap has failed.
 }
 
-// evidence is what past lives have left on a disk.
-type evidence struct {
-	dir     string // The folder of the freshest log, or "" if there is none.
-	end     position
-	damaged bool
+// contents is what earlier incarnations have left on a disk.
+type contents struct {
+	freshest string // The folder of the freshest log, or "" if there is none.
+	end      position
+	damaged  bool
+	list     ledger.Members
 }
 
 func (d *disk) folder(id uint64) string {
@@ -63,39 +76,84 @@ func (d *disk) folders() ([]string, error) {
 	return dirs, err
 }
 
-// examine finds the freshest log, and deletes those that it makes needless.
-func (d *disk) examine() evidence {
+// examine finds the freshest log and the member list. It deletes only folders that hold no log.
+func (d *disk) examine() contents {
 	dirs, err := d.folders()
-	found := evidence{damaged: err != nil}
+	found := contents{damaged: err != nil}
 	for _, dir := range dirs {
-		log, err := d.read(dir)
-		if err != nil {
+		switch log, err := d.read(dir); {
+		case err != nil:
 			d.log.Error("a log of the ledger cannot be used; the other members will make up for it if they can", "dir", dir, "err", err)
 			found.damaged = true
-			continue
+		case log.end() == position{}:
+			d.delete(dir)
+		case log.end().compare(found.end) > 0:
+			found.freshest, found.end = dir, log.end()
 		}
-		if end := log.end(); end.compare(found.end) > 0 {
-			dir, found.dir, found.end = found.dir, dir, end
-		}
-		d.delete(dir)
+	}
+	if found.freshest == "" && !found.damaged {
+		return found // A list is saved before its first log is, and binds the disk to nothing.
+	}
+	switch found.list, err = d.loadList(); {
+	case errors.Is(err, os.ErrNotExist):
+		found.list.Cluster = inherited
+	case err != nil:
+		d.log.Error("the member list cannot be read, so the log beside it cannot be used; the other members will make up for it if they can", "err", err)
+		return contents{damaged: true}
 	}
 	return found
 }
 
+func (d *disk) loadList() (list ledger.Members, _ error) {
+	path := filepath.Join(d.dir, listFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return list, err
+	}
+	text, _, _ := bytes.Cut(data, []byte("\n"))
+	if !bytes.Equal(data, withChecksum(text)) {
+		return list, fmt.Errorf("%s fails its checksum", path)
+	}
+	return list, json.Unmarshal(text, &list)
+}
+
+// saveList replaces the list on the disk, atomically and durably.
+func (d *disk) saveList(list ledger.Members) error {
+	text, err := json.Marshal(list)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(d.dir, listFile)
+	if err := ioutil.WriteAndSyncFile(path+draftSuffix, withChecksum(text), 0o600); err != nil {
+		return fmt.Errorf("save the member list: %w", err)
+	}
+	return errors.Join(os.Rename(path+draftSuffix, path), syncDirs(d.dir))
+}
+
+func withChecksum(text []byte) []byte {
+	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE(text))
+}
+
+// confirm makes the provisional log in dir count in later cold starts.
+func confirm(dir string) error {
+	return errors.Join(os.Remove(filepath.Join(dir, provisionalFile)), syncDirs(dir))
+}
+
 func (d *disk) read(dir string) (raftLog, error) {
 	if slices.Contains(d.condemned, dir) {
-		return raftLog{}, errors.New("a founding from it has failed")
+		return raftLog{}, errors.New("a bootstrap from it has failed")
 	}
 	return readLog(dir)
 }
 
 func (d *disk) condemn(dir string) { d.condemned = append(d.condemned, dir) }
 
-// keepOnly deletes the past lives, once the present one holds all that they did.
-func (d *disk) keepOnly(present string) {
-	dirs, _ := d.folders() // What is missed now is deleted in a later life.
+// keepOnly deletes every incarnation's folder but those named. The caller must know that the
+// running ledger descends from this disk.
+func (d *disk) keepOnly(keep ...string) {
+	dirs, _ := d.folders() // What is missed now is deleted in a later incarnation.
 	for _, dir := range dirs {
-		if dir != present {
+		if !slices.Contains(keep, dir) {
 			d.delete(dir)
 		}
 	}
@@ -103,9 +161,6 @@ func (d *disk) keepOnly(present string) {
 
 // delete renames dir first, so that a crash cannot leave half of a log behind.
 func (d *disk) delete(dir string) {
-	if dir == "" {
-		return
-	}
 	if err := errors.Join(os.Rename(dir, dir+draftSuffix), os.RemoveAll(dir+draftSuffix)); err != nil {
 		d.log.Warn("an old log of the ledger could not be deleted", "err", err)
 	}
@@ -125,12 +180,15 @@ func (l raftLog) end() position {
 	return position{last.GetTerm(), last.GetIndex()}
 }
 
-// readLog reads the log in dir. It is empty if dir is "", a draft, or the folder
-// of a life that ended before it had one.
+// readLog reads the log in dir. It is empty if dir is "", a draft, provisional, or the
+// folder of an incarnation that ended before it had one.
 func readLog(dir string) (_ raftLog, err error) {
 	defer catch(&err)
 	walDir := datadir.ToWALDir(dir)
 	if _, err := os.Stat(walDir); dir == "" || strings.HasSuffix(dir, draftSuffix) || errors.Is(err, os.ErrNotExist) {
+		return raftLog{}, nil
+	}
+	if _, err := os.Stat(filepath.Join(dir, provisionalFile)); err == nil {
 		return raftLog{}, nil
 	}
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
@@ -149,33 +207,33 @@ func readLog(dir string) (_ raftLog, err error) {
 	return raftLog{position{start.GetTerm(), start.GetIndex()}, entries}, err
 }
 
-// reissue makes, in the folder to, a new cluster whose only member is founder.
+// reissue makes, in the folder to, a provisional cluster whose only member is self.
 // It holds the whole log of the folder from, which is left as it is. Entries that
 // were not known to be committed are committed too, since any of them may have
 // been acknowledged.
-func reissue(from, to string, founder membership.Member) (err error) {
+func reissue(from, to string, self membership.Member) (err error) {
 	defer catch(&err)
 	log, err := readLog(from)
 	if err != nil {
 		return err
 	}
 	draft := to + draftSuffix
-	applied, err := reissueDatabase(from, draft, log.start, founder)
+	applied, err := reissueDatabase(from, draft, log.start, self)
 	if err != nil {
 		return err
 	}
-	if err := reissueLog(draft, log, applied, founder); err != nil {
+	if err := reissueLog(draft, log, applied, self); err != nil {
 		return err
 	}
-	if err := syncDirs(datadir.ToSnapDir(draft)); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600), syncDirs(datadir.ToSnapDir(draft), draft)); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(draft, to), syncDirs(filepath.Dir(to)))
 }
 
-// reissueDatabase copies the database, with founder for its roster, and returns
+// reissueDatabase copies the database, with self for its roster, and returns
 // the last entry that has been applied to it.
-func reissueDatabase(from, to string, start position, founder membership.Member) (position, error) {
+func reissueDatabase(from, to string, start position, self membership.Member) (position, error) {
 	if err := makeDurably(to); err != nil {
 		return position{}, err
 	}
@@ -194,7 +252,7 @@ func reissueDatabase(from, to string, start position, founder membership.Member)
 	roster := schema.NewMembershipBackend(zap.NewNop(), db)
 	roster.MustCreateBackendBuckets()
 	err := roster.TrimMembershipFromBackend()
-	roster.MustSaveMemberToBackend(&founder)
+	roster.MustSaveMemberToBackend(&self)
 
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
@@ -214,9 +272,9 @@ func reissueDatabase(from, to string, start position, founder membership.Member)
 	return applied, errors.Join(err, db.Close())
 }
 
-// reissueLog writes the entries of old that follow applied, under founder's
+// reissueLog writes the entries of old that follow applied, under self's
 // identity. Changes to the old cluster's roster become empty entries.
-func reissueLog(to string, old raftLog, applied position, founder membership.Member) error {
+func reissueLog(to string, old raftLog, applied position, self membership.Member) error {
 	log := raftLog{start: applied}
 	for _, e := range old.entries {
 		if concernsRoster(e) {
@@ -226,7 +284,7 @@ func reissueLog(to string, old raftLog, applied position, founder membership.Mem
 			log.entries = append(log.entries, e)
 		}
 	}
-	identity, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(founder.ID)), ClusterID: new(rand.Uint64())})
+	identity, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(uint64(self.ID)), ClusterID: new(rand.Uint64())})
 	if err != nil {
 		return err
 	}
@@ -234,7 +292,7 @@ func reissueLog(to string, old raftLog, applied position, founder membership.Mem
 	if err != nil {
 		return err
 	}
-	start := &walpb.Snapshot{Term: &applied.Term, Index: &applied.Index, ConfState: &raftpb.ConfState{Voters: []uint64{uint64(founder.ID)}}}
+	start := &walpb.Snapshot{Term: &applied.Term, Index: &applied.Index, ConfState: &raftpb.ConfState{Voters: []uint64{uint64(self.ID)}}}
 	state := &raftpb.HardState{Term: new((log.end().Term/era + 1) * era), Commit: new(log.end().Index)}
 	return errors.Join(w.SaveSnapshot(start), w.Save(state, log.entries), w.Close())
 }
@@ -260,7 +318,7 @@ func copyFile(from, to string) error {
 	return errors.Join(err, dst.Sync(), dst.Close())
 }
 
-// makeDurably makes the folders of a life, whose names etcd would leave unsynced.
+// makeDurably makes the folders of an incarnation, whose names etcd would leave unsynced.
 func makeDurably(dir string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
 		return err

@@ -2,18 +2,20 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -21,12 +23,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
 )
 
 const (
@@ -46,27 +48,23 @@ const (
 	clientsTurn = 200 * time.Millisecond
 )
 
-// etcd is the server of one life.
+// etcd is the server of one incarnation.
 type etcd struct {
 	*etcdserver.EtcdServer
-	peers       []string
 	peerHandler http.Handler
 	clients     *grpc.Server
 	serving     atomic.Bool
 }
 
-// join starts an etcd with no data, which takes its identity and the log from
-// the cluster whose roster is r.
-func (m *Member) join(id uint64, r roster) (*etcd, error) {
+// join starts an etcd with no data, which takes its ID and the log from a leader's cluster.
+func (m *Member) join(id uint64, leader status) (*etcd, error) {
 	cfg := m.serverConfig(id)
 	cfg.InitialPeerURLsMap = types.URLsMap{}
-	for i, e := range r {
-		if e.ID != 0 {
-			cfg.InitialPeerURLsMap[m.cfg.Members[i]] = urls(m.peers[i])
-		}
+	for addr := range leader.Roster {
+		cfg.InitialPeerURLsMap[addr] = urls(addr, peerPortOffset)
 	}
 	var e *etcd
-	err := makeDurably(cfg.DataDir)
+	err := errors.Join(m.disk.saveList(leader.Members), makeDurably(cfg.DataDir))
 	if err == nil {
 		e, err = m.start(cfg)
 	}
@@ -77,25 +75,7 @@ func (m *Member) join(id uint64, r roster) (*etcd, error) {
 	return e, nil
 }
 
-// found starts an etcd that is the only member of a new cluster, with the
-// freshest log on this disk.
-func (m *Member) found(l life) (e *etcd, err error) {
-	m.cfg.Log.Info("founding the ledger from this member's log, the freshest", "term", l.evidence.end.Term, "index", l.evidence.end.Index)
-	cfg := m.serverConfig(l.id)
-	if err = reissue(l.evidence.dir, cfg.DataDir, enrol(l.id, m.peers[m.cfg.Self])); err == nil {
-		e, err = m.start(cfg)
-	}
-	if err != nil {
-		if !space.IsFull(err) { // A full disk says nothing about the log.
-			m.disk.condemn(l.evidence.dir)
-		}
-		_ = os.RemoveAll(cfg.DataDir) // It is only a copy.
-		return nil, fmt.Errorf("found the ledger from %s: %w", l.evidence.dir, err)
-	}
-	return e, nil
-}
-
-// start returns an etcd that sends nothing yet, so that its identity can be checked.
+// start returns an etcd that sends nothing yet, so that its ID can be checked.
 func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	defer catch(&err)
 	server, err := etcdserver.NewServer(cfg)
@@ -104,16 +84,16 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	}
 	server.PauseSending()
 	server.Start()
-	return &etcd{EtcdServer: server, peers: m.peers, peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
+	return &etcd{EtcdServer: server, peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
 }
 
 func (m *Member) serverConfig(id uint64) config.ServerConfig {
 	log := etcdLogger(m.cfg.Log).WithOptions(m.restartIfFull()...)
 	return config.ServerConfig{
-		Name:        m.cfg.Members[m.cfg.Self],
+		Name:        m.cfg.Self,
 		DataDir:     m.disk.folder(id),
-		ClientURLs:  urls(m.clients[m.cfg.Self]),
-		PeerURLs:    urls(m.peers[m.cfg.Self]),
+		ClientURLs:  urls(m.cfg.Self, clientPortOffset),
+		PeerURLs:    urls(m.cfg.Self, peerPortOffset),
 		PeerTLSInfo: m.tlsFiles,
 		Logger:      log,
 
@@ -122,10 +102,10 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 		// A member that was cut off must not depose the leader when it returns.
 		PreVote: true,
 		// etcd's strict check would put off each change of the roster until all have
-		// been connected for five seconds. We only ever remove an identity that is
-		// dead and add one that has no vote, and neither can cost a quorum.
+		// been connected for five seconds. We add only learners, and remove only an
+		// incarnation that is dead or that the other voters can do without.
 		StrictReconfigCheck: false,
-		MaxLearners:         len(m.peers),
+		MaxLearners:         math.MaxInt,
 
 		AutoCompactionMode:      "periodic",
 		AutoCompactionRetention: history,
@@ -147,22 +127,43 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 	}
 }
 
-func urls(addr string) types.URLs { return types.URLs{url.URL{Scheme: "https", Host: addr}} }
+// urls returns the URL of the port at an offset from a member's address.
+func urls(addr string, offset int) types.URLs {
+	return types.URLs{url.URL{Scheme: "https", Host: shiftPort(addr, offset)}}
+}
 
-func enrol(id uint64, peerAddr string) membership.Member {
-	return membership.Member{ID: types.ID(id), RaftAttributes: membership.RaftAttributes{PeerURLs: urls(peerAddr).StringSlice()}}
+func etcdMember(id uint64, addr string) membership.Member {
+	return membership.Member{ID: types.ID(id), RaftAttributes: membership.RaftAttributes{PeerURLs: urls(addr, peerPortOffset).StringSlice()}}
 }
 
 // serve opens the clients' port.
 func (m *Member) serve(e *etcd) error {
-	l, err := m.listen(m.clients)
+	l, err := m.listen(clientPortOffset)
 	if err != nil {
 		return err
 	}
-	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls), grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20))...)
+	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls),
+		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
+			defer e.catchIfRemoved(&err)
+			return handle(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
+			defer e.catchIfRemoved(&err)
+			return handle(server, stream)
+		}),
+	)...)
 	go func() { _ = e.clients.Serve(l) }() // It returns when the server is stopped.
 	e.serving.Store(true)
 	return nil
+}
+
+// catchIfRemoved turns a panic into an error if this etcd has been removed from its cluster.
+// etcd runs on for a moment after that, and panics at a request that asks whether it is a learner.
+func (e *etcd) catchIfRemoved(err *error) {
+	if !e.IsMemberExist(e.MemberID()) && recover() != nil {
+		*err = rpctypes.ErrGRPCStopped
+	}
 }
 
 func (e *etcd) leads() bool { return e.Leader() == e.MemberID() }
@@ -184,31 +185,71 @@ func closed(c <-chan struct{}) bool {
 }
 
 func (e *etcd) roster() roster {
-	r := make(roster, len(e.peers))
+	r := roster{}
 	for _, m := range e.Cluster().Members() {
-		if i := slices.Index(e.peers, strings.TrimPrefix(m.PeerURLs[0], "https://")); i >= 0 {
-			r[i] = enrolment{ID: uint64(m.ID), Learner: m.IsLearner}
-		}
+		addr := shiftPort(strings.TrimPrefix(m.PeerURLs[0], "https://"), -peerPortOffset)
+		r[addr] = enrolment{ID: uint64(m.ID), Learner: m.IsLearner}
 	}
 	return r
 }
 
-// do carries out a chore for the member at peerAddr, which is enrolled under one
-// identity and lives under another, or the same.
-func (e *etcd) do(ctx context.Context, c chore, enrolled, living uint64, peerAddr string) (err error) {
+// do carries out an action for the member at addr, which is enrolled under one ID and
+// runs under the same or another.
+func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	switch c {
+	switch a {
 	case remove:
 		_, err = e.RemoveMember(ctx, enrolled)
 	case admit:
-		learner := enrol(living, peerAddr)
+		learner := etcdMember(current, addr)
 		learner.IsLearner = true
 		_, err = e.AddMember(ctx, learner)
 	case promote:
 		_, err = e.PromoteMember(ctx, enrolled)
 	}
 	return err
+}
+
+// sync returns once this etcd's database holds every write that had been acknowledged.
+func (e *etcd) sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	_, err := e.Range(ctx, &pb.RangeRequest{Key: []byte(ledger.MembersKey)})
+	return err
+}
+
+// get reads a key from this etcd's own database, which may be behind.
+func (e *etcd) get(key string) (ledger.Entry, error) {
+	found, err := e.KV().Range(context.Background(), []byte(key), nil, mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) == 0 {
+		return ledger.Entry{}, err
+	}
+	return ledger.Entry{Key: key, Value: found.KVs[0].Value, Rev: found.KVs[0].ModRevision}, nil
+}
+
+// holds reports whether this etcd's database holds the write that mark names, if it names one.
+func (e *etcd) holds(mark ledger.Mark) bool {
+	entry, err := e.get(mark.Key)
+	return mark == ledger.Mark{} || err == nil && mark.HeldBy(entry.Rev)
+}
+
+func (e *etcd) members() (ledger.Members, error) {
+	entry, err := e.get(ledger.MembersKey)
+	if err != nil {
+		return ledger.Members{}, err
+	}
+	return ledger.DecodeMembers(entry)
+}
+
+// setMembers writes list unless the record has changed since list.Rev, and returns the record.
+func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Members, error) {
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if _, err := e.Txn(ctx, ledger.SetMembers(list).Request()); err != nil {
+		return list, fmt.Errorf("write the member list: %w", err)
+	}
+	return e.members()
 }
 
 // passLead asks a voter to take the lead. If it does not, nothing is lost.

@@ -1,30 +1,34 @@
-// Package member runs one member of the etcd that is embedded in the control
-// nodes, and brings it back after any restart with no operator.
+// Package member runs one member of the etcd that is embedded in the control nodes. It
+// brings the member back after any restart with no operator, and changes the member list
+// when the operator asks.
 //
-// Raft is safe only if no member forgets what it has acknowledged, and a member
-// cannot tell whether its disk is the one it left. So no member ever resumes:
-// each life has a new identity and a new folder, and the old log is kept only as
-// evidence.
+// Raft is safe only if no member forgets what it has acknowledged, and a member cannot tell
+// whether its disk is the one it left. So a member never resumes. Each incarnation has a new
+// etcd ID and a new folder, and the old log is only read, to decide a cold start.
 //
-//   - If there is a leader, it replaces the old identity with the new one, as a
-//     learner, and promotes that once it has caught up.
-//   - If there is none, the members wait until all of them have stopped and can be
-//     heard. The one with the freshest log founds the cluster anew from it, and the
-//     others join it as learners.
+//   - If there is a leader, it replaces the old ID with the new one, as a learner, and
+//     promotes that once it has caught up (reconcile.go). It refuses a member whose disk has
+//     seen something that its own ledger lacks.
+//   - If there is none, the members wait until all of them have stopped and can be heard. The
+//     one with the freshest log bootstraps a new etcd cluster from it, provided that the log
+//     holds what a majority of the disks have seen (coldstart.go). The others join it.
 //
-// A member answers clients only as a voter, and only while the voters are a
-// majority of the members. So an acknowledged write is always on a majority of
-// the disks, and outlives the loss or the rollback of any minority of them.
+// A member starts to answer clients only as a voter, and only when the voters are a majority
+// of the members. With three members or more, an acknowledged write is therefore on at least
+// two disks, and survives the loss or the rollback of any one. A member deletes nothing until
+// a leader has admitted it, or its own bootstrap has passed.
 package member
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -42,13 +46,16 @@ const (
 	peerPortOffset   = 3
 )
 
-// Config describes one member.
+// Config describes one member. Members are named by the HOST:PORT of their mesh port P.
+// etcd serves clients on P+2 and peers on P+3.
 type Config struct {
-	// Members holds the mesh address, as host and port P, of each member, in the
-	// same order on all of them. etcd serves clients on P+2 and peers on P+3.
-	Members []string
-	// Self is this member's index in Members.
-	Self int
+	// Self is this node's address. While the member list lacks it, the member stands by.
+	Self string
+	// Seeds is the member list of a new cell. In a cell that exists, the member only asks
+	// these addresses for the current list.
+	Seeds []string
+	// Stamp returns the stamp of the node's folder. It may be nil if nothing stamps the folder.
+	Stamp func() ledger.Stamp `json:"-"`
 	// Listen is the host to listen on.
 	Listen string
 	// Dir is the member's own folder.
@@ -58,73 +65,79 @@ type Config struct {
 	CertFile, KeyFile, CAFile string
 	// Restart replaces the process by a new one, and returns only if that fails. It may be nil.
 	Restart func() error `json:"-"`
-	// Stamp returns what the node's disk remembers of the ledger.
-	Stamp func() ledger.Stamp `json:"-"`
-	Log   *slog.Logger
+	Log     *slog.Logger
 }
 
 // Endpoints returns the addresses at which members serve clients.
-func Endpoints(members []string) ([]string, error) { return shiftPorts(members, clientPortOffset) }
-
-func shiftPorts(members []string, by int) ([]string, error) {
-	var addrs []string
+func Endpoints(members []string) ([]string, error) {
+	var endpoints []string
 	for _, addr := range members {
-		host, text, _ := net.SplitHostPort(addr)
-		port, err := strconv.ParseUint(text, 10, 16)
-		if err != nil {
+		endpoint := shiftPort(addr, clientPortOffset)
+		if endpoint == "" {
 			return nil, fmt.Errorf("the ledger's member %q must be given as HOST:PORT", addr)
 		}
-		addrs = append(addrs, net.JoinHostPort(host, strconv.Itoa(int(port)+by)))
+		endpoints = append(endpoints, endpoint)
 	}
-	return addrs, nil
+	return endpoints, nil
+}
+
+// shiftPort adds to the port of a HOST:PORT. It returns "" if addr is not one.
+func shiftPort(addr string, by int) string {
+	host, text, _ := net.SplitHostPort(addr)
+	port, err := strconv.ParseUint(text, 10, 16)
+	if err != nil {
+		return ""
+	}
+	return net.JoinHostPort(host, strconv.Itoa(int(port)+by))
 }
 
 // Member is a running member.
 type Member struct {
-	cfg            Config
-	clients, peers []string // The addresses of every member.
-	tlsFiles       transport.TLSInfo
-	tls            *tls.Config
-	disk           disk
-	reserves       *reserves
-	peerServer     *http.Server
-	peerClient     *http.Client
-	streams        *streams
+	cfg        Config
+	started    time.Time
+	tlsFiles   transport.TLSInfo
+	tls        *tls.Config
+	disk       disk
+	reserves   *reserves
+	peerServer *http.Server
+	peerClient *http.Client
+	streams    *streams
+	contacts   contacts
 
-	life     atomic.Pointer[life] // It is nil until the disk has been read.
-	pace     atomic.Pointer[pace]
-	answers  []atomic.Pointer[answer] // The last from each member.
-	outrunAt atomic.Pointer[time.Time]
-	stop     context.CancelFunc
-	running  sync.WaitGroup
+	current    atomic.Pointer[incarnation]    // It is nil until the disk has been read.
+	forced     atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
+	latency    atomic.Pointer[latency]
+	degradedAt atomic.Pointer[time.Time]
+	stop       context.CancelFunc
+	running    sync.WaitGroup
 }
 
 // Start opens the member's ports and returns. The member joins the others in
 // the background, and answers no client until it has caught up.
 func Start(cfg Config) (*Member, error) {
-	m := &Member{cfg: cfg, disk: disk{dir: cfg.Dir, log: cfg.Log}, reserves: newReserves(cfg.Dir), streams: newStreams()}
-	m.pace.Store(&pace{})
-	m.answers = make([]atomic.Pointer[answer], len(cfg.Members))
+	cfg.Seeds = slices.Compact(slices.Sorted(slices.Values(cfg.Seeds)))
+	if cfg.Stamp == nil {
+		cfg.Stamp = func() ledger.Stamp { return ledger.Stamp{} }
+	}
+	m := &Member{cfg: cfg, started: time.Now(), disk: disk{dir: cfg.Dir, log: cfg.Log}, reserves: newReserves(cfg.Dir), streams: newStreams()}
+	m.latency.Store(&latency{})
 	if err := m.open(); err != nil {
 		return nil, fmt.Errorf("start the ledger's member: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
-	m.running.Go(func() { m.keepPace(ctx) })
+	m.running.Go(func() { m.measureLatency(ctx) })
 	m.running.Go(func() { m.keepReserves(ctx) })
 	m.running.Go(func() {
 		for ctx.Err() == nil {
-			m.live(ctx)
+			m.incarnate(ctx)
 		}
 	})
 	return m, nil
 }
 
 func (m *Member) open() (err error) {
-	if m.clients, err = Endpoints(m.cfg.Members); err != nil {
-		return err
-	}
-	if m.peers, err = shiftPorts(m.cfg.Members, peerPortOffset); err != nil {
+	if _, err := Endpoints(append([]string{m.cfg.Self}, m.cfg.Seeds...)); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(m.cfg.Dir, 0o700); err != nil {
@@ -134,9 +147,9 @@ func (m *Member) open() (err error) {
 	if m.tls, err = m.tlsFiles.ServerConfig(); err != nil {
 		return err
 	}
-	// The clients' port stays shut until there is something true to say, but a
-	// port that is taken should be reported now.
-	l, err := m.listen(m.clients)
+	// The client port stays closed until the member votes, but a port that is taken
+	// should be reported now.
+	l, err := m.listen(clientPortOffset)
 	if err != nil {
 		return err
 	}
@@ -144,24 +157,28 @@ func (m *Member) open() (err error) {
 	return m.openPeerPort()
 }
 
-// listen opens the port that this member has in addrs.
-func (m *Member) listen(addrs []string) (net.Listener, error) {
-	return connlimit.Listen(m.listenAddr(addrs))
-}
-
-func (m *Member) listenAddr(addrs []string) string {
-	_, port, _ := net.SplitHostPort(addrs[m.cfg.Self])
-	return net.JoinHostPort(m.cfg.Listen, port)
+// listen opens the port at an offset from the member's mesh port.
+func (m *Member) listen(offset int) (net.Listener, error) {
+	_, port, _ := net.SplitHostPort(shiftPort(m.cfg.Self, offset))
+	return connlimit.Listen(net.JoinHostPort(m.cfg.Listen, port))
 }
 
 // Leads reports whether this member is the leader.
-func (m *Member) Leads() bool { return m.life.Load().leads() }
+func (m *Member) Leads() bool { return m.current.Load().leads() }
 
 // Voting reports whether this member has caught up, votes and answers clients.
 // A rolling restart should wait for that before it stops the next member.
-func (m *Member) Voting() bool {
-	l := m.life.Load()
-	return l != nil && l.etcd != nil && l.etcd.serving.Load()
+func (m *Member) Voting() bool { return m.current.Load().voting() }
+
+// NotVoting returns why the member does not vote and what to do about it, or nil if it votes.
+func (m *Member) NotVoting() error {
+	switch in := m.current.Load(); {
+	case in.voting():
+		return nil
+	case in != nil && in.obstacle != "":
+		return errors.New(in.obstacle)
+	}
+	return errors.New("it is joining the others")
 }
 
 // Close hands over the leadership, if the member has it, and stops the member.

@@ -199,8 +199,9 @@ func TestAPortInUseIsReportedAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg := Config{Members: []string{freeAddr()}, Listen: "127.0.0.1", Dir: t.TempDir(), CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority}
-	endpoints, _ := Endpoints(cfg.Members)
+	self := freeAddr()
+	cfg := Config{Self: self, Seeds: []string{self}, Listen: "127.0.0.1", Dir: t.TempDir(), CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority}
+	endpoints, _ := Endpoints(cfg.Seeds)
 	squatter, err := net.Listen("tcp", endpoints[0])
 	if err != nil {
 		t.Fatal(err)

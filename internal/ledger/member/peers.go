@@ -6,33 +6,35 @@ import (
 	"encoding/json"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 const (
-	standingPath = "/kiteline/standing"
+	statusPath = "/kiteline/status"
 	// askTimeout allows a new TLS connection between distant sites.
 	askTimeout = 500 * time.Millisecond
+	// answerTTL is how long what a peer said is believed. It outlasts the latency samples that find a leader slow.
+	answerTTL = 2 * time.Second
 )
 
-// openPeerPort serves the member's standing for as long as the process lives,
+// openPeerPort serves the member's status for as long as the process lives,
 // and on the same port the peer traffic of whichever etcd is running.
 func (m *Member) openPeerPort() error {
 	clientTLS, err := m.tlsFiles.ClientConfig()
 	if err != nil {
 		return err
 	}
-	m.peerClient = &http.Client{Timeout: askTimeout, Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
-		TLSClientConfig:     clientTLS,
-		TLSHandshakeTimeout: askTimeout,
-	}}
-	l, err := m.listen(m.peers)
+	m.peerClient = newPeerClient(clientTLS)
+	l, err := m.listen(peerPortOffset)
 	if err != nil {
 		return err
 	}
@@ -43,47 +45,168 @@ func (m *Member) openPeerPort() error {
 	return nil
 }
 
+func newPeerClient(config *tls.Config) *http.Client {
+	return &http.Client{Timeout: askTimeout, Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: askTimeout,
+	}}
+}
+
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
-	switch l := m.life.Load(); {
-	case l != nil && r.URL.Path == standingPath:
-		_ = json.NewEncoder(w).Encode(l.standing(*m.pace.Load())) // The peer will ask again.
-	case l != nil && l.etcd != nil:
+	switch in := m.current.Load(); {
+	case r.Method == http.MethodPost && r.URL.Path == forcePath:
+		m.serveForce(w, r)
+	case in != nil && r.URL.Path == statusPath:
+		m.contacts.askedBy(r.URL.Query().Get("from"))
+		_ = json.NewEncoder(w).Encode(m.status(in)) // The peer will ask again.
+	case in != nil && in.etcd != nil:
 		defer m.streams.add(r)()
-		l.etcd.peerHandler.ServeHTTP(w, r)
+		in.etcd.peerHandler.ServeHTTP(w, r)
 	default:
 		http.Error(w, "this member is waiting to join", http.StatusServiceUnavailable)
 	}
 }
 
-// survey asks every member for its standing.
-func (m *Member) survey(ctx context.Context) survey {
-	s := make(survey, len(m.peers))
-	var asking sync.WaitGroup
-	for i := range m.peers {
-		if i == m.cfg.Self {
-			s[i] = m.life.Load().standing(*m.pace.Load())
-		} else {
-			asking.Go(func() { s[i] = m.ask(ctx, i) })
-		}
+// askStatus returns the status of the member at addr. from is the asker's own address, if it has one.
+func askStatus(ctx context.Context, client *http.Client, addr, from string) (s status) {
+	body, err := fetch.Get(ctx, client, urls(addr, peerPortOffset).String()+statusPath+"?from="+url.QueryEscape(from))
+	if err != nil || json.Unmarshal(body, &s) != nil {
+		return status{}
 	}
-	asking.Wait()
 	return s
 }
 
-// An answer is a member's standing, and when it was heard.
+func (m *Member) ask(ctx context.Context, addr string) status {
+	if addr == m.cfg.Self {
+		return m.status(m.current.Load())
+	}
+	s := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
+	m.contacts.heard(addr, s)
+	m.streams.hear(time.Now(), addr, s.ID)
+	return s
+}
+
+// askAll calls ask for all the addresses at once.
+func askAll(addrs []string, ask func(addr string) status) map[string]status {
+	answers := make([]status, len(addrs))
+	var asking sync.WaitGroup
+	for i, addr := range addrs {
+		asking.Go(func() { answers[i] = ask(addr) })
+	}
+	asking.Wait()
+	of := map[string]status{}
+	for i, addr := range addrs {
+		of[addr] = answers[i]
+	}
+	return of
+}
+
+// poll asks the members of list, and the node that is joining them.
+func (m *Member) poll(ctx context.Context, list ledger.Members) poll {
+	return poll{list, askAll(append(slices.Clone(list.WithJoining()), m.cfg.Self), func(addr string) status { return m.ask(ctx, addr) })}
+}
+
+// pollWidely is poll for a member whose list may be out of date. It also asks the seeds and
+// the nodes that are polling this one. Those may be long gone, so it does not wait for them,
+// and takes their latest answers.
+func (m *Member) pollWidely(ctx context.Context, list ledger.Members) poll {
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.cfg.Seeds, m.contacts.askers())))) {
+		if !list.Has(addr) {
+			go m.ask(ctx, addr)
+		}
+	}
+	p, all := m.poll(ctx, list), m.contacts.recent()
+	maps.Copy(all, p.of)
+	return poll{list, all}
+}
+
+// contacts remembers, for answerTTL, what each peer answered and which peers have asked.
+type contacts struct {
+	mu      sync.Mutex
+	answers map[string]answer
+	asked   map[string]time.Time
+}
+
 type answer struct {
-	standing
+	status
 	at time.Time
 }
 
-func (m *Member) ask(ctx context.Context, member int) standing {
-	addr := m.peers[member]
-	var s standing
-	if body, err := fetch.Get(ctx, m.peerClient, "https://"+addr+standingPath); err != nil || json.Unmarshal(body, &s) != nil {
-		m.streams.hear(time.Now(), addr, 0)
-		return standing{}
+func (c *contacts) heard(addr string, s status) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answers == nil {
+		c.answers = map[string]answer{}
 	}
-	m.answers[member].Store(&answer{s, time.Now()})
-	m.streams.hear(time.Now(), addr, s.ID)
-	return s
+	if !s.silent() {
+		c.answers[addr] = answer{s, time.Now()}
+	}
+}
+
+func (c *contacts) askedBy(addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asked == nil {
+		c.asked = map[string]time.Time{}
+	}
+	if addr != "" {
+		c.asked[addr] = time.Now()
+	}
+}
+
+func (c *contacts) askers() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.asked, func(_ string, at time.Time) bool { return time.Since(at) >= answerTTL })
+	return slices.Collect(maps.Keys(c.asked))
+}
+
+func (c *contacts) recent() map[string]status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.answers, func(_ string, a answer) bool { return time.Since(a.at) >= answerTTL })
+	of := map[string]status{}
+	for addr, a := range c.answers {
+		of[addr] = a.status
+	}
+	return of
+}
+
+// State is what a member is doing, as the operator is told.
+type State string
+
+// The states of a member.
+const (
+	Leader  State = "leader"
+	Voter   State = "voter"
+	Learner State = "learner" // It is catching up.
+	Waiting State = "waiting" // It has not been admitted yet.
+	Refused State = "refused" // Its disk does not match the ledger.
+	Silent  State = "silent"
+)
+
+// Votes reports whether a member in this state counts towards the quorum.
+func (s State) Votes() bool { return s == Leader || s == Voter }
+
+// States asks each member of list, and the node that is joining them, what it is doing now.
+func (m *Member) States(ctx context.Context, list ledger.Members) map[string]State {
+	p, states := m.poll(ctx, list), map[string]State{}
+	for _, addr := range list.WithJoining() {
+		switch s := p.of[addr]; {
+		case s.silent():
+			states[addr] = Silent
+		case p.foreign(s) || p.refusal(addr) != "":
+			states[addr] = Refused
+		case s.Waiting:
+			states[addr] = Waiting
+		case !s.Voting:
+			states[addr] = Learner
+		case s.Roster != nil:
+			states[addr] = Leader
+		default:
+			states[addr] = Voter
+		}
+	}
+	return states
 }

@@ -55,7 +55,7 @@ func (r *reserves) measure(folder string) (least, ample space.Amount) {
 		r.database.Store(info.Size())
 	}
 	database := max(databaseStep, r.database.Load())
-	least = space.Amount{Bytes: 2*wal.SegmentSizeBytes + database + 1<<20, Inodes: 14}
+	least = space.Amount{Bytes: 2*wal.SegmentSizeBytes + database + 1<<20, Inodes: 16}
 	return least, least.Plus(space.Amount{Bytes: database / 4, Inodes: 10})
 }
 
@@ -105,8 +105,8 @@ func (r *reserves) adjust(folder string) {
 // keepReserves adjusts the reserves for as long as the member votes, until ctx is done.
 func (m *Member) keepReserves(ctx context.Context) {
 	for clock.Sleep(ctx, 250*time.Millisecond) {
-		if l := m.life.Load(); l != nil && l.etcd != nil && l.etcd.serving.Load() {
-			m.reserves.adjust(l.etcd.Cfg.DataDir)
+		if in := m.current.Load(); in.voting() {
+			m.reserves.adjust(in.etcd.Cfg.DataDir)
 		}
 	}
 }

@@ -5,8 +5,11 @@ package bucket
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
@@ -26,6 +29,24 @@ type Client interface {
 	Bucket
 	// Unreachable names the stores that do not answer this node.
 	Unreachable() []string
+}
+
+// Unwritable returns why a node's writes through c cannot become durable now, or nil.
+func Unwritable(n *node.Node, c Client) error {
+	unreachable := c.Unreachable()
+	if n.S3 != "" {
+		return nil
+	}
+	stores, usable := n.Mirror.Nodes(ledger.Store), 0
+	for _, store := range stores {
+		if store.State != ledger.Down && !slices.Contains(unreachable, store.Name) {
+			usable++
+		}
+	}
+	if need := max(1, min(Quorum, len(stores))); usable < need {
+		return fmt.Errorf("%d stores are up and in reach, and saving needs %d", usable, need)
+	}
+	return nil
 }
 
 // Open returns the bucket that a node's flags choose. A node needs only one.

@@ -1,0 +1,322 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+// NamedNode is the part of a request that names a node.
+type NamedNode struct {
+	Name string `path:"node"`
+}
+
+// A nodeSnapshot is the nodes' records and the member list at one revision, with what each member
+// was doing just after it. An operator's request is decided from one, and is committed only
+// if no control node's record and not the list has changed since. So of two requests that
+// are each safe alone, the second sees the first.
+type nodeSnapshot struct {
+	nodes  []ledger.Node
+	list   ledger.Members // Its Rev is 0 with an etcd of the operator's.
+	states map[string]ledgermember.State
+}
+
+// readNodes asks the members for their states only if poll says so, since a silent one takes a while.
+func (s *server) readNodes(ctx context.Context, poll func(nodeSnapshot) bool) (c nodeSnapshot, _ *api.Error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.MembersKey), ledger.GetPrefix(ledger.NodesPrefix)}})
+	if err == nil {
+		c.list, err = ledger.DecodeMembers(res.Ops[0].Entry())
+	}
+	if err != nil {
+		return c, refuse(api.Unavailable, "%v", err)
+	}
+	for _, e := range res.Ops[1].Entries {
+		if n, err := ledger.DecodeNode(e); err == nil { // The mirror reports a record that cannot be read.
+			c.nodes = append(c.nodes, n)
+		}
+	}
+	if c.list.Rev != 0 && poll(c) {
+		c.states = s.memberStates(context.WithoutCancel(ctx), c.list)
+	}
+	return c, nil
+}
+
+func always(nodeSnapshot) bool { return true }
+
+// ifMember polls the members for a request about one of them.
+func ifMember(name string) func(nodeSnapshot) bool {
+	return func(c nodeSnapshot) bool { n, _ := c.named(name); return c.isMember(n) }
+}
+
+// commit runs steps unless what the snapshot rests on, or one of the further compares, has changed.
+func (s *server) commit(ctx context.Context, c nodeSnapshot, further []ledger.Compare, steps ...ledger.Op) *api.Error {
+	t := ledger.Txn{If: append(further, ledger.Unchanged(ledger.MembersKey, c.list.Rev)), Then: steps}
+	for _, n := range c.nodes {
+		if c.states != nil && c.isMember(n) {
+			t.If = append(t.If, ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev))
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	if res, err := s.ledger.Do(ctx, t); err != nil {
+		return refuse(api.Unavailable, "%v", err)
+	} else if !res.OK {
+		return refuse(api.Unavailable, "the cell's nodes changed meanwhile; ask again")
+	}
+	return nil
+}
+
+func (c nodeSnapshot) named(name string) (ledger.Node, bool) {
+	if i := slices.IndexFunc(c.nodes, func(n ledger.Node) bool { return n.Name == name }); i >= 0 {
+		return c.nodes[i], true
+	}
+	return ledger.Node{}, false
+}
+
+// at returns the control node that registered last at addr, if any did.
+func (c nodeSnapshot) at(addr string) (latest ledger.Node) {
+	for _, n := range c.nodes {
+		if n.Role == ledger.Control && n.Addr == addr && n.Run > latest.Run {
+			latest = n
+		}
+	}
+	return latest
+}
+
+func (c nodeSnapshot) isMember(n ledger.Node) bool {
+	return n.Role == ledger.Control && slices.Contains(c.list.WithJoining(), n.Addr) && c.at(n.Addr).Name == n.Name
+}
+
+// voters counts the members that vote and are not about to stop, but for the one at except.
+func (c nodeSnapshot) voters(except string) (n int) {
+	for _, addr := range c.list.Addrs {
+		if addr != except && c.states[addr].Votes() && c.at(addr).State != ledger.Draining {
+			n++
+		}
+	}
+	return n
+}
+
+func (c nodeSnapshot) changing() bool { return c.list.Joining != "" || c.list.Leaving != "" }
+
+func (c nodeSnapshot) describe() api.MemberList {
+	list := api.MemberList{Members: []api.Member{}, Joining: c.list.Joining, Leaving: c.list.Leaving}
+	for _, addr := range c.list.WithJoining() {
+		list.Members = append(list.Members, api.Member{Name: c.at(addr).Name, Addr: addr, State: string(c.states[addr])})
+	}
+	return list
+}
+
+// mayDrain refuses to stop a voter that the ledger cannot do without.
+func (c nodeSnapshot) mayDrain(n ledger.Node) *api.Error {
+	switch left := c.voters(n.Addr); {
+	case !c.isMember(n) || !c.states[n.Addr].Votes() && left >= c.list.Majority():
+		return nil
+	case c.changing():
+		return errChanging()
+	case left < c.list.Majority():
+		return refuse(api.Unsafe, "draining %s would stop the ledger: %d of its %d members would be left voting, and it needs %d; "+
+			"`kiteline node members` shows them; first bring back, replace or demote the others", n.Name, left, len(c.list.Addrs), c.list.Majority())
+	}
+	return nil
+}
+
+func errChanging() *api.Error {
+	return refuse(api.Unsafe, "the ledger's members are being changed; wait until `kiteline node members` shows that done, "+
+		"or cancel it by demoting the node that is joining, or adding the one that is leaving")
+}
+
+// change returns the record that asks the leader to add the node at one address and to drop the
+// member at another. Either may be "". What is done or asked already changes nothing, so a
+// request may be repeated, and the opposite of a pending request cancels it.
+func (c nodeSnapshot) change(add, drop string) (ledger.Members, *api.Error) {
+	next := c.list
+	if drop != "" && drop == next.Joining {
+		next.Joining, next.Leaving = "", "" // A replacement is called off as a whole.
+	}
+	if add != "" && add == next.Leaving {
+		next.Leaving = ""
+	}
+	if next.Has(add) || add == next.Joining {
+		add = ""
+	}
+	if !next.Has(drop) || drop == next.Leaving {
+		drop = ""
+	}
+	switch {
+	case add == "" && drop == "":
+		return next, nil
+	case next.Joining != "" || next.Leaving != "":
+		return next, errChanging()
+	}
+	next.Joining, next.Leaving = add, drop
+	after, voters := next.Changed(), c.voters(drop)
+	if add != "" {
+		voters++
+	}
+	if voters < after.Majority() {
+		return next, refuse(api.Unsafe, "that would stop the ledger: %d of its %d members would be voting, and it would need %d; "+
+			"`kiteline node members` shows them; first bring back, replace or remove those that do not vote", voters, len(after.Addrs), after.Majority())
+	}
+	return next, nil
+}
+
+// steps returns what writes next, if it differs from the snapshot.
+func (c nodeSnapshot) steps(next ledger.Members) []ledger.Op {
+	if next.Joining == c.list.Joining && next.Leaving == c.list.Leaving {
+		return nil
+	}
+	return ledger.SetMembers(next).Then
+}
+
+// address returns the address of a control node that is given by its name or by its address.
+func (c nodeSnapshot) address(who string) (string, *api.Error) {
+	if n, ok := c.named(who); ok && n.Role == ledger.Control {
+		return n.Addr, nil
+	}
+	if _, _, err := net.SplitHostPort(who); err != nil && who != "" {
+		return "", refuse(api.NotFound, "there is no control node %q; a new one must be running before it is added; `kiteline node list` shows them", who)
+	}
+	return who, nil
+}
+
+// mayJoin refuses a node that could not catch up, since that would hold up all other changes.
+func (s *server) mayJoin(ctx context.Context, c nodeSnapshot, addr string) *api.Error {
+	if addr == "" || slices.Contains(c.list.WithJoining(), addr) {
+		return nil
+	}
+	only := ledger.Members{Cluster: c.list.Cluster, Joining: addr}
+	if state := s.memberStates(ctx, only)[addr]; c.at(addr).State != ledger.Up || state == ledgermember.Silent || state == ledgermember.Refused {
+		return refuse(api.Unsafe, "no control node of this cell is up and ready to join at %s (its member is %s); "+
+			"start one there on an empty folder, and let the others reach its ports P+2 and P+3", addr, state)
+	}
+	return nil
+}
+
+func errOwnEtcd() *api.Error {
+	return refuse(api.BadRequest, "this cell keeps its ledger in an etcd of your own, whose members are changed with etcdctl")
+}
+
+func (s *server) listMembers(ctx context.Context, _ *struct{}) (*output[api.MemberList], error) {
+	c, refusal := s.readNodes(ctx, always)
+	if refusal == nil && c.list.Rev == 0 {
+		refusal = errOwnEtcd()
+	}
+	return respond(c.describe(), refusal)
+}
+
+// changeMembers records the request, and leaves the rest to the ledger's leader.
+func (s *server) changeMembers(ctx context.Context, in *struct{ Body api.MemberChange }) (*output[api.MemberList], error) {
+	c, refusal := s.readNodes(ctx, always)
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
+	add, unknownAdd := c.address(in.Body.Add)
+	drop, unknownDrop := c.address(in.Body.Remove)
+	switch {
+	case c.list.Rev == 0:
+		refusal = errOwnEtcd()
+	case unknownAdd != nil:
+		refusal = unknownAdd
+	case unknownDrop != nil:
+		refusal = unknownDrop
+	case add == drop:
+		refusal = refuse(api.BadRequest, "name a node to add, another to remove, or both; a member whose name has moved to a new address is given as HOST:PORT")
+	case add != "" && drop != "" && !c.list.Has(drop) && !c.list.Has(add):
+		refusal = refuse(api.NotFound, "%s is not a member of the ledger; `kiteline node members` shows them", in.Body.Remove)
+	default:
+		refusal = s.mayJoin(ctx, c, add)
+	}
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
+	next, refusal := c.change(add, drop)
+	if refusal == nil {
+		refusal = s.commit(ctx, c, nil, c.steps(next)...)
+	}
+	if c.list = next; add != "" && c.states[add] == "" {
+		c.states[add] = ledgermember.Waiting
+	}
+	return respond(c.describe(), refusal)
+}
+
+// drain marks a node, and leaves the rest to it and to the planner. A node that
+// is down or draining already needs nothing.
+func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], error) {
+	c, refusal := s.readNodes(ctx, ifMember(in.Name))
+	n, ok := c.named(in.Name)
+	switch {
+	case refusal != nil:
+	case !ok:
+		refusal = refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name)
+	case n.State == ledger.Up:
+		if refusal = c.mayDrain(n); refusal == nil {
+			mark := ledger.SetState(n, ledger.Draining)
+			n.State, refusal = ledger.Draining, s.commit(ctx, c, mark.If, mark.Then...)
+		}
+	}
+	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, URL: n.URL}
+	for _, known := range s.cell.Nodes() {
+		if known.Name == n.Name {
+			drained = known
+		}
+	}
+	drained.State = string(n.State)
+	return respond(drained, refusal)
+}
+
+// removeNode deletes the record and the heartbeat of a node that is down, and has a member
+// leave the ledger.
+func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Removal], error) {
+	c, refusal := s.readNodes(ctx, ifMember(in.Name))
+	n, ok := c.named(in.Name)
+	next := c.list
+	switch {
+	case refusal != nil || !ok:
+		return respond(api.Removal{}, refusal)
+	case n.State == ledger.Draining:
+		refusal = refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", n.Name)
+	case n.State != ledger.Down:
+		refusal = refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`", n.Name)
+	case c.isMember(n):
+		next, refusal = c.change("", n.Addr)
+	case n.Role == ledger.Store && !s.onS3:
+		if err := s.cell.storeIsSpare(n.Name); err != nil {
+			refusal = refuse(api.Unsafe, "the packs of %s are not safe without it: %v", n.Name, err)
+		}
+	}
+	if refusal == nil {
+		unchanged := []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}
+		refusal = s.commit(ctx, c, unchanged, append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BeatKey(n.Name)))...)
+	}
+	return respond(api.Removal{Removed: true, WasMember: c.isMember(n)}, refusal)
+}
+
+// storeIsSpare returns nil if the stores that are up say that they hold every pack without
+// the one named, and without any other that is not up.
+func (c *Cell) storeIsSpare(name string) error {
+	c.open()
+	defer c.close()
+	stores := c.roster[ledger.Store]
+	up := slices.DeleteFunc(slices.Clone(stores), func(m *member) bool { return m.Name == name || m.State != ledger.Up })
+	if need := max(1, min(bucket.Quorum, len(stores)-1)); len(up) < need {
+		return fmt.Errorf("%d other stores are up, and %d must be; start or add a store first", len(up), need)
+	}
+	for _, holder := range up {
+		for _, absent := range stores {
+			if !slices.Contains(up, absent) && !slices.Contains(holder.beat.Covers, absent.Name) {
+				return fmt.Errorf("%s has not finished copying its share of them, which starts 30 s after %s went down; "+
+					"ask again later, and see kiteline_store_wanting_packs if this lasts", holder.Name, absent.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+// errWithdrawn and errNewerList end a bootstrap whose log is sound, but may not be used.
+var (
+	errWithdrawn = errors.New("this member's log lacks writes that a majority of the disks have seen")
+	errNewerList = errors.New("this member's log holds a newer member list")
+)
+
+// fingerprint identifies a cold start by its list and by the incarnations that take part.
+func (p poll) fingerprint() uint64 {
+	sum := p.list.Version
+	for _, addr := range p.list.Addrs {
+		sum += p.of[addr].ID
+	}
+	return sum
+}
+
+// competes reports whether a member has a usable log of the poll's cell.
+func (p poll) competes(s status) bool { return s.hasLog() && !p.foreign(s) }
+
+// witnessesNeeded returns how many members must have a log from which the ledger descends.
+// That is a majority, or else most of the disks are lost or wrong, and an acknowledged write
+// may be on none of the rest. A ledger that has stamped none of them has not served yet, or
+// comes from a build without stamps, and then any log will do.
+func (p poll) witnessesNeeded() int {
+	if len(p.where(func(s status) bool { return s.Mark != ledger.Mark{} || p.foreign(s) })) == 0 {
+		return 1
+	}
+	return p.list.Majority()
+}
+
+// candidate returns the member that must bootstrap the cluster, or else why none may yet.
+//
+// Every member must have been waiting, in the same incarnation, in two polls in a row. Then
+// there was a moment between them when nothing ran, and the logs that they report are all that
+// there is. A member on another cell's disk counts as one that waits on an empty disk.
+// forced waives the checks that enough of the disks are left.
+func (p poll) candidate(before poll, forced bool) (string, error) {
+	force := "kiteline node force-quorum --secret-file FILE --join " + strings.Join(p.list.Addrs, ",")
+	switch silent := p.where(status.silent); {
+	case len(silent) > 0 && p.list.Cluster == "":
+		return "", fmt.Errorf("no answer from %v; this disk is empty, and a new cell starts once all the control nodes of --join are up", silent)
+	case len(silent) > 0:
+		return "", fmt.Errorf("no answer from %v; start them, on an empty disk if theirs is lost; if they are gone for good, run `%s`", silent, force)
+	}
+	if running := p.where(func(s status) bool { return !s.Waiting && !p.foreign(s) }); len(running) > 0 {
+		return "", fmt.Errorf("%v still run, and have not admitted this member", running)
+	}
+	if p.fingerprint() != before.fingerprint() {
+		return "", errors.New("a member has just restarted")
+	}
+
+	var able []string
+	switch logs, damaged := p.where(p.competes), p.where(func(s status) bool { return s.Damaged && !p.foreign(s) }); {
+	case len(p.where(status.empty)) == len(p.list.Addrs) && p.list.Cluster == "":
+		if differ := p.where(func(s status) bool { return !slices.Equal(s.Members.Addrs, p.list.Addrs) }); len(differ) > 0 {
+			return "", fmt.Errorf("%v have another --join; a new cell needs the same on all its members", differ)
+		}
+		able = p.list.Addrs
+	case forced:
+		able = logs
+	case len(logs) >= p.witnessesNeeded() && len(damaged) < p.list.Majority():
+		able = p.where(func(s status) bool { return p.competes(s) && s.Withdrawn != p.fingerprint() })
+	}
+	if len(able) == 0 {
+		return "", fmt.Errorf("no majority of the members' disks hold one ledger (%s), so nothing on them is changed; "+
+			"restart the members on their right disks; if those are lost, run `%s`", p.describeDisks(), force)
+	}
+	best := able[0]
+	for _, addr := range able {
+		if order := p.of[addr].Log.compare(p.of[best].Log); order > 0 || order == 0 && p.of[best].Full {
+			best = addr
+		}
+	}
+	return best, nil
+}
+
+func (p poll) describeDisks() string {
+	var each []string
+	for _, addr := range p.list.Addrs {
+		each = append(each, addr+": "+p.describe(p.of[addr]))
+	}
+	return strings.Join(each, "; ")
+}
+
+func (p poll) describe(s status) string {
+	switch {
+	case s.silent():
+		return "no answer"
+	case p.foreign(s):
+		return "the disk of another cell"
+	case !s.Waiting:
+		return "running, with this cell's log"
+	case s.Damaged:
+		return "a damaged log"
+	case !s.hasLog():
+		return "an empty disk"
+	case s.Withdrawn == p.fingerprint():
+		return "a log that lacks writes which other disks have seen"
+	}
+	return fmt.Sprintf("this cell's log, up to entry %d", s.Log.Index)
+}
+
+// bootstrap starts an etcd that is the only member of a new cluster, from a copy of the
+// freshest log on this disk.
+//
+// What a log holds is known only once etcd has applied its tail. So the copy is provisional
+// until it has been checked against the poll: it talks to nobody, no later cold start counts
+// it, and it is deleted if the check fails.
+func (m *Member) bootstrap(ctx context.Context, in incarnation, p poll, forced bool) (e *etcd, list ledger.Members, err error) {
+	cfg := m.serverConfig(in.id)
+	if err = reissue(in.disk.freshest, cfg.DataDir, etcdMember(in.id, m.cfg.Self)); err == nil {
+		e, err = m.start(cfg)
+	}
+	if err != nil {
+		if !space.IsFull(err) { // A full disk says nothing about the log.
+			m.disk.condemn(in.disk.freshest)
+		}
+		_ = os.RemoveAll(cfg.DataDir) // It is only a copy.
+		return nil, list, fmt.Errorf("bootstrap the ledger from %s: %w", in.disk.freshest, err)
+	}
+	if list, err = m.check(ctx, e, p, forced); err == nil {
+		err = confirm(cfg.DataDir)
+	}
+	if err != nil {
+		e.stop()
+		m.disk.delete(cfg.DataDir)
+		return nil, list, err
+	}
+	if in.disk.freshest == "" {
+		m.cfg.Log.Warn("every member's disk is empty, so this is a new cell; if it should not be, stop the control nodes and mount their disks", "members", list.Addrs)
+	} else {
+		m.cfg.Log.Info("bootstrapped the ledger from this member's log, the freshest", "term", in.disk.end.Term, "index", in.disk.end.Index, "forced", forced)
+	}
+	return e, list, nil
+}
+
+// check decides whether the provisional etcd e may become the cell's ledger. If so, it
+// returns the member list, which is then both in e and on the disk.
+func (m *Member) check(ctx context.Context, e *etcd, p poll, forced bool) (ledger.Members, error) {
+	for !e.leads() || e.sync(ctx) != nil {
+		if !clock.Sleep(ctx, tick) || e.stopped() {
+			return ledger.Members{}, errors.New("etcd stopped before it had applied its log")
+		}
+	}
+	if !forced && p.list.Cluster != "" {
+		witnesses := p.where(func(s status) bool { return p.competes(s) && e.holds(s.Mark) })
+		if len(witnesses) < p.witnessesNeeded() {
+			return ledger.Members{}, errWithdrawn
+		}
+	}
+	logged, err := e.members()
+	if err != nil {
+		return logged, err
+	}
+	if logged.Version > p.list.Version && !slices.Equal(logged.Addrs, p.list.Addrs) {
+		// The members of the newer list may hold newer writes, and have not been heard.
+		return logged, errors.Join(errNewerList, m.disk.saveList(logged))
+	}
+	list := logged
+	if logged.Rev == 0 || logged.Version < p.list.Version {
+		list, list.Rev = p.list, logged.Rev
+		if list.Cluster == "" {
+			list.Cluster = rand.Text()
+		}
+		if list, err = e.setMembers(ctx, list); err != nil {
+			return list, err
+		}
+	}
+	return list, m.disk.saveList(list)
+}

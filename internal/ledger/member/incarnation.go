@@ -1,0 +1,248 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// pollInterval paces every step of a return. A step is a few small requests.
+	pollInterval = 100 * time.Millisecond
+	// leaderlessLimit is how long a member goes without a leader before it asks
+	// whether there can be one. It is time for a few rounds of election.
+	leaderlessLimit = time.Second
+	// warnInterval paces the log of a member that is kept waiting for one reason.
+	warnInterval = 10 * time.Second
+)
+
+var errNotListed = errors.New("this node is not a member of the ledger, and serves the API only; `kiteline node add` makes it one")
+
+// An incarnation is the span in which a member has one etcd ID: it waits, runs in at most one
+// cluster, and ends. One goroutine owns it, and publishes copies in Member.current.
+type incarnation struct {
+	id   uint64
+	list ledger.Members
+
+	// While it waits:
+	disk      contents
+	full      bool // The disk had no space for etcd when the incarnation began.
+	withdrawn uint64
+	obstacle  string
+
+	// While it runs:
+	etcd    *etcd
+	refused map[uint64]string
+}
+
+func (in *incarnation) leads() bool { return in != nil && in.etcd != nil && in.etcd.leads() }
+
+func (in *incarnation) voting() bool { return in != nil && in.etcd != nil && in.etcd.serving.Load() }
+
+func (m *Member) publish(in incarnation) { m.current.Store(&in) }
+
+func (m *Member) status(in *incarnation) status {
+	if in == nil {
+		return status{}
+	}
+	s := status{ID: in.id, Members: in.list, Mark: m.cfg.Stamp().Mark}
+	if in.etcd == nil {
+		s.Waiting, s.Log, s.Damaged, s.Full, s.Withdrawn = true, in.disk.end, in.disk.damaged, in.full, in.withdrawn
+		return s
+	}
+	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
+	if in.leads() {
+		s.Roster, s.Refused = in.etcd.roster(), in.refused
+	}
+	return s
+}
+
+// incarnate runs one incarnation of the member.
+func (m *Member) incarnate(ctx context.Context) {
+	in := incarnation{id: 1 + rand.Uint64N(math.MaxUint64), disk: m.disk.examine()}
+	if in.list = in.disk.list; len(in.list.Addrs) == 0 {
+		in.list.Addrs = m.cfg.Seeds
+	}
+	if in.full = !m.reserves.suffice(in.disk.freshest); in.full {
+		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
+	}
+	m.publish(in)
+	defer m.current.Store(nil)
+
+	e, list, err := m.wait(ctx, in)
+	if err == nil {
+		m.forced.Store(nil)
+		m.disk.keepOnly(in.disk.freshest, e.Cfg.DataDir)
+		err = m.run(ctx, incarnation{id: in.id, list: list, etcd: e})
+		e.stop()
+	}
+	if ctx.Err() == nil {
+		m.cfg.Log.Warn("the ledger's member starts over", "why", err)
+		clock.Sleep(ctx, pollInterval)
+	}
+}
+
+// wait returns a running etcd and its member list, once a leader invites this member or the
+// member must bootstrap the cluster itself.
+func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Members, error) {
+	var before poll
+	var removed bool
+	report := obstacleLog{log: m.cfg.Log}
+	for list := in.list; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+		forced := m.forced.Load()
+		if forced != nil {
+			list = *forced
+		}
+		p := m.pollWidely(ctx, list)
+		if forced == nil {
+			list = p.newestList(m.cfg.Self)
+		}
+		candidate, obstacle := p.candidate(before, forced != nil)
+		before = p
+
+		switch leader, invited := p.invitation(m.cfg.Self); {
+		case m.reserves.suffice(in.disk.freshest) == in.full:
+			// The members agree on a candidate only because what one reports of its disk never changes.
+			return nil, list, errors.New("the free space on its disk has changed")
+		case in.full:
+			obstacle = m.DiskFull()
+		case invited:
+			m.reserves.releaseToStart(in.disk.freshest)
+			// Joining fails, with nothing started, if the roster has just changed.
+			var e *etcd
+			if e, obstacle = m.join(in.id, leader); obstacle == nil {
+				return e, leader.Members, nil
+			}
+		case p.refusal(m.cfg.Self) != "":
+			obstacle = fmt.Errorf("the leader refuses this member: %s; nothing in %s has been changed; if that is the wrong disk, restart "+
+				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs", p.refusal(m.cfg.Self), m.cfg.Dir)
+		case candidate == m.cfg.Self && list.Version == p.list.Version && list.Cluster == p.list.Cluster && m.hasListened(list):
+			m.reserves.releaseToStart(in.disk.freshest)
+			e, list, err := m.bootstrap(ctx, in, p, forced != nil)
+			if !errors.Is(err, errWithdrawn) {
+				return e, list, err
+			}
+			m.cfg.Log.Warn("this member leaves the cold start to the others", "why", err)
+			in.withdrawn = p.fingerprint()
+		case !list.Has(m.cfg.Self) || removed && list.Version == in.list.Version:
+			// When the members of the newer list go silent, the list on this disk is not news.
+			obstacle, removed = errNotListed, list.Version > in.list.Version || removed
+		case obstacle == nil && p.of[candidate].Full:
+			obstacle = fmt.Errorf("%s has the freshest log, and no space on its disk to start from it", candidate)
+		}
+		in.obstacle = report.note(obstacle)
+		m.publish(in)
+	}
+	return nil, in.list, ctx.Err()
+}
+
+// hasListened reports whether the member may act on list although no other disk confirms it,
+// because the list comes from --join or names this member alone. If the flag is wrong or the
+// disk is old, the members of the real list are polling this address, and it takes them up to
+// askTimeout to be heard.
+func (m *Member) hasListened(list ledger.Members) bool {
+	return list.Version > 0 && len(list.Addrs) > 1 || time.Since(m.started) > askTimeout
+}
+
+// An obstacleLog tells the operator what keeps a member waiting.
+type obstacleLog struct {
+	log      *slog.Logger
+	obstacle string
+	due      time.Time
+}
+
+// note logs an obstacle that has outlasted an ordinary return, and returns its text.
+func (l *obstacleLog) note(obstacle error) string {
+	text := ""
+	if obstacle != nil {
+		text = obstacle.Error()
+	}
+	switch now := time.Now(); {
+	case text != l.obstacle:
+		l.obstacle, l.due = text, now.Add(leaderlessLimit)
+	case text == "" || now.Before(l.due):
+	case errors.Is(obstacle, errNotListed):
+		l.log.Info(text)
+		l.due = now.Add(math.MaxInt64) // It is no fault, and is said once.
+	default:
+		l.log.Warn("the ledger's member waits", "why", text)
+		l.due = now.Add(warnInterval)
+	}
+	return text
+}
+
+// run looks after a running etcd, and returns why it should stop.
+func (m *Member) run(ctx context.Context, in incarnation) error {
+	e := in.etcd
+	if got := uint64(e.MemberID()); got != in.id {
+		return fmt.Errorf("a peer that is behind took this member for %x, which it no longer is", got)
+	}
+	m.publish(in)
+	e.ResumeSending()
+	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
+	for ; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+		// A learner never forgets its leader, so the proof that there is one is a
+		// commit or, when all is idle, the leader's own word.
+		switch {
+		case e.stopped() || e.serving.Load() && !e.IsMemberExist(e.MemberID()):
+			return fmt.Errorf("its ID %x was removed from the cluster", in.id)
+		case e.CommittedIndex() > committed:
+			led, committed = time.Now(), e.CommittedIndex()
+			m.forced.Store(nil)
+		case time.Since(led) > leaderlessLimit/2:
+			p := m.pollWidely(ctx, in.list)
+			if _, invited := p.invitation(m.cfg.Self); invited && m.forced.Load() == nil {
+				led = time.Now()
+			} else if time.Since(led) > leaderlessLimit && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
+				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
+			}
+		}
+		// Until it has caught up, a new etcd has no list, and believes that every member votes.
+		caughtUp := e.caughtUp()
+		if list, err := e.members(); err == nil && list.Version >= in.list.Version {
+			if !slices.Equal(list.Addrs, in.list.Addrs) {
+				m.cfg.Log.Info("the ledger's members have changed", "members", list.Addrs)
+			}
+			in.list = list
+		}
+		// A cold start finds the list in the log if it could not be saved.
+		if saved != in.list.Version && m.disk.saveList(in.list) == nil {
+			saved = in.list.Version
+		}
+		if e.leads() {
+			refused, isolated := m.reconcile(ctx, e, in.list)
+			if isolated {
+				return errors.New("it leads, but a majority of the members cannot join it")
+			}
+			m.logRefusals(in.refused, refused)
+			in.refused = refused
+		}
+		m.publish(in)
+		if r := e.roster(); !e.serving.Load() && caughtUp && r.votes(m.cfg.Self, in.id) && r.hasMajority(in.list) {
+			if err := m.serve(e); err != nil {
+				return err
+			}
+			m.disk.keepOnly(e.Cfg.DataDir)
+			m.cfg.Log.Info("the ledger's member has caught up, and votes", "rev", e.KV().Rev())
+		}
+	}
+	m.handOver(e, in.list)
+	return ctx.Err()
+}
+
+// logRefusals logs the refusals that are new.
+func (m *Member) logRefusals(before, now map[uint64]string) {
+	for addr, s := range m.contacts.recent() {
+		if now[s.ID] != "" && before[s.ID] == "" {
+			m.cfg.Log.Warn("the ledger's leader refuses a member, whose own log says what to do", "member", addr, "why", now[s.ID])
+		}
+	}
+}

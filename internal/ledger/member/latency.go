@@ -1,0 +1,159 @@
+package member
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// A member's latency is taken over a few samples, so that one slow sample means nothing.
+	latencySamples = 3
+	sampleInterval = 200 * time.Millisecond
+	// A commit waits for about this many of the leader's fsyncs, and for one RTT to a majority.
+	syncsPerCommit = 3
+	// slowCommit is the commit latency at which a leader starts to show in the feed's delay.
+	slowCommit = 75 * time.Millisecond
+	// Members of one kind, in one place and under one load, differ by less than this factor.
+	slowerBy = 4
+)
+
+// latency is how long a commit would take if a member led, by its last few samples.
+// It is zero until one has been taken.
+type latency struct{ Fastest, Slowest time.Duration }
+
+// farBelow reports whether another member is slow, and this one far quicker.
+func (l latency) farBelow(other latency) bool {
+	return l != (latency{}) && other.Fastest >= slowCommit && l.Slowest*slowerBy < other.Fastest
+}
+
+// successor returns a voter to which the leader, self, should hand over because
+// its own disk or network is far slower, or "". Raft replaces a leader that has
+// stopped, but keeps one that only delays every commit.
+func (p poll) successor(self string) string {
+	own := p.of[self]
+	for _, addr := range p.list.Addrs {
+		peer := p.of[addr]
+		if addr != p.list.Leaving && peer.Latency.farBelow(own.Latency) && own.Roster.votes(addr, peer.ID) && own.Roster.hasMajority(p.list) {
+			return addr
+		}
+	}
+	return ""
+}
+
+// A sample is one timing of a member.
+type sample struct {
+	synced time.Duration
+	asked  time.Time
+	heard  atomic.Pointer[time.Duration] // How long a majority took to answer, once it has.
+}
+
+// took returns how long a commit would have taken, or the least that it can yet take.
+func (s *sample) took() time.Duration {
+	if heard := s.heard.Load(); heard != nil {
+		return syncsPerCommit*s.synced + *heard
+	}
+	return syncsPerCommit*s.synced + time.Since(s.asked)
+}
+
+// measureLatency keeps the latency of a running member current until ctx is done, and gives
+// up the lead if the member is holding the others back. It waits for no answer, since on a
+// congested link each would take as long as all the samples should.
+func (m *Member) measureLatency(ctx context.Context) {
+	var samples []*sample
+	for ctx.Err() == nil {
+		start, in := time.Now(), m.current.Load()
+		// etcd will say what is wrong with a disk that cannot sync, which may only be full.
+		if in == nil || in.etcd == nil || m.syncOneByte() != nil {
+			clock.Sleep(ctx, sampleInterval)
+			continue
+		}
+		s := &sample{synced: time.Since(start), asked: time.Now()}
+		go func() { s.heard.Store(new(m.timeMajority(ctx, in.list))) }()
+		clock.Sleep(ctx, sampleInterval-time.Since(start))
+
+		samples = append(samples[max(0, len(samples)+1-latencySamples):], s)
+		var took [latencySamples]time.Duration
+		for i, s := range samples {
+			took[i] = s.took()
+		}
+		m.setLatency(latency{slices.Min(took[:]), slices.Max(took[:])}, in.list)
+		if in := m.current.Load(); in.leads() && m.stepAside(ctx, in) {
+			samples = nil
+		}
+	}
+}
+
+func (m *Member) syncOneByte() error {
+	f, err := os.OpenFile(filepath.Join(m.cfg.Dir, "pace"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	if _, err := f.Write([]byte{byte(time.Now().Nanosecond())}); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// setLatency records the member's latency, and whether another member's is far lower. It goes
+// by what they have lately said, since a member with a bad link may hear no more of them.
+func (m *Member) setLatency(own latency, list ledger.Members) {
+	m.latency.Store(&own)
+	p := poll{list, m.contacts.recent()}
+	if len(p.where(func(peer status) bool { return peer.Latency.farBelow(own) })) > 0 {
+		m.degradedAt.Store(new(time.Now()))
+	}
+}
+
+// Degraded reports whether this member's disk or network has lately been slow, and another's
+// far quicker. That outlasts a handover, in which the member takes no samples.
+func (m *Member) Degraded() bool {
+	at := m.degradedAt.Load()
+	return at != nil && time.Since(*at) < answerTTL
+}
+
+// stepAside has a far quicker member lead, and reports whether there was one.
+func (m *Member) stepAside(ctx context.Context, in *incarnation) bool {
+	p := poll{in.list, m.contacts.recent()}
+	p.of[m.cfg.Self] = m.status(in)
+	to := p.successor(m.cfg.Self)
+	if to == "" {
+		return false
+	}
+	m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
+	if in.etcd.passLead(p.of[to].ID); in.leads() {
+		// The handover is stuck behind all that the link has not yet carried. We drop
+		// that, and fall silent until the others have held an election.
+		in.etcd.PauseSending()
+		m.streams.resetAll()
+		clock.Sleep(ctx, passTimeout)
+		in.etcd.ResumeSending()
+	}
+	return true
+}
+
+// timeMajority returns how long it takes to hear from enough members to commit,
+// or to learn that they do not answer.
+func (m *Member) timeMajority(ctx context.Context, list ledger.Members) time.Duration {
+	start, answers := time.Now(), make(chan bool, len(list.Addrs))
+	for _, addr := range list.Addrs {
+		go func() { answers <- !m.ask(ctx, addr).silent() }()
+	}
+	needed := list.Majority()
+	for range list.Addrs {
+		if <-answers {
+			needed--
+		}
+		if needed == 0 {
+			return time.Since(start)
+		}
+	}
+	return askTimeout
+}

@@ -1,0 +1,258 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// The members of these tests are called a, b, c and d, and a takes the decisions.
+var three = ledger.Members{Cluster: "ours", Version: 1, Addrs: []string{"a", "b", "c"}}
+
+func pollOf(list ledger.Members, statuses ...status) poll {
+	p := poll{list, map[string]status{}}
+	for i, s := range statuses {
+		p.of[string(rune('a'+i))] = s
+	}
+	return p
+}
+
+func rosterOf(enrolments ...enrolment) roster {
+	r := roster{}
+	for i, e := range enrolments {
+		if e.ID != 0 {
+			r[string(rune('a'+i))] = e
+		}
+	}
+	return r
+}
+
+func waiting(id, term, index uint64) status {
+	return status{ID: id, Waiting: true, Log: position{term, index}, Members: three, Mark: ledger.Mark{Key: "mark", Rev: 1}}
+}
+
+func wiped(id uint64) status {
+	return status{ID: id, Waiting: true, Members: ledger.Members{Addrs: three.Addrs}}
+}
+
+func damaged(s status) status {
+	s.Damaged = true
+	return s
+}
+
+func foreign(s status) status {
+	s.Members.Cluster = "theirs"
+	return s
+}
+
+func TestCandidate(t *testing.T) {
+	withdrawn := waiting(3, 9, 9)
+	withdrawn.Withdrawn = three.Version + 1 + 2 + 3
+	loner := wiped(3)
+	loner.Members.Addrs = []string{"c"}
+	for _, tc := range []struct {
+		name        string
+		before, now []status // Where now is nil, nothing has changed.
+		forced      bool
+		want, why   string
+	}{
+		{name: "a new cell", before: []status{wiped(1), wiped(2), wiped(3)}, want: "a"},
+		{name: "a new cell with two lists", before: []status{wiped(1), wiped(2), loner}, why: "another --join"},
+		{name: "the longest log", before: []status{wiped(1), waiting(2, 5, 90), waiting(3, 5, 80)}, want: "b"},
+		{name: "a later term beats a longer log", before: []status{waiting(1, 5, 99), waiting(2, 5, 90), waiting(3, 6, 80)}, want: "c"},
+		{name: "one is silent", before: []status{waiting(1, 5, 9), waiting(2, 5, 9), {}}, why: "force-quorum"},
+		{name: "one still runs", before: []status{waiting(1, 5, 9), waiting(2, 5, 9), {ID: 3, Members: three}}, why: "still run"},
+		{name: "one is damaged", before: []status{damaged(waiting(1, 0, 0)), waiting(2, 5, 9), waiting(3, 5, 9)}, want: "b"},
+		{name: "most are damaged", before: []status{damaged(waiting(1, 0, 0)), damaged(waiting(2, 0, 0)), waiting(3, 5, 9)}, why: "a damaged log"},
+		{name: "most are empty", before: []status{waiting(1, 5, 9), wiped(2), wiped(3)}, why: "an empty disk"},
+		{name: "most are empty, and the operator insists", before: []status{wiped(1), waiting(2, 5, 9), wiped(3)}, forced: true, want: "b"},
+		{name: "a foreign disk is the freshest", before: []status{waiting(1, 5, 8), waiting(2, 5, 9), foreign(waiting(3, 9, 9))}, want: "b"},
+		{name: "one runs in another cell", before: []status{waiting(1, 5, 9), waiting(2, 5, 8), foreign(status{ID: 3})}, want: "a"},
+		{name: "most are foreign", before: []status{waiting(1, 9, 9), foreign(waiting(2, 5, 9)), foreign(waiting(3, 5, 9))}, why: "another cell"},
+		{name: "the freshest has withdrawn", before: []status{waiting(1, 5, 8), waiting(2, 5, 9), withdrawn}, want: "b"},
+		{name: "it withdrew from another cold start", before: []status{waiting(1, 5, 8), waiting(7, 5, 9), withdrawn}, want: "c"},
+		{name: "the first poll", now: []status{waiting(1, 5, 9), waiting(2, 5, 9), waiting(3, 5, 9)}, why: "restarted"},
+		{
+			name:   "one may have run between the polls",
+			before: []status{waiting(1, 5, 9), waiting(2, 5, 8), waiting(3, 5, 8)},
+			now:    []status{waiting(1, 5, 9), waiting(4, 5, 8), waiting(3, 5, 8)},
+			why:    "restarted",
+		},
+	} {
+		if tc.now == nil {
+			tc.now = tc.before
+		}
+		list := pollOf(three, tc.now...).newestList("a")
+		got, err := pollOf(list, tc.now...).candidate(pollOf(list, tc.before...), tc.forced)
+		if got != tc.want || got == "" && !strings.Contains(err.Error(), tc.why) {
+			t.Errorf("%s: got %q and %v, want %q or %q", tc.name, got, err, tc.want, tc.why)
+		}
+	}
+}
+
+func TestNewestList(t *testing.T) {
+	newer := waiting(2, 5, 9)
+	newer.Members = ledger.Members{Cluster: "ours", Version: 3, Addrs: []string{"a", "b", "d"}}
+	alone := wiped(1)
+	alone.Members.Addrs = []string{"a"}
+	stranger := foreign(waiting(2, 5, 9))
+	stranger.Members.Addrs = []string{"b"}
+	for _, tc := range []struct {
+		name      string
+		own, peer status
+		want      string
+	}{
+		{"a rewound disk", waiting(1, 5, 1), newer, "abd"},
+		{"another cell's list is newer", waiting(1, 5, 1), foreign(newer), "abc"},
+		{"an empty disk and a stale --join", wiped(1), newer, "abd"},
+		{"a --join of itself, while the cell counts on it", alone, newer, "abd"},
+		{"a --join of itself, and a stranger", alone, stranger, "a"},
+	} {
+		if got := strings.Join(pollOf(three, tc.own, tc.peer).newestList("a").Addrs, ""); got != tc.want {
+			t.Errorf("%s: the list is %s, want %s", tc.name, got, tc.want)
+		}
+	}
+}
+
+func TestStranded(t *testing.T) {
+	self := status{ID: 1}
+	for _, tc := range []struct {
+		name string
+		b, c status
+		want bool
+	}{
+		{"the others wait", wiped(2), wiped(3), true},
+		{"one waits and one is as lost", wiped(2), status{ID: 3}, true},
+		{"the silent one may be only cut off", wiped(2), status{}, false},
+		{"an election is slow", status{ID: 2}, status{ID: 3}, false},
+		{"a leader counts on it", status{ID: 2, Roster: rosterOf(enrolment{ID: 1}, enrolment{ID: 2})}, wiped(3), false},
+		{"a leader has gone on without it", status{ID: 2, Roster: rosterOf(enrolment{}, enrolment{ID: 2}, enrolment{ID: 3})}, status{}, true},
+		{"the leader is another cell's", foreign(status{ID: 2, Roster: rosterOf(enrolment{}, enrolment{ID: 2})}), status{}, false},
+	} {
+		if got := pollOf(three, self, tc.b, tc.c).stranded("a"); got != tc.want {
+			t.Errorf("%s: stranded is %v", tc.name, got)
+		}
+	}
+}
+
+func TestActionFor(t *testing.T) {
+	for _, tc := range []struct {
+		name string
+		e    enrolment
+		s    status
+		want action
+	}{
+		{"silence proves nothing", enrolment{ID: 1}, status{}, nothing},
+		{"it has begun a new incarnation", enrolment{ID: 1}, wiped(2), remove},
+		{"its place is free", enrolment{}, wiped(2), admit},
+		{"it runs in a cluster that is gone", enrolment{}, status{ID: 2}, nothing},
+		{"it is catching up", enrolment{ID: 2, Learner: true}, status{ID: 2}, nothing},
+		{"it has caught up", enrolment{ID: 2, Learner: true}, status{ID: 2, CaughtUp: true}, promote},
+		{"it votes", enrolment{ID: 2}, status{ID: 2, CaughtUp: true}, nothing},
+	} {
+		if got := pollOf(three, tc.s).actionFor("a", rosterOf(tc.e)); got != tc.want {
+			t.Errorf("%s: got action %d, want %d", tc.name, got, tc.want)
+		}
+	}
+}
+
+// Each change is played to its end, one step at a time, with the leader's own decisions.
+func TestAChangeOfTheListKeepsAQuorumAndNoVoterOutsideIt(t *testing.T) {
+	for _, tc := range []struct{ members, dead, joining, leaving, want string }{
+		{"a", "", "d", "", "ad"},
+		{"a", "", "d", "a", "d"},
+		{"ab", "", "", "b", "a"},
+		{"ab", "", "d", "b", "ad"},
+		{"abc", "", "d", "c", "abd"},
+		{"abc", "c", "d", "c", "abd"},
+		{"abc", "b", "d", "c", "abd"},
+		{"abc", "c", "", "c", "ab"},
+		{"abc", "b", "", "c", "abc"},
+		{"abc", "d", "d", "c", "abc"},
+	} {
+		p, r := poll{ledger.Members{Addrs: strings.Split(tc.members, ""), Joining: tc.joining, Leaving: tc.leaving}, map[string]status{}}, roster{}
+		for _, addr := range p.list.WithJoining() {
+			if id := uint64(addr[0]); p.list.Has(addr) {
+				r[addr], p.of[addr] = enrolment{ID: id}, status{ID: id, CaughtUp: true}
+			} else {
+				p.of[addr] = wiped(id)
+			}
+		}
+		delete(p.of, tc.dead)
+		for step := range 40 {
+			addr := string("abcd"[step%4])
+			switch id := p.of[addr].ID; p.actionFor(addr, r) {
+			case remove:
+				delete(r, addr)
+			case admit:
+				r[addr], p.of[addr] = enrolment{ID: id, Learner: true}, status{ID: id, CaughtUp: true}
+			case promote:
+				r[addr] = enrolment{ID: id}
+			}
+			if next, due := p.nextList(r); due {
+				p.list = next
+			}
+			voters := slices.DeleteFunc(strings.Split("abcd", ""), func(addr string) bool { return !r.votes(addr, r[addr].ID) })
+			if count(voters, p.list.Has) < len(voters) || 2*count(voters, func(addr string) bool { return addr != tc.dead }) <= len(voters) {
+				t.Fatalf("%+v: the voters are %v under the list %v", tc, voters, p.list.Addrs)
+			}
+		}
+		if got := strings.Join(p.list.Addrs, ""); got != tc.want || !r.hasMajority(p.list) {
+			t.Errorf("%+v: it ends with the list %s and the roster %v", tc, got, r)
+		}
+	}
+}
+
+func TestSuccessor(t *testing.T) {
+	const ms = time.Millisecond
+	voters := rosterOf(enrolment{ID: 1}, enrolment{ID: 2}, enrolment{ID: 3})
+	for _, tc := range []struct {
+		name      string
+		roster    roster
+		own, peer latency // The second member is silent.
+		want      string
+	}{
+		{"its disk is slow", voters, latency{100 * ms, 110 * ms}, latency{ms, 3 * ms}, "c"},
+		{"one sync was slow", voters, latency{ms, 900 * ms}, latency{ms, ms}, ""},
+		{"every disk is slow", voters, latency{100 * ms, 110 * ms}, latency{ms, 90 * ms}, ""},
+		{"it is slower, but fast enough", voters, latency{10 * ms, 10 * ms}, latency{ms, ms}, ""},
+		{"the fast one has no vote", rosterOf(enrolment{ID: 1}, enrolment{ID: 2}, enrolment{ID: 3, Learner: true}), latency{100 * ms, 110 * ms}, latency{ms, ms}, ""},
+	} {
+		p := pollOf(three, status{ID: 1, Latency: tc.own, Roster: tc.roster}, status{}, status{ID: 3, Latency: tc.peer})
+		if got := p.successor("a"); got != tc.want {
+			t.Errorf("%s: member %q succeeds, want %q", tc.name, got, tc.want)
+		}
+	}
+}
+
+func TestAMemberIsDegradedForAWhileAfterAnotherWasFarQuicker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		quick, slow := latency{ms, 3 * ms}, latency{300 * ms, 500 * ms}
+		m := new(Member)
+		for _, step := range []struct {
+			what      string
+			after     time.Duration
+			own, peer latency // A zero peer says nothing.
+			degraded  bool
+		}{
+			{"all are quick", 0, quick, quick, false},
+			{"all are slow", 0, slow, slow, false},
+			{"it alone is slow", 0, slow, quick, true},
+			{"it takes new samples after a handover", answerTTL - ms, latency{}, latency{}, true},
+			{"it has long heard nobody", ms, slow, latency{}, false},
+		} {
+			time.Sleep(step.after)
+			if step.peer != (latency{}) {
+				m.contacts.heard("c", status{ID: 3, Latency: step.peer})
+			}
+			if m.setLatency(step.own, three); m.Degraded() != step.degraded {
+				t.Errorf("when %s, degraded is %v", step.what, m.Degraded())
+			}
+		}
+	})
+}

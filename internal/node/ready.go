@@ -1,0 +1,55 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// ledgerLostAfter is how long a node may fail to renew its stamp and still be ready. It
+// outlasts an election, so a load balancer does not see one.
+const ledgerLostAfter = 3 * stampInterval
+
+func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
+
+// ready answers /readyz.
+func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
+	if err := n.unready(); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	alive(w, r)
+}
+
+// unready returns why the node cannot do its job now, or nil.
+func (n *Node) unready() error {
+	if err := n.Refusal(); err != nil {
+		return err
+	}
+	if _, listed := n.members(); listed && n.memberUp.Load() {
+		if err := n.member.NotVoting(); err != nil {
+			return fmt.Errorf("this node's member of the ledger does not vote: %w", err)
+		}
+	}
+	registered := n.registered.Load()
+	if registered == nil {
+		return errors.New("this node is still joining its cell")
+	}
+	if _, listed := n.Mirror.Node(n.Name); !listed && n.Mirror.Rev() >= registered.Rev {
+		return errors.New("this node was removed from its cell; stop it, or restart it to join again")
+	}
+	if n.IsDraining() {
+		return errors.New("this node is draining")
+	}
+	// A relay forwards its rooms without the ledger. Every other role needs it.
+	if lost := time.Since(*n.ledgerSeen.Load()); lost > ledgerLostAfter && n.Role != ledger.Relay {
+		return fmt.Errorf("this node has been unable to write to the ledger for %v", lost.Round(time.Second))
+	}
+	if n.Unready != nil {
+		return n.Unready()
+	}
+	return nil
+}
