@@ -69,6 +69,20 @@ func (c *cell) endAndDelete(id room.ID) {
 	})
 }
 
+// awaitProgress is letRun for a cell whose ledger may be out of reach for a moment.
+func (c *cell) awaitProgress(id room.ID, segments int) {
+	c.t.Helper()
+	from := -1
+	eventually(c.t, "the feed to go on", func() bool {
+		replay, ok := tryDownload(c.file(id, "replay.m3u8"))
+		count := bytes.Count(replay, []byte("#EXTINF"))
+		if ok && from < 0 {
+			from = count
+		}
+		return ok && count >= from+segments
+	})
+}
+
 // wantUnchanged reads a room's segments through a new edge process, which has cached nothing.
 func (c *manualCell) wantUnchanged(id room.ID, before [][]byte) {
 	c.t.Helper()
@@ -114,7 +128,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 
 			// The old recording has packs of its own. The other rooms are enough to share theirs.
 			old := c.openShow(1)
-			c.letRun(old, 4)
+			c.awaitProgress(old, 4)
 			oldSegments := c.end(old)
 			held, cut := c.openShow(2), c.openShow(1)
 			var doomed []room.ID
@@ -125,7 +139,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			t.Log("admission closes while the feeds still run")
 			fill(tc.low)
 			c.awaitRefusal("the stores are short of " + tc.unit)
-			c.letRun(held, 2)
+			c.awaitProgress(held, 2)
 
 			t.Log("another program takes all that is left, and the stores restart")
 			fill(0)
@@ -168,7 +182,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			for _, d := range disks {
 				d.clear()
 			}
-			c.letRun(held, 3)
+			c.awaitProgress(held, 3)
 			c.awaitDisks("ok", stores...)
 			c.openQuietRoom()
 			c.wantUnchanged(held, heldBefore)
@@ -223,7 +237,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	if controls[0].ready() {
 		t.Error("a control node whose member cannot start says that it is ready")
 	}
-	c.letRun(show, 1)
+	c.awaitProgress(show, 1)
 	c.openQuietRoom()
 	disks[0].clear()
 	awaitReserves()
@@ -232,7 +246,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	fill(0, 1, 2)
 	c.awaitRefusal("the control nodes' disks are nearly full")
 	c.endAndDelete(doomed)
-	c.letRun(show, 1)
+	c.awaitProgress(show, 1)
 
 	t.Log("a cold start on full disks uses the reserves")
 	before := c.announced(show)
@@ -240,7 +254,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	fill(0, 1, 2)
 	startNodes(controls...)
 	awaitReady(controls...)
-	c.letRun(show, 1)
+	c.awaitProgress(show, 1)
 
 	t.Log("a cold start with no reserves waits for space")
 	killNodes(controls...)
@@ -249,7 +263,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 		d.clear()
 	}
 	awaitReady(controls...)
-	c.letRun(show, 1)
+	c.awaitProgress(show, 1)
 	c.openQuietRoom()
 	c.wantUnchanged(show, before)
 	c.awaitUnserved(doomed)

@@ -25,4 +25,7 @@ func TestOnlyFullStoresCutAnEndedRoomsFeedShort(t *testing.T) {
 	want("with one store full and one down", false)
 	w.node("store-2").beat.DiskFull = true
 	want("with two stores full", true)
+	if w.pass(afterlife); len(w.mirror.Rooms()) != 1 {
+		t.Error("the room was not retired after its feed had been cut short")
+	}
 }

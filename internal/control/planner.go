@@ -101,7 +101,10 @@ func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, deeds []Deed) (don
 	}
 	for i, d := range deeds {
 		if ok[i] {
-			done, p.wrote = append(done, d), rev
+			done = append(done, d)
+		}
+		if ok[i] && d.Kind != CutShort { // That changes only a head, which the mirror would never show.
+			p.wrote = rev
 		}
 	}
 	return done, nil
