@@ -3,21 +3,40 @@
 //
 // It is apart from kiteline because it loads OpenH264, which would cost that
 // binary its static linking, and every room its life when the library crashes.
+// Since strangers' bytes may take it over, it enters a sandbox before it reads any.
 package main
 
 import (
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/media/real/codec"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/sandbox"
 )
+
+// maxMemory is about twice what nine cameras at the mixer's limits need.
+const maxMemory = 1 << 30
 
 func main() {
 	abandoned := time.AfterFunc(job.IdleLife, func() { os.Exit(0) })
-	if err := codec.Serve(os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) }); err != nil {
+	if err := run(abandoned); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+func run(abandoned *time.Timer) error {
+	lib, err := codec.Load()
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(os.Args, job.NoSandbox) {
+		if err := sandbox.Enter(maxMemory); err != nil {
+			return fmt.Errorf("%w; if you trust every speaker, start the mixer with --no-codec-sandbox", err)
+		}
+	}
+	return lib.Serve(os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
 }

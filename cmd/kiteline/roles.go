@@ -51,10 +51,13 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	return play(ctx, ledger.Relay, c.Flags, c.Config, relay.Run)
 }
 
-type mixerCmd struct{ node.Flags }
+type mixerCmd struct {
+	node.Flags
+	mixer.Config
+}
 
 func (c *mixerCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Mixer, c.Flags, struct{}{}, func(ctx context.Context, n *node.Node, _ struct{}) error { return mixer.Run(ctx, n) })
+	return play(ctx, ledger.Mixer, c.Flags, c.Config, mixer.Run)
 }
 
 type storeCmd struct {

@@ -7,6 +7,8 @@
 package media
 
 import (
+	"errors"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 )
@@ -44,6 +46,9 @@ type Engine interface {
 	NewEncoder() Encoder
 }
 
+// ErrOverLimit is wrapped by a decoder's error when a speaker's media would cost more than their share.
+var ErrOverLimit = errors.New("over a limit")
+
 // A VideoDecoder follows one camera.
 type VideoDecoder interface {
 	// Decode takes the RTP payloads of one whole frame, and keeps none of them.
@@ -55,7 +60,7 @@ type VideoDecoder interface {
 // An AudioDecoder follows one microphone.
 type AudioDecoder interface {
 	// Decode takes one RTP payload, of Opus or else of G.711, and does not keep it.
-	// Packets may be missing.
+	// Packets may be missing. With an error, the length of the sound says how much work was done.
 	Decode(payload []byte, opus bool) (Sound, error)
 }
 
@@ -95,6 +100,18 @@ type Tile struct {
 	Held bool
 	// Spotlit asks for the tile to be the large one. The synthetic engine has only a grid.
 	Spotlit bool
+	Usage   *Usage
+}
+
+// A Usage is what one speaker's video has cost an engine. The mixer keeps one for each speaker, so that
+// neither a new connection nor a new Encoder clears it. Only the room's Encoder reads or writes it.
+type Usage struct {
+	// Work is the decoding that time had not yet paid off at Part, in the engine's own unit.
+	Work int
+	Part feed.Part
+	// Crashes counts the decoders that the video has brought down. It is not shown before BannedUntil.
+	Crashes     int
+	BannedUntil feed.Part
 }
 
 // A Span lays a stretch of one speaker's sound on a part's samples.

@@ -14,7 +14,7 @@ type metrics struct {
 	rooms prometheus.Gauge
 	lag   prometheus.Histogram
 
-	decoded, late, undecodable, overflowed, keyframes, jumps prometheus.Counter
+	decoded, late, undecodable, overflowed, overLimit, keyframes, jumps prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -32,6 +32,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		late:        counter("frames_late", "Frames decoded only for the sake of the next, as their part was cut already."),
 		undecodable: counter("frames_undecodable", "Frames and audio packets that a decoder refused."),
 		overflowed:  counter("packets_overflowed", "Packets dropped because their speaker sent more than a share."),
+		overLimit:   counter("frames_over_limit", "Video frames and audio packets refused because decoding them would cost more than a speaker's share."),
 		keyframes:   counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
 		jumps:       counter("jumps", "Outages too long to fill, after which a feed went on from the present."),
 	}
@@ -43,6 +44,7 @@ func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
 	m.late.Add(float64(r.Late))
 	m.undecodable.Add(float64(r.Undecodable))
 	m.overflowed.Add(float64(r.Overflowed))
+	m.overLimit.Add(float64(r.OverLimit))
 	m.keyframes.Add(float64(len(r.Stuck)))
 	if part.Anchor != 0 && part.Number > 0 {
 		m.jumps.Inc()

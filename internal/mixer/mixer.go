@@ -37,6 +37,11 @@ const (
 	overdue = 600 * time.Millisecond
 )
 
+// Config is a mixer's own settings.
+type Config struct {
+	NoCodecSandbox bool `help:"Run the video codec without its sandbox, where there is none, as on macOS. Only for speakers whom you trust."`
+}
+
 // A mixer belongs to the goroutine that runs its rounds, but for its cutters, piles and beat.
 type mixer struct {
 	node      *node.Node
@@ -96,7 +101,7 @@ type post struct {
 }
 
 // Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
-func Run(ctx context.Context, n *node.Node) error {
+func Run(ctx context.Context, n *node.Node, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	saved, err := bucket.Open(n)
@@ -106,7 +111,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
-		engines: openEngines(n.Log),
+		engines: openEngines(n.Log, config),
 	}
 	m.cutters.carryOut = m.cut
 	m.report()

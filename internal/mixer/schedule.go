@@ -88,6 +88,9 @@ func (m *mixer) hearReceipts() {
 			continue
 		}
 		p.catchingUp, p.late = p.catchingUp && r.lag > courtesy, r.late
+		for _, e := range r.report.Excesses {
+			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)
+		}
 		for _, stream := range r.report.Stuck {
 			p.taps.requestKeyframe(stream)
 		}

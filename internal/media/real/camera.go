@@ -6,24 +6,21 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp/codecs"
 
 	"kiteline.dev/kiteline/internal/media"
 )
 
+// These bound the frames since a keyframe, which we hold because a new codec must decode them all. Our
+// client and broadcast encoders send a keyframe every 2 s. Any other sender is asked for one at this point.
 const (
-	// maxPixels is 1080p, either way up. It bounds what one camera costs the codec.
-	maxPixels = 1920 * 1088
-	// maxChain bounds the frames since a keyframe, all of which a new codec must
-	// decode. Our client and broadcast encoders send one every 2 s. Any other
-	// sender is asked for one at this point.
-	maxChain = 600
+	maxChain      = 600
+	maxChainBytes = 16 << 20
 )
 
 var (
 	errNeedsKey  = errors.New("the camera's frames do not decode without a keyframe")
-	errLongChain = fmt.Errorf("the camera has sent no keyframe in %d frames", maxChain)
+	errLongChain = fmt.Errorf("the camera has sent no keyframe in %d frames or %d bytes", maxChain, maxChainBytes)
 
 	cameras atomic.Uint64
 )
@@ -31,78 +28,71 @@ var (
 // A picture is a frame that has not been decoded yet. Only the codec ever holds
 // pixels, and it gets a frame when the frame, or a later one, is to be shown.
 type picture struct {
-	camera   *camera
-	previous *picture // nil in a keyframe
-	depth    int
-	data     []byte
+	accessUnit
+	camera       *camera
+	previous     *picture // nil in a keyframe
+	depth, bytes int      // of the chain that ends here
+	// unaffordable is set by the encoder, which then never tries the picture again.
+	unaffordable bool
 }
 
 // since returns the frames that lead from one picture to p, or from p's keyframe
-// if that picture is not on the way.
-func (p *picture) since(decoded *picture) (frames [][]byte) {
+// if that picture is not on the way, and the work of decoding them.
+func (p *picture) since(decoded *picture) (frames [][]byte, cost int) {
 	for ; p != nil && p != decoded; p = p.previous {
-		frames = append(frames, p.data)
+		frames, cost = append(frames, p.data), cost+p.cost()
 	}
 	slices.Reverse(frames)
-	return frames
+	return frames, cost
 }
 
 // A camera chains one stream's frames.
 type camera struct {
-	id   uint64
-	last *picture
+	id       uint64
+	last     *picture
+	geometry geometry
 
-	// The encoder, which may be on another goroutine, says how the frames fared.
-	broken  atomic.Bool   // one did not decode
-	crashes atomic.Uint32 // how many have brought a codec down
-	backAt  atomic.Uint64 // the first part in which it is shown again
+	// trouble is why the encoder, which may be on another goroutine, could not show a frame.
+	trouble atomic.Pointer[error]
 }
 
 func newCamera() *camera { return &camera{id: cameras.Add(1)} }
 
+// fail has the next call of Decode return err.
+func (c *camera) fail(err error) { c.trouble.Store(&err) }
+
 func (c *camera) Decode(payloads [][]byte) (media.Picture, error) {
-	data, key, err := depacketize(payloads)
-	switch broken := c.broken.Swap(false); {
+	frame, err := c.depacketize(payloads)
+	// A keyframe mends a broken chain. But an excess is reported even then, or the mixer might never log it.
+	if trouble := c.trouble.Swap(nil); err == nil && trouble != nil && (!frame.key || errors.Is(*trouble, media.ErrOverLimit)) {
+		err = *trouble
+	}
+	switch {
 	case err != nil:
+		c.last = nil
 		return nil, err
-	case key:
-		c.last = &picture{camera: c, data: data}
-	case broken || c.last == nil:
+	case frame.key:
+		c.last, c.geometry = &picture{accessUnit: frame, camera: c, bytes: len(frame.data)}, frame.geometry
+	case c.last == nil:
 		return nil, errNeedsKey
-	case c.last.depth == maxChain:
+	case c.last.depth == maxChain || c.last.bytes > maxChainBytes:
 		return nil, errLongChain
 	default:
-		c.last = &picture{camera: c, previous: c.last, depth: c.last.depth + 1, data: data}
+		c.last = &picture{accessUnit: frame, camera: c, previous: c.last, depth: c.last.depth + 1, bytes: c.last.bytes + len(frame.data)}
 	}
 	return c.last, nil
 }
 
-// depacketize joins a frame's RTP payloads, and refuses a picture that is too large.
-func depacketize(payloads [][]byte) (data []byte, key bool, err error) {
+// depacketize joins a frame's RTP payloads, and holds the result to the limits.
+func (c *camera) depacketize(payloads [][]byte) (accessUnit, error) {
 	var packets codecs.H264Packet
+	var data []byte
 	for _, payload := range payloads {
 		whole, err := packets.Unmarshal(payload)
 		if err != nil {
-			return nil, false, err
+			return accessUnit{}, err
 		}
 		data = append(data, whole...)
 	}
-	var units h264.AnnexB
-	if err := units.Unmarshal(data); err != nil {
-		return nil, false, err
-	}
-	for _, unit := range units {
-		if h264.NALUType(unit[0]&0x1F) != h264.NALUTypeSPS {
-			continue
-		}
-		var sps h264.SPS
-		if err := sps.Unmarshal(unit); err != nil {
-			return nil, false, err
-		}
-		// Cropping hides nothing from the decoder's memory, so it is the coded size that counts.
-		if w, h := uint64(sps.PicWidthInMbsMinus1)+1, uint64(sps.PicHeightInMapUnitsMinus1)+1; max(w, h, w*h) > maxPixels/256 {
-			return nil, false, fmt.Errorf("a picture of %d by %d is over 1080p", 16*w, 16*h)
-		}
-	}
-	return data, h264.IsRandomAccess(units), nil
+	return inspect(data, c.geometry)
 }

@@ -3,7 +3,6 @@ package real
 import (
 	"bytes"
 	"log/slog"
-	"maps"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -16,7 +15,7 @@ import (
 const (
 	// tries is how many codecs a part may wear out before it is shown as a slate.
 	tries = 2
-	// A camera that brings a codec down is shut out for firstBan, and twice as long
+	// A speaker whose video brings a codec down has it shut out for firstBan, and twice as long
 	// each time after, so that a hostile one costs its room less and less.
 	firstBan = 4 * feed.PartsPerSegment
 )
@@ -76,32 +75,36 @@ func (e *encoder) film(c *media.Composition) []job.Frame {
 
 func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 	if e.codec == nil {
-		if e.codec, err = startCodec(e.program); err != nil {
+		if e.codec, err = startCodec(e.program, e.args...); err != nil {
 			return nil, err
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
 	j := job.Job{Format: formatOf(e.profile)}
-	cast := map[uint64]*camera{}
+	cast := map[uint64]media.Tile{} // by camera
 	for i, tiles := range c.Frames {
 		scene := e.stage(c, tiles)
 		scene.Key = scene.Key || i == 0 && c.Part.Index() == 0
 		j.Scenes = append(j.Scenes, scene)
-		for cam := range maps.Keys(e.decoded) {
-			cast[cam.id] = cam
+		for _, tile := range tiles {
+			cast[cameraOf(tile).id] = tile
 		}
 	}
 	frames, outcome, err := e.codec.run(j)
 	for _, id := range outcome.refused {
-		if cam := cast[id]; cam != nil {
-			cam.broken.Store(true)
+		if tile, ok := cast[id]; ok {
+			cameraOf(tile).fail(errNeedsKey)
 		}
 	}
-	if cam := cast[outcome.culprit]; err != nil && cam != nil {
-		cam.backAt.Store(uint64(c.Part) + firstBan<<min(cam.crashes.Add(1)-1, 16))
+	if tile, ok := cast[outcome.culprit]; ok && err != nil {
+		u := tile.Usage
+		u.BannedUntil, u.Crashes = c.Part+firstBan<<min(u.Crashes, 16), u.Crashes+1
+		cameraOf(tile).fail(overLimit("the video crashed or hung the decoder"))
 	}
 	return frames, err
 }
+
+func cameraOf(tile media.Tile) *camera { return tile.Picture.(*picture).camera }
 
 // stage lays out one frame, and notes what the codec will have decoded after it.
 func (e *encoder) stage(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
@@ -109,10 +112,12 @@ func (e *encoder) stage(c *media.Composition, tiles []media.Tile) (scene job.Sce
 	places := layout(formatOf(e.profile), len(tiles), spotlight)
 	decoded := map[*camera]*picture{}
 	for i, tile := range tiles {
-		p := tile.Picture.(*picture)
-		if uint64(c.Part) >= p.camera.backAt.Load() {
-			scene.Tiles = append(scene.Tiles, job.Tile{Camera: p.camera.id, Frames: p.since(e.decoded[p.camera]), Place: places[i]})
-			decoded[p.camera] = p
+		if c.Part < tile.Usage.BannedUntil {
+			continue
+		}
+		if t, shown := e.advance(tile, c.Part, len(tiles)); shown != nil {
+			t.Place = places[i]
+			scene.Tiles, decoded[shown.camera] = append(scene.Tiles, t), shown
 		}
 	}
 	// A delta frame would leave a ghost of whoever has gone.
@@ -121,4 +126,27 @@ func (e *encoder) stage(c *media.Composition, tiles []media.Tile) (scene job.Sce
 	}
 	e.decoded = decoded
 	return scene
+}
+
+// advance returns the frames that bring a tile up to its picture, and the picture that it then shows. If the
+// speaker is over their share, that is the one from before, or nil. All that a codec decodes passes through
+// here, replays for a new codec included.
+func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile, *picture) {
+	p := tile.Picture.(*picture)
+	last, held := e.decoded[p.camera], job.Tile{Camera: p.camera.id}
+	if p == last || p.unaffordable {
+		return held, last
+	}
+	frames, cost := p.since(last)
+	// A decoder knows one geometry only, or slices could make it switch between old ones uncharged.
+	reset := last == nil || last.geometry != p.geometry
+	if reset {
+		cost += p.geometry.setupCost()
+	}
+	if err := charge(tile.Usage, part, tiles, cost); err != nil {
+		p.unaffordable = true
+		p.camera.fail(err)
+		return held, last
+	}
+	return job.Tile{Camera: p.camera.id, Frames: frames, Reset: reset}, p
 }

@@ -2,9 +2,10 @@
 // G.711 in, one H.264 and FLAC feed out, all on the CPU.
 //
 // Video goes through OpenH264, which is C and is fed by strangers. So it runs in
-// a process of its own for each room, `kitecodec`, that may crash or hang. The
-// camera whose frame it was decoding is then shut out for a while, and the part
-// is made again without it. Whatever happens, every part is produced, with its sound.
+// a sandboxed process for each room, `kitecodec`, which is given only so much of each
+// speaker's video (limits.go), and which may crash, hang or lie. The speaker whose frame
+// it was decoding is then shut out for a while, and the part is made again without
+// their video. Whatever happens, every part is produced, with its sound.
 package real
 
 import (
@@ -33,6 +34,7 @@ func formatOf(p feed.Profile) job.Format {
 type engine struct {
 	profile feed.Profile
 	program string
+	args    []string
 	init    []byte
 	// slates are keyframes of an empty stage, for when no codec will run. There are
 	// two because H.264 wants neighbouring keyframes to differ.
@@ -51,8 +53,9 @@ func Program() (string, error) {
 }
 
 // NewEngine tries out the codec program, and says what is missing if it does not work.
-func NewEngine(profile feed.Profile, program string) (media.Engine, error) {
-	c, err := startCodec(program)
+// The only argument that the program takes is job.NoSandbox.
+func NewEngine(profile feed.Profile, program string, args ...string) (media.Engine, error) {
+	c, err := startCodec(program, args...)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +65,7 @@ func NewEngine(profile feed.Profile, program string) (media.Engine, error) {
 		return nil, err
 	}
 	init, err := initSection(slates[0])
-	return &engine{profile, program, init, slates}, err
+	return &engine{profile, program, args, init, slates}, err
 }
 
 // initSection takes the parameter sets from a keyframe. Every keyframe repeats

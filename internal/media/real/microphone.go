@@ -63,5 +63,8 @@ func (m *microphone) decodeOpus(payload []byte) (_ media.Sound, err error) {
 	}
 	pcm := make([]int16, samples)
 	n, err := m.opus.DecodeToInt16(payload, pcm)
+	if err != nil {
+		n = len(pcm) // It may have failed only at the end.
+	}
 	return media.Sound{PCM: pcm[:n]}, err
 }

@@ -1,12 +1,16 @@
 package real
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,8 +20,11 @@ import (
 
 const (
 	// stepLimit is how long one frame may take before we call it a hang. It allows
-	// for a busy core, and a viewer's buffer still hides it.
+	// for a busy core, and a viewer's buffer still hides it. A whole job may take jobSteps times as long.
 	stepLimit = time.Second
+	jobSteps  = 4
+	// maxPartVideo bounds the video that a codec may return for a part, in bytes: 18 times its target.
+	maxPartVideo = 2 << 20
 	// niceness puts the mixer's own heartbeat and its other rooms first.
 	niceness = 5
 )
@@ -26,7 +33,7 @@ const (
 type codec struct {
 	cmd        *exec.Cmd
 	jobs       *gob.Encoder
-	replies    *gob.Decoder
+	replies    io.Reader
 	complaints *firstWords
 	cpu        time.Duration
 }
@@ -42,44 +49,82 @@ type outcome struct {
 	culprit uint64 // was being decoded when the codec died or hung
 }
 
-func startCodec(program string) (*codec, error) {
-	c := &codec{cmd: exec.Command(program), complaints: new(firstWords)}
-	c.cmd.Env, c.cmd.Stderr = []string{"GOMAXPROCS=1"}, c.complaints
+func startCodec(program string, args ...string) (*codec, error) {
+	c := &codec{cmd: exec.Command(program, args...), complaints: new(firstWords)}
+	// It gets none of our environment, which may hold secrets. Each further arena of C's
+	// allocator would use up 64 MB of the address space that the sandbox allows.
+	c.cmd.Env, c.cmd.Stderr = []string{"GOMAXPROCS=1", "MALLOC_ARENA_MAX=1"}, c.complaints
 	stdin, inErr := c.cmd.StdinPipe()
 	stdout, outErr := c.cmd.StdoutPipe()
 	if err := cmp.Or(inErr, outErr, c.cmd.Start()); err != nil {
 		return nil, fmt.Errorf("start the codec: %w", err)
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, c.cmd.Process.Pid, niceness) // it works without
-	c.jobs, c.replies = gob.NewEncoder(stdin), gob.NewDecoder(stdout)
+	c.jobs, c.replies = gob.NewEncoder(stdin), bufio.NewReader(stdout)
 	// A codec whose room has gone exits by itself, and is reaped when we let go of it.
 	runtime.AddCleanup(c, func(cmd *exec.Cmd) { go reap(cmd) }, c.cmd)
 	return c, nil
 }
 
-// run returns a frame for each scene. After an error the codec is gone.
-func (c *codec) run(j job.Job) (frames []job.Frame, o outcome, err error) {
+// run returns a frame for each scene. A hang or a wrong reply is treated as a crash: after
+// an error the codec is gone.
+func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
+	began := time.Now()
 	watchdog := time.AfterFunc(stepLimit, func() { _ = c.cmd.Process.Kill() })
 	defer watchdog.Stop()
-	for err = c.jobs.Encode(j); err == nil && len(frames) < len(j.Scenes); watchdog.Reset(stepLimit) {
+	t := newTranscript(j)
+	err := c.jobs.Encode(j)
+	for err == nil && len(t.frames) < len(j.Scenes) {
 		var reply job.Reply
-		if err = c.replies.Decode(&reply); err != nil {
-			break
+		if reply, err = job.ReadReply(c.replies, t.bytesLeft); err == nil {
+			err = t.add(reply)
 		}
-		o.culprit = reply.Decoding
-		if reply.Refused != 0 {
-			o.refused = append(o.refused, reply.Refused)
-		} else if reply.Frame != nil {
-			frames = append(frames, *reply.Frame)
-			spent.Add(int64(reply.CPU - c.cpu))
-			c.cpu = reply.CPU
-		}
+		watchdog.Reset(min(stepLimit, jobSteps*stepLimit-time.Since(began)))
 	}
 	if err != nil {
 		c.stop()
-		return nil, o, fmt.Errorf("the codec ended (%v): %s", c.cmd.ProcessState, c.complaints.line())
+		return nil, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.complaints.line())
 	}
-	return frames, o, nil
+	// Admission goes by this figure. The codec works on one thread, so it can't have used more than the time that passed.
+	spent.Add(int64(min(max(0, t.cpu-c.cpu), time.Since(began))))
+	c.cpu = t.cpu
+	return t.frames, t.outcome, nil
+}
+
+// A transcript gathers the replies to one job, and checks that they could be an honest codec's.
+type transcript struct {
+	outcome
+	scenes                 []job.Scene
+	frames                 []job.Frame
+	cpu                    time.Duration
+	repliesLeft, bytesLeft int
+}
+
+func newTranscript(j job.Job) *transcript {
+	t := &transcript{scenes: j.Scenes, repliesLeft: len(j.Scenes), bytesLeft: maxPartVideo}
+	for _, scene := range j.Scenes {
+		for _, tile := range scene.Tiles {
+			t.repliesLeft += len(tile.Frames) + 1
+		}
+	}
+	return t
+}
+
+func (t *transcript) add(reply job.Reply) error {
+	if t.repliesLeft--; t.repliesLeft < 0 {
+		return errors.New("it sent more replies than the job has steps")
+	}
+	t.culprit = reply.Decoding
+	if reply.Refused != 0 && !slices.Contains(t.refused, reply.Refused) {
+		t.refused = append(t.refused, reply.Refused)
+	}
+	if len(reply.Frame.Data) > 0 {
+		if t.scenes[len(t.frames)].Key && !reply.Frame.Key {
+			return errors.New("it did not make the keyframe that it was asked for")
+		}
+		t.frames, t.cpu, t.bytesLeft = append(t.frames, reply.Frame), reply.CPU, t.bytesLeft-len(reply.Frame.Data)
+	}
+	return nil
 }
 
 func (c *codec) stop() { reap(c.cmd) }
@@ -90,12 +135,15 @@ func reap(cmd *exec.Cmd) {
 	_ = cmd.Wait()
 }
 
-// firstWords keeps the start of what is written to it.
+// firstWords keeps the start of what is written to it, and then closes the pipe by failing.
 type firstWords struct{ text []byte }
 
 func (f *firstWords) Write(p []byte) (int, error) {
-	f.text = append(f.text, p[:min(len(p), 512-len(f.text))]...)
-	return len(p), nil
+	n := min(len(p), 512-len(f.text))
+	if f.text = append(f.text, p[:n]...); n < len(p) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
 }
 
 func (f *firstWords) line() []byte {

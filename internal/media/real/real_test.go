@@ -3,7 +3,6 @@ package real
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/gob"
 	"fmt"
 	"image"
 	"io"
@@ -76,6 +75,8 @@ type show struct {
 	films     [][][][]byte
 	decoders  []media.VideoDecoder
 	pictures  []media.Picture
+	usage     [room.MaxSeats]media.Usage
+	refusals  [room.MaxSeats]error // the last
 	spotlight int
 	next      feed.Part
 	feed      []byte
@@ -98,9 +99,11 @@ func (s *show) run(parts int, spans ...media.Span) {
 			for seat, film := range s.films {
 				if p, err := s.decoders[seat].Decode(film[int(n)%len(film)]); err == nil {
 					s.pictures[seat] = p
+				} else {
+					s.refusals[seat] = err
 				}
 				if s.pictures[seat] != nil {
-					tiles = append(tiles, media.Tile{Seat: seat, Picture: s.pictures[seat], Spotlit: seat == s.spotlight})
+					tiles = append(tiles, media.Tile{Seat: seat, Picture: s.pictures[seat], Spotlit: seat == s.spotlight, Usage: &s.usage[seat]})
 				}
 			}
 			c.Frames = append(c.Frames, tiles)
@@ -172,16 +175,15 @@ func TestACodecThatDiesOrHangsCostsNoFrame(t *testing.T) {
 
 // crashAt passes a codec's replies on until it names a camera, which is what a
 // crash in that camera's frame looks like.
-func crashAt(replies *gob.Decoder, camera uint64) *gob.Decoder {
+func crashAt(replies io.Reader, camera uint64) io.Reader {
 	r, w := io.Pipe()
 	go func() {
 		defer w.Close()
-		for out, reply := gob.NewEncoder(w), (job.Reply{}); reply.Decoding != camera; _ = out.Encode(reply) {
-			reply = job.Reply{}
-			_ = replies.Decode(&reply)
+		for reply := (job.Reply{}); reply.Decoding != camera; _ = reply.Write(w) {
+			reply, _ = job.ReadReply(replies, maxPartVideo)
 		}
 	}()
-	return gob.NewDecoder(r)
+	return r
 }
 
 func TestACameraThatBringsTheCodecDownIsShutOutForAWhile(t *testing.T) {

@@ -65,6 +65,17 @@ type Report struct {
 	Late        int // of those, the ones that came after their part was composed
 	Undecodable int // frames and packets that the engine refused
 	Overflowed  int // packets dropped because their speaker sent more than a share
+	OverLimit   int // frames and packets refused because decoding them would cost more than a share
+
+	// Excesses has the first reason for that, for each speaker's audio and video.
+	Excesses []Excess
+}
+
+// An Excess says why some of a speaker's audio or video was not decoded.
+type Excess struct {
+	Speaker room.Speaker
+	Kind    media.Kind
+	Reason  error
 }
 
 // New returns the aligner of an empty room.
@@ -132,7 +143,7 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		cur.from = min(cur.from, at.Add(longestEntry))
 		s := a.speaker(spell.speaker)
 		s.decode(g, &a.report)
-		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight}, cur, g)
+		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight, Usage: &s.usage}, cur, g)
 		s.play(c, seat, cur, g)
 	}
 	return c

@@ -441,6 +441,21 @@ func TestAFloodCostsOnlyItsSender(t *testing.T) {
 	}
 }
 
+func TestAudioIsDecodedAtNoMoreThanTwiceRealTime(t *testing.T) {
+	const seconds, speed = 10, 10
+	bystander := new(guest)
+	r := newRig(t, feed.Standard, bystander, &guest{stalls: func(time.Duration) bool { return true }})
+	for seq := range int64(seconds * 50 * speed) {
+		at := time.Duration(seq) * 20 * ms / speed
+		r.runTo(at - deadline)
+		p := trunk.Packet{Seq: seq, Time: seq, Capture: origin.Add(at), Payload: truth{seq, at, false}.encode()}
+		r.deliver(sending{Packet: p, who: 2, stream: 1})
+	}
+	if audio, video := bystander.missed(); audio+video > 0 || r.overLimit < seconds*50*speed*6/10 || r.excesses != 1 {
+		t.Errorf("the bystander lost %d and %d; %d packets were refused, and reported %d times", audio, video, r.overLimit, r.excesses)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	p := trunk.Packet{Key: true, Marker: true, Capture: origin, Payload: truth{Key: true}.encode()}
 	f.Add(p.Append(nil), []byte{2, 2, 1})

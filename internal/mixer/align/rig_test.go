@@ -119,6 +119,8 @@ type rig struct {
 	history    []sending // what a relay would replay
 	keyframes  int
 	overflowed int
+	overLimit  int
+	excesses   int
 }
 
 func newRig(t *testing.T, p feed.Profile, guests ...*guest) *rig {
@@ -149,6 +151,7 @@ func (r *rig) runTo(end time.Duration) {
 		r.aligner.Forget(origin.Add(r.profile.Start(r.next + 1)))
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
+		r.overLimit, r.excesses = r.overLimit+report.OverLimit, r.excesses+len(report.Excesses)
 		for _, stream := range report.Stuck {
 			r.guests[uint32(stream)%room.MaxSeats].wantsKey = true
 			r.keyframes++

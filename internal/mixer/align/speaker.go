@@ -2,6 +2,7 @@ package align
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ const (
 	// A speaker earns credit to have 64 frames a second decoded, and may save up for
 	// a replay from an old keyframe. Frames beyond that are dropped.
 	creditPerPart, maxCredit = 32, 512
+	// Their audio may be decoded at audioSpeed times real time, since two streams overlap while
+	// they move between relays. They may save up audioBurst parts' worth of that, for a replay.
+	audioSpeed, audioBurst = 2, 4
 	// maxDecoded bounds a speaker's decoded pictures, and sounds. The earliest make way.
 	maxDecoded = 1024
 	// lateParts is how many more parts must have missed most of a speaker's frames
@@ -76,9 +80,26 @@ type speaker struct {
 
 	pictureBearing, soundBearing bearing
 
-	credit   int
+	credit    int // video frames that may be decoded
+	audioWork int // samples decoded, less those that time has paid off
+	usage     media.Usage
+	exceeded  [media.Kinds]bool // an Excess has been reported
+
 	lateness int
 	late     bool
+}
+
+var (
+	errFrameRate = fmt.Errorf("%w: the video has more than %d frames a second", media.ErrOverLimit, creditPerPart*feed.PartsPerSegment)
+	errAudioRate = fmt.Errorf("%w: the audio comes at more than %d times real time", media.ErrOverLimit, audioSpeed)
+)
+
+// exceed counts a frame or packet that is over a limit. Only the first reason is
+// reported, so a speaker cannot flood the log.
+func (s *speaker) exceed(kind media.Kind, reason error, report *Report) {
+	if report.OverLimit++; !s.exceeded[kind] {
+		s.exceeded[kind], report.Excesses = true, append(report.Excesses, Excess{s.id, kind, reason})
+	}
 }
 
 func (s *speaker) find(id trunk.Stream) *stream {
@@ -105,6 +126,7 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 // decode brings pictures and sounds up to the end of a part.
 func (s *speaker) decode(g *grid, report *Report) {
 	s.credit = min(maxCredit, s.credit+creditPerPart)
+	s.audioWork = max(0, s.audioWork-audioSpeed*g.samples)
 	decoded, late := report.Decoded, report.Late
 	for _, st := range s.streams {
 		st.decodeSound(s, g, report)

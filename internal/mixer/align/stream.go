@@ -2,6 +2,7 @@ package align
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -146,7 +147,12 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 		if len(p.Payload) == 0 || p.Unsure || p.Capture < g.at.Add(-stale) {
 			continue
 		}
-		if decoded, err := s.ear.Decode(p.Payload, p.Opus); err != nil {
+		if to.audioWork > audioBurst*audioSpeed*g.samples {
+			to.exceed(media.Audio, errAudioRate, report)
+			continue
+		}
+		decoded, err := s.ear.Decode(p.Payload, p.Opus)
+		if to.audioWork += len(decoded.PCM); err != nil {
 			report.Undecodable++
 		} else {
 			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture, p.Spoken}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
@@ -218,6 +224,7 @@ func frameLength(packets []packet) int {
 func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
 	if to.credit == 0 {
 		report.Overflowed += len(packets)
+		to.exceed(media.Video, errFrameRate, report)
 		return false
 	}
 	to.credit--
@@ -228,7 +235,10 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 		}
 	}
 	decoded, err := s.eye.Decode(s.payloads)
-	if err != nil {
+	if errors.Is(err, media.ErrOverLimit) {
+		to.exceed(media.Video, err, report)
+		return false
+	} else if err != nil {
 		report.Undecodable++
 		return false
 	}

@@ -17,12 +17,8 @@ import (
 
 // Serve does the jobs that come from in until it ends. It calls busy before each
 // job, and idle after.
-func Serve(in io.Reader, out io.Writer, busy, idle func()) error {
-	lib, err := loadLibrary()
-	if err != nil {
-		return err
-	}
-	s := studio{lib: lib, replies: gob.NewEncoder(out), cameras: map[uint64]*camera{}}
+func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error {
+	s := studio{lib: lib, replies: out, cameras: map[uint64]*camera{}}
 	for jobs := gob.NewDecoder(in); ; idle() {
 		var j job.Job
 		if err := jobs.Decode(&j); errors.Is(err, io.EOF) {
@@ -38,8 +34,8 @@ func Serve(in io.Reader, out io.Writer, busy, idle func()) error {
 }
 
 type studio struct {
-	lib     *library
-	replies *gob.Encoder
+	lib     *Library
+	replies io.Writer
 	encoder *encoder
 	stage   *image.YCbCr
 	tiles   []job.Tile // as they are on the stage
@@ -68,12 +64,14 @@ func (s *studio) do(j job.Job) (err error) {
 		if err != nil {
 			return err
 		}
-		if err := s.replies.Encode(job.Reply{Frame: frame, CPU: cpuTime()}); err != nil {
+		if err := s.reply(job.Reply{Frame: frame, CPU: cpuTime()}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (s *studio) reply(r job.Reply) error { return r.Write(s.replies) }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
@@ -116,22 +114,27 @@ func (s *studio) decode(tile job.Tile) (err error) {
 	c := s.cameras[tile.Camera]
 	if c == nil {
 		c = new(camera)
+		s.cameras[tile.Camera] = c
+	} else if tile.Reset {
+		c.decoder.close()
+		c.decoder = nil
+	}
+	if c.decoder == nil {
 		if c.decoder, err = s.lib.newDecoder(); err != nil {
 			return err
 		}
-		s.cameras[tile.Camera] = c
 	}
 	var decoded *image.YCbCr
 	for _, frame := range tile.Frames {
-		if err := s.replies.Encode(job.Reply{Decoding: tile.Camera}); err != nil {
+		if err := s.reply(job.Reply{Decoding: tile.Camera}); err != nil {
 			return err
 		}
 		if decoded = c.decoder.decode(frame); decoded == nil {
-			return s.replies.Encode(job.Reply{Refused: tile.Camera})
+			return s.reply(job.Reply{Refused: tile.Camera})
 		}
 	}
 	y, cb, cr := append(c.picture.Y[:0], decoded.Y...), append(c.picture.Cb[:0], decoded.Cb...), append(c.picture.Cr[:0], decoded.Cr...)
 	c.picture = *decoded
 	c.picture.Y, c.picture.Cb, c.picture.Cr = y, cb, cr
-	return s.replies.Encode(job.Reply{}) // whatever happens next is not this camera's doing
+	return s.reply(job.Reply{}) // whatever happens next is not this camera's doing
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"unsafe"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/ebitengine/purego"
 
 	"kiteline.dev/kiteline/internal/media/real/job"
@@ -16,17 +17,19 @@ import (
 // which its releases 2.3 and 2.4 have.
 var libraryNames = map[string]string{"linux": "libopenh264.so.7", "darwin": "libopenh264.7.dylib"}
 
-type library struct {
+// A Library is OpenH264, loaded.
+type Library struct {
 	createEncoder, createDecoder func(**object) int32
 	destroyDecoder               func(*object)
 }
 
-func loadLibrary() (*library, error) {
+// Load opens OpenH264. Nothing in this package needs a file after that.
+func Load() (*Library, error) {
 	handle, err := purego.Dlopen(libraryNames[runtime.GOOS], purego.RTLD_NOW)
 	if err != nil {
 		return nil, fmt.Errorf("OpenH264 2.3 or 2.4 is not installed (on Debian, `apt-get install libopenh264-7`): %w", err)
 	}
-	lib := new(library)
+	lib := new(Library)
 	purego.RegisterLibFunc(&lib.createEncoder, handle, "WelsCreateSVCEncoder")
 	purego.RegisterLibFunc(&lib.createDecoder, handle, "WelsCreateDecoder")
 	purego.RegisterLibFunc(&lib.destroyDecoder, handle, "WelsDestroyDecoder")
@@ -42,7 +45,8 @@ const (
 	encodeFrame      = 4
 	forceKeyframe    = 6
 	setEncoderOption = 7
-	decodeFrame      = 3
+	decodeAndFlush   = 3
+	decodeMore       = 4
 	uninitialize     = 1
 	setDecoderOption = 8
 
@@ -86,7 +90,7 @@ type encoder struct {
 	}
 }
 
-func (lib *library) newEncoder(f job.Format) (*encoder, error) {
+func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
 	e := &encoder{frameRate: f.FrameRate}
 	settings := struct {
 		usage, width, height, bitRate, rateControl int32
@@ -104,7 +108,7 @@ func (lib *library) newEncoder(f job.Format) (*encoder, error) {
 	return e, nil
 }
 
-func (e *encoder) encode(p *image.YCbCr, key bool) (*job.Frame, error) {
+func (e *encoder) encode(p *image.YCbCr, key bool) (job.Frame, error) {
 	source := struct {
 		format        int32
 		strides       [4]int32
@@ -119,9 +123,9 @@ func (e *encoder) encode(p *image.YCbCr, key bool) (*job.Frame, error) {
 		e.call(forceKeyframe, 1, ^uintptr(0)) // in every layer
 	}
 	if e.call(encodeFrame, uintptr(unsafe.Pointer(&source)), uintptr(unsafe.Pointer(&e.output))) != 0 || e.output.layerCount == 0 {
-		return nil, errors.New("OpenH264 failed to encode a frame")
+		return job.Frame{}, errors.New("OpenH264 failed to encode a frame")
 	}
-	frame := &job.Frame{Key: e.output.frameType == frameTypeIDR}
+	frame := job.Frame{Key: e.output.frameType == frameTypeIDR}
 	for _, layer := range e.output.layers[:e.output.layerCount] {
 		size := 0
 		for _, n := range unsafe.Slice(layer.unitSizes, layer.unitCount) {
@@ -134,10 +138,10 @@ func (e *encoder) encode(p *image.YCbCr, key bool) (*job.Frame, error) {
 
 type decoder struct {
 	*object
-	lib *library
+	lib *Library
 }
 
-func (lib *library) newDecoder() (*decoder, error) {
+func (lib *Library) newDecoder() (*decoder, error) {
 	d := &decoder{lib: lib}
 	var settings [4]uint64 // all zero: plain H.264, and errors reported, not concealed
 	if lib.createDecoder(&d.object) != 0 || !d.turnOff(setDecoderOption, optionDecoderTrace) ||
@@ -148,8 +152,13 @@ func (lib *library) newDecoder() (*decoder, error) {
 }
 
 // decode returns a picture that lies in the decoder's memory until the next
-// call, or nil.
+// call, or nil. It passes one NAL unit at a time, and stops at the first error. So slices that
+// are really separate pictures cost two pictures' work at most, which is half of what they cost in one call.
 func (d *decoder) decode(frame []byte) *image.YCbCr {
+	var units h264.AnnexB
+	if units.Unmarshal(frame) != nil {
+		return nil
+	}
 	var planes [3]*byte
 	var info struct {
 		ready                 int32
@@ -158,9 +167,17 @@ func (d *decoder) decode(frame []byte) *image.YCbCr {
 		strides               [2]int32
 		_                     [3]uintptr
 	}
-	status := d.call(decodeFrame, uintptr(unsafe.Pointer(unsafe.SliceData(frame))), uintptr(len(frame)),
-		uintptr(unsafe.Pointer(&planes)), uintptr(unsafe.Pointer(&info)))
-	if status != 0 || info.ready != 1 || info.width < 2 || info.height < 2 {
+	for i, unit := range units {
+		method := decodeMore
+		if i == len(units)-1 {
+			method = decodeAndFlush
+		}
+		unit = append([]byte{0, 0, 0, 1}, unit...)
+		if d.call(method, uintptr(unsafe.Pointer(&unit[0])), uintptr(len(unit)), uintptr(unsafe.Pointer(&planes)), uintptr(unsafe.Pointer(&info))) != 0 {
+			return nil
+		}
+	}
+	if info.ready != 1 || info.width < 2 || info.height < 2 {
 		return nil
 	}
 	w, h, luma, chroma := int(info.width)&^1, int(info.height)&^1, int(info.strides[0]), int(info.strides[1])

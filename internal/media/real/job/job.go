@@ -1,5 +1,5 @@
-// Package job is what a mixer and its codec process say to each other, as gobs
-// over the process's standard input and output.
+// Package job is what a mixer and its codec process say to each other: jobs, as gobs on
+// the process's standard input, and replies on its standard output.
 package job
 
 import (
@@ -10,6 +10,9 @@ import (
 // IdleLife is how long a codec waits for a job before it exits. A room sends two
 // a second, so nobody has to remember to stop the codec of one that has gone.
 const IdleLife = 5 * time.Second
+
+// NoSandbox is the argument with which a codec stays out of its sandbox.
+const NoSandbox = "--no-sandbox"
 
 // A Job is the pictures of one part.
 type Job struct {
@@ -32,24 +35,7 @@ type Tile struct {
 	// Frames are decoded in order, and the last is shown. With none, the camera's
 	// picture is held. Each is in the form of Annex B.
 	Frames [][]byte
-	Place  image.Rectangle // with even coordinates
-}
-
-// A Reply is one step of a job.
-type Reply struct {
-	// Decoding names the camera whose frame is next. If nothing follows, that
-	// camera is to blame.
-	Decoding uint64
-	// Refused names a camera whose frames did not decode. Its last picture stays.
-	Refused uint64
-	// Frame is a scene, encoded.
-	Frame *Frame
-	// CPU comes with a Frame, and is all that the codec has used so far.
-	CPU time.Duration
-}
-
-// A Frame is an encoded frame, in the form of Annex B.
-type Frame struct {
-	Key  bool
-	Data []byte
+	// Reset has the frames go to a new decoder, which knows no earlier parameter sets.
+	Reset bool
+	Place image.Rectangle // with even coordinates
 }

@@ -1,0 +1,59 @@
+package job
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+)
+
+// A Reply is one step of a job. The mixer must not trust it, since a speaker's frame may have taken
+// the codec over. So replies have a fixed layout, and are not gobs, which are not safe to read from an enemy.
+type Reply struct {
+	// Decoding names the camera whose frame is next. If nothing follows, that
+	// camera is to blame.
+	Decoding uint64
+	// Refused names a camera whose frames did not decode. Its last picture stays.
+	Refused uint64
+	// Frame is a scene, encoded, unless it has no data.
+	Frame Frame
+	// CPU comes with a Frame, and is all that the codec has used so far.
+	CPU time.Duration
+}
+
+// A Frame is an encoded frame, in the form of Annex B.
+type Frame struct {
+	Key  bool
+	Data []byte
+}
+
+// A header is a Reply on the wire, where Size bytes of its frame follow it.
+type header struct {
+	Decoding, Refused uint64
+	CPU               time.Duration
+	Size              uint32
+	Key               bool
+}
+
+// Write sends the reply.
+func (r Reply) Write(w io.Writer) error {
+	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Refused, r.CPU, uint32(len(r.Frame.Data)), r.Frame.Key})
+	if err == nil {
+		_, err = w.Write(append(b, r.Frame.Data...))
+	}
+	return err
+}
+
+// ReadReply returns the next reply, whose frame may have at most maxFrame bytes.
+func ReadReply(r io.Reader, maxFrame int) (Reply, error) {
+	var h header
+	if err := binary.Read(r, binary.LittleEndian, &h); err != nil {
+		return Reply{}, err
+	}
+	if int64(h.Size) > int64(maxFrame) {
+		return Reply{}, fmt.Errorf("a frame has %d bytes, where only %d are left for the part", h.Size, maxFrame)
+	}
+	data := make([]byte, h.Size)
+	_, err := io.ReadFull(r, data)
+	return Reply{h.Decoding, h.Refused, Frame{h.Key, data}, h.CPU}, err
+}
