@@ -53,7 +53,7 @@ var abuses = []struct {
 }{
 	{"NACKs", func(a *abuser) []byte { return a.nacks(rtc.MaxDatagram) }},
 	{"NACKs in 64 KB", func(a *abuser) []byte { return a.nacks(64_000) }},
-	{"STUN attributes", func(a *abuser) []byte { return a.paddedCheck(548) }},
+	{"STUN attributes", func(a *abuser) []byte { return a.paddedCheck(rtc.MaxDatagram) }},
 	{"STUN attributes in 64 KB", func(a *abuser) []byte { return a.paddedCheck(64_000) }},
 	{"sender reports", func(a *abuser) []byte {
 		report := rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTP(a.n) << 40, Time: uint32(a.n)})
