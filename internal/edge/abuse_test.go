@@ -63,3 +63,24 @@ func TestMadeUpRoomsAndReplaysDelayNoLiveViewer(t *testing.T) {
 		flood.Wait()
 	})
 }
+
+func TestMadeUpRoomsHardlyDelayARoomsFirstViewer(t *testing.T) {
+	onOneThread(t)
+	withOrigin(t, func(o *origin) {
+		o.mix(4)
+		get, until := o.edge(), time.Now().Add(2*time.Second)
+		var flood sync.WaitGroup
+		for i := range 8000 {
+			flood.Go(func() {
+				for time.Now().Before(until) {
+					get(fmt.Sprintf("guess-%d/%s", i, liveName))
+				}
+			})
+		}
+		time.Sleep(1500 * time.Millisecond)
+		if first := get("r/0.m4s"); first.Code != http.StatusOK || first.took > 100*time.Millisecond {
+			t.Errorf("the first viewer got %d after %v", first.Code, first.took)
+		}
+		flood.Wait()
+	})
+}

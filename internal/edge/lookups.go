@@ -10,8 +10,8 @@ import (
 )
 
 // maxLookups bounds the requests in flight for rooms that this edge knows nothing of. Anyone can
-// make up ids, and each costs the ledger a read. Unbounded, they would make one poll outlast
-// its timeout, and the edge would tell all its viewers that the ledger is lost.
+// make up ids, and each costs the ledger a read. Unbounded, they delay the polls of live
+// feeds, and a poll that outlasts its timeout tells every viewer that the ledger is lost.
 const maxLookups = parallelReads / 2 * ledger.HeadsPerTxn
 
 var errLookups = errors.New("this edge is being asked for too many unknown rooms; try another")
@@ -24,7 +24,8 @@ func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
 	}
 	wait, cancel := context.WithTimeout(ctx, blockLimit)
 	defer cancel()
-	if h.lookups.Acquire(wait, 1) != nil {
+	contended := !h.lookups.TryAcquire(1)
+	if contended && h.lookups.Acquire(wait, 1) != nil {
 		return nil, errLookups
 	}
 	if h.exists(id) { // A crowd for one room need not go through in turns.
@@ -32,13 +33,18 @@ func (h *heads) fresh(ctx context.Context, id room.ID) (*view, error) {
 		return h.reread(ctx, id)
 	}
 	v, err := h.reread(ctx, id)
-	if errors.Is(err, errNoRoom) {
-		// A miss keeps its place a little longer, which bounds misses at 10,000 a second.
-		time.AfterFunc(pollTick, func() { h.lookups.Release(1) })
-	} else {
+	if !errors.Is(err, errNoRoom) {
 		h.lookups.Release(1)
+		return v, err
 	}
-	return v, err
+	// A miss keeps its place a little longer, which bounds misses at 10,000 a second.
+	time.AfterFunc(pollTick, func() { h.lookups.Release(1) })
+	if contended {
+		// Answering late keeps this connection from asking again at once. So the
+		// queue stays short for the first viewer of a room that does exist.
+		<-wait.Done()
+	}
+	return nil, err
 }
 
 // exists reports whether the last read of a room, however old, found it.
