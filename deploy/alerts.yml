@@ -89,6 +89,7 @@ groups:
       - alert: KitelineQueueOverflows
         expr: |
           rate(kiteline_control_queue_overflows_total[5m]) > 0
+            or rate(kiteline_connections_evicted_total[5m]) > 0
             or rate(kiteline_mixer_parts_overflowed_total[5m]) > 0
             or rate(kiteline_relay_unsent_datagrams_total[5m]) > 0
             or rate(kiteline_relay_dropped_peer_runs_total[5m]) > 0

@@ -34,6 +34,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
+- [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
+- [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [Verdicts](verdicts.md): silence is counted only while the ledger moves.

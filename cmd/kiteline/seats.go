@@ -122,10 +122,19 @@ func (c *webhookSecretCmd) Run() error { return c.derive(control.WebhookSecret) 
 type roomTokenCmd struct {
 	inRoom
 	Speaker room.Speaker `arg:"" help:"1 for the host, a guest's number, or 0 for the audience."`
+	Viewer  string       `placeholder:"ID" help:"With speaker 0, make the token for this one viewer."`
 }
 
 func (c *roomTokenCmd) Run(ctx context.Context) error {
+	if c.Viewer != "" && c.Speaker != room.Nobody {
+		return errors.New("--viewer goes with speaker 0, the audience")
+	}
 	return operateAcross(&c.operator,
-		func(cell *api.Client) (api.Token, error) { return cell.Token(ctx, c.Room, c.Speaker) },
+		func(cell *api.Client) (api.Token, error) {
+			if c.Viewer != "" {
+				return cell.ViewerToken(ctx, c.Room, c.Viewer)
+			}
+			return cell.Token(ctx, c.Room, c.Speaker)
+		},
 		func(w io.Writer, t api.Token) { fmt.Fprintln(w, t.Token) })
 }

@@ -156,3 +156,21 @@ func TestAnOpeningThatWasRefusedOpensNothingLater(t *testing.T) {
 		t.Error("a new key was refused too")
 	}
 }
+
+func TestAGuestWithNoBudgetLeftCanStillGoOffTheAir(t *testing.T) {
+	w := newWorld(t, Config{}, 1, 1)
+	id, keys := w.open(1, pairs)[0], 0
+	change := func(op room.Op) api.Code {
+		keys++
+		r := &Request{Room: id, Key: fmt.Sprint(keys), Change: room.Change{Op: op, Speaker: 2, By: 2}}
+		w.ask(r)
+		return codeOf(r)
+	}
+	for range budgets[seatedClass].each {
+		change(room.Unmute)
+	}
+	got := []api.Code{change(room.Mute), change(room.Mute), change(room.Unmute), change(room.Leave), change(room.Join)}
+	if want := []api.Code{"", api.RateLimited, api.RateLimited, "", api.RateLimited}; !slices.Equal(got, want) {
+		t.Errorf("a mute, another, an unmute, a leave and a join got %q, want %q", got, want)
+	}
+}
