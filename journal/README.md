@@ -46,6 +46,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Media
 
+- [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
+- [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [Capture times](capture-times.md) rest on arrivals, not on what senders report.
 - [After a move](after-a-move.md), the mixer places a speaker by what their last relay knew.
 - [Unmuting](unmuting.md): a keyframe that came too soon, and a request that was lost.
