@@ -85,6 +85,8 @@ type heads struct {
 	rooms map[room.ID]*watched
 	next  chan struct{} // closed when the next read to begin has ended
 	lost  bool          // the last read failed
+	// lostAt is when the first of an unbroken series of reads failed.
+	lostAt clock.Time
 }
 
 type watched struct {
@@ -109,6 +111,13 @@ func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 		delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), lookups: semaphore.NewWeighted(maxLookups),
 		rooms: map[room.ID]*watched{}, next: make(chan struct{}),
 	}
+}
+
+// inOutage reports whether the ledger has been out of reach for longer than any request may block.
+func (h *heads) inOutage() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lost && h.now().Sub(h.lostAt) > blockLimit
 }
 
 // known returns the last view of a room, which may be a little old, or nil.
@@ -242,6 +251,9 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if !h.lost {
+		h.lostAt = h.now()
+	}
 	h.lost = len(unread) > 0
 	if h.lost {
 		for _, id := range unread {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -37,13 +36,13 @@ const (
 const mostAhead = 6
 
 const (
-	// A player that starts on a feed that is standing behind is nearly 4 s from live. At
-	// stalling, those who were watching have played all that they had.
-	standing, stalling = 1700 * time.Millisecond, 2800 * time.Millisecond
-	// A player that starts on a feed that is farBehind needs 13 s to come within 4 s of live.
-	farBehind = 4400 * time.Millisecond
-	// catchUpTime is a mixer's for its next commit, and short of a player's patience.
-	catchUpTime = 450 * time.Millisecond
+	// A player that starts on a feed that is pausedAt behind the present plays nearly 4 s from
+	// live. At stalledAt, those who were already watching have emptied their buffers.
+	pausedAt, stalledAt = 1700 * time.Millisecond, 2600 * time.Millisecond
+	// refusalDelay slows the 503s of an edge that has long been without the ledger. By then the
+	// viewers who had a better edge to turn to have left, and the rest retry as fast as they are
+	// refused. It is less than a silent edge costs a player.
+	refusalDelay = 500 * time.Millisecond
 	// stockTime outlasts lostTimeout, and leaves a viewer who then has to change edge a second to start in.
 	stockTime = 250 * time.Millisecond
 )
@@ -104,6 +103,9 @@ type hls struct {
 
 func (s *hls) answer(ctx context.Context, r request) answer {
 	a, err := s.find(ctx, r.room, r.file, r.query)
+	if errors.Is(err, errLedgerLost) && s.heads.inOutage() {
+		clock.Sleep(ctx, refusalDelay)
+	}
 	if err != nil {
 		return s.refusal(err)
 	}
@@ -158,7 +160,7 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
 	}
-	v = s.caughtUp(ctx, id, s.settled(ctx, id, v, asked), asked)
+	v = s.awaitResume(ctx, id, v)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
 	// One that is late has used up that allowance.
 	var enough <-chan time.Time
@@ -242,31 +244,15 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	return playlist(s.caughtUp(ctx, id, v, s.heads.now()).live(), briefly), nil
+	return playlist(v.live(), briefly), nil
 }
 
-// settled waits out a pause that is too short for anyone who is watching to notice. That may outlast
-// a player's patience, so it is cut short while the player might turn from us to a dead edge.
-func (s *hls) settled(ctx context.Context, id room.ID, v *view, asked clock.Time) *view {
-	if behind := s.behind(v); behind <= standing || behind >= stalling {
-		return v
-	}
-	until := v.End().Add(stalling)
-	if slices.ContainsFunc(s.cell.Nodes(ledger.Edge), func(n ledger.Node) bool { return n.State == ledger.Down }) {
-		until = min(until, asked.Add(catchUpTime))
-	}
-	return s.within(ctx, id, v, standing, until)
-}
-
-// caughtUp gives a feed that is far behind a moment, from a time, to come nearer. After an outage it
-// does so in a few quick commits, and a player that started on the first would stay behind.
-func (s *hls) caughtUp(ctx context.Context, id room.ID, v *view, from clock.Time) *view {
-	return s.within(ctx, id, v, farBehind, from.Add(catchUpTime))
-}
-
-// within returns the first view that is no further behind than near, or the last that came until a time.
-func (s *hls) within(ctx context.Context, id room.ID, v *view, near time.Duration, until clock.Time) *view {
-	for s.behind(v) > near {
+// awaitResume holds a new viewer's first playlist while the feed is in a pause that those who
+// are watching do not notice yet. Starting in it would leave the viewer over 4 s behind.
+// A longer pause is not waited for: players catch up or jump by themselves.
+func (s *hls) awaitResume(ctx context.Context, id room.ID, v *view) *view {
+	until := v.End().Add(stalledAt)
+	for s.behind(v) > pausedAt && s.heads.now() < until {
 		wait, cancel := context.WithTimeout(ctx, until.Sub(s.heads.now()))
 		next, err := s.block(wait, id, v.Next)
 		cancel()

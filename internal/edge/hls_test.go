@@ -256,43 +256,18 @@ func TestAViewerWhoIsBehindWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
 	})
 }
 
-func TestNobodyIsStartedOnAFeedThatIsAboutToCatchUp(t *testing.T) {
-	for _, path := range []string{"r/index.m3u8", "r/index.m3u8?_HLS_msn=3&_HLS_part=0"} {
+func TestAFeedThatStandsStillKeepsNoViewerForLong(t *testing.T) {
+	for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 110 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			get := o.edge()
 			o.mix(6)
-			time.Sleep(7 * time.Second)
-			o.mix(6)
-			if r := get(path); r.took > catchUpTime+pollTick || !strings.Contains(r.Body.String(), "\n5.m4s") {
-				t.Errorf("a feed that stays behind was served after %v as:\n%s", r.took, r.Body)
+			time.Sleep(time.Until(o.head.End().Add(behind).UTC()))
+			if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > 900*time.Millisecond+pollTick {
+				t.Errorf("at %v behind, a new viewer got %d after %v", behind, r.Code, r.took)
 			}
-			time.AfterFunc(300*time.Millisecond, func() { o.mix(8) })
-			o.expect(get(path), 200, "\n9.m4s")
+			o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
 		})
 	}
-}
-
-func TestAFeedThatStandsStillKeepsNoViewerForLong(t *testing.T) {
-	for state, longest := range map[ledger.State]time.Duration{ledger.Up: 1100 * time.Millisecond, ledger.Down: 450 * time.Millisecond} {
-		for behind := 600 * time.Millisecond; behind < 10*time.Second; behind += 110 * time.Millisecond {
-			withOrigin(t, func(o *origin) {
-				get := o.edge()
-				o.judge("edge-9", state)
-				o.mix(6)
-				time.Sleep(time.Until(o.head.End().Add(behind).UTC()))
-				if r := get("r/index.m3u8"); r.Code != http.StatusOK || r.took > longest+pollTick {
-					t.Errorf("at %v behind, with another edge %s, a new viewer got %d after %v", behind, state, r.Code, r.took)
-				}
-				o.expect(get("r/replay.m3u8"), http.StatusOK, "\n2.m4s")
-			})
-		}
-	}
-}
-
-// judge gives control's verdict on an edge.
-func (o *origin) judge(name string, state ledger.State) {
-	_, _ = o.ledger.Do(o.t.Context(), ledger.SetState(ledger.Node{Name: name, Role: ledger.Edge}, state))
-	o.cell.Apply(o.ledger.Since(ledger.NodesPrefix, 0))
 }
 
 func TestANewViewerWaitsForOneSlowFetchAndNotForEach(t *testing.T) {
@@ -341,6 +316,19 @@ func TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce(t *testing.T) {
 			o.expect(get(path), 200, "")
 		})
 	}
+}
+
+func TestALongOutageOfTheLedgerSlowsAViewersRetries(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(4)
+		o.ledgerCut.Store(true)
+		o.expect(get("r/index.m3u8"), 503, "try another")
+		time.Sleep(blockLimit + pollTick)
+		if r := get("r/index.m3u8"); r.Code != 503 || r.took != refusalDelay {
+			t.Errorf("a viewer got %d after %v", r.Code, r.took)
+		}
+	})
 }
 
 func FuzzParseName(f *testing.F) {

@@ -10,15 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
-	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/mixer"
-	"kiteline.dev/kiteline/internal/mixer/publish"
-	"kiteline.dev/kiteline/internal/room"
 )
 
 // A socket, unlike a pipe, needs no reader for a write of nothing.
@@ -45,8 +38,6 @@ func (o *origin) audience(edges, dead int) *viewer.Audience {
 		name := fmt.Sprint("edge-", i)
 		if config.Edges = append(config.Edges, viewer.Edge{Name: name, Addr: name}); i < edges {
 			routes[name] = o.routes()
-		} else if edges == 1 { // With more to turn to, no verdict is needed.
-			o.judge(name, ledger.Down)
 		}
 	}
 	a := viewer.NewAudience(config)
@@ -72,32 +63,22 @@ func (o *origin) watch(a *viewer.Audience, step, last, end time.Duration) *recor
 	return a.Record()
 }
 
-// resume has a mixer's room decide how the feed goes on. Its first commit is of what
-// it may have in hand, and took a time in saving. The next comes a gap later.
-func (o *origin) resume(saving, gap time.Duration, parts int) {
-	now := func() clock.Time { return clock.At(time.Now()) }
-	r := mixer.NewRoom("r", feed.Standard, synthetic.NewEngine(feed.Standard))
-	r.Seat(now(), room.Seats{}, 1)
-	r.Hear(now(), publish.Outcome{Kind: publish.Resume, Head: o.head, Turn: 1})
-	for _, wait := range []time.Duration{0, gap} {
-		cutAt := now()
-		for due, ok := r.Due(cutAt); ok && due <= cutAt; due, ok = r.Due(cutAt) {
-			if p := r.Cut(cutAt); p.Anchor != 0 {
-				o.head.Anchors = append(o.head.Anchors, feed.Anchor{Segment: p.Number.Segment(), At: p.Anchor})
-			}
+// resume commits a backlog in two steps, a gap apart, and then some more parts on time.
+func (o *origin) resume(gap time.Duration, parts int) {
+	for range 6 {
+		if o.head.CapturedAt(o.head.Next + 1).Add(300 * time.Millisecond).UTC().Before(time.Now()) {
 			o.add()
 		}
-		time.Sleep(wait)
-		o.commit()
-		r.Hear(now(), publish.Outcome{Kind: publish.Committed, Head: o.head, Way: publish.Way{Sealed: now().Add(-saving), Saved: now(), Applied: now()}})
 	}
+	o.commit()
+	time.Sleep(gap)
 	o.mix(parts)
 }
 
 // Such a pause may have a cause that excuses nothing.
 func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
 	onOneThread(t)
-	for dead, longest := range []time.Duration{2200 * time.Millisecond, 1600 * time.Millisecond} {
+	for dead, longest := range []time.Duration{2 * time.Second, 1600 * time.Millisecond} {
 		for pause := time.Second; pause <= longest; pause += 100 * time.Millisecond {
 			withOrigin(t, func(o *origin) {
 				o.mix(8)
@@ -136,14 +117,15 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 					o.mix(2)
 					o.storesCut.Store(tt.storesCut)
 					time.Sleep(pause)
-					var saving time.Duration
-					if o.storesCut.Swap(false) {
-						saving = pause - 400*time.Millisecond // from when the next part was cut
-					}
-					o.resume(saving, tt.gap, 40)
+					o.storesCut.Store(false)
+					o.resume(tt.gap, 60)
 				}()
 				failover := pause <= 5*time.Second && !tt.storesCut // which holds a viewer for under 3 s
-				for _, v := range o.watch(o.audience(tt.edges, tt.dead), 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
+				a := o.audience(tt.edges, tt.dead)
+				if a.Outages = new(viewer.Outages); !failover {
+					a.Outages.Set(record.Spans{{From: fault, To: fault + pause + 10*time.Second}})
+				}
+				for _, v := range o.watch(a, 110*time.Millisecond, fault+pause+2*time.Second, fault+21*time.Second).Troubled {
 					who := fmt.Sprintf("%+v, pause of %v: the viewer who came at %v", tt, pause, v.Stay.From)
 					if wait := v.FirstPicture - v.Stay.From; failover && (wait > record.MaxFirstPicture || len(v.Jumps) > 0) {
 						t.Errorf("%s waited %v, and skipped %d times", who, wait, len(v.Jumps))
