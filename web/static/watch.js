@@ -30,13 +30,27 @@ function fromCurrentEdge(request, url) {
   });
 }
 
+// A failover holds the picture for at most 3 s, which faster playback wins back without
+// skipping anything. A player that is further behind has sat through an outage, and jumps.
+// The feed then catches up in several steps, and the player follows each of them.
+const LONGEST_HOLD_S = 3;
+const CATCH_UP_MS = 10000;
+let jumpedAt = -Infinity;
+
+function jumpToLiveIfFarBehind(hls) {
+  const allowed = performance.now() - jumpedAt < CATCH_UP_MS ? 1 : LONGEST_HOLD_S;
+  if (ui.feed.paused || hls.liveSyncPosition - ui.feed.currentTime <= allowed) return;
+  jumpedAt = performance.now();
+  ui.feed.currentTime = hls.liveSyncPosition;
+}
+
 function play() {
   const hls = new Hls({
     xhrSetup: fromCurrentEdge,
     playlistLoadPolicy: patience,
     fragLoadPolicy: patience,
     // By default hls.js never wins back the time that a stall cost.
-    ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2 }),
+    ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
   });
   let live = false;
 
@@ -48,6 +62,7 @@ function play() {
     ui.other.hidden = replay && !details.live;
     ui.ask.hidden = !details.live || !link.has("token");
   });
+  hls.on(Hls.Events.LEVEL_UPDATED, () => live && ui.feed.played.length && jumpToLiveIfFarBehind(hls));
   hls.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
     hls.destroy();

@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// lastMoves waits for a room's feed to end, and reads all of its recording. It returns the capture
+// time of each seat's last new picture, and fails if the recording skips time or a seat stands still.
+func (c *cell) lastMoves(id room.ID) map[int]time.Time {
+	c.t.Helper()
+	var playlist string
+	eventually(c.t, "the feed's end", func() bool {
+		body, _ := tryDownload(c.file(id, "replay.m3u8"))
+		playlist = string(body)
+		return strings.Contains(playlist, "#EXT-X-ENDLIST")
+	})
+	if dates := strings.Count(playlist, "#EXT-X-PROGRAM-DATE-TIME"); dates != 1 {
+		c.t.Errorf("the recording skips time %d times", dates-1)
+	}
+	var reader synthetic.Reader
+	moved := map[int]time.Time{}
+	for n := range strings.Count(playlist, "#EXTINF") {
+		for _, data := range synthetic.Split(download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))) {
+			for _, frame := range must(reader.Read(data)).Frames {
+				c.noteMoves(moved, frame.At, frame.Inputs)
+			}
+		}
+	}
+	return moved
+}
+
+func (c *cell) noteMoves(moved map[int]time.Time, at clock.Time, inputs []synthetic.Input) {
+	for _, input := range inputs {
+		if input.Held {
+			continue
+		}
+		if last, seen := moved[input.Seat]; seen && at.UTC().Sub(last) > 3*time.Second {
+			c.t.Errorf("seat %d is missing from the recording for %v", input.Seat, at.UTC().Sub(last))
+		}
+		moved[input.Seat] = at.UTC()
+	}
+}
+
+// The lab excuses what a speaker said in an outage before their kick or the room's end. We keep it all the same.
+func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
+	t.Parallel()
+	c := startManualCell(t)
+	const slack = 3 * time.Second // for the last parts, which a seat check had not reached
+	expectUntil := func(what string, last, changed time.Time) {
+		t.Helper()
+		if missing := changed.Sub(last); missing > slack || missing < -time.Second {
+			t.Errorf("%s ends %v before the change", what, missing)
+		}
+	}
+	first, second := c.openShow(2), c.openShow(2)
+	c.expectSpeakers(first, 2)
+	c.expectSpeakers(second, 2)
+
+	stores := c.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	time.Sleep(6 * time.Second)
+	must(c.operator.Change(t.Context(), first, room.Kick, room.Host+1))
+	kicked := time.Now()
+	time.Sleep(4 * time.Second)
+	must(c.operator.EndRoom(t.Context(), first))
+	ended := time.Now()
+	startNodes(stores...)
+	moved := c.lastMoves(first)
+	expectUntil("the kicked guest's picture", moved[1], kicked)
+	expectUntil("the host's picture", moved[0], ended)
+
+	// This ending is asked for while control is down, and so races with the mixer when it is back.
+	control := c.ofRole(ledger.Control)[:2]
+	killNodes(control...)
+	time.AfterFunc(8*time.Second, func() { startNodes(control...) })
+	eventually(t, "the second room's end", func() bool {
+		_, err := c.operator.EndRoom(t.Context(), second)
+		return err == nil
+	})
+	ended = time.Now()
+	expectUntil("the second room", c.lastMoves(second)[0], ended)
+}
+
+func TestTheWatchPageJumpsToLiveAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	c := startManualCell(t)
+	b := openBrowser(t, fmt.Sprintf("%s/watch/%s", c.Edges[0], c.openShow(2)))
+	b.until(`behind.textContent.endsWith("s behind") && feed.getVideoPlaybackQuality().totalVideoFrames > 30`)
+
+	// A player that only plays faster would need over 20 s to win this back. It is too short for
+	// the player to fall out of the playlist, after which hls.js would jump by itself.
+	stores := c.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	time.Sleep(7 * time.Second)
+	eval[any](b, `
+		window.jumps = 0;
+		feed.addEventListener("seeking", () => jumps++);
+		window.heldAt = feed.currentTime;`)
+	startNodes(stores...)
+	b.until(`feed.currentTime > heldAt + 7 && parseFloat(behind.textContent) < 4`)
+	if played := eval[float64](b, `return [...Array(feed.played.length).keys()].reduce(
+		(sum, i) => sum + Math.max(0, feed.played.end(i) - Math.max(heldAt, feed.played.start(i))), 0)`); played > 12 {
+		t.Errorf("the page played %.1f s before it was live again", played)
+	}
+	if eval[int](b, "return jumps") == 0 {
+		t.Error("the page never jumped")
+	}
+}
