@@ -72,7 +72,7 @@ func keptTimeless(r report.Report) bool {
 }
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
-	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy"} {
+	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy", "outage"} {
 		t.Run(name, func(t *testing.T) {
 			dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 			code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)

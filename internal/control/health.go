@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -128,6 +129,13 @@ func (c *Cell) saves(mixer *member) bool {
 // outage. A room that was moved now would lose them.
 func (c *Cell) unsaved(now clock.Time) bool {
 	return now.Sub(c.saving) > longOutage || now.Sub(c.resumed).Abs() < homecoming
+}
+
+// flushing reports whether a mixer is committing its backlog from an outage. That may fill
+// its network, so it must not lose its rooms for being slow. No backlog takes as long to
+// commit as it took to record.
+func (c *Cell) flushing(mixer *member, now clock.Time) bool {
+	return mixer.beat.Backlog && c.saves(mixer) && now.Sub(c.resumed).Abs() < feed.MaxBacklog
 }
 
 // slow reports whether a node's beats take far longer than they once did.

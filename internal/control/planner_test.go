@@ -262,6 +262,25 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 	}
 }
 
+func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
+	w := newWorld(t, Config{}, 2, 2)
+	w.open(10, api.NewRoom{Speakers: 2})
+	w.pass(homecoming)
+	before := w.tally(byMixer)["mixer-0"]
+	w.node("mixer-0").beat.Backlog = true
+	w.pass(time.Second)
+	w.drain("mixer-0")
+	w.pass(10 * time.Second)
+	if got := w.tally(byMixer)["mixer-0"]; got != before || got == 0 {
+		t.Errorf("with a backlog, the mixer has %d of its %d rooms", got, before)
+	}
+	w.node("mixer-0").beat.Backlog = false
+	w.pass(5 * time.Second)
+	if got := w.tally(byMixer)["mixer-0"]; got != 0 {
+		t.Errorf("without one, it still has %d rooms", got)
+	}
+}
+
 func TestStoresThatOnlyControlMissesHoldUpNoRescue(t *testing.T) {
 	w := newWorld(t, Config{}, 2, 2)
 	w.open(10, pairs)

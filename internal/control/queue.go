@@ -23,6 +23,9 @@ const (
 	// the cell about as much for one change as for twenty: a sync on each member, and
 	// a message to every mirror.
 	roundInterval = 25 * time.Millisecond
+	// headStart is how long changes wait when the ledger is back from an outage. It allows a
+	// mixer to find the new leader and make two reads.
+	headStart = 500 * time.Millisecond
 )
 
 // A queue brings requests to a desk. All that arrive during one round make the
@@ -76,11 +79,26 @@ func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *cloc
 		}
 		if err := desk.Round(ctx, kv, clock.Now(), requests); err != nil {
 			slog.Debug("a round of changes must be repeated", "err", err)
+			if time.Since(began) >= longOutage {
+				yieldToMixers(ctx, kv)
+			}
 		}
 		batch = slices.DeleteFunc(batch, ticket.finish)
 		q.metrics.repeats.Add(float64(len(batch)))
 		time.Sleep(interval - time.Since(began))
 	}
+}
+
+// yieldToMixers waits until the ledger is back from an outage, and then for headStart. That lets
+// the mixers pass their backlog through a seat check (see package publish) before a kick, a mute
+// or an ending that was asked for meanwhile can refuse it. No promise depends on this wait.
+func yieldToMixers(ctx context.Context, kv ledger.KV) {
+	for clock.Sleep(ctx, roundInterval) {
+		if _, err := ledger.LastAdmission(ctx, kv); err == nil {
+			break
+		}
+	}
+	clock.Sleep(ctx, headStart)
 }
 
 // fill adds to batch whatever is waiting. It waits only if batch is empty.

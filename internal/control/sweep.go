@@ -105,7 +105,7 @@ func (s *sweep) dispensable(t *tenant, standby *member) bool {
 func (s *sweep) rescueMixer(t *tenant) bool {
 	c, p := s.cell, &t.placement
 	mixer := c.holder(p.Mixer)
-	if mixer != nil && !c.cutOff(mixer, p) || c.appointee(p.Mixer) != nil && c.unsaved(s.now) {
+	if mixer != nil && (!c.cutOff(mixer, p) || c.flushing(mixer, s.now)) || c.appointee(p.Mixer) != nil && c.unsaved(s.now) {
 		return false
 	}
 	heir := c.bestMixer(t)
@@ -212,7 +212,11 @@ func evens(from *member, fromExtra int64, to *member, toExtra, weight int64) boo
 	return !to.slow() && to.burden(toExtra) < (1-uneven)*from.fill(fromExtra) && to.fill(toExtra+weight) <= from.fill(fromExtra-2*weight)
 }
 
+// moveMixer makes a move that can wait. It does wait while the room's mixer has a backlog, which would be lost.
 func (s *sweep) moveMixer(t *tenant, to *member, cost float64) bool {
+	if s.cell.member(t.placement.Mixer.Node).beat.Backlog {
+		return false
+	}
 	if to == nil || s.cell.unsaved(s.now) || s.cell.unfit(to, &t.placement) || !s.canRescue(to) || !s.hand(to, cost) {
 		return false
 	}

@@ -12,6 +12,9 @@ const (
 	SegmentDuration = time.Second
 	// PartsPerSegment is how many LL-HLS parts a segment is cut into.
 	PartsPerSegment = 2
+	// MaxBacklog is how much of a feed its mixer keeps in memory while the ledger or the stores
+	// are down. A longer outage leaves a gap in the recording.
+	MaxBacklog = 40 * time.Second
 )
 
 // Part numbers a room's parts from 0, across segments.

@@ -50,6 +50,9 @@ type Beat struct {
 	Trip time.Duration `json:"trip,omitempty"`
 	// Behind names the nodes that most of a mixer's feeds are late on: itself, and relays.
 	Behind []string `json:"behind,omitempty"`
+	// Backlog says that a mixer holds parts that have awaited their commit for longer than
+	// a relay could replay them to another mixer.
+	Backlog bool `json:"backlog,omitempty"`
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.

@@ -135,13 +135,34 @@ type Advance struct {
 	Head     feed.Head
 }
 
+// AnySeats is the SeatsRev of an advance whose parts [LastExits] has shown to be older than any kick or mute.
+const AnySeats = 1 << 62
+
+// LastExits returns for each room the revision at which a speaker last went off the air,
+// or 0. Any exit that it misses was acknowledged after the call began. After an error it
+// returns what it had read.
+func LastExits(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error) {
+	for batch := range slices.Chunk(ids, HeadsPerTxn) {
+		gets := make([]Op, len(batch))
+		for i, id := range batch {
+			gets[i] = Get(ExitKey(id))
+		}
+		res, err := kv.Do(ctx, Txn{Then: gets})
+		if err != nil {
+			return revs, fmt.Errorf("check the seats of %d rooms: %w", len(batch), err)
+		}
+		for _, got := range res.Ops {
+			revs = append(revs, got.Entry().Rev)
+		}
+	}
+	return revs, nil
+}
+
 // Verdict is the ledger's answer to an [Advance].
 type Verdict struct {
 	// Committed says that Head is the one that was asked for. If it is false,
 	// either the advance never applies, or a later epoch has built on it.
 	Committed bool
-	// Fresh says that it was this call that committed it, and not an earlier try.
-	Fresh bool
 	// Head and SeatsRev are the room's as of the answer.
 	Head     Head
 	SeatsRev int64
@@ -186,7 +207,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	verdicts := make([]Verdict, len(advances))
 	for i, a := range advances {
 		if res.Ops[i].OK {
-			verdicts[i] = Verdict{Committed: true, Fresh: true, Head: Head{Head: a.Head, Rev: res.Rev}, SeatsRev: a.SeatsRev}
+			verdicts[i] = Verdict{Committed: true, Head: Head{Head: a.Head, Rev: res.Rev}, SeatsRev: a.SeatsRev}
 			continue
 		}
 		found, seats := res.Ops[i].Ops[0].Entry(), res.Ops[i].Ops[1].Entry()

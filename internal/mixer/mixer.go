@@ -35,6 +35,9 @@ const (
 	// overdue is how long after it is due a part may be committed. It is a few times
 	// the usual, and leaves half of a viewer's buffer for moving the room.
 	overdue = 600 * time.Millisecond
+	// replayable is how long after it is due a part can surely still be composed by another
+	// mixer, from what the relay has kept. After that ours is the only copy.
+	replayable = 2 * time.Second
 )
 
 // Config is a mixer's own settings.
@@ -258,6 +261,7 @@ func (m *mixer) hearOutcomes() {
 
 // report leaves our next beat where the node will find it.
 func (m *mixer) report() {
+	now := m.node.Clock.Now()
 	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), Behind: m.behind()}
 	for name, r := range m.relays {
 		if r.silent() {
@@ -265,6 +269,7 @@ func (m *mixer) report() {
 		}
 	}
 	for _, p := range m.posts {
+		beat.Backlog = beat.Backlog || p.claimed && !p.over && now.Sub(p.owed) > replayable
 		for _, who := range p.late[:min(len(p.late), maxLate-len(beat.Late))] {
 			beat.Late = append(beat.Late, ledger.Guest{Room: p.id, Speaker: who})
 		}

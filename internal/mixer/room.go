@@ -18,17 +18,9 @@ const (
 	// It leaves a good link time for parity and a resend, and every millisecond of it puts
 	// viewers further from live.
 	Deadline = 300 * time.Millisecond
-	// longestFill is the furthest behind that a feed is still filled in. A relay's
-	// replay reaches no further, and by then viewers have given the time up.
-	longestFill = 4 * time.Second
-	// A feed that has stood still until it was longestLapse behind leaves out a second. A
-	// player that goes on from there, and does not rejoin, could be over 4 s behind for 20 s.
-	// A failover that lasts so long has held its viewers for over 3 s, unless only an answer was late.
-	longestLapse = 5750 * time.Millisecond
-	// So does one whose stores were away for longestSave, as its viewers may lack its last part too.
-	longestSave = 4650 * time.Millisecond
-	// mostAhead is how many parts may await their commit. They lengthen the outage that is filled in.
-	mostAhead = min(6, publish.Window)
+	// longestFill is how far behind the present a room may fall and still cut every part. That
+	// allows for a relay's replay of about 4 s, and as much of held pictures as a failover may show.
+	longestFill = 7 * time.Second
 )
 
 // A Room cuts one room's feed into parts. It is a state machine that is handed
@@ -54,7 +46,6 @@ type turn struct {
 	seatsRev int64  // the oldest seats that the ledger might accept
 	encoder  media.Encoder
 
-	first       feed.Part
 	committed   feed.Part
 	committedTo clock.Time // we never go back before this
 	next        feed.Part
@@ -64,11 +55,9 @@ type turn struct {
 	// The parts before redo were cut in an earlier turn, and refused. We hold what they
 	// were made of, which by now no relay may, so they are cut again however late it is.
 	redo feed.Part
-	// omit is the start of the second that is left out after a lapse.
-	omit clock.Time
 }
 
-// inHand returns how far the parts that are cut run on, without a jump, from the committed head.
+// inHand returns how far the parts that are cut run on, without a jump, from the part at which a turn resumes.
 func (t *turn) inHand(head feed.Part) feed.Part {
 	if t.jumped >= head {
 		return t.jumped
@@ -93,25 +82,21 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 func (r *Room) Receive(run trunk.Run) { r.aligner.Receive(run) }
 
 // Hear takes an outcome of the room's claim. Taking over from another mixer and
-// having a part refused are the same: go on from the committed head.
+// having a part refused are the same: go on from the head that the publisher gives.
 func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	t := &r.turn
 	switch {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next), omit: t.omit}
-		t.first, t.committed, t.next = o.Head.Next, o.Head.Next, o.Head.Next
+		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
+		t.committed, t.next = o.Head.Next-feed.Part(o.Pending), o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
 		}
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
-		lapsed := o.Way.Applied.Sub(r.start(t.committed)) > longestLapse || o.Way.Saved.Sub(o.Way.Sealed) > longestSave
-		if lapsed && t.jumped <= t.committed { // One skip pays for all the parts that were in hand.
-			t.omit = r.start(feed.FirstPart((max(t.next, t.redo) - 1).Segment() + 1))
-		}
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 	}
 }
@@ -134,16 +119,12 @@ func (r *Room) Since(now clock.Time) clock.Time {
 }
 
 // adrift reports whether the next part is too far from the present to be filled:
-// behind it after an outage, or ahead of it after the whole cell restarted with
-// another idea of the time.
-//
-// The parts that a turn cuts before its first commit are not counted as behind, so
-// a room that was refused during an outage fills as much as one that was not. A
-// skip after only 4 s would leave the viewers who sat it out with empty buffers.
+// behind it after an outage that outlasted the backlog, or ahead of it after the whole
+// cell restarted with another idea of the time.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
-	behind := t.next >= t.redo && now.Sub(r.start(max(t.next, t.first+mostAhead))) > longestFill
-	return behind || r.start(t.next).Sub(now) > longestFill
+	behind := now.Sub(r.start(t.next))
+	return behind > longestFill && t.next >= t.redo || -behind > longestFill
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -151,7 +132,7 @@ func (r *Room) adrift(now clock.Time) bool {
 // its claim, newer seats, or commits.
 func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	t := &r.turn
-	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || t.next-t.committed >= mostAhead {
+	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || int(t.next-t.committed) >= publish.Window {
 		return 0, false
 	}
 	// The end comes when the next part would have. If it came with the last part,
@@ -159,7 +140,7 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	if r.adrift(now) {
 		return now.Add(-feed.SegmentDuration), true // There is nothing to wait for.
 	}
-	return r.start(t.next + 1).Add(r.omitted() + Deadline), true
+	return r.start(t.next + 1).Add(Deadline), true
 }
 
 // Owed returns when the first part that is not yet committed was due.
@@ -191,7 +172,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 		t.number, p.Last = 0, true
 		return p
 	}
-	skip := r.omitted()
+	var skip time.Duration
 	if opens && r.adrift(now) {
 		skip = r.astray(now)
 	}
@@ -207,14 +188,6 @@ func (r *Room) Cut(now clock.Time) Draft {
 	p.Cursors = r.aligner.Cursors()
 	t.next++
 	return p
-}
-
-// omitted returns how much time is left out before the next part, for a lapse.
-func (r *Room) omitted() time.Duration {
-	if r.start(r.turn.next) == r.turn.omit {
-		return feed.SegmentDuration
-	}
-	return 0
 }
 
 // astray returns how far the next segment must move to be in the present. That is whole

@@ -1,7 +1,6 @@
 package mixer
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -29,7 +28,6 @@ type show struct {
 
 	turn    uint64
 	pending []publish.Part
-	way     publish.Way // of the next commit, unless it applies when it is answered
 	head    feed.Head
 	reader  synthetic.Reader
 }
@@ -116,8 +114,7 @@ func (s *show) commit() (lines []string) {
 		lines = append(lines, line+describe(part.Frames))
 	}
 	s.pending = nil
-	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head, Way: cmp.Or(s.way, publish.Way{Applied: s.now})})
-	s.way = publish.Way{}
+	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head})
 	return lines
 }
 
@@ -221,109 +218,45 @@ func (s *show) catchUp() time.Duration {
 	return end.Sub(s.head.CapturedAt(0)) - feed.Thin.Start(s.head.Next)
 }
 
-func TestAFeedLeavesOutASecondAfterALapseThatIsTooLongForAFailover(t *testing.T) {
-	for lapse := 5 * time.Second; lapse < 6800*time.Millisecond; lapse += 100 * time.Millisecond {
-		for extraParts := range time.Duration(feed.PartsPerSegment) {
-			for name, resume := range map[string]func(*show){
-				"commit": func(*show) {}, "refusal": (*show).refuse, "takeover": (*show).takeOver,
-				"commit and a refusal": func(s *show) { s.pending = s.pending[:1]; s.commit(); s.refuse() },
-				"refused skip":         func(s *show) { s.commit(); s.cut(); s.refuse() },
-			} {
-				s := started(t)
-				s.wait(extraParts * 500 * time.Millisecond)
-				s.cut()
-				s.commit()
-				s.standStill(lapse)
-				resume(s)
-				want := time.Duration(0)
-				if lapse > 5750*time.Millisecond {
-					want = time.Second
-				}
-				if got := s.catchUp(); got != want {
-					t.Errorf("after a %s at %v behind, the feed left out %v", name, lapse, got)
-				}
+func TestAnOutageWithinTheBacklogLeavesNothingOut(t *testing.T) {
+	for _, outage := range []time.Duration{5 * time.Second, 6 * time.Second, 20 * time.Second, feed.MaxBacklog} {
+		for name, resume := range map[string]func(*show){
+			"commit": func(*show) {}, "refusal": (*show).refuse,
+			"commit and a refusal": func(s *show) { s.pending = s.pending[:1]; s.commit(); s.refuse() },
+		} {
+			s := started(t)
+			s.standStill(outage)
+			resume(s)
+			if got := s.catchUp(); got != 0 {
+				t.Errorf("after a %s at %v behind, the feed left out %v", name, outage, got)
 			}
 		}
 	}
 }
 
-func TestALapseCountsByWhatHeldTheFeedUp(t *testing.T) {
+func TestALongerOutageKeepsItsBeginningAndCostsOneSkip(t *testing.T) {
 	s := started(t)
-	s.standStill(6 * time.Second)
-	s.way = publish.Way{Applied: s.now.Add(-5 * time.Second)}
-	if got := s.catchUp(); got != 0 {
-		t.Errorf("after a late answer, the feed left out %v", got)
-	}
-	for _, tt := range []struct{ saving, want time.Duration }{{4600 * time.Millisecond, 0}, {4700 * time.Millisecond, time.Second}} {
-		s.standStill(5500 * time.Millisecond)
-		s.way = publish.Way{Sealed: s.now.Add(-tt.saving), Saved: s.now, Applied: s.now}
-		if got := s.catchUp(); got != tt.want {
-			t.Errorf("after the stores were away for %v, the feed left out %v", tt.saving, got)
-		}
-	}
-}
-
-func TestTheSecondThatIsLeftOutFollowsThePartsInHandAndIsWaitedFor(t *testing.T) {
-	s := started(t)
-	s.standStill(6 * time.Second)
+	s.standStill(time.Minute)
 	s.refuse()
-	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
-	s.commit()
-	s.expect(
-		"2.0 [6 6]* [7 7] [8 8]",
-		"2.1 [9 9] [10 10]",
-		"3.0 [11 11]* [12 12] [13 13]",
-		"3.1 [14 14] [15 15]",
-		"4.0 [16 16]* [17 17] [18 18]",
-		"4.1 [19 19] [20 20]")
-	if due, _ := s.room.Due(s.now); due != s.head.End().Add(time.Second+feed.Thin.Start(1)+Deadline) {
-		t.Errorf("the next part is due %v after the last one's end", due.Sub(s.head.End()))
-	}
-	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
-	if got := s.commit()[0]; got != "5.0 @5.143s [26 26]* [27 27] [28 28]" {
-		t.Errorf("the feed goes on with %s", got)
+	if got := s.catchUp(); len(s.head.Anchors) != 2 || got > time.Minute-feed.MaxBacklog {
+		t.Errorf("the feed skipped %d times, and left out %v", len(s.head.Anchors)-1, got)
 	}
 }
 
-func TestAnOutageCostsOneSkipThoughEveryPackInHandWasLate(t *testing.T) {
-	for _, behind := range []time.Duration{6500 * time.Millisecond, 20 * time.Second} {
-		s := started(t)
-		s.standStill(behind)
-		for range mostAhead {
-			rest := s.pending[1:]
-			s.pending, s.way = s.pending[:1], publish.Way{Sealed: s.now.Add(-5 * time.Second), Saved: s.now, Applied: s.now}
-			s.commit()
-			s.pending = rest
-			s.cut()
-		}
-		s.catchUp()
-		s.wait(3 * time.Second)
-		if s.catchUp(); len(s.head.Anchors) != 2 {
-			t.Errorf("from %v behind, the feed skipped %d times", behind, len(s.head.Anchors)-1)
-		}
-	}
-}
-
-func TestARefusalAtTheEndOfALongOutageKeepsWhatWasInHand(t *testing.T) {
+func TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse(t *testing.T) {
 	s := started(t)
-	for range 40 {
-		s.wait(500 * time.Millisecond)
-		s.cut()
-	}
+	s.standStill(30 * time.Second)
 	s.change(room.Kick, 2)
 	s.refuse()
 	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
-	s.refuse() // Nor does a second one lose it.
-	s.expect(
-		"1.1 [4]* [5]",
-		"2.0 [6]* [7] [8]",
-		"2.1 [9] [10]",
-		"3.0 [11]* [12] [13]",
-		"3.1 [14] [15]",
-		"4.0 [16]* [17] [18]")
-	s.expect(
-		"4.1 [19] [20]",
-		"5.0 @20.143s [101]* [102] [103]")
+	s.refuse() // Nor does a second one lose anything.
+	s.cut()
+	got := strings.ReplaceAll(strings.Join(s.commit(), "\n"), "*", "")
+	for picture := 4; picture < 148; picture++ {
+		if n := strings.Count(got, fmt.Sprintf("[%d]", picture)); n != 1 {
+			t.Fatalf("the host's picture %d is in the feed %d times, alone:\n%s", picture, n, got)
+		}
+	}
 }
 
 func TestARefusedSkipIsMadeAgain(t *testing.T) {
@@ -351,11 +284,8 @@ func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 
 func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 	s := started(t)
-	for range 20 {
-		s.wait(500 * time.Millisecond)
-		s.cut()
-	}
-	if len(s.pending) != mostAhead {
+	s.standStill(2 * feed.MaxBacklog)
+	if len(s.pending) != publish.Window {
 		t.Errorf("%d parts are under way", len(s.pending))
 	}
 }

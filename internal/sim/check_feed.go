@@ -85,19 +85,19 @@ func (s *show) witnessPart(ref feed.Ref) {
 
 	for i, tiles := range k.Frames {
 		for _, t := range tiles {
-			s.witnessFrame(t.Picture.(*frame), t.Seat, k.At.Add(c.profile.FrameTime(uint64(i))), t.Held)
+			s.witnessFrame(k, t.Picture.(*frame), t.Seat, k.At.Add(c.profile.FrameTime(uint64(i))), t.Held)
 		}
 	}
 	for _, span := range k.Spans {
 		f := span.Sound.Origin.(*frame)
 		at := k.At.Add(time.Duration(span.Offset-span.From) * time.Second / sampleRate)
-		s.witnessFrame(f, span.Seat, at, f.mixed && span.From > 0)
+		s.witnessFrame(k, f, span.Seat, at, f.mixed && span.From > 0)
 	}
 }
 
 // witnessFrame checks one frame's place in the feed. A picture that is held, or
 // the rest of a sound, goes on from the frame or the part before.
-func (s *show) witnessFrame(f *frame, seat int, at clock.Time, goesOn bool) {
+func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, goesOn bool) {
 	c, who := s.cell, f.speaker.id
 	if s.tracks[f.speaker] == nil {
 		s.tracks[f.speaker] = new(track)
@@ -113,9 +113,10 @@ func (s *show) witnessFrame(f *frame, seat int, at clock.Time, goesOn bool) {
 	}
 	*last, f.mixed = f, true
 
-	// This is stricter than the promise, which counts from the acknowledgement.
-	if now := s.seats().Seat[seat]; now.Speaker != who || !now.Live() {
-		c.breach(Absent, "room %s: speaker %d is off air at version %d, and in part %d", s.id, who, s.seats().Version, len(s.parts)-1)
+	// The speaker must have been on air when the part was composed. That is stricter than the
+	// promise, which counts from the acknowledgement, and asks only about the part's first frame.
+	if now := s.versions[k.seats].Seat[seat]; now.Speaker != who || !now.Live() {
+		c.breach(Absent, "room %s: speaker %d is off air at version %d, and in part %d", s.id, who, k.seats, len(s.parts)-1)
 	} else if onAir := s.versions[now.Since].at; f.captured < onAir {
 		c.breach(Absent, "room %s: speaker %d's %s %d was captured %v before they went on air", s.id, who, f.kind, f.number, onAir.Sub(f.captured))
 	}

@@ -35,7 +35,8 @@ const (
 	// they move between relays. They may save up audioBurst parts' worth of that, for a replay.
 	audioSpeed, audioBurst = 2, 4
 	// maxDecoded bounds a speaker's decoded pictures, and sounds. The earliest make way.
-	maxDecoded = 1024
+	// It is a full backlog of 10 ms packets, any of which may have to be composed again.
+	maxDecoded = 4096
 	// lateParts is how many more parts must have missed most of a speaker's frames
 	// than had them, before we call the speaker late. It is five seconds' worth.
 	lateParts = 10

@@ -19,10 +19,17 @@ const (
 	// catch up would otherwise chain every pack to the one before. Parts that are on
 	// time come further apart than this.
 	gatherTime = 300 * time.Millisecond
-	// packFull closes a pack early. One more room's window still fits the format.
+	// maxShare is the most parts of one room in a pack. Each commit folds as many out of
+	// the head, which therefore stays small while a backlog drains.
+	maxShare = 8
+	// drainInterval is how long a room waits after a full share. A backlog thus drains at
+	// eight times real time, with no more commits than a live room makes, and leaves the
+	// stores and the network time for everyone else.
+	drainInterval = feed.SegmentDuration / feed.PartsPerSegment
+	// packFull closes a pack early. One more room's share still fits the format.
 	packFull = pack.MaxSize / 4
-	// maxFlights bounds the packs under way. Beyond it parts wait in their rooms'
-	// windows, and leave in fuller packs.
+	// maxFlights bounds the packs under way. Beyond it parts wait in memory,
+	// and leave in fuller packs.
 	maxFlights = 32
 	// maxWrites bounds those that are not durable yet, so that stores that come back
 	// from an outage are met by a few large packs and not by a stampede.
@@ -35,7 +42,6 @@ const (
 type flight struct {
 	id     feed.PackID
 	shares []share
-	way    Way
 	// checkpoints are the heads that the pack holds apart from its shares.
 	checkpoints []checkpoint
 
@@ -48,15 +54,18 @@ type flight struct {
 // A share is what a pack holds for one room.
 type share struct {
 	feed       *feedState
-	turn       uint64
-	parts      []Part // without their data
-	refs       []feed.Ref
+	packing    uint64
+	first      feed.Part
+	refs       []feed.Ref // of the parts from first on
 	init, page feed.Ref
 	checkpoint feed.Part // the Next of the committed head that was packed with the parts
 }
 
-// stale reports whether the room has been refused or forgotten since.
-func (s share) stale() bool { return s.turn != s.feed.turn }
+// stale reports whether the room has abandoned its flights since.
+func (s share) stale() bool { return s.packing != s.feed.packing }
+
+// blocked reports whether earlier parts of the room have yet to be committed.
+func (s share) blocked() bool { return !s.stale() && s.first != s.feed.head.Next }
 
 // Poll returns the jobs to start now. The caller runs each, in any order or all
 // at once, and hands it to Finish. It must poll again after any other call to
@@ -74,6 +83,9 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
+	if job := p.seatCheck(now); job != nil {
+		jobs = append(jobs, job)
+	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
 	if p.gather(now); len(p.gathering) > 0 {
 		due(now.Add(packInterval))
@@ -81,9 +93,9 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	for len(p.waiting)+len(p.checkpoints) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
 		p.seal(now)
 	}
-	for i, fl := range p.flights {
-		if fl.job == nil && !slices.ContainsFunc(p.flights[:i], fl.follows) {
-			fl.job, fl.way.Applied = fl.commit(), now
+	for _, fl := range p.flights {
+		if fl.job == nil && !slices.ContainsFunc(fl.shares, share.blocked) {
+			fl.job = fl.commit()
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
 			fl.running = true
@@ -93,10 +105,17 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	return jobs, wake
 }
 
+// enqueue lines a room up for a pack, if it has parts that are in none.
+func (p *Publisher) enqueue(f *feedState) {
+	if !f.queued && f.packed < len(f.parts) {
+		f.queued, p.gathering = true, append(p.gathering, f)
+	}
+}
+
 // gather moves the rooms that need wait no longer to those that await a pack.
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
-		if f.out > len(f.queue) && now.Sub(f.packedAt).Abs() < gatherTime {
+		if since := now.Sub(f.packedAt).Abs(); f.packed > 0 && since < gatherTime || f.draining && since < drainInterval {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
@@ -116,14 +135,16 @@ func (p *Publisher) maySeal() bool {
 
 // seal makes a pack of the rooms that have waited longest.
 func (p *Publisher) seal(now clock.Time) {
-	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, way: Way{Sealed: now}}
+	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}}
 	job := &writeJob{flight: fl}
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
-		if f := p.waiting[0]; len(f.queue) > 0 {
-			fl.shares, f.packedAt = append(fl.shares, f.pack(b, &job.buffers)), now
+		f := p.waiting[0]
+		if f.packed < len(f.parts) {
+			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
 		}
-		p.waiting = p.waiting[1:]
+		f.queued, p.waiting = false, p.waiting[1:]
+		p.enqueue(f)
 	}
 	if fl.checkpoints = p.packCheckpoints(b); len(fl.shares)+len(fl.checkpoints) == 0 {
 		return
@@ -137,11 +158,10 @@ func (p *Publisher) seal(now clock.Time) {
 	p.counts.Packs++
 }
 
-// pack moves the room's queue into b, with whatever else its head needs saved.
-func (f *feedState) pack(b *pack.Builder, buffers *[][]byte) share {
-	s := share{feed: f, turn: f.turn, parts: f.queue, checkpoint: f.head.Next}
+// pack puts the room's next parts into b, with whatever else its head needs saved.
+func (f *feedState) pack(b *pack.Builder) share {
+	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next}
 	f.checkpoint().pack(b)
-	f.queue = nil
 	if f.head.Init.Size == 0 && !f.initPacked {
 		s.init, f.initPacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Init}, f.init), true
 	}
@@ -150,11 +170,10 @@ func (f *feedState) pack(b *pack.Builder, buffers *[][]byte) share {
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
-	for i, part := range s.parts {
+	for _, part := range f.parts[f.packed:min(f.packed+maxShare, len(f.parts))] {
 		s.refs = append(s.refs, b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}, part.Data))
-		*buffers = append(*buffers, part.Data)
-		s.parts[i].Data = nil
 	}
+	f.packed, f.draining = f.packed+len(s.refs), len(s.refs) == maxShare
 	return s
 }
 
@@ -163,24 +182,13 @@ func (fl *flight) pointless() bool {
 	return !fl.running && len(fl.checkpoints) == 0 && !slices.ContainsFunc(fl.shares, func(s share) bool { return !s.stale() })
 }
 
-// follows reports whether fl holds parts that come after some in an earlier flight.
-func (fl *flight) follows(earlier *flight) bool {
-	for _, s := range fl.shares {
-		// Turns are never shared between rooms.
-		if !s.stale() && slices.ContainsFunc(earlier.shares, func(e share) bool { return e.turn == s.turn }) {
-			return true
-		}
-	}
-	return false
-}
-
 // commit returns the job that commits a durable pack whose rooms have nothing
 // earlier under way.
 func (fl *flight) commit() Job {
 	fl.shares = slices.DeleteFunc(fl.shares, share.stale)
 	job := &commitJob{flight: fl, id: fl.id, keep: len(fl.checkpoints) > 0}
 	for _, s := range fl.shares {
-		job.advances = append(job.advances, s.advance())
+		job.advances, s.feed.committing = append(job.advances, s.advance()), true
 	}
 	return job
 }
@@ -193,50 +201,56 @@ func (s share) advance() ledger.Advance {
 	if s.page.Size > 0 {
 		h.Fold(s.page)
 	}
-	for i, part := range s.parts {
-		h.Ended = part.Last
-		if s.refs[i].Size == 0 {
-			continue
+	for i, ref := range s.refs {
+		part := s.feed.parts[i]
+		if h.Ended = part.Last; ref.Size > 0 {
+			h.Recent = append(slices.Clip(h.Recent), ref)
+			extend(&h, part)
 		}
-		if part.Anchor != 0 {
-			h.Anchors = append(slices.Clip(h.Anchors), feed.Anchor{Segment: part.Number.Segment(), At: part.Anchor})
-		}
-		h.Recent = append(slices.Clip(h.Recent), s.refs[i])
-		h.Next, h.Cursors = part.Number+1, part.Cursors
 	}
 	if h.Ended {
 		h.Cursors = nil // the head stays for the replay, and nobody will resume it
 	}
-	// The first part has the oldest seats. If those still stand, all have the same.
-	return ledger.Advance{Room: s.feed.bid.Room, From: s.feed.head.Rev, SeatsRev: s.parts[0].SeatsRev, Head: h}
+	return ledger.Advance{Room: s.feed.bid.Room, From: s.feed.head.Rev, SeatsRev: s.feed.fence(len(s.refs)), Head: h}
 }
 
-// land ends a flight with the ledger's verdict on each of its shares.
-func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) {
+// land ends a flight with the ledger's verdict on each of its shares. With no verdicts the
+// pack was void: the stores gave it up because it stayed uncommitted, and it is packed again.
+func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == fl })
 	for i, s := range fl.shares {
-		if s.stale() {
-			continue
+		f := s.feed
+		switch f.committing = false; {
+		case s.stale():
+		case verdicts == nil:
+			p.repack(f)
+		case verdicts[i].Committed:
+			f.head = verdicts[i].Head
+			p.committed(s)
+		default:
+			if verdicts[i].Head.Rev != f.head.Rev {
+				f.cleared = 0 // None of the parts continues this head.
+			}
+			f.head = verdicts[i].Head
+			p.refuse(f, verdicts[i].SeatsRev)
 		}
-		f, v := s.feed, verdicts[i]
-		f.head = v.Head
-		if !v.Committed {
-			p.counts.Refused++
-			p.resume(f, v.SeatsRev)
-			continue
+	}
+}
+
+// committed lets go of a share's parts, which the room's head now holds.
+func (p *Publisher) committed(s share) {
+	f, n := s.feed, len(s.refs)
+	for _, part := range f.parts[:n] {
+		if !part.repacked {
+			recycle(part.Data)
 		}
-		p.counts.Committed += uint64(len(s.parts))
-		p.checkpointIfBehind(f, s.checkpoint)
-		f.out -= len(s.parts)
-		f.pagePacked = f.pagePacked && s.page.Size == 0
-		if v.Fresh {
-			fl.way.Applied = now
-		}
-		p.tell(f, Outcome{Kind: Committed, Way: fl.way})
-		if f.head.Ended {
-			p.Release(f.bid.Room)
-		} else if f.overflowed && f.out == 0 {
-			p.resume(f, v.SeatsRev)
-		}
+	}
+	f.parts, f.packed = slices.Delete(f.parts, 0, n), f.packed-n
+	f.pagePacked = f.pagePacked && s.page.Size == 0
+	p.counts.Committed += uint64(n)
+	p.checkpointIfBehind(f, s.checkpoint)
+	p.tell(f, Outcome{Kind: Committed, Head: f.head.Head})
+	if f.head.Ended {
+		p.Release(f.bid.Room)
 	}
 }

@@ -60,9 +60,8 @@ func (j *claimJob) finish(p *Publisher, now clock.Time) {
 }
 
 type writeJob struct {
-	flight  *flight
-	pack    pack.Pack
-	buffers [][]byte // the parts within pack
+	flight *flight
+	pack   pack.Pack
 
 	err error
 }
@@ -77,7 +76,7 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		p.retry(j.flight, now)
 		return
 	}
-	j.flight.job, j.flight.running, j.flight.way.Saved = nil, false, now
+	j.flight.job, j.flight.running = nil, false
 }
 
 type commitJob struct {
@@ -104,14 +103,10 @@ func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) erro
 func (j *commitJob) finish(p *Publisher, now clock.Time) {
 	switch {
 	case j.err == nil:
-		p.land(now, j.flight, j.verdicts)
+		p.land(j.flight, j.verdicts)
 	case errors.Is(j.err, ledger.ErrVoid):
-		refusals := make([]ledger.Verdict, len(j.advances))
-		for i, s := range j.flight.shares {
-			refusals[i] = ledger.Verdict{Head: s.feed.head, SeatsRev: j.advances[i].SeatsRev}
-		}
 		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
-		p.land(now, j.flight, refusals)
+		p.land(j.flight, nil)
 	default:
 		// The commit may have applied. Only the same one again can tell.
 		p.retry(j.flight, now)

@@ -2,9 +2,12 @@
 // them, makes the pack durable, and only then commits the rooms' heads.
 //
 // A room is claimed, and is then told where to resume. From there it adds parts
-// in order, without waiting for each. If one is refused, those behind it are
-// dropped, and the room is told again where to resume. So taking over and
-// being refused are one and the same to a room.
+// in order, without waiting for each. The publisher keeps every part until it is
+// committed, so an outage of the ledger or the stores only delays them.
+//
+// If a part was composed under seats from which a speaker has since gone off the
+// air, it and those behind it are dropped, and the room is told again where to
+// resume. So taking over and being refused are one and the same to a room.
 //
 // [Publisher] is the state machine, which is handed the time and does no I/O.
 // [Service] drives it.
@@ -19,10 +22,10 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Window is how many of a room's parts may await their commit. A room should
-// wait when it has that many out. If it adds more they are dropped, and it is
-// told to resume once the others are through.
-const Window = 8
+// Window is how many of a room's parts may await their commit. It bounds the memory
+// that an outage takes. A room should stop cutting when it has that many out: any
+// more are dropped.
+const Window = int(feed.MaxBacklog/feed.SegmentDuration) * feed.PartsPerSegment
 
 // A Part is one composed part, on its way to being saved.
 type Part struct {
@@ -42,13 +45,15 @@ type Part struct {
 	Cursors []byte
 	// Last ends the feed.
 	Last bool
+
+	repacked bool // an abandoned pack may still be reading Data
 }
 
 // Kind says what has become of a room's claim or parts.
 type Kind uint8
 
 const (
-	// Resume says that the room is ours and has no part under way. It must go on
+	// Resume says that the room is ours. It must go on
 	// from Head.Next with a keyframe, under seats at least as new as SeatsRev.
 	Resume Kind = iota + 1
 	// Committed says that all before Head.Next is announced. If the head has
@@ -66,14 +71,13 @@ type Outcome struct {
 	Kind  Kind
 	Head  feed.Head // shares memory with the publisher, and must not be changed
 
-	Turn     uint64 // for Resume
-	SeatsRev int64  // for Resume; 0 after a claim
-	Way      Way    // for Committed
+	// These are for Resume.
+	Turn     uint64
+	SeatsRev int64 // 0 after a claim
+	// Pending is how many of the parts before Head.Next still await their commit. Head
+	// then gives only their numbers, times and cursors.
+	Pending int
 }
-
-// A Way is when a pack was sealed, when it was durable, and when its commit applied. If an
-// answer was lost, it is not known which try that was, and the first is assumed.
-type Way struct{ Sealed, Saved, Applied clock.Time }
 
 // A Publisher publishes the feeds of one mixer. It is not safe for concurrent use.
 type Publisher struct {
@@ -89,6 +93,9 @@ type Publisher struct {
 	sealAt    clock.Time
 	flights   []*flight // packs that are not through yet, oldest first
 
+	checkedAt clock.Time // when the last seat check began
+	checking  bool
+
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
 	outcomes []Outcome
@@ -103,20 +110,31 @@ type feedState struct {
 	// turn is 0 until the room is claimed, and again once it is forgotten.
 	turn uint64
 
-	// These describe the current turn.
-	queue      []Part // not yet in a pack
-	out        int    // parts added and not yet committed
+	// parts await their commit, starting with head.Next. The first packed are in flights.
+	parts  []Part
+	packed int
+	// The parts before cleared have passed a seat check, and those before overdue were
+	// already waiting at the last one. See seatcheck.go.
+	cleared, overdue feed.Part
+
+	// packing changes whenever the room's flights are abandoned.
+	packing    uint64
 	packedAt   clock.Time
-	overflowed bool
+	draining   bool // its last share was full
+	queued     bool // it is in the publisher's gathering or waiting
+	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool
 }
+
+// next returns the number of the part that the room should add.
+func (f *feedState) next() feed.Part { return f.head.Next + feed.Part(len(f.parts)) }
 
 // Counts are a publisher's totals.
 type Counts struct {
 	Packs      uint64 // sealed
 	Committed  uint64 // parts
-	Refused    uint64 // advances
+	Refused    uint64 // times that a room had to compose parts again
 	Overflowed uint64 // parts beyond the window, or out of order
 	Retried    uint64 // claims, writes and commits
 }
@@ -138,7 +156,8 @@ func (p *Publisher) Claim(bid ledger.Bid, init []byte) {
 // Release forgets a room. A commit that is under way may still apply.
 func (p *Publisher) Release(id room.ID) {
 	if f := p.feeds[id]; f != nil {
-		f.turn, f.queue = 0, nil
+		f.turn, f.parts, f.packed = 0, nil, 0
+		f.packing++
 		delete(p.feeds, id)
 	}
 }
@@ -149,18 +168,23 @@ func (p *Publisher) Add(part Part) {
 	if f == nil || f.turn == 0 || f.turn != part.Turn {
 		return
 	}
-	if f.overflowed || f.out == Window || part.Number != f.head.Next+feed.Part(f.out) {
+	if len(f.parts) == Window || part.Number != f.next() {
 		p.counts.Overflowed++
-		if f.overflowed = true; f.out == 0 {
-			p.resume(f, part.SeatsRev)
-		}
+		p.resume(f, part.SeatsRev)
 		return
 	}
-	if len(f.queue) == 0 {
-		p.gathering = append(p.gathering, f)
+	f.parts = append(f.parts, part)
+	p.enqueue(f)
+}
+
+// Backlog returns the bytes of memory taken by the parts that await their commit.
+func (p *Publisher) Backlog() (bytes int) {
+	for _, f := range p.feeds {
+		for _, part := range f.parts {
+			bytes += cap(part.Data)
+		}
 	}
-	f.queue = append(f.queue, part)
-	f.out++
+	return bytes
 }
 
 // Outcomes returns, in order, the news since the last call.
@@ -174,20 +198,52 @@ func (p *Publisher) Outcomes() []Outcome {
 func (p *Publisher) Counts() Counts { return p.counts }
 
 func (p *Publisher) tell(f *feedState, o Outcome) {
-	o.Room, o.Epoch, o.Head, o.Turn = f.bid.Room, f.bid.Epoch, f.head.Head, f.turn
+	o.Room, o.Epoch, o.Turn = f.bid.Room, f.bid.Epoch, f.turn
 	p.outcomes = append(p.outcomes, o)
 }
 
-// resume starts a new turn from the committed head, if that is still ours.
+// resume starts a new turn after the room's last part, if its head is still ours.
 func (p *Publisher) resume(f *feedState, seatsRev int64) {
 	if f.head.Epoch != f.bid.Epoch || f.head.Ended {
 		p.Release(f.bid.Room)
-		p.tell(f, Outcome{Kind: Deposed})
+		p.tell(f, Outcome{Kind: Deposed, Head: f.head.Head})
 		return
 	}
 	p.turns++
-	*f = feedState{bid: f.bid, init: f.init, head: f.head, turn: p.turns}
-	p.tell(f, Outcome{Kind: Resume, SeatsRev: seatsRev})
+	f.turn = p.turns
+	head := f.head.Head
+	for _, part := range f.parts {
+		if !part.Last {
+			extend(&head, part)
+		}
+	}
+	p.tell(f, Outcome{Kind: Resume, Head: head, SeatsRev: seatsRev, Pending: int(head.Next - f.head.Next)})
+}
+
+// extend moves a head's number, time and cursors past a part. It writes to no memory that the head shares.
+func extend(h *feed.Head, part Part) {
+	if part.Anchor != 0 {
+		h.Anchors = append(slices.Clip(h.Anchors), feed.Anchor{Segment: part.Number.Segment(), At: part.Anchor})
+	}
+	h.Next, h.Cursors = part.Number+1, part.Cursors
+}
+
+// refuse drops the room's parts that have passed no seat check, and has it compose them again.
+func (p *Publisher) refuse(f *feedState, seatsRev int64) {
+	p.counts.Refused++
+	f.parts = slices.Delete(f.parts, f.clearedParts(), len(f.parts))
+	p.repack(f)
+	p.resume(f, seatsRev)
+}
+
+// repack abandons the room's flights, so that its parts go into new packs.
+func (p *Publisher) repack(f *feedState) {
+	for i := range f.parts[:min(f.packed, len(f.parts))] {
+		f.parts[i].repacked = true
+	}
+	f.packing++
+	f.packed, f.initPacked, f.pagePacked = 0, false, false
+	p.enqueue(f)
 }
 
 // claims returns jobs for the rooms that await their claim.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -185,27 +184,42 @@ func TestNothingIsAnnouncedUntilItIsDurable(t *testing.T) {
 	w.wantFeed("red", "^ab")
 }
 
-func TestARoomIsToldWhereItsPartWasHeldUp(t *testing.T) {
-	for _, appliesAtOnce := range []bool{true, false} {
-		w, m := started(t)
-		m.add("red", "a")
-		write, want := m.poll(), Way{Sealed: w.now}
-		w.now = w.now.Add(3 * time.Second)
-		m.run(write...)
-		want.Saved = w.now
+func TestPartsFromBeforeAKickOutliveAnOutageOfTheStores(t *testing.T) {
+	w, m := started(t)
+	w.storesDown = true
+	m.add("red", "abcdefghijk")
+	m.want("")
+	m.want("")
+	m.add("red", "l") // It may have been captured after the kick.
+	w.kick("red")
+	m.want("red resume 11")
+	m.add("red", "L")
+	w.storesDown = false
+	m.want("red committed 8, red committed 12")
+	w.wantFeed("red", "^abcdefghijkL")
+}
 
-		w.loseAnswer, w.delay = appliesAtOnce, !appliesAtOnce
-		m.run(m.poll()...)
-		want.Applied, w.now = w.now, w.now.Add(5*time.Second)
-		retry := m.poll()
-		w.now = w.now.Add(time.Second) // It waits for a leader.
-		if m.run(retry...); !appliesAtOnce {
-			want.Applied = w.now
-		}
-		if got := m.Outcomes(); len(got) != 1 || got[0].Way != want {
-			t.Errorf("if the first try applies (%v), the outcomes are %+v, want %+v", appliesAtOnce, got, want)
+func TestAPartThatNoSeatCheckCoveredIsRefusedByItsCommit(t *testing.T) {
+	w, m := started(t)
+	w.storesDown = true
+	m.add("red", "a")
+	var check Job
+	for check == nil {
+		for _, job := range m.poll() {
+			if _, ok := job.(*checkJob); ok {
+				check = job
+			} else {
+				m.run(job)
+			}
 		}
 	}
+	w.must(check.Run(t.Context(), w, w))
+	w.kick("red")
+	m.add("red", "b") // after the ledger answered, and before the publisher hears the answer
+	m.Finish(w.now, check)
+	w.storesDown = false
+	m.want("red committed 1, red resume 1")
+	w.wantFeed("red", "^a")
 }
 
 func TestAPackWaitsOnlyForItsOwnRoomsEarlierPacks(t *testing.T) {
@@ -314,24 +328,29 @@ func TestACommitThatArrivesLateChangesNothing(t *testing.T) {
 	w.wantFeed("red", "^ab")
 }
 
-func TestAPackGivenUpForLostIsMixedAgain(t *testing.T) {
+func TestAPackGivenUpForLostIsPackedAgain(t *testing.T) {
 	w, m := started(t)
 	m.add("red", "a")
 	m.run(m.poll()...)
 	writers, err := ledger.Writers(t.Context(), w)
 	w.must(err)
 	w.must(ledger.Settle(t.Context(), w, writers[0], 1, 1))
-	m.want("red resume 0")
-	m.add("red", "A")
 	m.want("red committed 1")
-	w.wantFeed("red", "^A")
+	w.wantFeed("red", "^a")
 }
 
 func TestPartsBeyondTheWindowAreDropped(t *testing.T) {
 	w, m := started(t)
-	m.add("red", "abcdefghij")
-	m.want("red committed 8, red resume 8")
-	w.wantFeed("red", "^abcdefgh")
+	m.add("red", strings.Repeat("a", Window)+"bc")
+	if got := m.settle(); !strings.HasPrefix(got, fmt.Sprint("red resume ", Window)) || m.Counts().Overflowed != 1 {
+		t.Errorf("outcomes: %q; counts: %+v", got, m.Counts())
+	}
+	for range 5 {
+		m.settle()
+	}
+	if h := w.wantFeed("red", "^"+strings.Repeat("a", Window)); len(h.Recent) > 4*maxShare || m.Backlog() != 0 {
+		t.Errorf("the head has %d parts, and %d bytes are still held", len(h.Recent), m.Backlog())
+	}
 }
 
 func TestALongFeedIsFoldedAcrossMixersAndEnds(t *testing.T) {
@@ -349,7 +368,7 @@ func TestALongFeedIsFoldedAcrossMixersAndEnds(t *testing.T) {
 	}
 	m.add("red", ".")
 	m.want("red committed 130")
-	if h := w.wantFeed("red", want); !h.Ended || len(h.Recent) > 3*Window {
+	if h := w.wantFeed("red", want); !h.Ended || len(h.Recent) > 3*maxShare {
 		t.Errorf("ended is %v, with %d parts in the head", h.Ended, len(h.Recent))
 	}
 	w.mixer(9, 9, "red").want("red deposed 130")

@@ -46,9 +46,16 @@ func NewService(kv ledger.KV, b bucket.Bucket, c *clock.Clock, metrics prometheu
 	counts := &s.publisher.counts
 	count("packs_total", "Packs sealed.", &counts.Packs)
 	count("parts_committed_total", "Parts saved and announced.", &counts.Committed)
-	count("commits_refused_total", "Times that the ledger refused a room's parts.", &counts.Refused)
+	count("commits_refused_total", "Times that a room's parts were refused, and composed again.", &counts.Refused)
 	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
 	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kiteline_mixer_backlog_bytes", Help: "Memory taken by parts that await their commit. It grows while the ledger or the stores are down.",
+	}, func() float64 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return float64(s.publisher.Backlog())
+	}))
 	return s
 }
 
@@ -110,16 +117,17 @@ func (s *Service) run(ctx context.Context, job Job) {
 	if err != nil && ctx.Err() == nil {
 		s.warn.Do(func() { slog.Warn("publishing is held up", "err", err) })
 	}
-	if write, ok := job.(*writeJob); ok && err == nil {
-		for _, b := range write.buffers {
-			buffers.Put(&b)
-		}
-	}
 	s.change(func(p *Publisher) { p.Finish(s.clock.Now(), job) })
 }
 
 // Parts are nearly all that a mixer would allocate, so their memory goes round.
 var buffers sync.Pool
+
+func recycle(b []byte) {
+	if cap(b) > 0 {
+		buffers.Put(&b)
+	}
+}
 
 // Buffer returns an empty slice to append a part to. It usually has the capacity
 // of an earlier part.

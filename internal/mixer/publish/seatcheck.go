@@ -1,0 +1,94 @@
+package publish
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+// A part may hold a speaker only if it was captured before their kick or mute. The
+// ledger proves that without a clock: if, at some moment after the part was composed,
+// nobody has gone off the air since the seats that it was composed under, then any
+// later kick or mute came after its capture.
+//
+// Usually that moment is the part's commit. A commit that comes 20 s late would be
+// refused for any kick, mute or ending in those 20 s, and the recording would lose what
+// was said before. So while a room's commits are held up, the same comparison is made
+// by a read: the seat check. A part that has passed one is cleared, and its commit
+// compares only the head.
+
+// checkInterval is how often held-up rooms are checked, and how long a part must have
+// waited to count as held up. A healthy commit takes a third of that.
+const checkInterval = 500 * time.Millisecond
+
+// clearedParts returns how many of the room's uncommitted parts are cleared.
+func (f *feedState) clearedParts() int { return int(max(f.cleared, f.head.Next) - f.head.Next) }
+
+// fence returns the revision of the seats that must still stand for the room's first n
+// parts to be committed. The first part that is not cleared has the oldest.
+func (f *feedState) fence(n int) int64 {
+	if i := f.clearedParts(); i < n {
+		return f.parts[i].SeatsRev
+	}
+	return ledger.AnySeats
+}
+
+// seatCheck returns the job that checks the held-up rooms, or nil if none is due. Only
+// one runs at a time, so a slow ledger gets fewer.
+func (p *Publisher) seatCheck(now clock.Time) Job {
+	if p.checking || now.Sub(p.checkedAt).Abs() < checkInterval {
+		return nil
+	}
+	p.checkedAt = now
+	job := new(checkJob)
+	for _, id := range slices.Sorted(maps.Keys(p.feeds)) {
+		f := p.feeds[id]
+		if f.head.Next < f.overdue && f.clearedParts() < len(f.parts) {
+			job.rooms, job.checks = append(job.rooms, id), append(job.checks, check{f, f.turn, f.next()})
+		}
+		f.overdue = f.next()
+	}
+	if p.checking = len(job.rooms) > 0; !p.checking {
+		return nil
+	}
+	return job
+}
+
+// A check covers the parts of one turn that had been composed when its job began.
+type check struct {
+	feed   *feedState
+	turn   uint64
+	before feed.Part
+}
+
+type checkJob struct {
+	rooms  []room.ID
+	checks []check
+
+	exits []int64 // of as many rooms as were read
+}
+
+func (j *checkJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) (err error) {
+	j.exits, err = ledger.LastExits(ctx, kv, j.rooms)
+	return err
+}
+
+func (j *checkJob) finish(p *Publisher, _ clock.Time) {
+	p.checking = false
+	for i, exit := range j.exits {
+		switch c, f := j.checks[i], j.checks[i].feed; {
+		case c.turn != f.turn || c.before <= f.head.Next:
+		case exit <= f.fence(int(c.before-f.head.Next)):
+			f.cleared = max(f.cleared, c.before)
+		case !f.committing: // Otherwise the commit may have applied before the exit, and its answer decides.
+			p.refuse(f, exit)
+		}
+	}
+}
