@@ -138,7 +138,7 @@ func (u *understudy) mix(ctx context.Context) {
 		}
 		now := time.Now()
 		for id, p := range posts {
-			if p.turn != 0 && p.due(p.next).Before(now) && p.next-p.committed < publish.Window {
+			if p.turn != 0 && p.due(p.next).Before(now) && int(p.next-p.committed) < publish.Window {
 				part := publish.Part{Room: id, Turn: p.turn, Number: p.next, SeatsRev: p.seatsRev, Data: fmt.Append(nil, id, p.next), Cursors: cursors}
 				if p.next++; part.Number == 0 {
 					part.Anchor = clock.At(p.origin)
