@@ -30,7 +30,7 @@ type apiReply struct {
 	api.Invitation
 	ID     room.ID
 	Code   api.Code
-	Reason string
+	Reason string `json:"reason"` // of a refusal; it hides the event's
 }
 
 // post goes to each control node in turn, as a client would that wants the most of their rate limits.
