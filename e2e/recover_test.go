@@ -18,6 +18,8 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -96,6 +98,17 @@ func savedParts(store *manualNode, id room.ID) (next feed.Part) {
 	return next
 }
 
+// removeHead takes a room's head out of the ledger, behind the cell's back.
+func (c *manualCell) removeHead(id room.ID) {
+	flags := node.Flags{Join: c.join}
+	kv := must(flags.DialLedger(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))))
+	defer kv.Close()
+	eventually(c.t, "the ledger to answer", func() bool {
+		_, err := kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.HeadKey(id))}})
+		return err == nil
+	})
+}
+
 func signalNodes(signal syscall.Signal, nodes ...*manualNode) {
 	for _, n := range nodes {
 		check(n.cmd.Process.Signal(signal))
@@ -160,7 +173,13 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	c.end(deleted)
 	kept := recordings{keyed: c.announced(keyed)}
 	killNodes(stores[2])
+	// A store that cannot find a room's head, as an older binary could not, must not erase it along with a deleted one.
+	c.removeHead(keyed)
 	c.deleteRecording(deleted)
+	eventually(t, "two stores to erase it", func() bool { return savedParts(stores[0], deleted)+savedParts(stores[1], deleted) == 0 })
+	if savedParts(stores[0], keyed).Segment() < uint64(len(kept[keyed])) {
+		t.Fatal("a recording that nobody had deleted is erased")
+	}
 
 	before := c.announced(kicked)
 	kickBehindTheStores(2, stores[:2]...)

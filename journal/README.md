@@ -72,6 +72,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
+- [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
 - [Newcomers](newcomers.md) wait out a short pause, and after a long one the mixer leaves out a second for their sake.
