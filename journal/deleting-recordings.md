@@ -14,8 +14,9 @@ rooms whose Refs must go on working. The options were weighed on paper.
 
 ## What we do
 
-Deleting is deleting the head, which may be [in the catalog](catalog.md) by then. A head is made with its room, so bytes whose room has no head are garbage. A store reads
-its packs' own tables, asks the ledger about the rooms in them, in that order, and rewrites each pack with zeros and a blank
+Deleting is replacing the head, which may be [in the catalog](catalog.md) by then, by a record of the deletion. At first a store erased any room
+that had no head, [which was a mistake](recovery.md). A store reads
+its packs' own tables, asks the ledger which of the rooms in them were deleted, and rewrites each pack with zeros and a blank
 label in place of what is gone. Offsets hold, the pack still verifies, and the rename is atomic. On a disk the zeros become
 holes. The same code runs on S3.
 

@@ -22,14 +22,14 @@ import (
 // Command is `kiteline recover`.
 type Command struct {
 	Join       []string `placeholder:"HOST:PORT" help:"The control nodes, which must be running on empty folders or on a restored backup."`
-	Store      []string `placeholder:"HOST:PORT" help:"Every store of the cell, also one that is down. They must be running."`
+	Store      []string `placeholder:"HOST:PORT" help:"Every store of the cell. All but one must be running."`
 	SecretFile string   `type:"path" placeholder:"FILE" help:"The file with the cell's secret."`
 	S3         string   `name:"s3" env:"KITELINE_S3" placeholder:"URL" help:"The cell's bucket, in place of --store."`
 	S3Region   string   `name:"s3-region" env:"KITELINE_S3_REGION" default:"us-east-1" help:"The bucket's region (${default})."`
 
 	DryRun bool          `help:"Report what would be recovered, and change nothing."`
 	Force  bool          `help:"Go on although two or more stores are absent, or saved data cannot be read."`
-	Wait   time.Duration `default:"20s" help:"How long to wait for the ledger, and for a store, to answer (${default})."`
+	Wait   time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
 	node.EtcdFlags `group:"An etcd of your own"`
 }
@@ -54,6 +54,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	defer kv.Close()
 
+	peers := mesh.New(identity)
 	r := &recovery{kv: kv, inS3: c.S3 != "", force: c.Force, dryRun: c.DryRun, out: os.Stdout}
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
@@ -61,7 +62,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if r.inS3 {
 		err = c.openBucket(ctx, r, flags)
 	} else {
-		err = c.reachStores(ctx, r, mesh.New(identity))
+		err = c.reachStores(ctx, r, peers)
 	}
 	if err != nil {
 		return err
@@ -72,7 +73,38 @@ func (c *Command) Run(ctx context.Context) error {
 	if !r.inS3 {
 		r.absent = append(r.absent, c.unnamed(r.remains.Stores)...)
 	}
-	return r.run(ctx)
+	if err := r.run(ctx); err != nil || c.DryRun {
+		return err
+	}
+	c.awaitRestarts(ctx, r, peers)
+	return nil
+}
+
+// awaitRestarts waits until the control nodes and the stores have restarted on the rebuilt
+// ledger, so that the operator's next command does not meet them half way.
+func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) {
+	addrs := slices.Clone(c.Join)
+	for _, s := range r.sources {
+		if store, ok := s.(storeSource); ok {
+			addrs = append(addrs, store.addr)
+		}
+	}
+	var asking sync.WaitGroup
+	for _, addr := range addrs {
+		asking.Go(func() {
+			_, err := await(ctx, c.Wait, func(ctx context.Context) (ledger.Stamp, error) {
+				stamp, err := node.FetchStamp(ctx, m.HTTP, addr)
+				if err == nil && stamp.Identity != r.rebuilt {
+					err = errors.New("see its log")
+				}
+				return stamp, err
+			})
+			if err != nil {
+				fmt.Fprintf(r.out, "The node at %s has not rejoined yet: %v\n", addr, err)
+			}
+		})
+	}
+	asking.Wait()
 }
 
 func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags) error {
@@ -122,12 +154,14 @@ func (c *Command) unnamed(known []ledger.Node) (addrs []string) {
 	return addrs
 }
 
+const pollInterval = 100 * time.Millisecond
+
 // await calls ask until it succeeds, or until the time is up.
 func await[T any](ctx context.Context, patience time.Duration, ask func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		if v, err := ask(ctx); err == nil || !clock.Sleep(ctx, patience/100) {
+		if v, err := ask(ctx); err == nil || !clock.Sleep(ctx, pollInterval) {
 			return v, err
 		}
 	}

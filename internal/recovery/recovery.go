@@ -54,6 +54,9 @@ type recovery struct {
 
 	force, dryRun bool
 	out           io.Writer
+
+	// rebuilt is the ledger's new identity, once run has succeeded.
+	rebuilt ledger.Identity
 }
 
 func (r *recovery) run(ctx context.Context) error {
@@ -95,6 +98,7 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
 	}
+	r.rebuilt = identity
 	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as lineage %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.Lineage)
 	return nil
 }
