@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -58,6 +59,17 @@ func TestACellRunsOnAnEtcdOfTheOperatorsOwn(t *testing.T) {
 	c.letRun(c.demo, 3)
 	c.end(c.demo)
 	ffmpeg(t, c.file(c.demo, "replay.m3u8"), "-f", "null")
+	recorded := recordings{c.demo: c.announced(c.demo)}
+	c.stop()
+
+	// The operator's etcd has lost the cell's keys.
+	for _, dir := range must(filepath.Glob(filepath.Join(c.dir, "control-?"))) {
+		check(os.RemoveAll(dir))
+	}
+	c.flags = append(slices.Clip(flags), "--etcd-prefix=/emptied/")
+	must(runRecover(t, append([]string{"--dir", c.dir, "--port", strconv.Itoa(c.port)}, c.flags...)...))
+	c.start()
+	c.checkWhole(recorded)
 	c.stop()
 
 	other := startCell(t, append(flags, "--etcd-prefix=/another/")...)
