@@ -187,14 +187,21 @@ func aKickedGuestGetsNoNewToken(r *hostileRoom) {
 }
 
 func anothersKeyYieldsNoToken(r *hostileRoom) {
-	ann := r.caller(1, r.AudienceToken)
-	first := r.ask(ann, "1", "Ann")
-	if retry := r.ask(ann, "1", "Ann"); first.Token == "" || retry.Event != first.Event || retry.Token == "" {
+	// Everyone has the same token, address, key and name, so only a secret can tell them apart.
+	anyone := r.caller(1, r.AudienceToken)
+	askWith := func(secret string) apiReply {
+		return anyone.post("/"+string(r.ID)+"/asks", "1", fmt.Sprintf(`{"name":"Ann","secret":%q}`, secret))
+	}
+	first := askWith("what only Ann knows")
+	if retry := askWith("what only Ann knows"); first.Token == "" || retry.Event != first.Event || retry.Token == "" {
 		r.Errorf("an ask got %+v, and its retry %+v", first, retry)
 	}
-	r.expect("her key with another name", r.ask(r.caller(1, r.AudienceToken), "1", "Mallory"), api.KeyReused)
-	if other := r.ask(r.caller(2, r.AudienceToken), "1", "Ann"); other.Speaker == first.Speaker {
-		r.Fatal("her key and name, from another address, got her token")
+	seen := map[room.Speaker]bool{first.Speaker: true}
+	for _, other := range []apiReply{askWith("what Mallory guesses"), r.ask(anyone, "1", "Ann"), r.ask(anyone, "1", "Ann")} {
+		if other.Token == "" || seen[other.Speaker] {
+			r.Fatalf("a viewer with another's key got %+v", other)
+		}
+		seen[other.Speaker] = true
 	}
 	var speakers [2]room.Speaker
 	for i := range speakers {
@@ -206,7 +213,6 @@ func anothersKeyYieldsNoToken(r *hostileRoom) {
 	}
 	must(r.cell.operator.Change(r.Context(), r.ID, room.Accept, first.Speaker))
 	r.expect("her join", r.change(r.caller(1, first.Token), room.Join), "")
-	r.expect("her key, name and address once she is on air", r.ask(r.caller(1, r.AudienceToken), "1", "Ann"), api.KeyReused)
 }
 
 func aTokenHoldsFewStreams(r *hostileRoom) {

@@ -30,8 +30,9 @@ the newest would show the host an honest latecomer for only two seconds.
 
 The displaced asker leaves in an ordinary `leave` event. Clients rebuild the queue from events, and are never told who shares an address.
 
-Someone at the same address with the same key and the same name cannot be told from a retry. That replay ends once the guest has a
-seat, as the token has evidently arrived. Our clients' keys are 128 random bits.
+Someone at the same address with the same key and the same name cannot be told from a retry. At first we replayed such an ask until its
+guest had a seat, which still gave the token to a neighbour behind the same NAT who had seen or guessed the key. Now an ask with the plain
+audience token carries a random `secret` in its body, and is replayed only with that. Without one it is never replayed, and a retry asks anew.
 
 ## Room ids and the secret
 

@@ -82,7 +82,8 @@ type SeatChange struct {
 
 // SeatRequest is a viewer's request for a seat.
 type SeatRequest struct {
-	Name string `json:"name" minLength:"1" maxLength:"40" doc:"What the host should call the viewer."`
+	Name   string `json:"name" minLength:"1" maxLength:"40" doc:"What the host should call the viewer."`
+	Secret string `json:"secret,omitempty" minLength:"16" maxLength:"128" doc:"Random text that only this viewer knows. All viewers share the audience's token, so with that token an Idempotency-Key counts only together with a secret. Without one, each request is a new ask."`
 }
 
 // TokenRequest asks for a fresh token for someone whom a room knows already.

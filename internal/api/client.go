@@ -104,7 +104,7 @@ func (c *Client) Invite(ctx context.Context, id room.ID) (Invitation, error) {
 
 // Ask asks the host for a seat. It takes the audience's token, or a viewer's.
 func (c *Client) Ask(ctx context.Context, id room.ID, name string) (Invitation, error) {
-	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/asks", SeatRequest{name})
+	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/asks", SeatRequest{Name: name, Secret: cryptorand.Text()})
 }
 
 // Change does op to who, and returns the change's place in the room's order.

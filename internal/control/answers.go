@@ -81,15 +81,10 @@ func (d *draft) withdraws(op room.Op, next *room.Seats) bool {
 }
 
 // replay answers a request whose caller has used its key before.
-func (d *draft) replay(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
+func replay(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
 	namesGuest := c.Op == room.Invite || c.Op == room.Ask
-	switch {
-	case a.Event.Op != c.Op || a.Event.Name != nameIn(c) || !namesGuest && a.Event.Speaker != c.Speaker:
+	if a.Event.Op != c.Op || a.Event.Name != nameIn(c) || !namesGuest && a.Event.Speaker != c.Speaker {
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
-	case a.Class == anonymousClass && d.Seats.Find(a.Event.Speaker) >= 0:
-		// The answer carries the guest's token. A guest with a seat has received it, so
-		// this is not their retry, but someone at the same address who has guessed the key.
-		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for an ask that has been granted; use a new one")
 	}
 	return outcome(a)
 }

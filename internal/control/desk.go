@@ -160,7 +160,7 @@ func (d *draft) change(r *Request) (room.Event, *api.Error) {
 	}
 	for _, earlier := range d.Answers {
 		if earlier.Key == a.Key && earlier.SameCaller(a) {
-			return d.replay(earlier, c)
+			return replay(earlier, c)
 		}
 	}
 	if refusal := missing(d.File); refusal != nil {

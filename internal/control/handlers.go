@@ -209,8 +209,13 @@ func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invit
 func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*output[api.Invitation], error) {
 	c, k := holder(ctx), Keyed{in.key()}
 	origin := room.Origin{Viewer: c.caller().ID, Identified: !c.address.IsValid(), At: s.clock.Now()}
-	if c.Role != token.Audience {
+	// A repeated ask is answered with the guest's token again. Nothing but the secret shows
+	// that a viewer with no identity is the one who asked, and not a neighbour with their key.
+	switch {
+	case c.Role != token.Audience:
 		origin.Viewer = hashOf(k.Key) // The host and the operator ask for a different viewer each time.
+	case !origin.Identified:
+		k.Key += "\n" + cmp.Or(in.Body.Secret, rand.Text())
 	}
 	return s.nameGuest(ctx, in.Room, k, room.Change{Op: room.Ask, Name: in.Body.Name, Origin: origin})
 }

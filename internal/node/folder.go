@@ -17,7 +17,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// StampFile, in a node's folder, holds the node's [ledger.Stamp].
+// StampFile is the file in a node's folder that holds its [ledger.Stamp].
 //
 // The file has two slots of one disk block each, which are overwritten in turn. So
 // saving needs no free space, and a torn write or a flipped bit leaves the other slot.

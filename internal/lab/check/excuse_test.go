@@ -66,7 +66,10 @@ func TestWhatAFaultExcusesOfFrames(t *testing.T) {
 		{"nor of control", with(unmixed(11, 12), scenario.Kill, "control-1", "control-2"), mixGroup},
 		{"nor of stores that are cut off", with(unmixed(11, 12), scenario.Cut, "store-0", "store-1", "store-2"), mixGroup},
 		{"nor one of 20 s", lasting(20.01, with(unmixed(11, 12), scenario.Kill, "store-0", "store-1")), mixGroup},
-		{"but a longer one", func(s *sample) { unmixed(20, 36)(s); s.fault(15.5, scenario.Kill, "store-0", "store-1").Undone = sec(35.8) }, nothing},
+		{"but a longer one", func(s *sample) {
+			unmixed(20, 36)(s)
+			s.fault(15.5, scenario.Kill, "store-0", "store-1").Undone = sec(35.8)
+		}, nothing},
 		{"or one that takes the relay", with(unmixed(9.5, 24), scenario.Kill, "store-0", "store-1", "relay"), nothing},
 		{"an outage of another role, and 10 s after", with(unmixed(9.5, 24), scenario.Kill, "edge-0", "edge-1"), nothing},
 		{"that outage, not earlier", with(unmixed(9.1, 24), scenario.Kill, "edge-0", "edge-1"), mixGroup},

@@ -82,7 +82,7 @@ export class Control {
    * @param {string} name @returns {Promise<SeatEvent & {token: string}>}
    */
   ask(name) {
-    return this.request("POST", `/v1/rooms/${this.room}/asks`, { name });
+    return this.request("POST", `/v1/rooms/${this.room}/asks`, { name, secret: randomText() });
   }
 
   /** @returns {Promise<SeatEvent & {token: string}>} */
@@ -121,7 +121,7 @@ export class Control {
    * @returns {Promise<any>}
    */
   async request(method, path, body, tries = 2 * this.#urls.length) {
-    const headers = { "Content-Type": "application/json", "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": randomText() };
     for (let failures = 0; ; failures++) {
       const node = this.#node;
       try {
@@ -200,4 +200,9 @@ export class Control {
   #passOver(node) {
     if (this.#node === node) this.#node = (node + 1) % this.#urls.length;
   }
+}
+
+/** Returns 128 random bits as 32 hex digits. Unlike crypto.randomUUID, it also works on a page without HTTPS. */
+function randomText() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
