@@ -153,7 +153,7 @@ func (u *understudy) mix(ctx context.Context) {
 func (u *understudy) hear(p *post, o publish.Outcome) {
 	switch o.Kind {
 	case publish.Resume:
-		p.turn, p.next, p.committed = o.Turn, o.Head.Next, o.Head.Next
+		p.turn, p.next, p.committed = o.Turn, o.Head.Next, o.Head.Next-feed.Part(o.Pending)
 		p.origin = time.Now().Add(-time.Duration(crc32.ChecksumIEEE([]byte(o.Room))) % partLength)
 		if o.Head.Next > 0 {
 			p.origin = o.Head.Anchors[0].At.UTC()

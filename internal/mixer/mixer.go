@@ -290,6 +290,9 @@ func (m *mixer) behind() (names []string) {
 			vote = 1
 		}
 		votes[m.node.Name] += vote
+		if now.Sub(p.owed) > replayable && now.Sub(p.due) < overdue {
+			vote = -1 // The relay delivers on time. It is the commits that are held up.
+		}
 		votes[p.placement.Relay.Node] += vote
 	}
 	for name, sum := range votes {

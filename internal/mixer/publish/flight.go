@@ -22,10 +22,6 @@ const (
 	// maxShare is the most parts of one room in a pack. Each commit folds as many out of
 	// the head, which therefore stays small while a backlog drains.
 	maxShare = 8
-	// drainInterval is how long a room waits after a full share. A backlog thus drains at
-	// eight times real time, with no more commits than a live room makes, and leaves the
-	// stores and the network time for everyone else.
-	drainInterval = feed.SegmentDuration / feed.PartsPerSegment
 	// packFull closes a pack early. One more room's share still fits the format.
 	packFull = pack.MaxSize / 4
 	// maxFlights bounds the packs under way. Beyond it parts wait in memory,
@@ -87,7 +83,8 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		jobs = append(jobs, job)
 	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
-	if p.gather(now); len(p.gathering) > 0 {
+	p.startDrains(now)
+	if p.gather(now); len(p.gathering)+len(p.backlogged) > 0 {
 		due(now.Add(packInterval))
 	}
 	for len(p.waiting)+len(p.checkpoints) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
@@ -115,7 +112,7 @@ func (p *Publisher) enqueue(f *feedState) {
 // gather moves the rooms that need wait no longer to those that await a pack.
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
-		if since := now.Sub(f.packedAt).Abs(); f.packed > 0 && since < gatherTime || f.draining && since < drainInterval {
+		if f.packed > 0 && now.Sub(f.packedAt).Abs() < gatherTime {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
@@ -140,10 +137,14 @@ func (p *Publisher) seal(now clock.Time) {
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
 		f := p.waiting[0]
+		if p.waiting = p.waiting[1:]; f.backlogged() {
+			p.backlogged = append(p.backlogged, f)
+			continue
+		}
 		if f.packed < len(f.parts) {
 			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
 		}
-		f.queued, p.waiting = false, p.waiting[1:]
+		f.queued = false
 		p.enqueue(f)
 	}
 	if fl.checkpoints = p.packCheckpoints(b); len(fl.shares)+len(fl.checkpoints) == 0 {
@@ -173,7 +174,8 @@ func (f *feedState) pack(b *pack.Builder) share {
 	for _, part := range f.parts[f.packed:min(f.packed+maxShare, len(f.parts))] {
 		s.refs = append(s.refs, b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}, part.Data))
 	}
-	f.packed, f.draining = f.packed+len(s.refs), len(s.refs) == maxShare
+	f.packed += len(s.refs)
+	f.draining = f.draining && f.packed < len(f.parts)
 	return s
 }
 

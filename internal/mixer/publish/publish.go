@@ -93,6 +93,9 @@ type Publisher struct {
 	sealAt    clock.Time
 	flights   []*flight // packs that are not through yet, oldest first
 
+	backlogged []*feedState // rooms that await their turn to drain; see drain.go
+	drainAt    clock.Time   // when the next may start
+
 	checkedAt clock.Time // when the last seat check began
 	checking  bool
 
@@ -120,8 +123,8 @@ type feedState struct {
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
 	packedAt   clock.Time
-	draining   bool // its last share was full
-	queued     bool // it is in the publisher's gathering or waiting
+	draining   bool // it has had its turn among the backlogged, and has not caught up yet
+	queued     bool // it is in the publisher's gathering, waiting or backlogged
 	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool

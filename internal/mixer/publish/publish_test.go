@@ -195,8 +195,23 @@ func TestPartsFromBeforeAKickOutliveAnOutageOfTheStores(t *testing.T) {
 	m.want("red resume 11")
 	m.add("red", "L")
 	w.storesDown = false
-	m.want("red committed 8, red committed 12")
+	m.want("red committed 8, red committed 11, red committed 12")
 	w.wantFeed("red", "^abcdefghijkL")
+}
+
+func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
+	w := newWorld(t)
+	m := w.mixer(1, 1, "red", "green", "blue", "live")
+	m.settle()
+	for _, id := range []room.ID{"red", "green", "blue"} {
+		m.add(id, strings.Repeat("a", 40))
+	}
+	m.add("live", "x")
+	m.want("live committed 1, red committed 8, red committed 16, red committed 24, red committed 32")
+	for range maxDrainTime / (10 * packInterval) {
+		m.settle()
+	}
+	w.wantFeed("blue", "^"+strings.Repeat("a", 40))
 }
 
 func TestAPartThatNoSeatCheckCoveredIsRefusedByItsCommit(t *testing.T) {
