@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +13,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 )
@@ -33,6 +36,16 @@ func (c *cell) awaitDisks(state string, nodes ...*manualNode) {
 	for _, n := range nodes {
 		c.awaitOutput("node list", fmt.Sprintf(`%s %s \S+ up \d+ \d+ \S+ %s: `, n.name, n.role, state))
 	}
+}
+
+// awaitFull waits until the node's /readyz says that its disk is full.
+func (n *manualNode) awaitFull() {
+	t := n.cell.t
+	t.Helper()
+	eventually(t, n.name+"'s /readyz to say that the disk is full", func() bool {
+		status, reason := request(t, http.MethodGet, "http://"+n.debugAddr()+"/readyz", "", "")
+		return status == http.StatusServiceUnavailable && bytes.Contains(reason, []byte("the disk is full"))
+	})
 }
 
 // awaitRefusal waits until `kiteline capacity` gives a reason, and checks that a new room is refused for it.
@@ -151,6 +164,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 				n.awaitLog("msg=up")
 			}
 			c.awaitDisks("full", stores...)
+			stores[0].awaitFull()
 			c.awaitOutput("room end "+string(cut), "ended")
 			heldBefore, cutBefore := c.announced(held), c.announced(cut)
 
@@ -184,6 +198,10 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			}
 			c.awaitProgress(held, 3)
 			c.awaitDisks("ok", stores...)
+			awaitReady(stores...)
+			for _, url := range c.API { // Each control node keeps gauges of its own.
+				c.awaitOutput("capacity --api "+url, ` [1-9]\d* more would be admitted`)
+			}
 			c.openQuietRoom()
 			c.wantUnchanged(held, heldBefore)
 			c.wantUnchanged(cut, cutBefore)
@@ -234,9 +252,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	t.Log("one full disk stops neither the feed nor admission, and its member joins once there is space")
 	restartWithoutReserves(0)
 	c.awaitDisks("full", controls[0])
-	if controls[0].ready() {
-		t.Error("a control node whose member cannot start says that it is ready")
-	}
+	controls[0].awaitFull()
 	c.awaitProgress(show, 1)
 	c.openQuietRoom()
 	disks[0].clear()
@@ -272,4 +288,33 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 			t.Errorf("%s has called a log damaged:\n%s", n.name, log)
 		}
 	}
+}
+
+// etcd ends its process when a write fails. Here another program takes all that the member
+// releases, while the ledger is written to until the member's preallocated files run out.
+func TestAMemberWhoseWriteFailsComesBackWithoutASupervisor(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	controls := c.ofRole(ledger.Control)
+	victim, disk := controls[2], onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 400}, controls[2:])[0]
+	startNodes(controls...)
+	awaitReady(controls...)
+	identity := must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))
+	kv := must(ledger.Dial(ledger.Config{Endpoints: must(member.Endpoints(c.join)), TLS: identity.TLS()}))
+	defer kv.Close()
+
+	var acknowledged int64
+	eventually(t, "a write of etcd's to fail", func() bool {
+		disk.fillBytes(0)
+		if res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put("ballast", make([]byte, 1<<20))}}); err == nil {
+			acknowledged = res.Rev
+		}
+		return bytes.Contains(must(os.ReadFile(victim.logFile())), []byte("restarting, because the disk is full"))
+	})
+	disk.clear()
+	awaitReady(controls...)
+	eventually(t, "the last acknowledged write", func() bool {
+		res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get("ballast")}})
+		return err == nil && res.Ops[0].Entry().Rev >= acknowledged
+	})
 }
