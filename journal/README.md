@@ -71,6 +71,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The parts in hand](parts-in-hand.md) are the only copy in a long outage, and were lost in two ways.
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
+- [Full disks](full-disks.md): each node owns a reserve, and nothing that frees space waits for a mixer.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
