@@ -100,6 +100,7 @@ func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
 	c.stop()
 	c.start()
 	c.checkRecording(id, segments)
+	c.awaitOutput("room recordings", fmt.Sprintf(`SIZE %s ended \S+ %ds `, id, segments))
 	c.deleteRecording(id)
 	c.awaitUnserved(id)
 	eventually(t, "the stores to erase it", func() bool { return !c.onDisks([]byte(id)) })
