@@ -17,10 +17,14 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/cluster"
+	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
+	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -30,6 +34,7 @@ var segment *network.Network
 
 // TestMain runs the tests in a network namespace.
 func TestMain(m *testing.M) {
+	hog.Assist()
 	const inside, refused = "KITELAB_TEST_NAMESPACE", 3
 	if os.Getenv(inside) != "" {
 		var err error
@@ -48,11 +53,13 @@ func TestMain(m *testing.M) {
 	fmt.Println("skipped: this system grants no network namespaces")
 }
 
-// Each test applies one fault, given as in a scenario file, to a healthy cluster, and looks at what it did.
-var tests = []struct {
+// A test applies one fault, given as in a scenario file, to a healthy cluster, and looks at what it did.
+type test struct {
 	fault string
 	look  func(b bench)
-}{
+}
+
+var tests = []test{
 	{`do: kill, node: "edge:0"`, func(b bench) {
 		b.edge("silent")
 		b.state("edge-0", "down")
@@ -91,6 +98,11 @@ var tests = []struct {
 	{`do: slow_disk, node: ["control:0", "control:1", "control:2"], by: 100ms`, func(b bench) {
 		b.takes(100*time.Millisecond, func() { _, _ = b.operator.CreateRoom(b.Context(), api.NewRoom{}) })
 	}},
+	{`do: starve, node: "mixer:0", share: 0.75`, func(b bench) {
+		if got := shareOf(mixerCore); got > 0.35 {
+			b.Errorf("a thread with the best priority that kiteline could take got %.2f of the core", got)
+		}
+	}},
 	{`do: skew, node: "control:0", by: -30s`, func(b bench) {
 		if skew := time.Until(b.wallClock()).Round(10 * time.Second); skew != -30*time.Second {
 			b.Errorf("its wall clock is %v ahead", skew)
@@ -101,14 +113,20 @@ var tests = []struct {
 }
 
 func TestEachFaultDoesWhatItSays(t *testing.T) {
-	const base = "duration: 1m\nzones: 2\ncluster: {control: 3, relay: 1, mixer: 1, store: 3, edge: 1}\n" +
+	const base = "duration: 1m\nzones: 2\ncpus: {mixer: 1}\ncluster: {control: 3, relay: 1, mixer: 1, store: 3, edge: 1}\n" +
 		"rooms: [{count: 1, speakers: {1: 1}}]\n"
 	all, dir := must(scenario.Parse([]byte(base))), t.TempDir()
+	tests := slices.Clone(tests)
+	if err := hog.Check(0.75); err != nil {
+		t.Log("not testing starve:", err)
+		tests = slices.DeleteFunc(tests, func(t test) bool { return strings.Contains(t.fault, "starve") })
+	}
 	for _, test := range tests {
 		all.Faults = append(all.Faults, must(scenario.Parse([]byte(base+"faults: [{"+test.fault+"}]"))).Faults...)
 	}
 	c, err := cluster.Start(t.Context(), cluster.Config{
 		Scenario: all, Binary: must(filepath.Abs("../../bin/kiteline")), Network: segment, DataDir: dir, LogDir: dir,
+		Cores: cluster.Cores{Nodes: map[string][]int{"mixer-0": mixerCore}},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -133,6 +151,23 @@ func TestEachFaultDoesWhatItSays(t *testing.T) {
 	if crashes := c.Crashes(); len(crashes) > 0 {
 		t.Error(crashes)
 	}
+}
+
+var mixerCore = must(proc.Cores())[:1]
+
+// shareOf spins on a core for half a second at the best ordinary priority, and returns the share of it that it got.
+func shareOf(core []int) (share float64) {
+	proc.OnThread(func() {
+		_, _ = proc.PinThread(core), unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -20)
+		var before, after unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before)
+		start := time.Now()
+		for time.Since(start) < 500*time.Millisecond {
+			_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
+		}
+		share = float64(after.Nano()-before.Nano()) / float64(time.Since(start))
+	})
+	return share
 }
 
 // A bench is a cluster with one fault on it, as seen from outside.

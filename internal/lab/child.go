@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 
+	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/proc"
 )
 
@@ -25,6 +26,7 @@ const (
 
 // Assist plays this process's part and exits, if a run started it to play one. Otherwise it returns at once.
 func Assist() {
+	hog.Assist()
 	play := map[string]func(context.Context, *line) error{conductorPart: conduct, workerPart: work}[os.Getenv(partVariable)]
 	if play == nil {
 		return

@@ -96,7 +96,6 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	heap.BreakIn(memoryPerSpeaker * load.Speakers(s))
 	c, err := cluster.Start(ctx, cluster.Config{
 		Scenario: s, Binary: b.Binary, Network: net, Cores: b.Cores, DataDir: b.dataDir(), LogDir: b.logDir(),
-		Favoured: favoured(crewSize(load.Job{Scenario: s})),
 	})
 	if err != nil {
 		return nil, err

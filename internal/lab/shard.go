@@ -105,7 +105,7 @@ func plannedFaults(s *scenario.Scenario) (faults []record.Fault) {
 		return nodes
 	}
 	for _, f := range s.Faults {
-		planned := record.Fault{At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Nodes: names(f.Node), From: names(f.From)}
+		planned := record.Fault{At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Share: f.Share, Nodes: names(f.Node), From: names(f.From)}
 		if f.For != nil {
 			planned.Undone = f.At + *f.For
 		}
@@ -121,6 +121,7 @@ type OutsideFault struct {
 	Undone time.Time       `json:"undone,omitzero"`
 	Do     scenario.Action `json:"do"`
 	Delay  time.Duration   `json:"delay_ns,omitempty"` // see record.Fault
+	Share  float64         `json:"share,omitempty"`    // of a starve
 	Nodes  []string        `json:"nodes"`
 	Leader string          `json:"leader,omitempty"`
 	From   []string        `json:"from,omitempty"`
@@ -162,7 +163,7 @@ func Check(dirs []string, faults []OutsideFault, clockError time.Duration) (*rep
 		if f.Cell < 0 || f.Cell >= first.Cells {
 			return nil, fmt.Errorf("a fault is in cell %d, but the shards drove %d, counting from 0", f.Cell, first.Cells)
 		}
-		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
+		applied := record.Fault{At: f.At.Sub(first.Zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Share: f.Share, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
 		if !f.Undone.IsZero() {
 			applied.Undone = f.Undone.Sub(first.Zero)
 		}

@@ -28,8 +28,17 @@ type fault struct {
 
 // excuses reports whether the fault is of a kind that excuses anything.
 func (f fault) excuses() bool {
-	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.Degrade
+	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.Degrade ||
+		slices.ContainsFunc(f.Nodes, f.starves)
 }
+
+// tolerated reports whether the fault is a starve that this node must bear with every promise kept.
+func (f fault) tolerated(node string) bool {
+	return f.Do == scenario.Starve && scenario.Tolerated(roleOf(node), f.Share)
+}
+
+// starves reports whether the fault takes so much CPU from one of its nodes that the node counts as down.
+func (f fault) starves(node string) bool { return f.Do == scenario.Starve && !f.tolerated(node) }
 
 // onset returns the moment from which the fault's excuse counts.
 func (f fault) onset() record.Time { return f.At + f.late }
@@ -48,7 +57,9 @@ func (f fault) onLeader() bool { return f.excuses() && slices.Contains(f.Nodes, 
 
 // strikes reports whether the fault is an excusing one on a node that was visited during span.
 func (f fault) strikes(visits []record.Visit, span record.Span) bool {
-	return f.excuses() && slices.ContainsFunc(f.Nodes, func(node string) bool { return record.Visited(visits, node, span) })
+	return f.excuses() && slices.ContainsFunc(f.Nodes, func(node string) bool {
+		return !f.tolerated(node) && record.Visited(visits, node, span)
+	})
 }
 
 // on reports whether the fault is on the node that had a post of a room. A room that is given to the node before

@@ -368,6 +368,7 @@ func TestOneStoreOfTwoIsAnOutage(t *testing.T) {
 		{record.Fault{Do: scenario.Degrade, Delay: sec(1.1)}, true},
 		{record.Fault{Do: scenario.Degrade, Delay: sec(0.2)}, false},
 		{record.Fault{Do: scenario.Drain}, false},
+		{record.Fault{Do: scenario.Starve, Share: 0.5}, false},
 	} {
 		c.fault.At, c.fault.Undone, c.fault.Nodes = sec(1), sec(5), []string{"store-1"}
 		if got := Outages(cluster, []record.Fault{c.fault}); got.Covers(during(1, 15)) != c.outage {
@@ -382,10 +383,16 @@ func TestOutages(t *testing.T) {
 		return fault{Fault: record.Fault{At: sec(at), Undone: sec(undone), Do: action, Nodes: nodes, From: from}}
 	}
 	one := func(node string) []string { return []string{node} }
+	starve := func(share float64, nodes ...string) []fault {
+		return []fault{{Fault: record.Fault{At: sec(1), Undone: sec(5), Do: scenario.Starve, Share: share, Nodes: nodes}}}
+	}
 	for name, c := range map[string]struct {
 		faults []fault
 		want   record.Spans
 	}{
+		"a relay loses a quarter":    {faults: starve(0.25, "relay-0", "mixer-0")},
+		"or more":                    {starve(0.26, "relay-0"), record.Spans{during(1, 15)}},
+		"all mixers lose a tenth":    {starve(0.1, "mixer-0", "mixer-1"), record.Spans{during(1, 15)}},
 		"one store":                  {faults: []fault{do(1, 5, scenario.Kill, one("store-0"))}},
 		"two stores in turn":         {faults: []fault{do(1, 5, scenario.Kill, one("store-0")), do(5, 9, scenario.Kill, one("store-1"))}},
 		"two stores that overlap":    {[]fault{do(1, 5, scenario.Kill, one("store-0")), do(4, 9, scenario.Pause, one("store-1"))}, record.Spans{during(4, 15)}},

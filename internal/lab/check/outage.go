@@ -124,7 +124,7 @@ func (m moment) blocksWrites(store string) bool {
 			delay += f.Delay
 		}
 	}
-	m.faults = slices.DeleteFunc(slices.Clone(m.faults), func(f fault) bool { return !f.excuses() })
+	m.faults = slices.DeleteFunc(slices.Clone(m.faults), func(f fault) bool { return !f.excuses() || f.Do == scenario.Starve })
 	return m.down(store) || delay > longestDelay
 }
 
@@ -151,14 +151,14 @@ func (m moment) down(node string) bool {
 	return m.stopped(node)
 }
 
-// stopped reports whether a node's process is gone or frozen, or its disk is one of two slow ones of its role.
+// stopped reports whether a node's process is gone, frozen or starved, or its disk is one of two slow ones of its role.
 func (m moment) stopped(node string) bool {
 	var slow []string
 	for _, f := range m.faults {
 		switch {
 		case f.Do == scenario.SlowDisk:
 			slow = append(slow, f.Nodes...)
-		case slices.Contains(f.Nodes, node) && (f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Drain):
+		case slices.Contains(f.Nodes, node) && (f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Drain || f.starves(node)):
 			return true
 		}
 	}

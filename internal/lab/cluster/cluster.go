@@ -18,6 +18,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -32,7 +33,6 @@ type Config struct {
 	Binary   string // kiteline
 	Network  *network.Network
 	Cores    Cores
-	Favoured bool   // the lab's workers go first on a shared core, and so the relays must too
 	DataDir  string // for the nodes' disks
 	LogDir   string
 }
@@ -65,6 +65,9 @@ const maxMembers = 5
 // Start starts every node, and returns once the cluster admits rooms.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err := checkNetwork(cfg.Scenario, cfg.Network); err != nil {
+		return nil, err
+	}
+	if err := checkStarves(cfg.Scenario); err != nil {
 		return nil, err
 	}
 	c := &Cluster{cfg: cfg}
@@ -115,6 +118,19 @@ func checkNetwork(s *scenario.Scenario, net *network.Network) error {
 	}
 	if BreaksPaths(s) {
 		slog.Warn("without network namespaces a killed node's peers hear a reset, so its death is easier to notice")
+	}
+	return nil
+}
+
+// checkStarves refuses a starve that this machine can't carry out.
+func checkStarves(s *scenario.Scenario) error {
+	for _, f := range s.Faults {
+		if f.Do != scenario.Starve {
+			continue
+		}
+		if err := hog.Check(f.Share); err != nil {
+			return fmt.Errorf("cannot carry out %v: %w", f, err)
+		}
 	}
 	return nil
 }
@@ -189,6 +205,9 @@ func (c *Cluster) Restart(ctx context.Context) error {
 func (c *Cluster) Stop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		n.stopHog()
+	}
 	kill(c.nodes)
 }
 

@@ -151,7 +151,7 @@ func (c *Cluster) begin(ctx context.Context, clock record.Clock, f *fault) error
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f.record.At, f.record.Undone, f.record.Do = clock.Now(), record.Never, f.Do
-	f.record.Delay = f.Delay()
+	f.record.Delay, f.record.Share = f.Delay(), f.Share
 	if f.Do != scenario.Corrupt {
 		c.active = append(c.active, f)
 	}
@@ -216,6 +216,7 @@ func (c *Cluster) end(_ context.Context, clock record.Clock, f *fault) error {
 type plight struct {
 	dead, drained, paused bool
 	slow, skew            time.Duration
+	starved               float64
 }
 
 func (c *Cluster) plight(n *node) (p plight) {
@@ -234,6 +235,8 @@ func (c *Cluster) plight(n *node) (p plight) {
 			p.slow += f.By
 		case f.Do == scenario.Skew:
 			p.skew += f.By
+		case f.Do == scenario.Starve:
+			p.starved = max(p.starved, f.Share) // All starves begin their 20 ms at the same moment.
 		}
 	}
 	return p
@@ -249,7 +252,7 @@ func (c *Cluster) reconcile() (err error) {
 	for _, n := range c.nodes {
 		p := c.plight(n)
 		n.disk.Slow(p.slow)
-		err = errors.Join(err, n.setSkew(p.skew))
+		err = errors.Join(err, n.setSkew(p.skew), n.setStarved(c.cfg.Cores.Nodes[n.name], p.starved))
 		if n.process == nil && !p.dead && !p.drained && !n.crashed {
 			err = errors.Join(err, c.start(n))
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/disk"
+	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -43,6 +44,8 @@ type node struct {
 	draining bool // it was asked to stop, and may
 	crashed  bool // it stays down until the final restart
 	skew     time.Duration
+	starved  float64 // the share of its cores that hog takes
+	hog      *proc.Process
 }
 
 func (c *Cluster) newNode(role scenario.Role, group, index int) (n *node, err error) {
@@ -101,9 +104,6 @@ func (c *Cluster) start(n *node) (err error) {
 	prepare := []func() error{n.host.Enter, func() error { return proc.PinThread(c.cfg.Cores.Nodes[n.name]) }}
 	if c.mayMeet(n, scenario.SlowDisk) || n.role == scenario.Store && c.mayMeet(n, scenario.PowerLoss) {
 		prepare = append(prepare, n.disk.Watch)
-	}
-	if c.cfg.Favoured && n.role == scenario.Relay {
-		prepare = append(prepare, proc.FavourThread)
 	}
 	process, err := proc.Start(cmd, prepare...)
 	if err != nil {
@@ -178,6 +178,25 @@ func (n *node) setPaused(paused bool) {
 		n.process.Signal(syscall.SIGCONT)
 	}
 	n.paused = paused
+}
+
+// setStarved has a hog take a share of the node's cores, whether or not the node is running.
+func (n *node) setStarved(cores []int, share float64) (err error) {
+	if share == n.starved {
+		return nil
+	}
+	n.stopHog()
+	if n.starved = share; share > 0 {
+		n.hog, err = hog.Start(cores, share)
+	}
+	return err
+}
+
+func (n *node) stopHog() {
+	if n.hog != nil {
+		n.hog.Kill()
+	}
+	n.hog, n.starved = nil, 0
 }
 
 // setSkew steps the node's wall clock, which only a seam in the node can do.

@@ -49,6 +49,7 @@ type Fault struct {
 	Undone Time // Never if it stayed; for a node that is restarted, when its process was started
 	Do     scenario.Action
 	Delay  time.Duration // that a slow disk adds to each sync, or a degrade to each packet
+	Share  float64       // of its nodes' CPU that a starve takes
 	Nodes  []string
 	Leader string   // the control node that led when the fault began; needed only if it is among Nodes
 	From   []string // of a cut: nodes, "speakers" and "viewers"; empty means everyone

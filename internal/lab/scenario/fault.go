@@ -23,12 +23,17 @@ const (
 	SlowDisk  Action = "slow_disk"  // every fsync takes the fault's By longer
 	Skew      Action = "skew"       // its wall clock steps by the fault's By
 	Drain     Action = "drain"      // the operator asks it to hand over its rooms and stop
-
-	// Starve is an action of the scenario language that the lab can't carry out yet.
-	Starve Action = "starve"
+	Starve    Action = "starve"     // another process takes the fault's Share of every 20 ms on each of its cores
 )
 
-var actions = []Action{Kill, PowerLoss, Pause, Cut, Degrade, Wipe, Rewind, Corrupt, SlowDisk, Skew, Drain}
+var actions = []Action{Kill, PowerLoss, Pause, Cut, Degrade, Wipe, Rewind, Corrupt, SlowDisk, Skew, Drain, Starve}
+
+// Slack is the share of its CPU that a relay must be able to lose with every promise kept.
+const Slack = 0.25
+
+// Tolerated reports whether a node of this role must bear a starve of this share as if nothing had happened. Under any
+// other starve it counts as down.
+func Tolerated(role Role, share float64) bool { return role == Relay && share <= Slack }
 
 // Kills reports whether the action begins with a SIGKILL.
 func (a Action) Kills() bool { return a == Kill || a == PowerLoss || a == Wipe || a == Rewind }
@@ -97,7 +102,8 @@ func (s *Scenario) weaknesses(skip int) []weakness {
 			case i == skip:
 			case f.Do == SlowDisk:
 				slow = append(slow, w)
-			case f.Do.Kills() || f.Do == Corrupt || f.Do == Pause || f.Do == Drain || cutOff:
+			case f.Do.Kills() || f.Do == Corrupt || f.Do == Pause || f.Do == Drain || cutOff,
+				f.Do == Starve && !Tolerated(nodes.Role, f.Share):
 				weak = append(weak, w)
 			}
 		}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 )
 
@@ -96,13 +97,16 @@ func (d *drawing) group(i int) {
 		pick(d, 5, 30), pick(d, 0, 10), pick(d, "{}", "{}", pick(d, goodLinks...)))
 }
 
+// drawn lists the actions that Random draws. A starve needs a core for each node of a role, which it can't count on.
+var drawn = slices.DeleteFunc(slices.Clone(actions), func(a Action) bool { return a == Starve })
+
 // faults draws one fault after another, each undone before the next. Only the last may stay.
 func (d *drawing) faults() {
 	d.line("faults:")
 	const last = 36
 	for at := 2 + d.IntN(3); at <= last; {
 		// A cut has the most ways to fall.
-		lasts, do := pick(d, 0.5, 2, 5, 7), pick(d, append([]Action{Cut, Cut, Cut, Kill, Pause, Degrade}, actions...)...)
+		lasts, do := pick(d, 0.5, 2, 5, 7), pick(d, append([]Action{Cut, Cut, Cut, Kill, Pause, Degrade}, drawn...)...)
 		next := at + 9 + d.IntN(4)
 		keys, ok := d.fault(do)
 		for tries := 0; !ok && tries < 2*len(Roles); tries++ {

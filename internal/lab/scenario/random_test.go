@@ -17,7 +17,7 @@ func TestRandomScenariosFollowFromTheirSeedAndTryEveryAction(t *testing.T) {
 			tried[f.Do] = true
 		}
 	}
-	if len(tried) != len(actions) {
+	if len(tried) != len(drawn) {
 		t.Errorf("only %v were drawn", tried)
 	}
 }

@@ -3,7 +3,6 @@ package scenario
 import (
 	"errors"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,8 +26,8 @@ func TestEveryShippedFileLoads(t *testing.T) {
 		t.Fatal("found no scenario files")
 	}
 	for _, path := range append(frozen, extra...) {
-		// These three use `starve` or `client: stock`, and must be refused for that alone.
-		unsupported := slices.Contains([]string{"sluggish.yaml", "squeeze.yaml", "stock.yaml"}, filepath.Base(path))
+		// This one uses `client: stock`, and must be refused for that alone.
+		unsupported := filepath.Base(path) == "stock.yaml"
 		_, err := Load(path)
 		if errors.Is(err, errors.ErrUnsupported) != unsupported ||
 			err != nil && strings.Count(err.Error(), "unsupported") != 1+strings.Count(err.Error(), "\n") {
@@ -98,6 +97,7 @@ func TestNoFileMayDestroyTheLastCopy(t *testing.T) {
 		{"another role is down", faults(wipe, "at: 20s, do: kill, node: 'control:1'"), false},
 		{"one slow disk", faults(wipe, "at: 20s, do: slow_disk, node: 'store:1', by: 1s"), false},
 		{"two slow disks", faults(wipe, "at: 20s, do: slow_disk, node: ['store:0', 'store:1'], by: 1s"), true},
+		{"another is starved", faults(wipe, "at: 20s, do: starve, node: 'store:1', share: 0.1") + "cpus: {store: 1}", true},
 		{"two at once", faults("at: 1s, do: rewind, node: ['store:0', 'store:1']"), true},
 		{"a zone of two", faults("at: 1s, do: wipe, node: 'store:zone'") + "zones: 2", true},
 		{"a zone of one", faults("at: 1s, do: wipe, node: 'store:zone'"), false},

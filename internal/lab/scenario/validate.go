@@ -148,9 +148,9 @@ func checkLink(m *mistakes, key string, l Link) {
 }
 
 func (s *Scenario) checkFault(m *mistakes, f Fault) {
-	m.supported(f.Do != Starve, "`do: starve`")
-	m.unless(f.Do == Starve || slices.Contains(actions, f.Do), "do is %q: use one of %v", f.Do, actions)
-	m.unless(f.Do == Starve || f.Share == 0, "only a starve has `share`")
+	m.unless(slices.Contains(actions, f.Do), "do is %q: use one of %v", f.Do, actions)
+	m.unless((f.Do == Starve) == (f.Share != 0), "a starve needs a `share`, and nothing else has one")
+	m.share("share", f.Share)
 	m.unless(f.At >= 0 && f.At <= s.Duration, "it must start within the duration of %v", s.Duration)
 	if f.For != nil {
 		notNegative(m, "for", *f.For)
@@ -159,6 +159,7 @@ func (s *Scenario) checkFault(m *mistakes, f Fault) {
 	for _, nodes := range f.Node {
 		m.unless(!nodes.Clients(), "%v can only be named in the `from` of a cut", nodes)
 		m.unless(f.Do != Corrupt || nodes.Role == Store, "only a store can be corrupted")
+		m.unless(f.Do != Starve || s.CPUs[nodes.Role] > 0, "only a node with cores of its own can be starved: add %s to `cpus`", nodes.Role)
 	}
 	for _, nodes := range slices.Concat(f.Node, f.From) {
 		s.checkExists(m, nodes)
