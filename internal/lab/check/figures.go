@@ -27,6 +27,7 @@ func (j *judgment) figures() *report.Report {
 	r.Plots.Gaps = []report.Series{
 		peaksSeries("between announcements", j.AnnounceGaps), peaksSeries("in a speaker's video", j.SpeakerGaps),
 	}
+	r.Plots.Arrivals = j.Arrivals.series()
 	j.averages(r)
 	j.costs(r)
 	return r
@@ -76,6 +77,7 @@ func (j *judgment) faultFigures() (figures []report.Fault) {
 			What: f.String(), At: seconds(f.At), ExcusedFrom: seconds(f.onset()),
 			AnnounceGapMax: milliseconds(j.AnnounceGaps.Max(near)), SpeakerGapMax: milliseconds(j.SpeakerGaps.Max(near)),
 		}
+		one.InTime, one.InFeed = j.Arrivals.during(f.lasts()), j.inFeedDuring(f.lasts())
 		if f.Undone < j.judged.To && f.Do != scenario.Corrupt {
 			one.Undone = new(seconds(f.Undone))
 		}

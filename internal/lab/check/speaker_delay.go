@@ -58,6 +58,7 @@ func (s *study) speakerDelay() {
 				delays := new(record.Histogram)
 				if limit == goodDelay {
 					delays = &s.delays[kind]
+					s.Arrivals.count(kind, &sender.Captured[kind], &played[kind], counted)
 				}
 				f.Missed[kind] = findLate(&sender.Captured[kind], &played[kind], counted, limit, delays)
 			}

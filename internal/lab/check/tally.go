@@ -43,6 +43,7 @@ type sums struct {
 	Delays                            map[string]*[rtc.Kinds]record.Histogram // between good links, by group
 	FirstPictures                     record.Histogram
 	Behind, SpeakerGaps, AnnounceGaps record.Peaks
+	Arrivals                          arrivals
 	Traffic                           [scenario.Worse + 1]traffic
 	KeyframesMax                      int
 
@@ -132,6 +133,7 @@ func (t *Tally) add(other *sums) {
 	s.Behind.Merge(other.Behind)
 	s.SpeakerGaps.Merge(other.SpeakerGaps)
 	s.AnnounceGaps.Merge(other.AnnounceGaps)
+	s.Arrivals.merge(other.Arrivals)
 	for class := range s.Traffic {
 		s.Traffic[class].add(other.Traffic[class])
 	}

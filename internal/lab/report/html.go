@@ -25,6 +25,7 @@ func (r *Report) WriteHTML(w io.Writer) error {
 		r.timePlot("Distance from live", "How far behind capture any viewer on a good link was. Numbers mark the faults.",
 			" s", r.Plots.Behind, 4),
 		r.timePlot("Longest gaps", "In any room, by the second in which each began.", " s", r.Plots.Gaps, 0),
+		r.timePlot("Between speakers within 1 s", "On good links, excused or not, by the second of capture.", "%", r.Plots.Arrivals, 0),
 		r.timePlot("CPU per role", "Cores in use, from the kernel.", "", r.Plots.Cores, 0),
 	}})
 }

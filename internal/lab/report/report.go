@@ -3,6 +3,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 )
 
@@ -136,7 +137,19 @@ type Fault struct {
 	SpeakerGapMax  float64  `json:"speaker_gap_ms_max"`
 	Displaced      int      `json:"speakers_displaced"`
 	Signaling      int      `json:"signaling_requests"`
+	// Of the frames that were captured on good links while the fault lasted, excused or not: those that reached other
+	// speakers on good links within 1 s, and those that are in the feed.
+	InTime Percent `json:"within_1s_percent"`
+	InFeed Percent `json:"in_feed_percent"`
 }
+
+// Percent is a percentage of audio frames and one of video frames. It is 100 where none were due.
+type Percent struct {
+	Audio float64 `json:"audio"`
+	Video float64 `json:"video"`
+}
+
+func (p Percent) String() string { return fmt.Sprintf("%.1f / %.1f%%", p.Audio, p.Video) }
 
 // Steal is the share of some servers' cores that the machine's host took in each second.
 type Steal struct {
@@ -158,6 +171,7 @@ type Plots struct {
 	Delay    []Series // the share of frames that took longer than so many milliseconds
 	Behind   []Series // seconds behind capture, against seconds into the run
 	Gaps     []Series // seconds, against seconds into the run
+	Arrivals []Series // percent of frames that reached other speakers within 1 s, against the second of their capture
 	Cores    []Series // cores, against seconds into the run
 }
 

@@ -100,11 +100,11 @@ func (r *Report) WriteText(w io.Writer) error {
 
 func (r *Report) writeFaults(table io.Writer) {
 	if len(r.Faults) > 0 {
-		fmt.Fprintf(table, "\nat\tfault\trooms\thold\tstall\tannounce gap\tspeaker gap\tsignaling\n")
+		fmt.Fprintf(table, "\nat\tfault\trooms\thold\tstall\tannounce gap\tspeaker gap\tsignaling\taudio / video within 1 s\tin the feed\n")
 	}
 	for _, f := range r.Faults {
-		fmt.Fprintf(table, "%.1fs\t%s\t%d\t%g ms\t%g ms\t%g ms\t%g ms\t%d for %d\n",
-			f.At, f.What, f.Rooms, f.HoldMax, f.PlayerStallMax, f.AnnounceGapMax, f.SpeakerGapMax, f.Signaling, f.Displaced)
+		fmt.Fprintf(table, "%.1fs\t%s\t%d\t%g ms\t%g ms\t%g ms\t%g ms\t%d for %d\t%v\t%v\n",
+			f.At, f.What, f.Rooms, f.HoldMax, f.PlayerStallMax, f.AnnounceGapMax, f.SpeakerGapMax, f.Signaling, f.Displaced, f.InTime, f.InFeed)
 	}
 	for _, o := range r.Outages {
 		fmt.Fprintf(table,
