@@ -29,6 +29,9 @@ type Beat struct {
 	CoreSet string  `json:"core_set,omitempty"`
 	// Luxury is the part of Busy that a full node would do without.
 	Luxury float64 `json:"luxury,omitempty"`
+	// Lateness is how long datagrams have lately waited in the socket of a relay's slowest loop. It is 5 to 20 ms on
+	// a relay that keeps up, and grows with every moment on one whose loop is stuck.
+	Lateness time.Duration `json:"lateness,omitempty"`
 	// Shelters says that some room's speakers are using this relay, its standby.
 	Shelters bool `json:"shelters,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.

@@ -62,8 +62,10 @@ type loop struct {
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
-	luxury   atomic.Uint64 // the bits of its load's
-	shelters atomic.Bool   // see stage.shelters
+	// For the heartbeat: the mean lateness, and the time at which the next step is due.
+	meanLateness, nextStep atomic.Int64
+	luxury                 atomic.Uint64 // the bits of its load's
+	shelters               atomic.Bool   // see stage.shelters
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -83,6 +85,8 @@ type roomRun struct {
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
+	l.emptied = l.clock.Now()
+	l.nextStep.Store(int64(l.emptied))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
 	return l
@@ -100,6 +104,10 @@ func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
 	for began, counted, trimmed := now(), now(), now(); ctx.Err() == nil; {
+		var late time.Duration
+		if len(l.core.stages) > 0 {
+			late = began.Sub(l.emptied)
+		}
 		l.step(began)
 		if began.Sub(counted) >= countEvery {
 			l.report(busy)
@@ -109,6 +117,7 @@ func (l *loop) run(ctx context.Context) {
 			l.core.spare, l.spare, trimmed = nil, inbox{}, began
 		}
 		worked := now().Sub(began)
+		l.nextStep.Store(int64(now().Add(stepEvery + doze)))
 		l.relay.steps.Observe(worked.Seconds())
 		if worked > stepEvery/2 {
 			runtime.Gosched() // a loop that never sleeps must still let trunks, handshakes and beats run
@@ -122,10 +131,18 @@ func (l *loop) run(ctx context.Context) {
 		if began = began.Add(elapsed); elapsed > longPause {
 			l.discard()
 		}
+		mean := l.meanLateness.Load()
+		l.meanLateness.Store(mean + int64(float64(int64(late)-mean)*float64(elapsed)/float64(loadMemory+elapsed)))
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
 		l.core.cope(began, elapsed, busy)
 	}
+}
+
+// reportLateness returns how long datagrams have lately waited for the loop, or for how long the loop has been stuck
+// if that is more. Any goroutine may call it.
+func (l *loop) reportLateness() time.Duration {
+	return max(time.Duration(l.meanLateness.Load()), l.clock.Now().Sub(clock.Time(l.nextStep.Load())))
 }
 
 // report shows the rest of the node how the loop is doing.

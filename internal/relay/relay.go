@@ -167,6 +167,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 func (r *relay) report() (beat ledger.Beat) {
 	for _, l := range r.loops {
 		beat.Luxury += math.Float64frombits(l.luxury.Load())
+		beat.Lateness = max(beat.Lateness, l.reportLateness())
 		beat.Shelters = beat.Shelters || l.shelters.Load()
 	}
 	return beat
