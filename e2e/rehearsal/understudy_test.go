@@ -11,6 +11,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
@@ -38,8 +39,8 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	for err := context.Canceled; err != nil; {
 		u.Node, err = ledger.Register(ctx, u.client, ledger.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Zone: fmt.Sprint(index % 10)})
 	}
-	go ledger.KeepBeating(ctx, u.client, u.Node, func() ledger.Beat {
-		return ledger.Beat{Cores: 8, CoreSet: u.Name, DiskFree: 1 << 42, DiskSize: 1 << 42}
+	go heartbeat.KeepBeating(ctx, u.client, u.Node, func() heartbeat.Report {
+		return heartbeat.Report{Cores: 8, CoreSet: u.Name, DiskFree: 1 << 42, DiskSize: 1 << 42}
 	})
 	switch role {
 	case ledger.Relay:

@@ -41,15 +41,15 @@ var budgets = map[string]struct{ each, together int }{
 	anonymousClass: {32, 256},
 }
 
-func (d *draft) classOf(r *Request) string {
+func (u *update) classOf(r *Request) string {
 	switch by := r.Change.By; {
 	case r.Caller.Role == token.Operator:
 		return operatorClass
 	case r.Caller.Role == token.Host || by == room.Host:
 		return hostClass
-	case d.Seats.Find(by) >= 0:
+	case u.Seats.Find(by) >= 0:
 		return seatedClass
-	case d.Seats.Admits(by):
+	case u.Seats.Admits(by):
 		return invitedClass
 	case by != room.Nobody:
 		return askerClass
@@ -60,10 +60,10 @@ func (d *draft) classOf(r *Request) string {
 }
 
 // withinBudget forgets the answers that are old, and reports whether a can be remembered too.
-func (d *draft) withinBudget(a ledger.Answer) bool {
-	d.Answers = slices.DeleteFunc(d.Answers, func(old ledger.Answer) bool { return old.Old(d.now) })
+func (u *update) withinBudget(a ledger.Answer) bool {
+	u.Answers = slices.DeleteFunc(u.Answers, func(old ledger.Answer) bool { return old.Old(u.now) })
 	var own, together int
-	for _, earlier := range d.Answers {
+	for _, earlier := range u.Answers {
 		if earlier.Class == a.Class {
 			together++
 		}
@@ -76,8 +76,8 @@ func (d *draft) withinBudget(a ledger.Answer) bool {
 
 // withdraws reports whether a change that leads to next takes someone off the air or out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.
-func (d *draft) withdraws(op room.Op, next *room.Seats) bool {
-	return op == room.End || op == room.Kick || op == room.Leave || next.Silences(&d.Seats)
+func (u *update) withdraws(op room.Op, next *room.Seats) bool {
+	return op == room.End || op == room.Kick || op == room.Leave || next.Silences(&u.Seats)
 }
 
 // replay answers a request whose caller has used its key before.

@@ -6,8 +6,8 @@
 // any request, and every decision is a compare-and-swap in the ledger, so a node
 // that is paused, cut off or behind can waste work but cannot give a wrong answer.
 //
-// The [Cell], the [Desk] and the [Planner] are handed their time and their ledger,
-// and start no goroutines. This file drives them.
+// This package is the API. Its [Batcher] and the packages under it (cell, placement and admission)
+// are handed their time and their ledger, and start no goroutines. This file drives them.
 package control
 
 import (
@@ -26,6 +26,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/admission"
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -61,8 +65,6 @@ func (c *Config) Validate() error {
 	return c.Timeouts.Validate()
 }
 
-func (c *Config) admits() bool { return c.Admission != "off" }
-
 // planInterval is the most that the planner adds to the wait for a verdict.
 const planInterval = 20 * time.Millisecond
 
@@ -76,8 +78,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.signals.freshness.outrun = n.Outrun
 	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
-	report := func() ledger.Beat {
-		return n.ReportLedgerDisk(ledger.Beat{Prompt: s.signals.freshness.prompt(n.Clock.Now())})
+	report := func() heartbeat.Report {
+		return n.ReportLedgerDisk(heartbeat.Report{Prompt: s.signals.freshness.prompt(n.Clock.Now())})
 	}
 	if err := n.Announce(ctx, report); err != nil {
 		return err
@@ -112,24 +114,26 @@ type server struct {
 
 	catalog     *catalog.Catalog
 	deleter     *catalog.Deleter
-	lastCatalog atomic.Pointer[ledger.Catalog] // that the desk has seen
+	lastCatalog atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.State
 	onS3         bool
 
-	cell     *Cell
-	queue    *queue
-	signals  *signals
-	limiters *otter.Cache[any, *rate.Limiter]
+	cell      *cell.Cell
+	admission *admission.Controller
+	queue     *queue
+	signals   *signals
+	limiters  *otter.Cache[any, *rate.Limiter]
 }
 
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
-	cell := NewCell(mirror, config)
-	metrics := newMetrics(registry, cell)
+	model := cell.New(mirror)
+	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
+	metrics := newMetrics(registry, admitter)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: clock, peers: peers,
 		tokens: token.NewKey(secret), metrics: metrics,
-		cell: cell, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
+		cell: model, admission: admitter, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	return s
@@ -138,7 +142,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 // work runs all that no request drives, until ctx ends.
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { s.queue.serve(ctx, NewDesk(s.cell), s.ledger, s.clock, roundInterval) })
+	wg.Go(func() { s.queue.serve(ctx, NewBatcher(s.cell, s.admission), s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
@@ -146,7 +150,7 @@ func (s *server) work(ctx context.Context) {
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}
-	ledger.WatchBeats(ctx, s.ledger, func(name string, beat ledger.Beat, rev int64) {
+	heartbeat.WatchBeats(ctx, s.ledger, func(name string, beat heartbeat.Report, rev int64) {
 		s.cell.Hear(s.clock.Now(), name, beat, rev)
 		s.signals.hear(name, beat.Late)
 		s.signals.freshness.hear(s.clock.Now(), beat)
@@ -156,7 +160,7 @@ func (s *server) work(ctx context.Context) {
 
 // plan steps the planner, at once after a verdict and otherwise every planInterval.
 func (s *server) plan(ctx context.Context) {
-	planner := NewPlanner(s.cell, s.name)
+	planner := placement.NewPlanner(s.cell, s.name, s.config.Webhook != "")
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
 	tick := time.NewTicker(planInterval)
@@ -171,19 +175,19 @@ func (s *server) plan(ctx context.Context) {
 				continue
 			}
 		}
-		deeds, err := planner.Step(ctx, s.ledger, s.clock.Now())
+		actions, err := planner.Step(ctx, s.ledger, s.clock.Now())
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot place rooms just now", "err", err)
 		}
-		s.report(deeds)
+		s.report(actions)
 	}
 }
 
 // report logs each verdict, and a count of the rooms that moved for each reason.
-func (s *server) report(deeds []Deed) {
-	rooms := map[DeedKind]int{}
-	for _, d := range deeds {
-		s.metrics.deeds.WithLabelValues(string(d.Kind)).Inc()
+func (s *server) report(actions []placement.Action) {
+	rooms := map[placement.ActionKind]int{}
+	for _, d := range actions {
+		s.metrics.actions.WithLabelValues(string(d.Kind)).Inc()
 		switch ledger.State(d.Kind) {
 		case ledger.Down:
 			slog.Warn("a node has gone silent", "peer", d.Subject)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 )
 
 const (
@@ -35,7 +35,7 @@ func (f *freshness) prompt(now clock.Time) bool {
 	return now.Sub(clock.Time(f.promptAt.Load())) < staleNews
 }
 
-func (f *freshness) hear(now clock.Time, beat ledger.Beat) {
+func (f *freshness) hear(now clock.Time, beat heartbeat.Report) {
 	if now.Sub(beat.At) <= staleNews {
 		f.promptAt.Store(int64(now))
 		f.behind.Store(false)

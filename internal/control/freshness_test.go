@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 )
 
 func TestOnlyANodeThatHearsLaterThanAnotherIsBehind(t *testing.T) {
@@ -24,8 +24,8 @@ func TestOnlyANodeThatHearsLaterThanAnotherIsBehind(t *testing.T) {
 		{"our own bad network", 300 * ms, 2 * ms, 3 * time.Second, true},
 	} {
 		for end := now.Add(step.lasts); now < end; now = now.Add(20 * ms) {
-			theirs.hear(now, ledger.Beat{At: now.Add(-step.theirs)})
-			ours.hear(now, ledger.Beat{At: now.Add(-step.ours), Prompt: theirs.prompt(now)})
+			theirs.hear(now, heartbeat.Report{At: now.Add(-step.theirs)})
+			ours.hear(now, heartbeat.Report{At: now.Add(-step.ours), Prompt: theirs.prompt(now)})
 			if ours.behind.Load() && !step.behind {
 				t.Fatalf("behind during %s", step.what)
 			}
@@ -47,7 +47,7 @@ func TestANodeThatHearsNothingLagsOnlyWhileItIsOutrun(t *testing.T) {
 		"our own bad network":              {stalePatience + time.Millisecond, true, true},
 	} {
 		f := freshness{outrun: func() bool { return c.outrun }}
-		f.hear(heard, ledger.Beat{At: heard})
+		f.hear(heard, heartbeat.Report{At: heard})
 		if got := f.lags(heard.Add(c.silence)); got != c.lags {
 			t.Errorf("%s: lags is %v", name, got)
 		}

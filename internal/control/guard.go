@@ -32,7 +32,7 @@ type clientKey struct{}
 // holder returns who made a request that has passed its guard.
 func holder(ctx context.Context) client { return ctx.Value(clientKey{}).(client) }
 
-// caller returns the client as the desk knows it.
+// caller returns the client as the batcher knows it.
 func (c client) caller() Caller {
 	if c.Role == token.Host || c.Role == token.Guest {
 		return Caller{Role: c.Role}

@@ -178,7 +178,7 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 	return respond(detail, refusal)
 }
 
-// change has the desk decide c, on behalf of the request's holder.
+// change has the batcher decide c, on behalf of the request's holder.
 func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change) (room.Event, *api.Error) {
 	if c.Op != room.Ask {
 		c.By = holder(ctx).Speaker
@@ -263,9 +263,9 @@ func (s *server) follow(ctx context.Context, in *struct {
 }
 
 func (s *server) listNodes(context.Context, *struct{}) (*output[api.NodeList], error) {
-	return respond(api.NodeList{Nodes: s.cell.Nodes()}, nil)
+	return respond(api.NodeList{Nodes: s.admission.Nodes()}, nil)
 }
 
 func (s *server) capacity(context.Context, *struct{}) (*output[api.Capacity], error) {
-	return respond(s.cell.Capacity(), nil)
+	return respond(s.admission.Capacity(), nil)
 }

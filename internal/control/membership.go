@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -264,7 +265,7 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 		}
 	}
 	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, URL: n.URL}
-	for _, known := range s.cell.Nodes() {
+	for _, known := range s.admission.Nodes() {
 		if known.Name == n.Name {
 			drained = known
 		}
@@ -289,7 +290,7 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 	case c.isMember(n):
 		next, refusal = c.change("", n.Addr)
 	case n.Role == ledger.Store && !s.onS3:
-		if err := s.cell.storeIsSpare(n.Name); err != nil {
+		if err := storeIsSpare(s.cell, n.Name); err != nil {
 			refusal = refuse(api.Unsafe, "the packs of %s are not safe without it: %v", n.Name, err)
 		}
 	}
@@ -302,17 +303,17 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 
 // storeIsSpare returns nil if the stores that are up say that they hold every pack without
 // the one named, and without any other that is not up.
-func (c *Cell) storeIsSpare(name string) error {
-	c.open()
-	defer c.close()
-	stores := c.roster[ledger.Store]
-	up := slices.DeleteFunc(slices.Clone(stores), func(m *member) bool { return m.Name == name || m.State != ledger.Up })
+func storeIsSpare(c *cell.Cell, name string) error {
+	c.Open()
+	defer c.Close()
+	stores := c.Nodes(ledger.Store)
+	up := slices.DeleteFunc(slices.Clone(stores), func(m *cell.Node) bool { return m.Name == name || m.State != ledger.Up })
 	if need := max(1, min(bucket.Quorum, len(stores)-1)); len(up) < need {
 		return fmt.Errorf("%d other stores are up, and %d must be; start or add a store first", len(up), need)
 	}
 	for _, holder := range up {
 		for _, absent := range stores {
-			if !slices.Contains(up, absent) && !slices.Contains(holder.beat.Covers, absent.Name) {
+			if !slices.Contains(up, absent) && !slices.Contains(holder.Report.Covers, absent.Name) {
 				return fmt.Errorf("%s has not finished copying its share of them, which starts 30 s after %s went down; "+
 					"ask again later, and see kiteline_store_wanting_packs if this lasts", holder.Name, absent.Name)
 			}

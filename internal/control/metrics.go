@@ -5,30 +5,31 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/admission"
 )
 
 type metrics struct {
 	waits                     prometheus.Histogram
-	answers, deeds, hooks     *prometheus.CounterVec
+	answers, actions, hooks   *prometheus.CounterVec
 	timeouts                  *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
 	streams                   prometheus.Gauge
 }
 
-func newMetrics(registry prometheus.Registerer, cell *Cell) *metrics {
+func newMetrics(registry prometheus.Registerer, admission *admission.Controller) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
-	registry.MustRegister(census{cell})
+	registry.MustRegister(census{admission})
 	return &metrics{
 		waits: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
 		}),
-		answers:   with.NewCounterVec(counter("answers_total", "Requests that the desk answered or a guard turned away, by their outcome."), []string{"code"}),
-		deeds:     with.NewCounterVec(counter("deeds_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
+		answers:   with.NewCounterVec(counter("answers_total", "Requests that the batcher answered or a guard turned away, by their outcome."), []string{"code"}),
+		actions:   with.NewCounterVec(counter("actions_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
 		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
 		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
-		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the desk's queue was full.")),
+		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the batcher's queue was full.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),
 		streams:   with.NewGauge(prometheus.GaugeOpts{Name: "streams", Help: "Open signaling streams."}),
 	}
@@ -43,7 +44,7 @@ func (m *metrics) answered(refusal *api.Error) {
 }
 
 // census reads the cell's capacity and nodes when it is scraped.
-type census struct{ cell *Cell }
+type census struct{ admission *admission.Controller }
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
@@ -64,14 +65,14 @@ func (census) Describe(descs chan<- *prometheus.Desc) {
 }
 
 func (r census) Collect(out chan<- prometheus.Metric) {
-	capacity := r.cell.Capacity()
+	capacity := r.admission.Capacity()
 	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
 	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
 	for _, resource := range capacity.Resources {
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, resource.Fill, resource.Name)
 	}
 	nodes := map[[2]string]float64{}
-	for _, n := range r.cell.Nodes() {
+	for _, n := range r.admission.Nodes() {
 		nodes[[2]string{n.Role, n.State}]++
 		if n.Disk != nil {
 			full := map[bool]float64{true: 1}[n.Disk.State == api.DiskFull]

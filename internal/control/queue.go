@@ -10,11 +10,12 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
 const (
-	// queueLength is about a second of the desk's work. A request that finds the
+	// queueLength is about a second of the batcher's work. A request that finds the
 	// queue full is refused at once, and its client turns to another node.
 	queueLength = 4096
 	// ledgerPatience is how long a request waits for the ledger. It outlasts an election.
@@ -28,8 +29,8 @@ const (
 	headStart = 500 * time.Millisecond
 )
 
-// A queue brings requests to a desk. All that arrive during one round make the
-// next, so batches grow with the load and an idle desk adds no wait.
+// A queue brings requests to a batcher. All that arrive during one round make the
+// next, so batches grow with the load and an idle batcher adds no wait.
 type queue struct {
 	tickets chan ticket
 	metrics *metrics
@@ -66,7 +67,7 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	}
 }
 
-func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *clock.Clock, interval time.Duration) {
+func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock *clock.Clock, interval time.Duration) {
 	var batch []ticket
 	for ctx.Err() == nil {
 		if batch = slices.DeleteFunc(q.fill(ctx, batch), ticket.abandoned); len(batch) == 0 {
@@ -77,9 +78,9 @@ func (q *queue) serve(ctx context.Context, desk *Desk, kv ledger.KV, clock *cloc
 		for i, t := range batch {
 			requests[i] = t.request
 		}
-		if err := desk.Round(ctx, kv, clock.Now(), requests); err != nil {
+		if err := batcher.Decide(ctx, kv, clock.Now(), requests); err != nil {
 			slog.Debug("a round of changes must be repeated", "err", err)
-			if time.Since(began) >= longOutage {
+			if time.Since(began) >= cell.LongOutage {
 				yieldToMixers(ctx, kv)
 			}
 		}

@@ -23,7 +23,7 @@ type rateLimit struct {
 
 // rateLimits bound the requests that one node takes from one client. Every exit makes the
 // room's mixer do its work again, so a guest must not be able to make them faster than
-// parts are saved. The operator is limited by admission and the desk's queue.
+// parts are saved. The operator is limited by admission and the batcher's queue.
 var rateLimits = map[token.Role]rateLimit{
 	token.Audience: {0.5, 10},
 	token.Guest:    {1, 30},

@@ -9,10 +9,10 @@ import (
 )
 
 // The ledger forgets a room soon after its end, and only the catalog knows of it then.
-// That is read from the stores, so it is left to the requests that need it, and the desk
+// That is read from the stores, so it is left to the requests that need it, and the batcher
 // never waits for it.
 
-// open has the desk open a room, unless the catalog shows that it was opened long ago.
+// open has the batcher open a room, unless the catalog shows that it was opened long ago.
 func (s *server) open(ctx context.Context, r *Request) *api.Error {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -20,7 +21,7 @@ func refuse(code api.Code, format string, args ...any) *api.Error {
 	refusal := &api.Error{Status: code.Status(), Code: code, Reason: fmt.Sprintf(format, args...)}
 	switch code {
 	case api.AtCapacity:
-		refusal.RetryAfter = retryAfter
+		refusal.RetryAfter = admission.RetryAfter
 	case api.Unavailable, api.RateLimited:
 		refusal.RetryAfter = time.Second
 	}

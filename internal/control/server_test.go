@@ -19,6 +19,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -63,7 +64,7 @@ func newFront(t testing.TB, config Config) *front {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
 		s.catalog, s.deleter = catalog.New(f.read), catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { return nil })
 		go s.mirror.Follow(t.Context(), f.kv)
-		go s.queue.serve(t.Context(), NewDesk(s.cell), f.kv, s.clock, 0)
+		go s.queue.serve(t.Context(), NewBatcher(s.cell, s.admission), f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
 		s.signals.heard.Store(int64(s.clock.Now().Add(time.Hour)))
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
@@ -275,7 +276,7 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	for _, hears := range []func(...string){host, guest, other} {
 		hears("seats 5", "on relay-0")
 	}
-	f.servers[0].signals.hear("mixer-0", []ledger.Guest{{Room: id, Speaker: 2}})
+	f.servers[0].signals.hear("mixer-0", []heartbeat.Guest{{Room: id, Speaker: 2}})
 	host("{Speaker:2 Late:true}")
 	guest("{Speaker:2 Late:true}")
 

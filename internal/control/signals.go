@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -47,7 +48,7 @@ type signals struct {
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
-	late    map[string][]ledger.Guest // By mixer.
+	late    map[string][]heartbeat.Guest // By mixer.
 	// disconnected is the latest from trackPresence.
 	disconnected map[room.ID][]room.Speaker
 }
@@ -55,7 +56,7 @@ type signals struct {
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
 	s := &signals{
 		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
-		streams: map[room.ID][]*stream{}, late: map[string][]ledger.Guest{},
+		streams: map[room.ID][]*stream{}, late: map[string][]heartbeat.Guest{},
 	}
 	s.heard.Store(int64(clock.Now()))
 	return s
@@ -87,7 +88,7 @@ func (s *signals) follow(ctx context.Context) {
 }
 
 // hear takes note of a node's beat, and of the speakers whom it finds late.
-func (s *signals) hear(node string, late []ledger.Guest) {
+func (s *signals) hear(node string, late []heartbeat.Guest) {
 	s.heard.Store(int64(s.clock.Now()))
 	s.mu.Lock()
 	defer s.mu.Unlock()

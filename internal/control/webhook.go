@@ -95,9 +95,9 @@ func (s *server) callWebhook(ctx context.Context) {
 				w.behind[id] = retry{}
 			}
 		}
-		s.cell.open()
-		first := s.cell.first(s.name)
-		s.cell.close()
+		s.cell.Open()
+		first := s.cell.IsFirst(s.name)
+		s.cell.Close()
 		err := w.finish(ctx)
 		if first {
 			err = cmp.Or(w.start(ctx), err)

@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -70,21 +68,6 @@ func TestTheWebhookHearsEveryEventInOrderThroughFailures(t *testing.T) {
 	must(f.operator.Change(t.Context(), id, room.Kick, 2))
 	go f.servers[1].callWebhook(t.Context())
 	hear(must(f.operator.EndRoom(t.Context(), id)).Version)
-}
-
-func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
-	w := newWorld(t, Config{Webhook: "http://receiver"}, 1, 1)
-	id := w.open(1, pairs)[0]
-	end, ended := w.changing(id, room.End, 0), feed.Head{Profile: feed.Standard, Ended: true}
-	w.ask(end)
-	w.do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), ended.Encode())}})
-	if w.pass(afterlife + time.Second); len(w.mirror.Rooms()) == 0 {
-		t.Fatal("the room was retired untold")
-	}
-	w.do(ledger.Tell(id, ledger.Told{}, end.Event.Version))
-	if w.pass(afterlife); len(w.mirror.Rooms()) != 0 {
-		t.Error("the room was never retired")
-	}
 }
 
 func TestAReceiverThatHangsOnOneRoomDelaysNoOther(t *testing.T) {

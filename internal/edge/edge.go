@@ -13,7 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -37,7 +37,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
-	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
+	if err := n.Announce(ctx, func() heartbeat.Report { return heartbeat.Report{} }); err != nil {
 		return err
 	}
 	n.ServePublic(ctx, feeds.routes())

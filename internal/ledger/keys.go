@@ -30,7 +30,7 @@ func SeatsKey(id room.ID) string { return SeatsPrefix + string(id) }
 // PlaceKey holds a room's [room.Placement].
 func PlaceKey(id room.ID) string { return PlacePrefix + string(id) }
 
-// BeatKey holds a node's last [Beat].
+// BeatKey holds a node's last heartbeat.
 func BeatKey(name string) string { return BeatsPrefix + name }
 
 // HeadKey holds the head of a room's feed.

@@ -233,7 +233,7 @@ func TestWatchGivesASnapshotThenWholeTransactions(t *testing.T) {
 	})
 }
 
-func TestANodeRegistersAndBeats(t *testing.T) {
+func TestEachRegistrationIsANewIncarnation(t *testing.T) {
 	onBoth(t, func(t *testing.T, l ledger.Ledger) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -246,19 +246,6 @@ func TestANodeRegistersAndBeats(t *testing.T) {
 		}
 		if res, err := l.Do(ctx, ledger.SetState(first, ledger.Down)); err != nil || res.OK {
 			t.Errorf("a verdict on the first run befell the second: %v, %v", res.OK, err)
-		}
-
-		go ledger.KeepBeating(ctx, l, second, func() ledger.Beat { return ledger.Beat{Cores: 7} })
-		heard := 0
-		ledger.WatchBeats(ctx, l, func(name string, beat ledger.Beat, _ int64) {
-			if name == "mixer-0" && beat.Run == second.Run && beat.Cores == 7 {
-				if heard++; heard == 3 {
-					cancel()
-				}
-			}
-		})
-		if heard < 3 {
-			t.Errorf("heard %d beats", heard)
 		}
 	})
 }

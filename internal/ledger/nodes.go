@@ -58,7 +58,7 @@ func DecodeNode(e Entry) (Node, error) {
 func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 	// A revision belongs to one transaction, so a write of our own yields a
 	// number that nobody else has or will have.
-	res, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), Beat{}), Get(NodeKey(n.Name))}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), struct{}{}), Get(NodeKey(n.Name))}})
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}

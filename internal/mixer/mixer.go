@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -62,7 +63,7 @@ type mixer struct {
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
 	receipts pile[receipt]
 	outcomes pile[publish.Outcome]
-	beat     atomic.Pointer[ledger.Beat]
+	beat     atomic.Pointer[heartbeat.Report]
 }
 
 // A pile is what other goroutines leave for the next round.
@@ -125,7 +126,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
-	if err := n.Announce(ctx, func() ledger.Beat { return *m.beat.Load() }); err != nil {
+	if err := n.Announce(ctx, func() heartbeat.Report { return *m.beat.Load() }); err != nil {
 		return err
 	}
 	rounds := time.NewTicker(round)
@@ -262,7 +263,7 @@ func (m *mixer) hearOutcomes() {
 // report leaves our next beat where the node will find it.
 func (m *mixer) report() {
 	now := m.node.Clock.Now()
-	beat := &ledger.Beat{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), Behind: m.behind()}
+	beat := &heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), Behind: m.behind()}
 	for name, r := range m.relays {
 		if r.silent() {
 			beat.Unreachable = append(beat.Unreachable, name)
@@ -271,7 +272,7 @@ func (m *mixer) report() {
 	for _, p := range m.posts {
 		beat.Backlog = beat.Backlog || p.claimed && !p.over && now.Sub(p.owed) > replayable
 		for _, who := range p.late[:min(len(p.late), maxLate-len(beat.Late))] {
-			beat.Late = append(beat.Late, ledger.Guest{Room: p.id, Speaker: who})
+			beat.Late = append(beat.Late, heartbeat.Guest{Room: p.id, Speaker: who})
 		}
 	}
 	m.metrics.rooms.Set(float64(len(m.posts)))

@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 )
 
 // cpuWindow spans a feed's whole cycle of parts and keyframes.
@@ -13,10 +13,10 @@ const cpuWindow = time.Second
 
 // withCPU adds to each of a role's beats how many cores the process may use, and
 // how many it has kept busy lately.
-func (n *Node) withCPU(report func() ledger.Beat) func() ledger.Beat {
+func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 	set := coreSet()
 	since, used, busy := time.Now(), n.cpuTime(), 0.0
-	return func() ledger.Beat {
+	return func() heartbeat.Report {
 		if elapsed := time.Since(since); elapsed >= cpuWindow {
 			now := n.cpuTime()
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)

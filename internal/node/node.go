@@ -22,6 +22,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heap"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -230,7 +231,7 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 
 // Announce enters the node in the ledger, sets Run, and beats with what report
 // returns until ctx ends. report is called from another goroutine.
-func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
+func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr()}
 	if n.public != nil {
 		record.URL = n.url()
@@ -241,7 +242,7 @@ func (n *Node) Announce(ctx context.Context, report func() ledger.Beat) error {
 			n.Run = registered.Run
 			n.ledgerSeen.Store(new(time.Now()))
 			n.registered.Store(&registered)
-			go ledger.KeepBeating(ctx, n.Ledger, registered, n.withCPU(report))
+			go heartbeat.KeepBeating(ctx, n.Ledger, registered, n.withCPU(report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
 			return nil

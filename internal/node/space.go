@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/space"
 )
 
@@ -23,7 +23,7 @@ func (n *Node) AwaitSpace(ctx context.Context, step func() error) error {
 }
 
 // ReportLedgerDisk adds to a heartbeat the state of the disk of this node's member of the ledger, if it has one.
-func (n *Node) ReportLedgerDisk(beat ledger.Beat) ledger.Beat {
+func (n *Node) ReportLedgerDisk(beat heartbeat.Report) heartbeat.Report {
 	if _, listed := n.members(); listed && n.member != nil {
 		free, size := n.member.Space()
 		beat.SetDisk(free, size, n.member.DiskFull() != nil)

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// heartbeat is the silence after which a listener is sent a report at the next
+	// keepalive is the silence after which a listener is sent a report at the next
 	// tick. They move after 300 ms, so several in a row must be lost for that.
-	heartbeat = 40 * time.Millisecond
+	keepalive = 40 * time.Millisecond
 	// A receiver report lets the speaker choose how much parity to send, a sender
 	// report keeps a slot's sound and picture in step, and transport-cc feeds a
 	// browser's rate control.
@@ -109,7 +109,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if !c.listening {
 		return b
 	}
-	silent := len(b) == 0 && c.core().outbox.empty() && now.Sub(r.anything) >= heartbeat
+	silent := len(b) == 0 && c.core().outbox.empty() && now.Sub(r.anything) >= keepalive
 	if now.Sub(r.receiver) >= receiverReportEvery {
 		b, r.receiver = c.appendReceptions(now, b), now
 	} else if silent {

@@ -33,6 +33,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
@@ -164,7 +165,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	return r.followLedger()
 }
 
-func (r *relay) report() (beat ledger.Beat) {
+func (r *relay) report() (beat heartbeat.Report) {
 	for _, l := range r.loops {
 		beat.Luxury += math.Float64frombits(l.luxury.Load())
 		beat.Lateness = max(beat.Lateness, l.reportLateness())

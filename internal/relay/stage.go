@@ -12,7 +12,7 @@ import (
 
 const (
 	// idleTick is how often a room is looked at when nothing arrives. It sets the
-	// pace of the heartbeat by which speakers know that we are alive.
+	// pace of the keepalive by which speakers know that we are alive.
 	idleTick = 50 * time.Millisecond
 	// tidyEvery spaces the work that has no hurry.
 	tidyEvery = 250 * time.Millisecond

@@ -6,17 +6,21 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/control/admission"
+	model "kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // planInterval is longer than the real one, which only makes takeovers a little later.
 const planInterval = 50 * time.Millisecond
 
-// A controlNode drives the real desk and the real planner.
+// A controlNode drives the real batcher and the real planner.
 type controlNode struct {
 	waiting []ticket
 	serving bool
-	desk    *control.Desk
+	batcher *control.Batcher
 }
 
 type ticket struct {
@@ -26,18 +30,19 @@ type ticket struct {
 
 func (c *cell) bootControl(p *process) {
 	delete(c.desks, p.host)
-	account := control.NewCell(c.mirror(p), control.Config{NodeRooms: c.nodeRooms})
+	account := model.New(c.mirror(p))
+	admitter := admission.New(account, admission.Config{NodeRooms: c.nodeRooms})
 	c.register(p, emptyBeat, func(self ledger.Node) {
-		c.desks[p.host] = &controlNode{desk: control.NewDesk(account)}
+		c.desks[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter)}
 		c.etcd.watch(p, ledger.BeatsPrefix, func(u ledger.Update) {
 			for _, e := range u.Events {
 				account.Hear(p.clock(), strings.TrimPrefix(e.Key, ledger.BeatsPrefix), c.beats.decode(e.Entry), e.Rev)
 			}
 		})
 		p.spawn(func(t *task) {
-			for planner := control.NewPlanner(account, self.Name); ; t.sleep(planInterval) {
-				deeds, _ := planner.Step(ctx, c.kv(t), p.clock())
-				for _, d := range deeds {
+			for planner := placement.NewPlanner(account, self.Name, false); ; t.sleep(planInterval) {
+				actions, _ := planner.Step(ctx, c.kv(t), p.clock())
+				for _, d := range actions {
 					c.note("%s: %s is %s", self.Name, d.Subject, d.Kind)
 				}
 			}
@@ -45,7 +50,7 @@ func (c *cell) bootControl(p *process) {
 	})
 }
 
-// submit hands a request to a control node's desk, which calls reply once it is answered.
+// submit hands a request to a control node's batcher, which calls reply once it is answered.
 func (c *cell) submit(h *host, r *control.Request, reply func()) {
 	n := c.desks[h]
 	if n == nil {
@@ -64,7 +69,7 @@ func (n *controlNode) serve(t *task, kv ledger.KV) {
 		for _, w := range n.waiting[:min(len(n.waiting), ledger.RoomsPerTxn)] {
 			batch = append(batch, w.request)
 		}
-		_ = n.desk.Round(ctx, kv, t.clock(), batch) // What is not answered goes into the next round.
+		_ = n.batcher.Decide(ctx, kv, t.clock(), batch) // What is not answered goes into the next round.
 		n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool {
 			if w.request.Answered {
 				w.reply()
@@ -77,12 +82,12 @@ func (n *controlNode) serve(t *task, kv ledger.KV) {
 
 // beatCache decodes each value of a beat once. Beats are most of a run's
 // traffic, and nearly all of them repeat the last.
-type beatCache map[string]ledger.Beat
+type beatCache map[string]heartbeat.Report
 
-func (b beatCache) decode(e ledger.Entry) ledger.Beat {
+func (b beatCache) decode(e ledger.Entry) heartbeat.Report {
 	beat, ok := b[string(e.Value)]
 	if !ok {
-		beat = must(ledger.Decode[ledger.Beat](e))
+		beat = must(ledger.Decode[heartbeat.Report](e))
 		b[string(e.Value)] = beat
 	}
 	return beat

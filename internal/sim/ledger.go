@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 )
@@ -87,7 +88,7 @@ func (w *watch) push(e *etcd) {
 
 // register enters a node in the ledger and keeps it beating. It calls started with the
 // node's record, from a task of its own.
-func (c *cell) register(p *process, report func() ledger.Beat, started func(ledger.Node)) {
+func (c *cell) register(p *process, report func() heartbeat.Report, started func(ledger.Node)) {
 	p.spawn(func(t *task) {
 		self, err := ledger.Node{}, errNoAnswer
 		for err != nil {
@@ -98,13 +99,13 @@ func (c *cell) register(p *process, report func() ledger.Beat, started func(ledg
 			beat := report()
 			beat.Run = self.Run
 			if _, err := c.kv(t).Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(self.Name), beat)}}); err == nil {
-				t.sleep(self.Role.BeatInterval())
+				t.sleep(heartbeat.Interval(self.Role))
 			}
 		}
 	})
 }
 
-func emptyBeat() ledger.Beat { return ledger.Beat{} }
+func emptyBeat() heartbeat.Report { return heartbeat.Report{} }
 
 // mirror returns a mirror that p keeps.
 func (c *cell) mirror(p *process) *ledger.Mirror {

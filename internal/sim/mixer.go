@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -47,7 +48,7 @@ func (c *cell) bootMixer(p *process) {
 	})
 }
 
-func (m *mixerNode) report() (beat ledger.Beat) {
+func (m *mixerNode) report() (beat heartbeat.Report) {
 	for _, h := range m.cell.hosts {
 		if (h.role == ledger.Relay || h.role == ledger.Store) && (h.process.dead || !h.reaches(m.host) || !m.host.reaches(h)) {
 			beat.Unreachable = append(beat.Unreachable, h.name)

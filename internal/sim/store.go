@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
@@ -41,7 +42,7 @@ func (d *disk) write(writer *process, id feed.PackID, data []byte, synced func()
 // bootStore starts the collector, which is the ledger's real code under the
 // rashest timing that it allows.
 func (c *cell) bootStore(d *disk, p *process) {
-	roomy := func() ledger.Beat { return ledger.Beat{DiskFree: 1 << 40, DiskSize: 1 << 40} }
+	roomy := func() heartbeat.Report { return heartbeat.Report{DiskFree: 1 << 40, DiskSize: 1 << 40} }
 	c.register(p, roomy, func(ledger.Node) {
 		p.spawn(func(t *task) {
 			for {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -49,7 +50,7 @@ func janitorDuties(n *node.Node) (duties, error) {
 	return duties{
 		chores: []chore{tidy, stamp, newEraser(n.Ledger, recordings, j, n.Log).erase},
 		bucket: s3, catalog: recordings,
-		report: func() ledger.Beat { return ledger.Beat{} },
+		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
 	}, nil
 }

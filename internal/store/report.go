@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/disk"
 )
@@ -43,10 +44,10 @@ func (g *gauge) note(bytes int, took time.Duration) {
 	g.bytes, g.packs, g.spent = g.bytes+bytes, g.packs+1, g.spent+took
 }
 
-func (g *gauge) read(now time.Time) ledger.Beat {
+func (g *gauge) read(now time.Time) heartbeat.Report {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if elapsed := now.Sub(g.since); elapsed >= ledger.Store.BeatInterval()/2 {
+	if elapsed := now.Sub(g.since); elapsed >= heartbeat.Interval(ledger.Store)/2 {
 		g.load += smoothing * (float64(g.bytes)/elapsed.Seconds() - g.load)
 		g.lag += time.Duration(smoothing * float64(g.spent/time.Duration(max(g.packs, 1))-g.lag))
 		g.since, g.bytes, g.packs, g.spent = now, 0, 0, 0
@@ -55,9 +56,9 @@ func (g *gauge) read(now time.Time) ledger.Beat {
 		g.capacity = max(g.capacity, headroom*g.load)
 	}
 	if g.lag > hardLag {
-		return ledger.Beat{Throughput: min(g.capacity, g.load)}
+		return heartbeat.Report{Throughput: min(g.capacity, g.load)}
 	}
-	return ledger.Beat{Throughput: g.capacity}
+	return heartbeat.Report{Throughput: g.capacity}
 }
 
 // tendDisk is the chore that takes back the disk's reserve after it was used, and that
@@ -78,7 +79,7 @@ func (s *store) tendDisk(context.Context) error {
 }
 
 // report returns the store's heartbeat.
-func (s *store) report() ledger.Beat {
+func (s *store) report() heartbeat.Report {
 	beat := s.gauge.read(time.Now())
 	free, size := s.disk.Space()
 	beat.SetDisk(free, size, s.disk.Full() != nil)

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -55,7 +55,7 @@ type duties struct {
 	chores  []chore
 	bucket  bucket.Bucket
 	catalog *catalog.Catalog
-	report  func() ledger.Beat
+	report  func() heartbeat.Report
 	drain   func(context.Context)
 }
 

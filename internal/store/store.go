@@ -33,7 +33,7 @@ var errBehind = errors.New("the disk is too far behind")
 
 // A store is the role on a disk.
 type store struct {
-	covers       atomic.Pointer[[]string] // See ledger.Beat.
+	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
 
 	name   string

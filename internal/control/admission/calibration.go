@@ -1,15 +1,16 @@
-package control
+package admission
 
 import (
 	"time"
 
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
 const (
 	// meterInterval is how often the meter is read, and meterMemory how long it
 	// takes to follow a change: long enough to average out who is talking.
-	meterInterval = 250 * time.Millisecond
+	meterInterval = cell.MeasureInterval
 	meterMemory   = 3 * time.Second
 	// meterDelay is how long a seat takes to show in a beat: its speaker connects, and
 	// the node averages over a second. Without it, a flood would make rooms look cheap
@@ -43,9 +44,9 @@ type meter struct {
 	settled [goods]float64
 }
 
-// measure takes one reading. It is called every meterInterval.
-func (c *Cell) measure() {
-	defer c.calibrate()
+// Measure implements [cell.Capacity]. It takes one reading. It is called every meterInterval.
+func (c *Controller) Measure() {
+	defer c.Resize()
 	seated := c.meter.delayed[0]
 	copy(c.meter.delayed[:], append(c.meter.delayed[1:], c.seated))
 	if c.meter.rest > 0 {
@@ -57,14 +58,16 @@ func (c *Cell) measure() {
 		smooth(&c.meter.seated[g], float64(seated[g]))
 		smooth(&c.meter.growth[g], float64(c.meter.delayed[0][g]-seated[g])/meterInterval.Seconds())
 	}
-	for _, role := range roles {
-		for _, m := range c.roster[role] {
+	for _, role := range cell.Roles {
+		for _, m := range c.cell.Nodes(role) {
 			// A dead node's share fades as that of its heirs grows, so the sum holds.
+			busy := c.busy[m.Name]
 			if m.State == ledger.Down {
-				smooth(&m.busy, 0)
+				smooth(&busy, 0)
 			} else {
-				smooth(&m.busy, max(0, m.beat.Busy-m.beat.Luxury))
+				smooth(&busy, max(0, m.Report.Busy-m.Report.Luxury))
 			}
+			c.busy[m.Name] = busy
 		}
 	}
 	for role, g := range timeOf {
@@ -80,10 +83,10 @@ const microsecond = 1e-6
 // markups returns the least and the most that a role's real cost can be, as multiples
 // of the list price. They differ while rooms are opening, since that work passes, and
 // nobody can tell how much of the CPU it took.
-func (c *Cell) markups(role ledger.Role) (least, most float64) {
+func (c *Controller) markups(role ledger.Role) (least, most float64) {
 	busy, g := listWeight, timeOf[role]
-	for _, m := range c.roster[role] {
-		busy += max(0, m.busy-idleCores)
+	for _, m := range c.cell.Nodes(role) {
+		busy += max(0, c.busy[m.Name]-idleCores)
 	}
 	running := microsecond*c.meter.seated[g] + listWeight
 	opening := microsecond * max(0, c.meter.growth[g]) * dearestOpening[g]
@@ -92,7 +95,7 @@ func (c *Cell) markups(role ledger.Role) (least, most float64) {
 
 // coresPer returns the cores that a role really spends on one unit of its time. It
 // keeps to what was last known, for as long as the readings allow that.
-func (c *Cell) coresPer(role ledger.Role) float64 {
+func (c *Controller) coresPer(role ledger.Role) float64 {
 	least, most := c.markups(role)
 	return microsecond * max(leastMarkup, least, min(most, 1+c.meter.settled[timeOf[role]]))
 }

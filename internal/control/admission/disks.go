@@ -1,4 +1,4 @@
-package control
+package admission
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/space"
@@ -35,40 +36,40 @@ type diskUnit func(space.Amount) float64
 func inBytes(a space.Amount) float64  { return float64(a.Bytes) }
 func inInodes(a space.Amount) float64 { return float64(a.Inodes) }
 
-func (m *member) diskFree() space.Amount {
-	return space.Amount{Bytes: m.beat.DiskFree, Inodes: m.beat.InodesFree}
+func diskFree(m *cell.Node) space.Amount {
+	return space.Amount{Bytes: m.Report.DiskFree, Inodes: m.Report.InodesFree}
 }
 
-func (m *member) diskSize() space.Amount {
-	return space.Amount{Bytes: m.beat.DiskSize, Inodes: m.beat.Inodes}
+func diskSize(m *cell.Node) space.Amount {
+	return space.Amount{Bytes: m.Report.DiskSize, Inodes: m.Report.Inodes}
 }
 
 // diskSpare returns the space above the floor of a node's disk.
-func (c *Cell) diskSpare(m *member) space.Amount {
-	if m.beat.DiskFull && m.beat.DiskFree > 0 && m.beat.InodesFree > 0 {
-		return space.Amount{Inodes: m.beat.InodesFree} // It lacks the bytes for a large pack, or has reached a quota.
+func (c *Controller) diskSpare(m *cell.Node) space.Amount {
+	if m.Report.DiskFull && m.Report.DiskFree > 0 && m.Report.InodesFree > 0 {
+		return space.Amount{Inodes: m.Report.InodesFree} // It lacks the bytes for a large pack, or has reached a quota.
 	}
 	var writes space.Amount // in operatorTime
 	if m.Role == ledger.Store {
-		packs := min(packsPerRoom*c.booked[roomCount], int64(packsPerMixer*len(c.up(ledger.Mixer))))
-		share := min(1, copies/float64(len(c.roster[ledger.Store])))
+		packs := min(packsPerRoom*c.booked[roomCount], int64(packsPerMixer*len(c.cell.Available(ledger.Mixer))))
+		share := min(1, copies/float64(len(c.cell.Nodes(ledger.Store))))
 		writes = space.Amount{Bytes: c.booked[feedBytes], Inodes: packs}.Times(share * operatorTime.Seconds())
 	}
-	floor := leastFloor.Plus(writes.Minus(leastFloor)).AtMost(m.diskSize().Times(floorShare))
-	return m.diskFree().Minus(floor)
+	floor := leastFloor.Plus(writes.Minus(leastFloor)).AtMost(diskSize(m).Times(floorShare))
+	return diskFree(m).Minus(floor)
 }
 
 // withDisks returns those of nodes that have reported a disk's size in unit.
-func withDisks(nodes []*member, unit diskUnit) []*member {
-	return slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return unit(m.diskSize()) == 0 })
+func withDisks(nodes []*cell.Node, unit diskUnit) []*cell.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *cell.Node) bool { return unit(diskSize(m)) == 0 })
 }
 
 // diskGauges returns the gauges of the stores' bytes, of their inodes, and of the control nodes' disks.
-func (c *Cell) diskGauges() []gauge {
+func (c *Controller) diskGauges() []gauge {
 	bytes, inodes := c.storeGauge("disk", "bytes", inBytes), c.storeGauge("inodes", "inodes", inInodes)
 	bytes.rates[feedBytes] = diskHorizon.Seconds()
 	// The rate of packs is the lower of two lines. Either is an upper bound, so we take the one that admits more.
-	if saturated := packsPerMixer * diskHorizon.Seconds() * float64(len(c.up(ledger.Mixer))); inodes.limit > 2*saturated {
+	if saturated := packsPerMixer * diskHorizon.Seconds() * float64(len(c.cell.Available(ledger.Mixer))); inodes.limit > 2*saturated {
 		inodes.base, inodes.rates[roomCount] = saturated, packsPerRoom*diskHorizon.Seconds()/ledger.HeadsPerTxn
 	} else {
 		inodes.rates[roomCount] = packsPerRoom * diskHorizon.Seconds()
@@ -81,17 +82,17 @@ func (c *Cell) diskGauges() []gauge {
 //
 // A pack is saved if any two stores take it. So admission needs three stores with space, of
 // which any one may fail, or all that are up if those are fewer. Fuller stores do not count.
-func (c *Cell) storeGauge(name, unitName string, unit diskUnit) gauge {
+func (c *Controller) storeGauge(name, unitName string, unit diskUnit) gauge {
 	g := gauge{name: name, limit: unknown, reserve: "up to a twentieth of each store's " + unitName}
-	stores := withDisks(c.up(ledger.Store), unit)
-	spare := func(m *member) float64 { return unit(c.diskSpare(m)) }
-	slices.SortStableFunc(stores, func(a, b *member) int { return cmp.Compare(spare(b), spare(a)) })
+	stores := withDisks(c.cell.Available(ledger.Store), unit)
+	spare := func(m *cell.Node) float64 { return unit(c.diskSpare(m)) }
+	slices.SortStableFunc(stores, func(a, b *cell.Node) int { return cmp.Compare(spare(b), spare(a)) })
 	// Packs are spread evenly, so the n roomiest stores hold n/copies times what the last of them does.
 	for i, m := range stores {
 		n := i + 1
 		spread := max(1, float64(n)/copies)
 		if limit := spread * spare(m); n == min(copies, len(stores)) || n > copies && limit > g.limit {
-			g.limit, g.taken = limit, spread*unit(m.diskSize().Minus(m.diskFree()))
+			g.limit, g.taken = limit, spread*unit(diskSize(m).Minus(diskFree(m)))
 			g.shortage = fmt.Sprintf("the stores are short of %s (%s); delete recordings ('kiteline room recordings' lists them), or add a store",
 				unitName, describeDisks(stores[i:]))
 		}
@@ -101,14 +102,14 @@ func (c *Cell) storeGauge(name, unitName string, unit diskUnit) gauge {
 
 // ledgerGauge is full unless a majority of the ledger's members are up and above their floors.
 // Rooms have no price in it, because a member already sets aside twice the ledger's size.
-func (c *Cell) ledgerGauge() gauge {
+func (c *Controller) ledgerGauge() gauge {
 	g := gauge{name: "ledger", limit: unknown, reserve: "the disks of a minority of the control nodes"}
-	members := withDisks(c.up(ledger.Control), inBytes)
+	members := withDisks(c.cell.Available(ledger.Control), inBytes)
 	if len(members) == 0 {
 		return g
 	}
-	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(c.diskFill(a), c.diskFill(b)) })
-	last := min(len(withDisks(c.roster[ledger.Control], inBytes))/2, len(members)-1)
+	slices.SortStableFunc(members, func(a, b *cell.Node) int { return cmp.Compare(c.diskFill(a), c.diskFill(b)) })
+	last := min(len(withDisks(c.cell.Nodes(ledger.Control), inBytes))/2, len(members)-1)
 	// The gauge counts in shares of a disk. Its tiny base makes it overflow when nothing is spare.
 	fill := c.diskFill(members[last])
 	g.limit, g.taken, g.base = 1-fill, fill, 1e-8
@@ -117,8 +118,8 @@ func (c *Cell) ledgerGauge() gauge {
 }
 
 // diskFill returns how far a disk is on its way to its floor, from 0 to 1, in bytes or in inodes.
-func (c *Cell) diskFill(m *member) (fill float64) {
-	used, spare := m.diskSize().Minus(m.diskFree()), c.diskSpare(m)
+func (c *Controller) diskFill(m *cell.Node) (fill float64) {
+	used, spare := diskSize(m).Minus(diskFree(m)), c.diskSpare(m)
 	for _, unit := range []diskUnit{inBytes, inInodes} {
 		if unit(used) > 0 {
 			fill = max(fill, unit(used)/(unit(used)+unit(spare)))
@@ -127,12 +128,12 @@ func (c *Cell) diskFill(m *member) (fill float64) {
 	return fill
 }
 
-func describeDisks(nodes []*member) string {
+func describeDisks(nodes []*cell.Node) string {
 	var texts []string
 	for _, m := range nodes {
-		text := fmt.Sprintf("%s has %d MiB", m.Name, m.beat.DiskFree>>20)
-		if m.beat.Inodes > 0 && m.beat.Inodes < space.Unlimited {
-			text += fmt.Sprintf(" and %d inodes", m.beat.InodesFree)
+		text := fmt.Sprintf("%s has %d MiB", m.Name, m.Report.DiskFree>>20)
+		if m.Report.Inodes > 0 && m.Report.Inodes < space.Unlimited {
+			text += fmt.Sprintf(" and %d inodes", m.Report.InodesFree)
 		}
 		texts = append(texts, text+" left")
 	}
@@ -140,26 +141,18 @@ func describeDisks(nodes []*member) string {
 }
 
 // describeDisk returns nil for a node that keeps nothing on a disk.
-func (c *Cell) describeDisk(m *member) *api.Disk {
-	if m.beat.DiskSize == 0 {
+func (c *Controller) describeDisk(m *cell.Node) *api.Disk {
+	if m.Report.DiskSize == 0 {
 		return nil
 	}
-	d := &api.Disk{State: api.DiskOK, Fill: c.diskFill(m), FreeBytes: m.beat.DiskFree, FreeInodes: m.beat.InodesFree}
-	if m.beat.Inodes == 0 || m.beat.Inodes >= space.Unlimited {
+	d := &api.Disk{State: api.DiskOK, Fill: c.diskFill(m), FreeBytes: m.Report.DiskFree, FreeInodes: m.Report.InodesFree}
+	if m.Report.Inodes == 0 || m.Report.Inodes >= space.Unlimited {
 		d.FreeInodes = -1
 	}
-	if m.beat.DiskFull {
+	if m.Report.DiskFull {
 		d.State = api.DiskFull
 	} else if d.Fill >= 1 {
 		d.State = api.DiskLow
 	}
 	return d
-}
-
-// storesAreFull reports whether too few stores have space for a pack to be saved. A store
-// that is down counts by its last heartbeat, so an outage alone never makes this true.
-func (c *Cell) storesAreFull() bool {
-	stores := c.roster[ledger.Store]
-	withSpace := slices.DeleteFunc(slices.Clone(stores), func(m *member) bool { return m.beat.DiskFull })
-	return len(withSpace) < min(2, len(stores))
 }

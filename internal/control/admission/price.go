@@ -1,4 +1,4 @@
-package control
+package admission
 
 import (
 	"kiteline.dev/kiteline/internal/feed"

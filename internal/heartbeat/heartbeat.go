@@ -1,4 +1,5 @@
-package ledger
+// Package heartbeat is how a node tells control that it is alive, and how it is doing.
+package heartbeat
 
 import (
 	"context"
@@ -8,14 +9,15 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 )
 
-// Beat is a node's sign of life, and its report to admission and placement.
+// Report is a node's sign of life, and its report to admission and placement.
 // Beats pass through the ledger, so a node that cannot commit is silent for
 // every observer alike. Each role fills in what applies to it.
-type Beat struct {
+type Report struct {
 	// Run is the life of the process that sent the beat.
 	Run uint64 `json:"run"`
 	// At is when it was sent.
@@ -63,7 +65,7 @@ type Beat struct {
 }
 
 // SetDisk fills in the fields that describe the node's disk.
-func (b *Beat) SetDisk(free, size space.Amount, full bool) {
+func (b *Report) SetDisk(free, size space.Amount, full bool) {
 	b.DiskFree, b.DiskSize, b.InodesFree, b.Inodes, b.DiskFull = free.Bytes, size.Bytes, free.Inodes, size.Inodes, full
 }
 
@@ -73,14 +75,14 @@ type Guest struct {
 	Speaker room.Speaker `json:"speaker"`
 }
 
-// BeatInterval is how often a node of the role beats. A mixer's death stops
+// Interval is how often a node of the role beats. A mixer's death stops
 // feeds until control notices it, so mixers beat fastest. Speakers leave a dead
 // relay by themselves, and nobody waits for the verdict on the other roles.
-func (r Role) BeatInterval() time.Duration {
+func Interval(r ledger.Role) time.Duration {
 	switch r {
-	case Mixer:
+	case ledger.Mixer:
 		return 100 * time.Millisecond
-	case Relay:
+	case ledger.Relay:
 		return 200 * time.Millisecond
 	default:
 		return 500 * time.Millisecond
@@ -89,16 +91,16 @@ func (r Role) BeatInterval() time.Duration {
 
 // KeepBeating writes what report returns as n's beat, at the interval of n's
 // role, until ctx is done.
-func KeepBeating(ctx context.Context, kv KV, n Node, report func() Beat) {
+func KeepBeating(ctx context.Context, kv ledger.KV, n ledger.Node, report func() Report) {
 	// A beat that failed is repeated almost at once: after an election, control
 	// counts silence from the moment the ledger moves again.
 	const retry = 20 * time.Millisecond
 	var trips [4]time.Duration
 	for i := 0; ctx.Err() == nil; i++ {
 		start, beat := time.Now(), report()
-		next := start.Add(n.Role.BeatInterval())
+		next := start.Add(Interval(n.Role))
 		beat.Run, beat.Trip = n.Run, slices.Min(trips[:])
-		if _, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), beat)}}); err != nil {
+		if _, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(n.Name), beat)}}); err != nil {
 			next = time.Now().Add(retry)
 		} else {
 			trips[i%len(trips)] = time.Since(start)
@@ -110,18 +112,18 @@ func KeepBeating(ctx context.Context, kv KV, n Node, report func() Beat) {
 // WatchBeats calls hear with every node's last beat, however old, and then with
 // each new one, in the ledger's order, until ctx is done. After an outage it may
 // repeat the last beats; rev tells those from new ones.
-func WatchBeats(ctx context.Context, w Watcher, hear func(name string, beat Beat, rev int64)) {
-	w.Watch(ctx, BeatsPrefix, func(u Update) {
+func WatchBeats(ctx context.Context, w ledger.Watcher, hear func(name string, beat Report, rev int64)) {
+	w.Watch(ctx, ledger.BeatsPrefix, func(u ledger.Update) {
 		for _, e := range u.Events {
 			if e.Deleted {
 				continue
 			}
-			beat, err := Decode[Beat](e.Entry)
+			beat, err := ledger.Decode[Report](e.Entry)
 			if err != nil {
 				slog.Error("skipping a beat", "err", err)
 				continue
 			}
-			hear(strings.TrimPrefix(e.Key, BeatsPrefix), beat, e.Rev)
+			hear(strings.TrimPrefix(e.Key, ledger.BeatsPrefix), beat, e.Rev)
 		}
 	})
 }

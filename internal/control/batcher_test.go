@@ -1,4 +1,4 @@
-package control
+package control_test
 
 import (
 	"context"
@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/control"
+	. "kiteline.dev/kiteline/internal/control/controltest"
 
 	"pgregory.net/rapid"
 
@@ -41,31 +44,31 @@ func (f *fickle) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error) 
 // Each change is asked for twice, as by a client that tries a second node.
 func TestAChangeHappensOnceAndHasOneAnswer(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
-		w := newWorld(t, Config{}, 1, 1)
-		id := w.open(1, api.NewRoom{Speakers: 3})[0]
-		before, _ := w.mirror.Room(id)
-		kv := &fickle{KV: w.kv, t: rt}
+		w := NewWorld(t, Config{}, 1, 1)
+		id := w.Open(1, api.NewRoom{Speakers: 3})[0]
+		before, _ := w.Mirror.Room(id)
+		kv := &fickle{KV: w.KV, t: rt}
 
-		var tries []*Request
+		var tries []*control.Request
 		for range 8 {
 			op := rapid.SampledFrom([]room.Op{room.Invite, room.Join, room.Leave, room.Kick, room.Mute, room.Unmute}).Draw(rt, "op")
-			first := w.changing(id, op, room.Speaker(rapid.IntRange(2, 4).Draw(rt, "speaker")))
+			first := w.Changing(id, op, room.Speaker(rapid.IntRange(2, 4).Draw(rt, "speaker")))
 			second := *first
 			tries = append(tries, first, &second)
 		}
-		for open := rapid.Permutation(tries).Draw(rt, "order"); len(open) > 0; w.catchUp() {
-			_ = w.desk.Round(t.Context(), kv, w.now, open[:min(len(open), 3)])
-			open = slices.DeleteFunc(open, func(r *Request) bool { return r.Answered })
+		for open := rapid.Permutation(tries).Draw(rt, "order"); len(open) > 0; w.CatchUp() {
+			_ = w.Batcher.Decide(t.Context(), kv, w.Now, open[:min(len(open), 3)])
+			open = slices.DeleteFunc(open, func(r *control.Request) bool { return r.Answered })
 		}
 		for _, txn := range kv.held {
-			w.do(txn)
+			w.Do(txn)
 		}
-		w.catchUp()
+		w.CatchUp()
 
-		after, _ := w.mirror.Room(id)
+		after, _ := w.Mirror.Room(id)
 		events, _ := after.Seats.EventsAfter(before.Seats.Version)
 		for pair := range slices.Chunk(tries, 2) {
-			if pair[0].Event != pair[1].Event || codeOf(pair[0]) != codeOf(pair[1]) {
+			if pair[0].Event != pair[1].Event || CodeOf(pair[0]) != CodeOf(pair[1]) {
 				rt.Fatalf("one key had two answers: %+v and %+v", pair[0], pair[1])
 			}
 			if i := slices.Index(events, pair[0].Event); i >= 0 {
@@ -81,18 +84,18 @@ func TestAChangeHappensOnceAndHasOneAnswer(t *testing.T) {
 }
 
 func TestARefusalDoesNotTouchTheSeats(t *testing.T) {
-	w := newWorld(t, Config{}, 1, 1)
-	id := w.open(1, pairs)[0]
-	before, _ := w.mirror.Room(id)
-	w.ask(w.changing(id, room.Mute, 7))
-	if after, _ := w.mirror.Room(id); after.SeatsRev != before.SeatsRev {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	before, _ := w.Mirror.Room(id)
+	w.Ask(w.Changing(id, room.Mute, 7))
+	if after, _ := w.Mirror.Room(id); after.SeatsRev != before.SeatsRev {
 		t.Error("a refusal would wake every mirror")
 	}
 }
 
 func TestOnlyAnExitRefusesWhatWasMixedBeforeIt(t *testing.T) {
-	w := newWorld(t, Config{}, 1, 1)
-	id := w.open(1, pairs)[0]
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
 	for seq, step := range []struct {
 		op      room.Op
 		who     room.Speaker
@@ -101,16 +104,16 @@ func TestOnlyAnExitRefusesWhatWasMixedBeforeIt(t *testing.T) {
 		{room.Invite, 0, false}, {room.Join, 3, false}, {room.Spotlight, 3, false}, {room.Mute, 3, true},
 		{room.Unmute, 3, false}, {room.Leave, 3, true}, {room.Kick, 2, true}, {room.End, 0, true},
 	} {
-		mixed, _ := w.mirror.Room(id)
-		change := w.changing(id, step.op, step.who)
-		w.ask(change)
-		heads, err := ledger.Heads(t.Context(), w.kv, []room.ID{id})
+		mixed, _ := w.Mirror.Room(id)
+		change := w.Changing(id, step.op, step.who)
+		w.Ask(change)
+		heads, err := ledger.Heads(t.Context(), w.KV, []room.ID{id})
 		if err != nil || change.Refusal != nil {
 			t.Fatal(step.op, err, change.Refusal)
 		}
 		advance := ledger.Advance{Room: id, From: heads[0].Rev, SeatsRev: mixed.SeatsRev, Head: heads[0].Head}
 		advance.Head.Epoch++
-		verdicts, err := ledger.Commit(t.Context(), w.kv, feed.PackID{Writer: 1, Seq: uint64(seq)}, []ledger.Advance{advance})
+		verdicts, err := ledger.Commit(t.Context(), w.KV, feed.PackID{Writer: 1, Seq: uint64(seq)}, []ledger.Advance{advance})
 		if err != nil || verdicts[0].Committed == step.refuses {
 			t.Errorf("after a %s, the verdict is %+v (%v)", step.op, verdicts, err)
 		}
@@ -118,19 +121,19 @@ func TestOnlyAnExitRefusesWhatWasMixedBeforeIt(t *testing.T) {
 }
 
 func TestNoCrowdOfRequestsPushesOutAnAnswer(t *testing.T) {
-	w := newWorld(t, Config{}, 1, 1)
-	id := w.open(1, pairs)[0]
-	first := w.changing(id, room.Invite, 0)
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	first := w.Changing(id, room.Invite, 0)
 	again := *first
-	w.ask(first)
+	w.Ask(first)
 	for _, asker := range []struct {
 		by    room.Speaker
 		limit int
-	}{{2, budgets[seatedClass].each}, {room.Host, budgets[hostClass].each}} {
-		var last *Request
+	}{{2, control.SeatedBudget}, {room.Host, control.HostBudget}} {
+		var last *control.Request
 		for i := range asker.limit + 1 {
-			last = &Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: asker.by}}
-			if w.ask(last); i == 0 && last.Refusal != nil && last.Refusal.Code == api.RateLimited {
+			last = &control.Request{Room: id, Key: fmt.Sprint(i), Change: room.Change{Op: room.Mute, Speaker: 2, By: asker.by}}
+			if w.Ask(last); i == 0 && last.Refusal != nil && last.Refusal.Code == api.RateLimited {
 				t.Errorf("speaker %d must wait because of another", asker.by)
 			}
 		}
@@ -138,35 +141,35 @@ func TestNoCrowdOfRequestsPushesOutAnAnswer(t *testing.T) {
 			t.Errorf("speaker %d asked once too often, and got %v", asker.by, last.Refusal)
 		}
 	}
-	if w.ask(&again); again.Event != first.Event {
+	if w.Ask(&again); again.Event != first.Event {
 		t.Errorf("the invitation was %+v, and then %+v", first.Event, again.Event)
 	}
 }
 
 func TestAnOpeningThatWasRefusedOpensNothingLater(t *testing.T) {
-	w := newWorld(t, Config{NodeRooms: 1}, 1, 1)
-	first, refused := w.open(1, pairs)[0], w.opening(pairs)
+	w := NewWorld(t, Config{NodeRooms: 1}, 1, 1)
+	first, refused := w.Open(1, Pairs)[0], w.Opening(Pairs)
 	slower := *refused
-	w.ask(refused)
-	w.ask(w.changing(first, room.End, 0))
-	if w.ask(&slower); codeOf(refused) != api.AtCapacity || codeOf(&slower) != api.AtCapacity {
-		t.Errorf("two tries of one opening got %q and %q", codeOf(refused), codeOf(&slower))
+	w.Ask(refused)
+	w.Ask(w.Changing(first, room.End, 0))
+	if w.Ask(&slower); CodeOf(refused) != api.AtCapacity || CodeOf(&slower) != api.AtCapacity {
+		t.Errorf("two tries of one opening got %q and %q", CodeOf(refused), CodeOf(&slower))
 	}
-	if len(w.open(1, pairs)) != 1 {
+	if len(w.Open(1, Pairs)) != 1 {
 		t.Error("a new key was refused too")
 	}
 }
 
 func TestAGuestWithNoBudgetLeftCanStillGoOffTheAir(t *testing.T) {
-	w := newWorld(t, Config{}, 1, 1)
-	id, keys := w.open(1, pairs)[0], 0
+	w := NewWorld(t, Config{}, 1, 1)
+	id, keys := w.Open(1, Pairs)[0], 0
 	change := func(op room.Op) api.Code {
 		keys++
-		r := &Request{Room: id, Key: fmt.Sprint(keys), Change: room.Change{Op: op, Speaker: 2, By: 2}}
-		w.ask(r)
-		return codeOf(r)
+		r := &control.Request{Room: id, Key: fmt.Sprint(keys), Change: room.Change{Op: op, Speaker: 2, By: 2}}
+		w.Ask(r)
+		return CodeOf(r)
 	}
-	for range budgets[seatedClass].each {
+	for range control.SeatedBudget {
 		change(room.Unmute)
 	}
 	got := []api.Code{change(room.Mute), change(room.Mute), change(room.Unmute), change(room.Leave), change(room.Join)}

@@ -1,0 +1,252 @@
+package admission_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/control/admission"
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/heartbeat"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+var (
+	sixes = api.NewRoom{Speakers: 6}
+	// sixesPerCore is how many such rooms fill a relay's core, at the list price.
+	sixesPerCore = admission.FullRelayLoad * 1e6 / float64(admission.SixRelayTime)
+)
+
+func TestWhatLimitsAdmission(t *testing.T) {
+	stores := func(change func(*heartbeat.Report)) func(*World) {
+		return func(w *World) {
+			for i := range 3 {
+				change(&w.Node(fmt.Sprint("store-", i)).Report)
+			}
+		}
+	}
+	controlDisks := func(free ...int64) func(*World) {
+		return func(w *World) {
+			for i, bytes := range free {
+				w.Start(ledger.Control, i, fmt.Sprint("z", i))
+				beat := &w.Node(fmt.Sprint("control-", i)).Report
+				beat.DiskSize, beat.DiskFree = 1e9, bytes
+			}
+		}
+	}
+	for _, c := range []struct {
+		name   string
+		config Config
+		relays int
+		setUp  func(*World)
+		want   float64
+	}{
+		{"a single relay has no reserve", Config{}, 1, func(*World) {}, sixesPerCore},
+		{"of two relays, one is the reserve", Config{}, 2, func(*World) {}, sixesPerCore},
+		{"the largest zone is the reserve", Config{}, 2, func(w *World) { w.Start(ledger.Relay, 2, "z0") }, sixesPerCore},
+		{"a dead relay leaves a smaller cell, with a reserve of its own", Config{}, 3, func(w *World) { w.Node("relay-0").Dead = true }, sixesPerCore},
+		{"the operator's cap", Config{NodeRooms: 50}, 3, func(*World) {}, 100},
+		{"the stores' speed", Config{}, 2, stores(func(b *heartbeat.Report) { b.Throughput = 5.1e6 }), 50},
+		{"the disks' space", Config{}, 2, stores(func(b *heartbeat.Report) { b.DiskSize, b.DiskFree = 1e9, 50e6+30*60*102e3 }), 30},
+		{"a full disk", Config{}, 2, stores(func(b *heartbeat.Report) { b.DiskSize, b.DiskFree = 1e9, 1e6 }), 0},
+		{"the disks' inodes", Config{}, 2, stores(func(b *heartbeat.Report) { b.Inodes, b.InodesFree = 1e5, 5000+20*120 }), 20},
+		{"one full store of three", Config{}, 2, func(w *World) {
+			stores(func(b *heartbeat.Report) { b.DiskSize, b.DiskFree = 1e12, 1e12 })(w)
+			w.Node("store-1").Report.DiskFree = 0
+		}, 0},
+		{"not one full store of four", Config{}, 2, func(w *World) {
+			stores(func(b *heartbeat.Report) { b.DiskSize, b.DiskFree = 1e12, 1e12 })(w)
+			w.Start(ledger.Store, 3, "z3")
+			w.Node("store-3").Report.DiskSize = 1e12
+		}, sixesPerCore},
+		{"not one low control disk of three", Config{}, 2, controlDisks(1e9, 1e9, 1e6), sixesPerCore},
+		{"two low control disks of three", Config{}, 2, controlDisks(1e9, 1e6, 1e6), 0},
+		{"cores that the nodes share", Config{}, 2, func(w *World) {
+			for _, f := range w.Nodes {
+				f.Report.CoreSet = "one"
+			}
+		}, admission.FullLoad * 1e6 / float64(admission.SixRelayTime+admission.SixMixerTime+admission.SixStoreTime)},
+		{"busy edges", Config{}, 2, func(w *World) {
+			w.Start(ledger.Edge, 0, "z0")
+			w.Node("edge-0").Report.Busy = 1
+		}, 0},
+		{"nothing, with admission off", Config{Off: true}, 1, func(*World) {}, 300},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := NewWorld(t, c.config, c.relays, 3)
+			c.setUp(w)
+			w.Pass(15 * time.Second)
+			w.Rush(300, sixes)
+			if got := w.Admission.Capacity(); got.Rooms != int(c.want) || got.RoomsLeft > 0 {
+				t.Errorf("admitted %d rooms with %d left, want %.0f", got.Rooms, got.RoomsLeft, c.want)
+			}
+		})
+	}
+}
+
+func TestRoomsOpenNoFasterThanTheirSpeakersCanConnect(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	for _, want := range []int{50, 25} {
+		var requests []*control.Request
+		for range 100 {
+			requests = append(requests, w.Opening(sixes))
+		}
+		before := len(w.Mirror.Rooms())
+		w.Ask(requests...)
+		if got := len(w.Mirror.Rooms()) - before; got < want || got > want+want/2 {
+			t.Errorf("%d rooms were opened at once, want about %d", got, want)
+		}
+		w.Now = w.Now.Add(admission.RushMemory)
+	}
+}
+
+func TestMeasurementCorrectsTheListPrice(t *testing.T) {
+	for _, markup := range []float64{0.6, 2} {
+		w := NewWorld(t, Config{}, 2, 3)
+		w.Markup = markup
+		w.Open(60, sixes)
+		w.Pass(20 * time.Second)
+		got := w.Admission.Capacity()
+		if ratio := float64(got.Rooms+got.RoomsLeft) / (sixesPerCore / markup); ratio < 0.85 || ratio > 1.15 {
+			t.Errorf("where rooms cost %v times the list price, %.2f of what fits would be admitted", markup, ratio)
+		}
+	}
+}
+
+func TestBatchersThatRaceCannotOvershoot(t *testing.T) {
+	w := NewWorld(t, Config{NodeRooms: 10}, 2, 2)
+	stale := ledger.NewMirror()
+	stale.Apply(w.KV.Since(ledger.StatePrefix, 0))
+	other := w.OtherBatcher(stale)
+	w.Open(10, Pairs)
+
+	late := w.Opening(Pairs)
+	if err := other.Decide(t.Context(), w.KV, w.Now, []*control.Request{late}); err != nil || late.Answered {
+		t.Fatalf("a batcher that has not seen ten admissions answered (%v, %v)", late.Refusal, err)
+	}
+	stale.Apply(w.KV.Since(ledger.StatePrefix, stale.Rev()))
+	if err := other.Decide(t.Context(), w.KV, w.Now, []*control.Request{late}); err != nil || !late.Answered || CodeOf(late) != api.AtCapacity {
+		t.Fatalf("having caught up, it answered %q (%v)", CodeOf(late), err)
+	}
+}
+
+func TestBatchersRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
+	const batchers, space = 6, 400
+	w := NewWorld(t, Config{NodeRooms: space}, 2, 2)
+	mirrors, racers := make([]*ledger.Mirror, batchers), make([]*control.Batcher, batchers)
+	for i := range racers {
+		mirrors[i] = ledger.NewMirror()
+		racers[i] = w.OtherBatcher(mirrors[i])
+	}
+	admitted := 0
+	for round := range 200 {
+		// All decide by the same view, but for one that hears very seldom.
+		for i, m := range mirrors {
+			if i > 0 || round%25 == 0 {
+				m.Apply(w.KV.Since(ledger.StatePrefix, m.Rev()))
+			}
+		}
+		for _, batcher := range racers {
+			requests := []*control.Request{w.Opening(Pairs), w.Opening(Pairs), w.Opening(Pairs)}
+			if err := batcher.Decide(t.Context(), w.KV, w.Now, requests); err != nil {
+				t.Fatal(err)
+			}
+			admitted += len(slices.DeleteFunc(requests, func(r *control.Request) bool { return !r.Answered || r.Refusal != nil }))
+		}
+		if round == 9 && admitted < 10*3*batchers/2 {
+			t.Errorf("in an empty cell, %d batchers opened %d rooms in ten rounds; one alone opens 30", batchers, admitted)
+		}
+	}
+	if admitted != space {
+		t.Errorf("%d rooms were admitted, and there is space for %d", admitted, space)
+	}
+}
+
+// flood asks for n rooms, which is more than fit, and then seats guests in them until none does.
+func flood(w *World, n int, ask api.NewRoom) {
+	ids := w.Open(n, ask)
+	for range room.MaxSeats {
+		for _, id := range ids {
+			w.Seat(id)
+		}
+	}
+	if len(ids) == n || w.Seat(ids[len(ids)-1]) != api.AtCapacity {
+		w.Fatal("the flood did not fill the cell")
+	}
+}
+
+func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
+	for _, c := range []struct {
+		relays, mixers, earlier int
+		wait                    time.Duration
+		flood, speakers         int
+		most                    float64
+	}{
+		{2, 3, 60, 5 * time.Second, 300, 4, 1 + admission.ChurnMargin + admission.EarlyMargin},
+		{3, 4, 100, 15 * time.Second, 400, 6, 1.07}, // This flood takes 5.5 s to open, so its first rooms have some seniority.
+	} {
+		w := NewWorld(t, Config{}, c.relays, c.mixers)
+		first := w.Open(c.earlier, sixes)
+		w.Pass(c.wait)
+		flood(w, c.flood, api.NewRoom{Speakers: c.speakers})
+		if fill := w.Admission.Fill(); fill > c.most {
+			t.Errorf("%+v: the flood filled the cell to %.3f", c, fill)
+		}
+		// They may use the reserve, too, while it is needed.
+		w.Node("relay-0").Dead = true
+		w.Pass(2 * time.Second)
+		for _, id := range first[len(first)-20:] {
+			if code := w.Seat(id); code != "" {
+				t.Fatalf("%+v: a guest of %s was refused: %s", c, id, code)
+			}
+		}
+	}
+}
+
+func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
+	w := NewWorld(t, Config{}, 4, 4)
+	ids := w.Open(int(sixesPerCore), api.NewRoom{Speakers: 6, Relay: "relay-0"})
+	for _, id := range ids {
+		w.Seat(id)
+	}
+	if m := w.Cell.Node("relay-0"); m.Rooms != len(ids) || m.Fill(0) > 1+admission.ChurnMargin+admission.EarlyMargin {
+		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.Rooms, len(ids), m.Fill(0))
+	}
+}
+
+func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 3)
+	camera := api.NewRoom{Engine: room.Real, Speakers: 2}
+	if len(w.Open(1, camera)) > 0 {
+		t.Fatal("a real room was admitted with no engine for it")
+	}
+	w.Node("mixer-1").Report.Real, w.Node("mixer-2").Report.Real = true, true
+	w.Pass(time.Second)
+	w.Open(10, camera)
+	w.Want(ByMixer, Counts{"mixer-1": 2, "mixer-2": 1})
+	w.Node("mixer-1").Dead = true
+	w.Pass(time.Second)
+	w.Want(ByMixer, Counts{"mixer-2": 3})
+}
+
+// Rooms that are opening cost more than they will, by an amount that no node can report.
+func TestTheWorkOfOpeningIsNotTakenForTheCostOfRooms(t *testing.T) {
+	for _, markup := range []float64{1, 2} {
+		w := NewWorld(t, Config{}, 3, 4)
+		for range 40 {
+			rooms := len(w.Mirror.Rooms()) + 3
+			// Each opening costs what the room will in 3 s, and six open in a second.
+			w.Markup = markup * (1 + 3*6/float64(rooms))
+			w.Open(3, sixes)
+			w.Pass(500 * time.Millisecond)
+		}
+		if got := w.Admission.Markup(ledger.Relay) / markup; got < 0.9 || got > 1.1 {
+			t.Errorf("where rooms cost %v times the list price, the meter reads %.2f of that", markup, got)
+		}
+	}
+}

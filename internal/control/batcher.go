@@ -1,0 +1,257 @@
+package control
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/admission"
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
+const roundAnswers = 4000
+
+// A Request is a change to a room, or its opening, on its way through a batcher.
+type Request struct {
+	Room room.ID
+	// Open asks for the room to be opened. Its id serves as the idempotency key.
+	Open *api.NewRoom
+	// Catalog is one that does not list the room to be opened. If it is not the latest,
+	// it is replaced by that, and the refusal is errNewCatalog.
+	Catalog ledger.Catalog
+	// Change is asked for otherwise, at most once for each Key of each caller.
+	Change room.Change
+	Key    string
+	Caller Caller
+
+	// Answered says that the fields below are final.
+	Answered  bool
+	Refusal   *api.Error
+	Event     room.Event     // The change that was made.
+	Placement room.Placement // Of the room that was opened.
+}
+
+// A Batcher decides requests, many rooms to a transaction.
+//
+// Any number of batchers may work on the same rooms. Each round reads the rooms,
+// decides, and writes what it decided if nothing has changed meanwhile; refusals
+// are written like changes. So every answer has one place in its room's order,
+// and is the only answer that its key ever gets.
+type Batcher struct {
+	cell      *cell.Cell
+	admission *admission.Controller
+}
+
+// NewBatcher returns a batcher that admits to c as a allows.
+func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher { return &Batcher{c, a} }
+
+// Decide tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
+// unanswered, with or without an error, may yet take effect; another round finds out.
+func (b *Batcher) Decide(ctx context.Context, kv ledger.KV, now clock.Time, requests []*Request) error {
+	var ids []room.ID
+	byRoom := map[room.ID][]*Request{}
+	for _, r := range requests {
+		if byRoom[r.Room] == nil {
+			ids = append(ids, r.Room)
+		}
+		byRoom[r.Room] = append(byRoom[r.Room], r)
+	}
+	files, err := ledger.ReadFiles(ctx, kv, ids)
+	if err != nil {
+		return err
+	}
+	amendments, warrant := b.decide(now, files, byRoom)
+	if len(amendments) == 0 {
+		return nil
+	}
+	written, err := ledger.Amend(ctx, kv, warrant, amendments)
+	for i, ok := range written {
+		if ok {
+			answer(byRoom[amendments[i].ID])
+		}
+	}
+	return err
+}
+
+func answer(requests []*Request) {
+	for _, r := range requests {
+		r.Answered = true
+	}
+}
+
+// decide gives every request an outcome, and returns what must be written for
+// those to be final, with the view by which capacity was judged.
+func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, _ ledger.Warrant) {
+	b.cell.Open()
+	defer b.cell.Close()
+	before, wishes, remembered := b.admission.Mark(), false, 0
+	for i, file := range files {
+		if remembered += len(file.Answers); remembered > roundAnswers && i > 0 {
+			break // The rest wait for the next round.
+		}
+		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
+		for _, r := range byRoom[file.ID] {
+			if r.Open != nil {
+				r.Placement, r.Refusal = u.open(*r.Open, &r.Catalog)
+			} else {
+				r.Event, r.Refusal = u.change(r)
+			}
+		}
+		if u.altered {
+			amendments = append(amendments, u.Amendment)
+			wishes = wishes || u.Admits && u.Placement.Booking.Relay+u.Placement.Booking.Mixer != ""
+		} else {
+			answer(byRoom[file.ID])
+		}
+	}
+	// Rounds that meet are unlikely to draw the same lane. Wishes may all be for one node.
+	lane := (xxhash.Sum64String(string(files[0].ID)) + uint64(now)/1000) % ledger.Lanes
+	return amendments, ledger.Warrant{Seen: b.cell.Rev(), Roomy: !wishes && b.admission.Roomy(before), Lane: int(lane)}
+}
+
+// An update is one room's file as a round's requests alter it.
+type update struct {
+	ledger.Amendment
+	*Batcher
+	now     clock.Time
+	altered bool
+}
+
+// errNewCatalog reaches no client.
+var errNewCatalog = &api.Error{Code: "new_catalog"}
+
+func usedUp(id room.ID) *api.Error {
+	return refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", id)
+}
+
+func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement, *api.Error) {
+	if u.Retired {
+		return room.Placement{}, usedUp(u.ID)
+	}
+	if p := u.Placement; p.Version > 0 {
+		asked := terms(ask)
+		asked.Booking.At, asked.Booking.Fill = p.Booking.At, p.Booking.Fill
+		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking {
+			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", u.ID)
+		}
+		return p, nil
+	}
+	if u.Refusal != nil {
+		return room.Placement{}, refusalIn(*u.Refusal)
+	}
+	if *searched != u.Catalog {
+		*searched = u.Catalog
+		return room.Placement{}, errNewCatalog
+	}
+	p, refusal := u.admit(ask)
+	if refusal == nil {
+		u.Placement, u.Admits, u.altered = p, true, true
+	} else {
+		u.Refusal, u.altered = &ledger.Answer{At: u.now, Code: string(refusal.Code), Reason: refusal.Reason}, true
+	}
+	return p, refusal
+}
+
+func (u *update) change(r *Request) (room.Event, *api.Error) {
+	c := r.Change
+	a := ledger.Answer{
+		Key: xxhash.Sum64String(r.Key), Caller: r.Caller.ID, Class: u.classOf(r), At: u.now,
+		Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By, Name: nameIn(c)},
+	}
+	for _, earlier := range u.Answers {
+		if earlier.Key == a.Key && earlier.SameCaller(a) {
+			return replay(earlier, c)
+		}
+	}
+	if refusal := missing(u.File); refusal != nil {
+		return room.Event{}, refusal
+	}
+	next, event, err := u.apply(c)
+	refusal := refusalOf(u.ID, err)
+	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
+		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
+		return event, refusal
+	}
+	if !u.withinBudget(a) && (err != nil || !u.withdraws(c.Op, &next)) {
+		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", u.ID)
+	}
+	if refusal == nil {
+		var takes bool
+		takes, refusal = u.admission.AdmitGuest(u.Room, next)
+		u.Admits = u.Admits || takes
+	}
+	if refusal == nil {
+		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
+		u.Seats, u.Reseated, a.Event = next, true, event
+	} else {
+		a.Code, a.Reason = string(refusal.Code), refusal.Reason
+	}
+	u.Answers, u.altered = append(u.Answers, a), true
+	return outcome(a)
+}
+
+// apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.
+func (u *update) apply(c room.Change) (room.Seats, room.Event, error) {
+	seats := u.Seats
+	if c.Op == room.Ask {
+		if who := seats.Displaced(c.Origin); who != room.Nobody {
+			seats, _, _ = seats.Apply(room.Change{Op: room.Leave, Speaker: who, By: who}) // An asker may always leave.
+		}
+	}
+	return seats.Apply(c)
+}
+
+// missing refuses a request for a room that has no state.
+func missing(f ledger.File) *api.Error {
+	switch {
+	case f.Retired:
+		return refusalOf(f.ID, room.ErrEnded)
+	case f.SeatsRev == 0:
+		return refuse(api.NotFound, "there is no room %q", f.ID)
+	}
+	return nil
+}
+
+// terms fills in what a request for a room leaves open.
+func terms(ask api.NewRoom) room.Placement {
+	return room.Placement{
+		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Synthetic),
+		Booking: room.Booking{Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer},
+	}
+}
+
+// admit gives a new room its nodes, and assumes it open if admission agrees.
+func (u *update) admit(ask api.NewRoom) (room.Placement, *api.Error) {
+	if refusal := cmp.Or(u.known(ledger.Relay, ask.Relay), u.known(ledger.Mixer, ask.Mixer)); refusal != nil {
+		return room.Placement{}, refusal
+	}
+	p := terms(ask)
+	p.Version, p.Since, p.Booking.At = 1, u.now, u.now
+	r := cell.NewRoom(ledger.Room{ID: u.ID, Placement: p})
+	switch role := placement.Assign(u.cell, r); {
+	case role == ledger.Mixer && p.Engine == room.Real:
+		return p, refuse(api.AtCapacity, "no mixer that is up has the real engine; a mixer's log says what it lacks")
+	case role != "":
+		return p, refuse(api.AtCapacity, "no %s is up; start one", role)
+	}
+	if refusal := u.admission.AdmitRoom(u.now, r); refusal != nil {
+		return p, refusal
+	}
+	return r.Placement, nil
+}
+
+// known refuses a wish for a node that the cell has never had.
+func (u *update) known(role ledger.Role, wish string) *api.Error {
+	if m := u.cell.Node(wish); wish != "" && (m == nil || m.Role != role) {
+		return refuse(api.BadRequest, "there is no %s called %q; GET /v1/nodes lists them", role, wish)
+	}
+	return nil
+}

@@ -1,0 +1,221 @@
+// Package cell is one control node's model of its cell: the nodes with their latest
+// reports, the rooms, and what is assigned to each node. Placement and admission
+// decide from this model, and neither imports the other.
+package cell
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Capacity is what the model and placement need from admission. Its methods are
+// called with the cell open.
+type Capacity interface {
+	// Weight returns what a room counts for on a relay or a mixer, in the unit of
+	// [Node.Size]. It must depend on nothing but the room.
+	Weight(r *Room, role ledger.Role) int64
+	// Enforced reports whether a node's size limits what it may be given.
+	Enforced() bool
+	// Count adds a live room to the cell's totals. A sign of -1 takes it out again.
+	Count(r *Room, sign int)
+	// RoomsOpened is called once new rooms have been counted.
+	RoomsOpened()
+	// NodesChanged is called when a node has registered, left or changed its state.
+	NodesChanged()
+	// Resize sets each relay's and mixer's [Node.Size] from the latest reports.
+	Resize()
+	// Measure is called every [MeasureInterval].
+	Measure()
+}
+
+// MeasureInterval is the time between two calls of [Capacity.Measure].
+const MeasureInterval = 250 * time.Millisecond
+
+// A Cell follows a mirror of the ledger change by change, so no question to it costs
+// more than a walk over the nodes.
+//
+// It has one user at a time, between [Cell.Open] and [Cell.Close]. That user may
+// [Cell.Assume] that its decisions have been carried out, so that a batch adds up.
+// The next user finds the cell as the ledger has it.
+type Cell struct {
+	// Capacity must be set before the cell is first opened.
+	Capacity Capacity
+
+	mirror  *ledger.Mirror
+	changes *ledger.Subscription
+
+	mu      sync.Mutex
+	rev     int64
+	nodes   map[string]*Node
+	byRole  map[ledger.Role][]*Node // sorted by name
+	rooms   []*Room                 // sorted by id
+	assumed []room.ID
+	newest  clock.Time
+	events  uint64
+
+	// complained is the pulse at which any node last named a peer as unreachable.
+	complained time.Duration
+	// saving is when a beat last showed that some mixer can save, and resumed when the first after a long outage did.
+	saving, resumed clock.Time
+	pulse           pulse
+}
+
+// New returns a model of what mirror shows.
+func New(mirror *ledger.Mirror) *Cell {
+	return &Cell{mirror: mirror, changes: mirror.Subscribe(), nodes: map[string]*Node{}}
+}
+
+// Open locks the cell and brings it up to date. The caller must call [Cell.Close].
+func (c *Cell) Open() {
+	c.mu.Lock()
+	c.rev = c.mirror.Rev() // Read first, so that the changes cover it.
+	changes := c.changes.Take()
+	opened := false
+	for _, id := range append(c.assumed, changes.Rooms...) {
+		r, _ := c.mirror.Room(id)
+		c.put(id, NewRoom(r))
+		// Control nodes' clocks differ a little, and a room's opening may merge with its first change.
+		at := r.Placement.Booking.At
+		opened = opened || at > c.newest || r.Placement.Version == 1 && r.Seats.Version == 0
+		c.newest = max(c.newest, at)
+	}
+	c.assumed = nil
+	if opened {
+		c.Capacity.RoomsOpened()
+	}
+	if changes.Nodes {
+		c.setNodes(c.mirror.Nodes())
+	}
+}
+
+// Close unlocks the cell.
+func (c *Cell) Close() { c.mu.Unlock() }
+
+// Rev returns the revision of the ledger up to which the cell holds every change.
+func (c *Cell) Rev() int64 { return c.rev }
+
+// Events counts the events after which some room may have to fail over.
+func (c *Cell) Events() uint64 { return c.events }
+
+// Newest returns when the latest room was admitted.
+func (c *Cell) Newest() clock.Time { return c.newest }
+
+// Rooms returns every room, ended ones included, sorted by id.
+func (c *Cell) Rooms() []*Room { return c.rooms }
+
+// Nodes returns a role's nodes in any state, sorted by name.
+func (c *Cell) Nodes(role ledger.Role) []*Node { return c.byRole[role] }
+
+// Node returns the node of that name, or nil.
+func (c *Cell) Node(name string) *Node { return c.nodes[name] }
+
+// Available returns the nodes of a role that may be given work.
+func (c *Cell) Available(role ledger.Role) []*Node { return Available(c.byRole[role]) }
+
+// Assignee returns the node that an assignment names, unless it has restarted since.
+func (c *Cell) Assignee(post room.Post) *Node {
+	if n := c.nodes[post.Node]; n != nil && !post.Vacant() && n.Run == post.Run {
+		return n
+	}
+	return nil
+}
+
+// IsFirst reports whether a control node is the one that does the work that needs only one.
+// For a moment two may think so, which wastes a little work.
+func (c *Cell) IsFirst(name string) bool {
+	up := c.Available(ledger.Control)
+	return len(up) == 0 || up[0].Name == name
+}
+
+// Assume replaces a room in the model until the cell is next opened.
+func (c *Cell) Assume(r *Room) {
+	c.assumed = append(c.assumed, r.ID)
+	c.put(r.ID, r)
+}
+
+func (c *Cell) setNodes(records []ledger.Node) {
+	c.byRole = map[ledger.Role][]*Node{}
+	maps.DeleteFunc(c.nodes, func(name string, n *Node) bool { // The operator has removed these.
+		_, listed := slices.BinarySearchFunc(records, name, func(r ledger.Node, name string) int { return cmp.Compare(r.Name, name) })
+		return n.Rev != 0 && !listed
+	})
+	for _, record := range records {
+		n := c.node(record.Name)
+		if record.Run != n.Run {
+			n.heard, n.back = c.pulse.elapsed, c.pulse.elapsed
+		}
+		if record.Rev != n.Rev {
+			n.Node, n.steady = record, 0
+		}
+		n.Rooms, n.Standbys, n.Load, n.Inherits = 0, 0, 0, map[string]int64{}
+		c.byRole[n.Role] = append(c.byRole[n.Role], n)
+	}
+	// A node that has restarted holds none of its last incarnation's assignments.
+	for _, r := range c.rooms {
+		if !r.Ended {
+			c.countOnNodes(r, +1)
+		}
+	}
+	c.events++
+	c.Capacity.NodesChanged()
+}
+
+// node returns the node of that name. One that has not registered has no state.
+func (c *Cell) node(name string) *Node {
+	n := c.nodes[name]
+	if n == nil {
+		n = new(Node)
+		c.nodes[name] = n
+	}
+	return n
+}
+
+// put replaces what is known of a room. A nil r removes it.
+func (c *Cell) put(id room.ID, r *Room) {
+	i, known := slices.BinarySearchFunc(c.rooms, id, func(r *Room, id room.ID) int { return cmp.Compare(r.ID, id) })
+	if known {
+		c.count(c.rooms[i], -1)
+	}
+	if r != nil {
+		c.count(r, +1)
+	}
+	switch {
+	case known && r != nil:
+		c.rooms[i] = r
+	case known:
+		c.rooms = slices.Delete(c.rooms, i, i+1)
+	case r != nil:
+		c.rooms = slices.Insert(c.rooms, i, r)
+	}
+}
+
+// count adds a room to the totals. A sign of -1 takes it out again.
+func (c *Cell) count(r *Room, sign int) {
+	if !r.Ended {
+		c.Capacity.Count(r, sign)
+		c.countOnNodes(r, sign)
+	}
+}
+
+func (c *Cell) countOnNodes(r *Room, sign int) {
+	p, times := &r.Placement, int64(sign)
+	if relay := c.Assignee(p.Relay); relay != nil {
+		relay.Rooms += sign
+		relay.Load += times * c.Capacity.Weight(r, ledger.Relay)
+	}
+	if mixer := c.Assignee(p.Mixer); mixer != nil {
+		mixer.Rooms += sign
+		mixer.Load += times * c.Capacity.Weight(r, ledger.Mixer)
+	}
+	if standby := c.Assignee(p.Standby); standby != nil {
+		standby.Standbys += sign
+		standby.Inherits[p.Relay.Node] += times * c.Capacity.Weight(r, ledger.Relay)
+	}
+}

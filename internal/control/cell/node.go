@@ -1,0 +1,55 @@
+package cell
+
+import (
+	"cmp"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// Roles lists every role, in the order in which the API shows nodes.
+var Roles = []ledger.Role{ledger.Control, ledger.Relay, ledger.Mixer, ledger.Store, ledger.Edge}
+
+// A Node is a node's record in the ledger, its latest report, and the work assigned to it.
+type Node struct {
+	ledger.Node
+	vitals
+	Report heartbeat.Report
+
+	// Rooms counts the rooms whose primary relay or mixer it is, and Standbys those whose standby it is.
+	Rooms, Standbys int
+	// Load is the sum of its rooms' weights.
+	Load int64
+	// Inherits is the load that it takes over if the relay of that name dies.
+	Inherits map[string]int64
+	// Size is the most load that it can carry. Admission sets it.
+	Size float64
+}
+
+// Fill returns the share of the node that its load and extra would take.
+func (n *Node) Fill(extra int64) float64 { return float64(n.Load+extra) / n.Size }
+
+// Cores returns how many cores the node has. Until its first heartbeat, that is taken to be one.
+func (n *Node) Cores() float64 { return cmp.Or(n.Report.Cores, 1) }
+
+// CoreSet is the same for all nodes that run on the same cores.
+func (n *Node) CoreSet() string { return cmp.Or(n.Report.CoreSet, n.Name) }
+
+// CarriesRooms reports whether rooms are placed on nodes of this role.
+func (n *Node) CarriesRooms() bool { return n.Role == ledger.Relay || n.Role == ledger.Mixer }
+
+// Available returns those of one role's nodes that may be given work.
+func Available(nodes []*Node) []*Node {
+	anyUp := slices.ContainsFunc(nodes, (*Node).IsUp)
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.TakesWork(anyUp) })
+}
+
+// IsUp reports whether the node's state is up.
+func (n *Node) IsUp() bool { return n.State == ledger.Up }
+
+// TakesWork reports whether the node may be given work, given whether any node of its role is up.
+// Until one is, a relay or a mixer that has rooms cannot finish draining, so it need turn nobody away.
+func (n *Node) TakesWork(anyUp bool) bool {
+	return n.IsUp() || !anyUp && n.State == ledger.Draining && n.Rooms > 0
+}

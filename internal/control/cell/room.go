@@ -1,0 +1,41 @@
+package cell
+
+import (
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A Room is what placement and admission need to know of a room.
+type Room struct {
+	ID           room.ID
+	Placement    room.Placement
+	PlacementRev int64
+	SeatsVersion uint64
+	Ended        bool
+	// Seated is how many speakers it has now. Booked is how many it holds capacity for,
+	// which includes those who were announced and are still expected.
+	Seated, Booked int
+}
+
+// NewRoom returns nil for a room that does not exist.
+func NewRoom(from ledger.Room) *Room {
+	if from.Placement.Version == 0 {
+		return nil
+	}
+	r := &Room{
+		ID: from.ID, Placement: from.Placement, PlacementRev: from.PlacementRev,
+		SeatsVersion: from.Seats.Version, Ended: from.Seats.Ended,
+	}
+	if !r.Ended {
+		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()
+		if expected := from.Placement.Booking.Speakers; from.Seats.Peak < expected {
+			r.Booked = expected
+		}
+	}
+	return r
+}
+
+// On reports whether a node is the room's primary relay or its mixer.
+func (r *Room) On(name string) bool {
+	return r.Placement.Relay.Node == name || r.Placement.Mixer.Node == name
+}

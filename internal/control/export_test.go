@@ -1,0 +1,3 @@
+package control
+
+var SeatedBudget, HostBudget = budgets[seatedClass].each, budgets[hostClass].each

@@ -1,0 +1,26 @@
+package placement
+
+import (
+	"context"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	Handovers     = handovers
+	RebalanceCost = rebalanceCost
+	PacedCores    = pacedCores
+	Settling      = settling
+	Outliving     = outliving
+	SweepInterval = sweepInterval
+	FullGrace     = fullGrace
+)
+
+func (p *Planner) Plan(now clock.Time) (plan, retirements []Action) { return p.plan(now) }
+
+func (p *Planner) CarryOut(ctx context.Context, kv ledger.KV, actions []Action) ([]Action, error) {
+	return p.carryOut(ctx, kv, actions)
+}
+
+func (p *Planner) LookAgain() { p.events = 0 }

@@ -1,0 +1,123 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Penalties rank the nodes for a post before their fill does. Each outweighs any
+// fill, and all the penalties below it.
+const (
+	sameZonePenalty = 1e3
+	cutOffPenalty   = 1e4
+	suspectPenalty  = 1e5
+)
+
+// lagFill is how full a node that lags counts as, at least. That spares it work
+// while the others have little, and changes nothing in a busy cell.
+const lagFill = 0.25
+
+// burden is the fill by which a node is chosen.
+func burden(m *cell.Node, extra int64) float64 {
+	if m.Lagging {
+		return max(m.Fill(extra), lagFill)
+	}
+	return m.Fill(extra)
+}
+
+// assignment names the node in the placement of that version.
+func assignment(m *cell.Node, version uint64) room.Post {
+	return room.Post{Node: m.Name, Run: m.Run, Epoch: version}
+}
+
+// mixes reports whether a mixer has the room's engine.
+func mixes(m *cell.Node, t *cell.Room) bool { return t.Placement.Engine != room.Real || m.Report.Real }
+
+// best returns the node of a role that may be given work and has the least finite cost, or nil.
+func best(c *cell.Cell, role ledger.Role, cost func(*cell.Node) float64) (best *cell.Node) {
+	least, relieved := math.Inf(1), slices.ContainsFunc(c.Nodes(role), (*cell.Node).IsUp)
+	for _, m := range c.Nodes(role) {
+		if !m.TakesWork(relieved) {
+			continue
+		}
+		cost := cost(m)
+		if c.Suspect(m) {
+			cost += suspectPenalty
+		}
+		if cost < least {
+			best, least = m, cost
+		}
+	}
+	return best
+}
+
+// bestRelay returns the relay that the room would leave least full.
+func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
+	weight := c.Capacity.Weight(t, ledger.Relay)
+	return best(c, ledger.Relay, func(m *cell.Node) float64 { return burden(m, weight) })
+}
+
+// bestMixer returns the mixer that the room would leave least full, of those that
+// can reach its relays and the stores.
+func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
+	weight := c.Capacity.Weight(t, ledger.Mixer)
+	return best(c, ledger.Mixer, func(m *cell.Node) float64 {
+		switch {
+		case !mixes(m, t):
+			return math.Inf(1)
+		case c.Unfit(m, &t.Placement):
+			return cutOffPenalty + burden(m, weight)
+		}
+		return burden(m, weight)
+	})
+}
+
+// bestStandby returns the relay, in another zone if there is one, that would be
+// least full after the primary's death. That spreads the standbys of one relay's
+// rooms over all the others, so that the reserve is where it will be needed.
+func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
+	primary, weight := c.Node(t.Placement.Relay.Node), c.Capacity.Weight(t, ledger.Relay)
+	return best(c, ledger.Relay, func(m *cell.Node) float64 {
+		switch inherited := burden(m, m.Inherits[primary.Name]+weight); {
+		case m == primary:
+			return math.Inf(1)
+		case m.Zone == primary.Zone:
+			return sameZonePenalty + inherited
+		default:
+			return inherited
+		}
+	})
+}
+
+// Assign fills a new room's posts, or returns the role that has no node for it.
+func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
+	p := &t.Placement
+	relay := wished(c, t, p.Booking.Relay, bestRelay)
+	if relay == nil {
+		return ledger.Relay
+	}
+	p.Relay = assignment(relay, p.Version)
+	if standby := bestStandby(c, t); standby != nil {
+		p.Standby = assignment(standby, p.Version)
+	}
+	mixer := wished(c, t, p.Booking.Mixer, bestMixer)
+	if mixer == nil {
+		return ledger.Mixer
+	}
+	p.Mixer = assignment(mixer, p.Version)
+	return ""
+}
+
+// wished returns the node that was wished for if it is up and has room, and
+// otherwise the best.
+func wished(c *cell.Cell, t *cell.Room, wish string, best func(*cell.Cell, *cell.Room) *cell.Node) *cell.Node {
+	m := c.Node(wish)
+	if m != nil && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t)) && (m.Fill(c.Capacity.Weight(t, m.Role)) <= 1 || !c.Capacity.Enforced()) {
+		return m
+	}
+	return best(c, t)
+}

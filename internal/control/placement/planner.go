@@ -1,0 +1,236 @@
+// Package placement assigns each room a relay, a standby and a mixer, and moves rooms
+// when nodes fail, drain or are unevenly loaded.
+package placement
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// sweepInterval is how often every room is looked at when nothing has happened.
+	// The meter is read on the same beat.
+	sweepInterval = cell.MeasureInterval
+	// Afterlife is how long an ended room keeps its state, so that every speaker
+	// and every node hears of its end.
+	Afterlife = 30 * time.Second
+	// limbo is how long it keeps it for a webhook that has not accepted its end.
+	limbo = time.Hour
+	// fullGrace is how long the mixer of an ended room may wait for space in the stores.
+	// After that the feed is closed without its unsaved parts.
+	fullGrace = 10 * time.Second
+)
+
+// A Planner passes verdicts on nodes, and keeps every room on nodes that are up.
+//
+// Every control node runs one, and all of them act on a death at once: each write
+// is a compare-and-swap, so the first wins and none has to be elected. What can
+// wait is left to the first control node that is up, which keeps its pace.
+type Planner struct {
+	cell    *cell.Cell
+	self    string
+	webhook bool
+
+	credit map[string]float64 // How many rooms each node may be handed in moves that can wait.
+	swept  clock.Time
+	events uint64 // The cell's count at the last sweep.
+	wrote  int64  // Nothing is planned until the cell shows this revision.
+	cursor int    // The first of the rooms that the next sweep may rebalance.
+	ended  map[room.ID]ending
+}
+
+// An ending is when a planner first saw that a room had ended, when it next
+// tries to retire it, and when it next tries to close its feed if the stores are full.
+type ending struct{ seen, due, closeDue clock.Time }
+
+// A Action is one thing that a planner did.
+type Action struct {
+	Kind    ActionKind
+	Subject string // A node's name or a room's id.
+	txn     ledger.Txn
+}
+
+// ActionKind is a node's new state, or what was done to a room.
+type ActionKind string
+
+// What a planner does to rooms.
+const (
+	FailedOver ActionKind = "failed over" // Taken from a node that failed.
+	Reconciled ActionKind = "reconciled"  // Given a new standby, or taken from a draining node.
+	Rebalanced ActionKind = "rebalanced"  // Moved to even out the load.
+	Retired    ActionKind = "retired"
+	CutShort   ActionKind = "cut short" // Its feed was ended at the last saved part, because the stores are full.
+)
+
+// NewPlanner returns the planner of the control node called self. With a webhook, an ended
+// room is kept until that has been told of its end.
+func NewPlanner(c *cell.Cell, self string, webhook bool) *Planner {
+	return &Planner{cell: c, self: self, webhook: webhook, credit: map[string]float64{}}
+}
+
+// Step does whatever is due, and returns what took effect. A call with nothing
+// due costs a walk over the nodes; how often it is made adds to every takeover.
+// After an error, the next call plans afresh.
+func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Action, error) {
+	plan, retirements := p.plan(now)
+	var done []Action
+	for batch := range slices.Chunk(plan, ledger.RoomsPerTxn) {
+		did, err := p.carryOut(ctx, kv, batch)
+		if done = append(done, did...); err != nil {
+			return done, err
+		}
+		if len(did) == 0 || did[len(did)-1].Subject != batch[len(batch)-1].Subject {
+			p.events = 0 // We have come to another planner's share, and look again at what is left.
+			break
+		}
+	}
+	retired, err := p.retire(ctx, kv, retirements)
+	return append(done, retired...), err
+}
+
+func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, actions []Action) (done []Action, _ error) {
+	txns := make([]ledger.Txn, len(actions))
+	for i, d := range actions {
+		txns[i] = d.txn
+	}
+	ok, rev, err := ledger.DoEach(ctx, kv, txns)
+	if err != nil {
+		p.events = 0
+		return nil, fmt.Errorf("carry out %d moves and verdicts: %w", len(actions), err)
+	}
+	for i, d := range actions {
+		if ok[i] {
+			done = append(done, d)
+		}
+		if ok[i] && d.Kind != CutShort { // That changes only a head, which the mirror would never show.
+			p.wrote = rev
+		}
+	}
+	return done, nil
+}
+
+// plan returns what to do, and the rooms to retire if their feeds have ended.
+func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
+	c := p.cell
+	c.Open()
+	defer c.Close()
+	if c.Rev() < p.wrote {
+		return nil, nil
+	}
+	for _, role := range cell.Roles {
+		for _, m := range c.Nodes(role) {
+			if state := c.Verdict(m); state != m.State {
+				plan = append(plan, Action{ActionKind(state), m.Name, ledger.SetState(m.Node, state)})
+			}
+		}
+	}
+	due := now.Sub(p.swept).Abs() >= sweepInterval
+	if len(plan) > 0 || !due && p.events == c.Events() {
+		return plan, nil
+	}
+	p.events = c.Events()
+	s := sweep{cell: c, now: now, credit: p.credit}
+	s.pass(FailedOver, c.Rooms(), s.failOver)
+	s.actions = p.fromOwnShare(s.actions)
+	if !due {
+		return s.actions, nil
+	}
+	p.swept = now
+	c.Capacity.Measure()
+	if !c.IsFirst(p.self) || len(s.actions) > 0 {
+		return s.actions, nil
+	}
+	s.allow()
+	s.pass(Reconciled, c.Rooms(), s.reconcile)
+	if len(s.actions) == 0 {
+		s.pass(Rebalanced, p.window(), s.rebalance)
+	}
+	return s.actions, p.retirements(now)
+}
+
+// fromOwnShare turns a plan that every control node has made, so that each begins at a
+// different part of it.
+func (p *Planner) fromOwnShare(actions []Action) []Action {
+	up := p.cell.Available(ledger.Control)
+	rank := slices.IndexFunc(up, func(m *cell.Node) bool { return m.Name == p.self })
+	start := max(0, rank) * len(actions) / max(1, len(up))
+	return slices.Concat(actions[start:], actions[:start])
+}
+
+// window returns the next few rooms. Weighing a room against every node is dear,
+// and any of a full node's rooms is as good to move as another.
+func (p *Planner) window() []*cell.Room {
+	const size = 200
+	rooms := p.cell.Rooms()
+	if p.cursor += size; p.cursor >= len(rooms) {
+		p.cursor = 0
+	}
+	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
+}
+
+// retirements returns a batch of the rooms that ended at least Afterlife ago, and
+// of those whose feeds full stores may be keeping open.
+func (p *Planner) retirements(now clock.Time) (actions []Action) {
+	ended, full := map[room.ID]ending{}, storesAreFull(p.cell)
+	for _, t := range p.cell.Rooms() {
+		if !t.Ended {
+			continue
+		}
+		e, seen := p.ended[t.ID]
+		if !seen {
+			e = ending{now, now.Add(Afterlife), now.Add(fullGrace)}
+		}
+		if full && now >= e.closeDue && len(actions) < ledger.RoomsPerTxn {
+			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(t.ID)}), now.Add(fullGrace)
+		}
+		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
+			var only []ledger.Compare
+			if p.webhook && now.Sub(e.seen) < limbo {
+				only = append(only, ledger.IsTold(t.ID, t.SeatsVersion))
+			}
+			actions, e.due = append(actions, Action{Retired, string(t.ID), ledger.Retire(t.ID, only...)}), now.Add(Afterlife)
+		}
+		ended[t.ID] = e
+	}
+	p.ended = ended
+	return actions
+}
+
+// retire removes the state of those rooms whose mixer has finished their feed, and cuts
+// short those feeds that are still open.
+func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action) ([]Action, error) {
+	ids := make([]room.ID, len(candidates))
+	for i, d := range candidates {
+		ids[i] = room.ID(d.Subject)
+	}
+	heads, err := ledger.Heads(ctx, kv, ids)
+	var actions []Action
+	for i, head := range heads {
+		switch d := candidates[i]; {
+		case d.Kind == Retired && head.Ended:
+			actions = append(actions, d)
+		case d.Kind == CutShort && !head.Ended && head.Rev != 0:
+			d.txn = ledger.CloseFeed(ids[i], head)
+			actions = append(actions, d)
+		}
+	}
+	if len(actions) == 0 {
+		return nil, err
+	}
+	return p.carryOut(ctx, kv, actions)
+}
+
+// storesAreFull reports whether too few stores have space for a pack to be saved. A store
+// that is down counts by its last heartbeat, so an outage alone never makes this true.
+func storesAreFull(c *cell.Cell) bool {
+	stores := c.Nodes(ledger.Store)
+	withSpace := slices.DeleteFunc(slices.Clone(stores), func(m *cell.Node) bool { return m.Report.DiskFull })
+	return len(withSpace) < min(2, len(stores))
+}

@@ -1,0 +1,667 @@
+package placement_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/control"
+	"kiteline.dev/kiteline/internal/control/cell"
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/control/placement"
+
+	"github.com/google/go-cmp/cmp"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+func TestStandbysAreSpreadOverOtherZones(t *testing.T) {
+	w := NewWorld(t, Config{}, 0, 1)
+	for i := range 4 {
+		w.Start(ledger.Relay, i, fmt.Sprint("z", i%2))
+	}
+	w.Open(80, Pairs)
+	w.Want(ByPair, Counts{
+		"relay-0 relay-1": 10, "relay-0 relay-3": 10, "relay-2 relay-1": 10, "relay-2 relay-3": 10,
+		"relay-1 relay-0": 10, "relay-1 relay-2": 10, "relay-3 relay-0": 10, "relay-3 relay-2": 10,
+	})
+}
+
+func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	w.Open(450, Pairs)
+	w.Pass(cell.Homecoming) // Nobody beats while rooms are opened, and with so many that looks like an outage.
+	w.Node("mixer-1").Dead = true
+	w.Pass(300 * time.Millisecond)
+	w.Want(ByMixer, Counts{"mixer-0": 150, "mixer-1": 150, "mixer-2": 150})
+	w.Pass(260 * time.Millisecond)
+	w.Want(ByMixer, Counts{"mixer-0": 225, "mixer-2": 225})
+	w.Want(func(p room.Placement) string { return fmt.Sprint(p.Mixer.Epoch) }, Counts{"1": 300, "2": 150})
+}
+
+// The second planner's mirror is too old to show what the first has done.
+func TestPlannersBeginARescueAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 3, 3)
+	w.Start(ledger.Control, 1, "z1")
+	w.Open(720, Pairs)
+	w.Node("mixer-1").Dead = true
+	for w.Actions[placement.ActionKind(ledger.Down)] == 0 {
+		w.Pass(PlanInterval)
+	}
+	first, second := w.Planner, placement.NewPlanner(w.Cell, "control-1", false)
+	plan, _ := first.Plan(w.Now)
+	if _, err := first.CarryOut(w.Context(), w.KV, plan[:ledger.RoomsPerTxn]); err != nil {
+		t.Fatal(err)
+	}
+	done, err := second.Step(w.Context(), w.KV, w.Now)
+	if err != nil || len(plan) != 240 || len(done) != 120 || done[0].Subject != plan[120].Subject {
+		t.Errorf("of %d rooms the second moved %d: %v", len(plan), len(done), err)
+	}
+	w.CatchUp()
+	w.Planner = second
+	w.Pass(PlanInterval)
+	w.Want(ByMixer, Counts{"mixer-0": 360, "mixer-2": 360})
+}
+
+func TestASilentLedgerAccusesNobody(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, Pairs)
+	for _, dead := range []bool{true, false} {
+		for _, f := range w.Nodes {
+			f.Dead = dead
+		}
+		w.Pass(5 * time.Second)
+	}
+	if len(w.Actions) > 0 {
+		t.Errorf("the planner did %v", w.Actions)
+	}
+}
+
+func TestARestartIsADeath(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	w.Start(ledger.Mixer, 0, "z0")
+	w.Start(ledger.Relay, 0, "z0")
+	w.Pass(PlanInterval)
+	r, _ := w.Mirror.Room(id)
+	if p := r.Placement; p.Mixer.Run != w.Node("mixer-0").Run || p.Relay.Run != w.Node("relay-0").Run || p.Mixer.Epoch != 2 {
+		t.Errorf("the room was not handed to the new lives: %+v", p)
+	}
+}
+
+func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	w.Open(120, Pairs)
+	w.Node("relay-0").Dead = true
+	w.Pass(1100 * time.Millisecond)
+	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
+	w.Pass(2 * time.Second)
+	if made := w.Actions[placement.Reconciled]; made == 0 || made > 2*(placement.Handovers+2*placement.RebalanceCost) {
+		t.Errorf("%d standbys were made in the first second", made)
+	}
+	w.Pass(3 * time.Second)
+	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
+}
+
+func TestNodesThatShareTheirCoresShareTheirPace(t *testing.T) {
+	made := func(coreSet string) int {
+		w := NewWorld(t, Config{}, 3, 3)
+		for _, f := range w.Nodes {
+			f.Report.Cores, f.Report.CoreSet = placement.PacedCores, coreSet
+		}
+		w.Open(240, Pairs)
+		w.Node("relay-0").Dead = true
+		w.Pass(3100 * time.Millisecond)
+		return w.Actions[placement.Reconciled]
+	}
+	if apart, together := made(""), made("one"); together == 0 || together > apart/2 {
+		t.Errorf("%d standbys were made on shared cores, and %d apart", together, apart)
+	}
+}
+
+func TestRoomsStayWhenThereIsNowhereToGo(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 2)
+	w.Open(12, Pairs)
+	for _, dead := range []bool{true, false} {
+		for _, f := range w.Nodes {
+			f.Dead = dead && (f.Role == ledger.Relay || f.Role == ledger.Mixer)
+		}
+		w.Pass(10 * time.Second)
+	}
+	if diff := cmp.Diff(map[placement.ActionKind]int{"down": 5, "up": 5}, w.Actions); diff != "" {
+		t.Errorf("deeds (-want +got):\n%s", diff)
+	}
+}
+
+func TestAMixerThatIsCutOff(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		unreachable []string
+		dead        bool // Whether they are really gone.
+		keeps       int
+	}{
+		{"from one relay keeps its rooms", []string{"relay-0"}, false, 5},
+		{"from both relays loses them", []string{"relay-0", "relay-1"}, false, 0},
+		{"from one store keeps them", []string{"store-0"}, false, 5},
+		{"from two stores loses them", []string{"store-0", "store-1"}, false, 0},
+		{"from two dead stores keeps them", []string{"store-0", "store-1"}, true, 5},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := NewWorld(t, Config{}, 2, 2)
+			w.Open(10, Pairs)
+			for _, peer := range c.unreachable {
+				w.Node(peer).Dead = c.dead
+			}
+			w.Node("mixer-0").Report.Unreachable = c.unreachable
+			for _, wait := range []time.Duration{700 * time.Millisecond, 10 * time.Second} {
+				w.Pass(wait)
+				if got := w.Tally(ByMixer)["mixer-0"]; got != c.keeps {
+					t.Fatalf("it has %d rooms after %v, want %d", got, wait, c.keeps)
+				}
+			}
+		})
+	}
+}
+
+// What a mixer has of a dead relay's packets is the only copy.
+func TestAMixerKeepsItsRoomsWhileItFindsARelayAgain(t *testing.T) {
+	for _, away := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		for _, restarts := range []bool{true, false} {
+			if !restarts && away < 600*time.Millisecond {
+				continue // It has missed no beat.
+			}
+			w := NewWorld(t, Config{}, 1, 2)
+			w.Open(10, Pairs)
+			relay, quick, slow := w.Node("relay-0"), w.Node("mixer-0"), w.Node("mixer-1")
+			relay.Dead, quick.Report.Unreachable, slow.Report.Unreachable = true, []string{"relay-0"}, []string{"relay-0"}
+			w.Pass(away)
+			if relay.Dead = false; restarts {
+				w.Start(ledger.Relay, 0, "z0")
+			}
+			quick.Report.Unreachable = nil
+			w.Pass(250 * time.Millisecond)
+			w.Want(ByMixer, Counts{"mixer-0": 5, "mixer-1": 5})
+			w.Pass(time.Second) // The other has had its chance.
+			w.Want(ByMixer, Counts{"mixer-0": 10})
+		}
+	}
+}
+
+func TestNoMixerLosesItsRoomsToAnotherThatIsStillLookingToo(t *testing.T) {
+	for away := 600 * time.Millisecond; away < 1600*time.Millisecond; away += PlanInterval {
+		w := NewWorld(t, Config{}, 1, 2)
+		w.Open(10, Pairs)
+		w.Node("relay-0").Dead = true
+		w.Node("mixer-0").Report.Unreachable, w.Node("mixer-1").Report.Unreachable = []string{"relay-0"}, []string{"relay-0"}
+		w.Pass(away)
+		w.Start(ledger.Relay, 0, "z0")
+		w.Pass(time.Second)
+		w.Want(ByMixer, Counts{"mixer-0": 5, "mixer-1": 5})
+	}
+}
+
+func TestNoRoomChangesMixerForBalanceWhileItsRelayIsAway(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	w.Open(10, Pairs)
+	w.Pass(placement.Settling)
+	w.Node("relay-0").Dead = true
+	w.Pass(500 * time.Millisecond)
+	w.Start(ledger.Mixer, 1, "z1")
+	w.Pass(3 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-0": 10})
+}
+
+func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
+	stores := []string{"store-0", "store-1"}
+	storesDead := func(w *World, dead bool) {
+		for _, name := range stores {
+			w.Node(name).Dead = dead
+		}
+		for _, name := range []string{"mixer-0", "mixer-1"} {
+			if w.Node(name).Report.Unreachable = nil; dead {
+				w.Node(name).Report.Unreachable = stores
+			}
+		}
+	}
+	for name, outage := range map[string]func(w *World){
+		"although it is the last to reach the stores again": func(w *World) {
+			w.Node("mixer-0").Report.Unreachable, w.Node("mixer-1").Report.Unreachable = stores, stores
+			w.Pass(8 * time.Second)
+			w.Node("mixer-1").Report.Unreachable = nil
+		},
+		"although it is the last to reach the ledger again": func(w *World) {
+			w.Now = w.Now.Add(8 * time.Second)
+			w.Node("mixer-0").Dead = true
+		},
+		"although it is drained": func(w *World) {
+			storesDead(w, true)
+			w.Pass(8 * time.Second)
+			w.Drain("mixer-0")
+			w.Pass(8 * time.Second)
+			storesDead(w, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := NewWorld(t, Config{}, 2, 2)
+			w.Open(10, Pairs)
+			outage(w)
+			w.Pass(cell.Homecoming - time.Second)
+			w.Want(ByMixer, Counts{"mixer-0": 5, "mixer-1": 5})
+			w.Pass(cell.Homecoming)
+			w.Want(ByMixer, Counts{"mixer-1": 10})
+		})
+	}
+}
+
+func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, api.NewRoom{Speakers: 2})
+	w.Pass(cell.Homecoming)
+	before := w.Tally(ByMixer)["mixer-0"]
+	w.Node("mixer-0").Report.Backlog = true
+	w.Pass(time.Second)
+	w.Drain("mixer-0")
+	w.Pass(10 * time.Second)
+	if got := w.Tally(ByMixer)["mixer-0"]; got != before || got == 0 {
+		t.Errorf("with a backlog, the mixer has %d of its %d rooms", got, before)
+	}
+	w.Node("mixer-0").Report.Backlog = false
+	w.Pass(5 * time.Second)
+	if got := w.Tally(ByMixer)["mixer-0"]; got != 0 {
+		t.Errorf("without one, it still has %d rooms", got)
+	}
+}
+
+func TestStoresThatOnlyControlMissesHoldUpNoRescue(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, Pairs)
+	w.Node("store-0").Dead, w.Node("store-1").Dead = true, true
+	w.Pass(10 * time.Second)
+	w.Node("mixer-0").Dead = true
+	w.Pass(time.Second)
+	w.Want(ByMixer, Counts{"mixer-1": 10})
+}
+
+func TestTheLastOfARoleTakesRoomsWhileItWaitsToBeDrained(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	w.Open(1, Pairs)
+	w.Drain("relay-0")
+	w.Drain("mixer-0")
+	w.Pass(time.Second)
+	w.Open(2, Pairs)
+	w.Want(ByMixer, Counts{"mixer-0": 3})
+	w.Start(ledger.Mixer, 1, "z1")
+	w.Pass(5 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-1": 3})
+}
+
+func TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	w.Drain("mixer-0")
+	w.Pass(time.Second)
+	if code := CodeOf(w.Rush(1, Pairs)[0]); code == "" {
+		t.Error("a room opened on a mixer that is about to stop")
+	}
+}
+
+func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 2)
+	id := w.Open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
+	w.Pass(placement.Settling)
+	w.Drain("relay-0")
+	w.Drain("mixer-0")
+	for _, want := range []string{"relay-1 relay-0 mixer-1", "relay-1 relay-0 mixer-1", "relay-1 relay-2 mixer-1"} {
+		w.Pass(time.Second)
+		r, _ := w.Mirror.Room(id)
+		if got := ByPair(r.Placement) + " " + ByMixer(r.Placement); got != want {
+			t.Fatalf("the room is on %s, want %s", got, want)
+		}
+	}
+}
+
+func TestOneOfTwoRelaysCanBeDrainedButNotTheLast(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Open(4, Pairs)
+	for _, name := range []string{"relay-0", "relay-1"} {
+		w.Drain(name)
+		w.Pass(3 * placement.Settling)
+		w.Want(ByPair, Counts{"relay-1 ": 4})
+	}
+}
+
+func TestANodeThatReturnsTakesLoadAgainAndThenAllIsStill(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(90, Pairs)
+	w.Start(ledger.Relay, 2, "z2")
+	w.Start(ledger.Mixer, 2, "z2")
+	w.Pass(time.Minute)
+	if relayed, mixed := w.Tally(ByRelay)["relay-2"], w.Tally(ByMixer)["mixer-2"]; min(relayed, mixed) < 24 {
+		t.Errorf("the new relay has %d of 90 rooms and the new mixer %d", relayed, mixed)
+	}
+	for pair, rooms := range w.Tally(ByPair) {
+		if rooms > 24 {
+			t.Errorf("%d rooms are on the pair %s", rooms, pair)
+		}
+	}
+	clear(w.Actions)
+	if w.Pass(10 * time.Second); len(w.Actions) > 0 {
+		t.Errorf("the planner still does %v", w.Actions)
+	}
+}
+
+func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Open(60, Pairs)
+	w.Start(ledger.Relay, 2, "z2")
+	for _, shelters := range []bool{true, false} {
+		w.Node("relay-0").Report.Shelters, w.Node("relay-1").Report.Shelters = shelters, shelters
+		if w.Pass(2 * placement.Outliving); (w.Actions[placement.Rebalanced] == 0) != shelters {
+			t.Errorf("with shelter %v, the planner did %v", shelters, w.Actions)
+		}
+	}
+}
+
+func TestAWishOutweighsBalanceButNotDeath(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(30, api.NewRoom{Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})
+	w.Pass(10 * time.Second)
+	w.Want(ByRelay, Counts{"relay-1": 30})
+	w.Want(ByMixer, Counts{"mixer-1": 30})
+	w.Node("mixer-1").Dead = true
+	w.Pass(time.Second)
+	w.Want(ByMixer, Counts{"mixer-0": 30})
+}
+
+func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	ids := w.Open(2, Pairs)
+	end := w.Changing(ids[0], room.End, 0)
+	again := *end
+	w.Ask(end, w.Changing(ids[1], room.End, 0))
+	ended := feed.Head{Profile: feed.Standard, Ended: true}
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[0]), ended.Encode())}})
+	w.Pass(placement.Afterlife + time.Second)
+
+	if rooms := w.Mirror.Rooms(); len(rooms) != 1 || rooms[0].ID != ids[1] {
+		t.Fatalf("%d rooms are left, want only the one whose mixer has not finished", len(rooms))
+	}
+	change, reopen := w.Changing(ids[0], room.Invite, 0), &control.Request{Room: ids[0], Open: &Pairs}
+	if w.Ask(change, reopen); CodeOf(change) != api.Ended || CodeOf(reopen) != api.KeyReused {
+		t.Errorf("a retired room answers a change with %q and its own opening with %q", CodeOf(change), CodeOf(reopen))
+	}
+	if w.Ask(&again); again.Refusal != nil || again.Event != end.Event {
+		t.Errorf("asked again for its end, it answers %v (%v)", again.Event, again.Refusal)
+	}
+}
+
+// BenchmarkTheTarget times what holds the cell's lock, with the nodes and rooms of peak.yaml.
+func BenchmarkTheTarget(b *testing.B) {
+	w := NewWorld(b, Config{Off: true}, 30, 10)
+	w.Rush(20_000, api.NewRoom{Speakers: 6})
+	w.Pass(placement.Settling)
+	b.Run("a beat", func(b *testing.B) {
+		for rev := w.Mirror.Rev() + 1e9; b.Loop(); rev++ {
+			w.Cell.Hear(w.Now, "mixer-0", w.Node("mixer-0").Report, rev)
+		}
+	})
+	b.Run("an admission", func(b *testing.B) {
+		for b.Loop() {
+			w.Cell.Open()
+			r := &cell.Room{ID: "new", Booked: 6}
+			placement.Assign(w.Cell, r)
+			_ = w.Admission.AdmitRoom(w.Now, r)
+			w.Cell.Close()
+		}
+	})
+	b.Run("a sweep", func(b *testing.B) {
+		for b.Loop() {
+			w.Now = w.Now.Add(placement.SweepInterval)
+			w.Planner.Plan(w.Now)
+		}
+	})
+	b.Run("a mixer's death", func(b *testing.B) {
+		n, _ := w.Mirror.Node("mixer-1")
+		w.Do(ledger.SetState(n, ledger.Down))
+		for w.CatchUp(); b.Loop(); w.Planner.LookAgain() {
+			if plan, _ := w.Planner.Plan(w.Now); len(plan) != 2000 {
+				b.Fatalf("%d rooms move", len(plan))
+			}
+		}
+	})
+}
+
+func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Open(10, Pairs)
+	w.Start(ledger.Mixer, 1, "z1")
+	newcomer := w.Node("mixer-1")
+	newcomer.Report.Trip = 2 * time.Millisecond
+	w.Beat(newcomer)
+	newcomer.Report.Trip = 100 * time.Millisecond
+	w.Beat(newcomer)
+	w.Pass(10 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-0": 10})
+	newcomer.Report.Trip = 2 * time.Millisecond
+	w.Pass(10 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-0": 6, "mixer-1": 4})
+}
+
+func TestANodeThatLagsGetsNoWorkUntilTheOthersAreAQuarterFull(t *testing.T) {
+	w := NewWorld(t, Config{NodeRooms: 80}, 3, 3)
+	trips := func(trip time.Duration, names ...string) {
+		for _, name := range names {
+			w.Node(name).Report.Trip = trip
+		}
+		w.Pass(10 * time.Second)
+	}
+	trips(time.Millisecond, "relay-0", "relay-1", "relay-2", "mixer-0", "mixer-1", "mixer-2")
+	trips(6*time.Millisecond, "relay-0", "mixer-0")
+	w.Open(16, Pairs)
+	w.Pass(time.Minute)
+	w.Want(ByPair, Counts{"relay-1 relay-2": 8, "relay-2 relay-1": 8})
+	w.Want(ByMixer, Counts{"mixer-1": 8, "mixer-2": 8})
+
+	w.Open(59, Pairs)
+	w.Want(ByRelay, Counts{"relay-0": 25, "relay-1": 25, "relay-2": 25})
+	w.Want(ByMixer, Counts{"mixer-0": 25, "mixer-1": 25, "mixer-2": 25})
+}
+
+func TestNobodyLagsInCompanyOrForBeingFarAway(t *testing.T) {
+	for _, ms := range [][2][3]time.Duration{{{1, 1, 1}, {9, 8, 9}}, {{1, 1, 1}, {9, 8, 1}}, {{20, 1, 1}, {24, 1, 1}}} {
+		w := NewWorld(t, Config{}, 3, 1)
+		for _, trips := range ms {
+			for i, trip := range trips {
+				w.Node(fmt.Sprint("relay-", i)).Report.Trip = trip * time.Millisecond
+			}
+			w.Pass(time.Second)
+		}
+		w.Open(12, Pairs)
+		w.Want(ByRelay, Counts{"relay-0": 4, "relay-1": 4, "relay-2": 4})
+	}
+}
+
+func TestNoRoomsAreEvenedOutOntoARelayThatLags(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	w.Open(10, Pairs)
+	w.Start(ledger.Relay, 1, "z1")
+	w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
+	w.Beat(w.Node("relay-1"))
+	w.Node("relay-1").Report.Trip = 6 * time.Millisecond
+	w.Pass(time.Minute)
+	w.Want(ByPair, Counts{"relay-0 relay-1": 10})
+}
+
+func TestARelayThatLagsHandsItsRoomsToStandbysThatHaveLittleToDo(t *testing.T) {
+	for rooms, want := range map[int]Counts{6: {"relay-1": 6}, 40: {"relay-0": 20, "relay-1": 20}} {
+		w := NewWorld(t, Config{NodeRooms: 80}, 2, 1)
+		w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
+		w.Open(rooms, Pairs)
+		w.Pass(10 * time.Second)
+		w.Node("relay-0").Report.Trip = 6 * time.Millisecond
+		w.Pass(2 * time.Second)
+		w.Want(ByRelay, want)
+		w.Pass(time.Minute)
+		w.Want(ByRelay, want)
+	}
+}
+
+func TestLagMovesARoomRarelyIfItProvesNothing(t *testing.T) {
+	for name, tt := range map[string]struct {
+		queues func(relay string, carries bool, at time.Duration) bool
+		deaf   []string
+		most   int
+	}{
+		"one narrow link":    {func(r string, carries bool, _ time.Duration) bool { return r == "relay-0" && carries }, nil, 3},
+		"two narrow links":   {func(_ string, carries bool, _ time.Duration) bool { return carries }, nil, 3},
+		"a late beat":        {func(r string, _ bool, at time.Duration) bool { return r == "relay-0" && at%(10*time.Second) == 0 }, nil, 0},
+		"an unheard standby": {func(r string, _ bool, _ time.Duration) bool { return r == "relay-0" }, []string{"relay-1"}, 0},
+	} {
+		w := NewWorld(t, Config{}, 2, 1)
+		w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
+		w.Node("mixer-0").Report.Unreachable = tt.deaf
+		id := w.Open(1, Pairs)[0]
+		w.Pass(10 * time.Second)
+		primary, moves := "relay-0", 0
+		for at := time.Duration(0); at < 2*time.Minute; at += 200 * time.Millisecond {
+			for _, relay := range []string{"relay-0", "relay-1"} {
+				if w.Node(relay).Report.Trip = time.Millisecond; tt.queues(relay, relay == primary, at) {
+					w.Node(relay).Report.Trip = 6 * time.Millisecond
+				}
+			}
+			w.Pass(200 * time.Millisecond)
+			if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node != primary {
+				primary, moves = state.Placement.Relay.Node, moves+1
+			}
+		}
+		if moves > tt.most {
+			t.Errorf("with %s, the room moved %d times in two minutes", name, moves)
+		}
+	}
+}
+
+func TestARoomLeavesTheRelayThatItAskedForOnlyOnceThatIsSlow(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Node("relay-1").Report.Trip = time.Millisecond
+	w.Open(2, api.NewRoom{Relay: "relay-0", Speakers: 2})
+	for _, step := range []struct {
+		trip time.Duration
+		want string
+	}{{time.Millisecond, "relay-0"}, {6 * time.Millisecond, "relay-0"}, {60 * time.Millisecond, "relay-1"}} {
+		w.Node("relay-0").Report.Trip = step.trip
+		w.Pass(10 * time.Second)
+		w.Want(ByRelay, Counts{step.want: 2})
+	}
+}
+
+func TestOneRelayLagsAtATimeAndForAMinute(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 1)
+	for _, slow := range []string{"", "relay-0", "relay-1", ""} {
+		for _, relay := range []string{"relay-0", "relay-1", "relay-2"} {
+			if w.Node(relay).Report.Trip = time.Millisecond; relay == slow {
+				w.Node(relay).Report.Trip = 6 * time.Millisecond
+			}
+		}
+		w.Pass(2 * time.Second)
+	}
+	w.Open(12, Pairs)
+	w.Want(ByRelay, Counts{"relay-1": 6, "relay-2": 6})
+	w.Pass(time.Minute)
+	w.Open(24, Pairs)
+	w.Want(ByRelay, Counts{"relay-0": 12, "relay-1": 12, "relay-2": 12})
+}
+
+func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = 2*time.Millisecond, 2*time.Millisecond
+	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.Pass(time.Second)
+	w.Node("relay-0").Report.Trip, w.Node("mixer-0").Report.Unreachable = 100*time.Millisecond, []string{"relay-0"}
+	w.Pass(time.Second)
+	if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node != "relay-1" {
+		t.Errorf("the room is still on %s", state.Placement.Relay.Node)
+	}
+	w.Pass(2 * placement.Settling)
+	if state, _ := w.Mirror.Room(id); state.Placement.Standby.Vacant() {
+		t.Error("the room lost a poor standby, and there is no better")
+	}
+}
+
+func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 1)
+	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
+		w.Node(name).Report.Trip = 2 * time.Millisecond
+	}
+	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.Pass(5 * time.Second)
+	w.Node("relay-0").Report.Trip, w.Node("mixer-0").Report.Behind = 100*time.Millisecond, []string{"relay-0"}
+	for _, want := range []bool{true, false} {
+		w.Pass(placement.Settling * 9 / 10)
+		if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node == "relay-0" || (state.Placement.Standby.Node == "relay-0") != want {
+			t.Errorf("it should be the standby (%v) in %+v", want, state.Placement)
+		}
+	}
+}
+
+func TestARoomWhosePrimaryDiesDoesNotWaitForAStandbyThatLimps(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 1)
+	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
+		w.Node(name).Report.Trip = 2 * time.Millisecond
+	}
+	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
+	w.Pass(time.Second)
+	before, _ := w.Mirror.Room(id)
+	standby := w.Node(before.Placement.Standby.Node)
+	standby.Report.Trip, standby.Report.Shelters, w.Node("mixer-0").Report.Behind = 100*time.Millisecond, true, []string{standby.Name}
+	w.Pass(2 * placement.Settling)
+	w.Node("relay-0").Dead = true
+	w.Pass(time.Second)
+	after, _ := w.Mirror.Room(id)
+	if p := after.Placement; p.Relay.Node == "relay-0" || p.Relay.Node == standby.Name || p.Standby != before.Placement.Standby {
+		t.Errorf("the third relay should be primary, and the standby stay, in %+v", p)
+	}
+}
+
+func TestANodeThatLimpsLosesItsRoomsUntilItsNetworkHeals(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		name   string
+		slow   []string // Whose beats come to take 100 ms.
+		behind string
+		moves  bool
+	}{
+		{"a mixer", []string{"mixer-0"}, "mixer-0", true},
+		{"a relay", []string{"relay-0"}, "relay-0", true},
+		{"one that is slow but keeps up", []string{"mixer-0"}, "", false},
+		{"one that is behind for another reason", nil, "mixer-0", false},
+		{"one that is as slow as the others", []string{"mixer-0", "mixer-1"}, "mixer-0", false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := NewWorld(t, Config{}, 2, 2)
+			trips := func(trip time.Duration, names ...string) {
+				for _, name := range names {
+					w.Node(name).Report.Trip = trip
+				}
+			}
+			carried := func() int {
+				return min(w.Tally(ByMixer)["mixer-0"], w.Tally(func(p room.Placement) string { return p.Relay.Node })["relay-0"])
+			}
+			trips(2*ms, "mixer-0", "mixer-1", "relay-0", "relay-1")
+			w.Open(10, Pairs)
+			w.Pass(time.Second)
+			trips(100*ms, c.slow...)
+			for _, behind := range [][]string{{c.behind}, nil} {
+				w.Node("mixer-0").Report.Behind = behind
+				if w.Pass(5 * time.Second); (carried() == 0) != c.moves {
+					t.Fatalf("with feeds behind on %v, it carries %d rooms", behind, carried())
+				}
+			}
+			trips(2*ms, c.slow...)
+			if w.Pass(10 * time.Second); carried() == 0 {
+				t.Error("it was given no rooms after it healed")
+			}
+		})
+	}
+}

@@ -1,0 +1,50 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/feed"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+func TestOnlyFullStoresCutAnEndedRoomsFeedShort(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	ids := w.Open(2, api.NewRoom{Speakers: 1})
+	w.Ask(w.Changing(ids[0], room.End, 0))
+	want := func(when string, ended bool) {
+		t.Helper()
+		w.Pass(placement.FullGrace + time.Second)
+		heads, err := ledger.Heads(t.Context(), w.KV, ids)
+		if err != nil || heads[0].Ended != ended || heads[1].Ended {
+			t.Fatalf("%s, the ended room and the live one have the heads %+v (%v)", when, heads, err)
+		}
+	}
+	w.Node("store-0").Report.DiskFull, w.Node("store-1").Dead = true, true
+	want("with one store full and one down", false)
+	w.Node("store-2").Report.DiskFull = true
+	want("with two stores full", true)
+	if w.Pass(placement.Afterlife); len(w.Mirror.Rooms()) != 1 {
+		t.Error("the room was not retired after its feed had been cut short")
+	}
+}
+
+func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
+	w := NewWorld(t, Config{Webhook: true}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	end, ended := w.Changing(id, room.End, 0), feed.Head{Profile: feed.Standard, Ended: true}
+	w.Ask(end)
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), ended.Encode())}})
+	if w.Pass(placement.Afterlife + time.Second); len(w.Mirror.Rooms()) == 0 {
+		t.Fatal("the room was retired untold")
+	}
+	w.Do(ledger.Tell(id, ledger.Told{}, end.Event.Version))
+	if w.Pass(placement.Afterlife); len(w.Mirror.Rooms()) != 0 {
+		t.Error("the room was never retired")
+	}
+}
