@@ -12,10 +12,20 @@ probe ready { .url = "/readyz"; .interval = 0.5s; .timeout = 0.5s; .window = 2; 
 backend edge0 { .host = "127.0.0.1"; .port = "8001"; .probe = ready; .connect_timeout = 0.5s; .first_byte_timeout = 4s; }
 backend edge1 { .host = "127.0.0.1"; .port = "8101"; .probe = ready; .connect_timeout = 0.5s; .first_byte_timeout = 4s; }
 
+# In an outage of control or of the stores no edge is ready. Viewers then do better
+# with any edge that is alive, and the playlist that it has, than with an error.
+probe alive { .url = "/healthz"; .interval = 0.5s; .timeout = 0.5s; .window = 2; .threshold = 2; .initial = 2; }
+backend alive0 { .host = "127.0.0.1"; .port = "8001"; .probe = alive; .connect_timeout = 0.5s; .first_byte_timeout = 4s; }
+backend alive1 { .host = "127.0.0.1"; .port = "8101"; .probe = alive; .connect_timeout = 0.5s; .first_byte_timeout = 4s; }
+
 sub vcl_init {
-    new edges = directors.round_robin();
-    edges.add_backend(edge0);
-    edges.add_backend(edge1);
+    new ready_edges = directors.round_robin();
+    ready_edges.add_backend(edge0);
+    ready_edges.add_backend(edge1);
+    new edges = directors.fallback();
+    edges.add_backend(ready_edges.backend());
+    edges.add_backend(alive0);
+    edges.add_backend(alive1);
 }
 
 sub vcl_recv {

@@ -190,6 +190,8 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	coldStartOn(controls[:2], a.dir, b.dir)
 	awaitReady(a, b)
 	c.join = nil
+	killNodes(c)
+	c.expectUntouched(c.dir, "this disk belongs to another cell")
 	c.restartOn(rejoined)
 	awaitReady(s.nodes...)
 	s.auditPacks()

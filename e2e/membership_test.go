@@ -253,7 +253,8 @@ func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *test
 	killNodes(lost) // From here on the third has every acknowledged write, so nothing is lost.
 	s.letRun(s.id, 1)
 	killNodes(c.ofRole(ledger.Store)...)
-	c.node("mixer-0").awaitUnready("saving needs 2")
+	c.node("mixer-0").awaitUnready("this node needs 2")
+	c.node("edge-0").awaitUnready("this node needs 1")
 	coldStartOn([]*manualNode{a, b, lost}, t.TempDir(), b.dir, t.TempDir())
 	a.awaitLog("no majority of the members' disks")
 	if out, err := force("yes\n"); err != nil || !strings.Contains(out, "Too few logs") {

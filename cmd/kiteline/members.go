@@ -106,10 +106,11 @@ type nodeRemoveCmd struct {
 }
 
 func (c *nodeRemoveCmd) Run(ctx context.Context) error {
+	var left api.MemberList
 	return operate(&c.operator, func(cell *api.Client) (api.Removal, error) {
 		removal, err := cell.RemoveNode(ctx, c.Node)
 		if removal.WasMember {
-			_, err = c.await(ctx, cell)
+			left, err = c.await(ctx, cell)
 		}
 		return removal, err
 	}, func(w io.Writer, removal api.Removal) {
@@ -117,6 +118,9 @@ func (c *nodeRemoveCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(w, "%s is removed from the cell.\n", c.Node)
 		} else {
 			fmt.Fprintf(w, "The cell has no node %s.\n", c.Node)
+		}
+		if removal.WasMember {
+			printMembers(w, left)
 		}
 	})
 }

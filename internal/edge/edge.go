@@ -37,6 +37,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
+	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
 	if err := n.Announce(ctx, func() ledger.Beat { return ledger.Beat{} }); err != nil {
 		return err
 	}

@@ -119,7 +119,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	m.cutters.carryOut = m.cut
 	m.report()
 	n.ChildCPU = real.CPUTime
-	n.Unready = func() error { return bucket.Unwritable(n, saved) }
+	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
 	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 

@@ -56,7 +56,7 @@ type cell struct {
 	configs   []Config
 	endpoints []string
 	identity  *mesh.Identity
-	processes [3]*exec.Cmd
+	processes []*exec.Cmd
 	client    *ledger.Client
 	acked     []int64 // The revision of each write that was acknowledged.
 	log       lockedBuffer
@@ -73,17 +73,24 @@ func (l *lockedBuffer) Write(p []byte) (int, error) {
 	return l.b.Write(p)
 }
 
-func newCell(t testing.TB) *cell {
-	c := &cell{TB: t}
+func newCell(t testing.TB) *cell { return newCellOf(t, 3) }
+
+// newCellOf starts so many nodes, of which the first three are members and the rest stand by.
+func newCellOf(t testing.TB, nodes int) *cell {
+	c := &cell{TB: t, processes: make([]*exec.Cmd, nodes)}
 	var err error
 	c.identity, err = mesh.NewIdentity(mesh.Secret("a secret for the members' tests"), "member", "127.0.0.1")
 	c.must(err)
 	files, err := c.identity.WriteFiles(t.TempDir())
 	c.must(err)
-	members := []string{freeAddr(), freeAddr(), freeAddr()}
+	var members []string
+	var all []int
+	for i := range nodes {
+		members, all = append(members, freeAddr()), append(all, i)
+	}
 	for i := range members {
 		c.configs = append(c.configs, Config{
-			Seeds: members, Self: members[i], Listen: "127.0.0.1", Dir: t.TempDir(),
+			Seeds: members[:3], Self: members[i], Listen: "127.0.0.1", Dir: t.TempDir(),
 			CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
 		})
 	}
@@ -91,7 +98,7 @@ func newCell(t testing.TB) *cell {
 	c.must(err)
 	c.client = c.dial(c.endpoints...)
 	t.Cleanup(func() {
-		c.kill(0, 1, 2)
+		c.kill(all...)
 		if bytes.Contains(c.log.b.Bytes(), []byte("panic")) || bytes.Contains(c.log.b.Bytes(), []byte("DATA RACE")) {
 			t.Error("a member crashed")
 		}
@@ -99,7 +106,7 @@ func newCell(t testing.TB) *cell {
 			t.Log("\n" + c.log.b.String())
 		}
 	})
-	c.start(0, 1, 2)
+	c.start(all...)
 	c.awaitVoting(0, 1, 2)
 	return c
 }

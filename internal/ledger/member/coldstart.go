@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -75,6 +76,11 @@ func (p poll) candidate(before poll, forced bool) (string, error) {
 		able = logs
 	case len(logs) >= p.witnessesNeeded() && len(damaged) < p.list.Majority():
 		able = p.where(func(s status) bool { return p.competes(s) && s.Withdrawn != p.fingerprint() })
+	}
+	if len(p.where(status.empty)) == len(p.list.Addrs) && len(able) == 0 {
+		holders := slices.DeleteFunc(slices.Sorted(maps.Keys(p.of)), func(addr string) bool { return p.of[addr].Members.Cluster != p.list.Cluster })
+		return "", fmt.Errorf("the members' disks are all empty, but %v have the log of a cell that they belong to; restart the members "+
+			"on their right disks; to start afresh, stop those nodes too", holders)
 	}
 	if len(able) == 0 {
 		return "", fmt.Errorf("no majority of the members' disks hold one ledger (%s), so nothing on them is changed; "+

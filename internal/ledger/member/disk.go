@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/ioutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
@@ -96,12 +97,33 @@ func (d *disk) examine() contents {
 	}
 	switch found.list, err = d.loadList(); {
 	case errors.Is(err, os.ErrNotExist):
-		found.list.Cluster = inherited
+		found.list = ledger.Members{Cluster: inherited, Addrs: enrolledIn(found.freshest)}
 	case err != nil:
 		d.log.Error("the member list cannot be read, so the log beside it cannot be used; the other members will make up for it if they can", "err", err)
 		return contents{damaged: true}
 	}
 	return found
+}
+
+// enrolledIn returns the addresses in etcd's own roster in a folder. That lacks a member which
+// was restarting, and is empty if it cannot be read.
+func enrolledIn(dir string) (addrs []string) {
+	defer catch(new(error))
+	db, err := bolt.Open(datadir.ToBackendFileName(dir), 0o600, &bolt.Options{ReadOnly: true})
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = db.Close() }()
+	_ = db.View(func(tx *bolt.Tx) error {
+		return tx.Bucket(schema.Members.Name()).ForEach(func(_, value []byte) error {
+			var m membership.Member
+			if json.Unmarshal(value, &m) == nil {
+				addrs = append(addrs, addrOf(&m))
+			}
+			return nil
+		})
+	})
+	return addrs
 }
 
 func (d *disk) loadList() (list ledger.Members, _ error) {

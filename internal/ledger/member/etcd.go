@@ -54,6 +54,7 @@ type etcd struct {
 	peerHandler http.Handler
 	clients     *grpc.Server
 	serving     atomic.Bool
+	unused      chan struct{} // Closed once neither we nor any client will read the database again.
 }
 
 // join starts an etcd with no data, which takes its ID and the log from a leader's cluster.
@@ -84,7 +85,11 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	}
 	server.PauseSending()
 	server.Start()
-	return &etcd{EtcdServer: server, peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
+	// An etcd that is removed from its cluster stops by itself, and a read of the database that
+	// it has closed would panic. It closes it only after its attached goroutines have ended.
+	unused := make(chan struct{})
+	server.GoAttach(func() { <-unused })
+	return &etcd{EtcdServer: server, unused: unused, peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
 }
 
 func (m *Member) serverConfig(id uint64) config.ServerConfig {
@@ -136,6 +141,10 @@ func etcdMember(id uint64, addr string) membership.Member {
 	return membership.Member{ID: types.ID(id), RaftAttributes: membership.RaftAttributes{PeerURLs: urls(addr, peerPortOffset).StringSlice()}}
 }
 
+func addrOf(m *membership.Member) string {
+	return shiftPort(strings.TrimPrefix(m.PeerURLs[0], "https://"), -peerPortOffset)
+}
+
 // serve opens the clients' port.
 func (m *Member) serve(e *etcd) error {
 	l, err := m.listen(clientPortOffset)
@@ -143,7 +152,7 @@ func (m *Member) serve(e *etcd) error {
 		return err
 	}
 	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls),
-		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20),
+		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
 			defer e.catchIfRemoved(&err)
 			return handle(ctx, request)
@@ -187,8 +196,7 @@ func closed(c <-chan struct{}) bool {
 func (e *etcd) roster() roster {
 	r := roster{}
 	for _, m := range e.Cluster().Members() {
-		addr := shiftPort(strings.TrimPrefix(m.PeerURLs[0], "https://"), -peerPortOffset)
-		r[addr] = enrolment{ID: uint64(m.ID), Learner: m.IsLearner}
+		r[addrOf(m)] = enrolment{ID: uint64(m.ID), Learner: m.IsLearner}
 	}
 	return r
 }
@@ -263,6 +271,7 @@ func (e *etcd) stop() {
 	if e.serving.Swap(false) {
 		e.clients.Stop()
 	}
+	close(e.unused)
 	e.HardStop()
 }
 

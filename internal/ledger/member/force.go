@@ -57,6 +57,11 @@ func PlanForcedQuorum(ctx context.Context, seeds []string, config *tls.Config) (
 	if leaders := p.where(func(s status) bool { return s.Roster != nil && s.Voting && !p.foreign(s) }); len(leaders) > 0 {
 		return nil, fmt.Errorf("the ledger is serving, with %s as its leader; use `kiteline node replace` or `kiteline node remove`", leaders[0])
 	}
+	for _, addr := range p.where(status.silent) {
+		if servesClients(ctx, addr, config) {
+			return nil, fmt.Errorf("%s tells nothing on its port P+3, but its etcd still runs; let it be reached, give it this binary, or stop it", addr)
+		}
+	}
 	logs := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) && (s.hasLog() || !s.Waiting) })
 	if len(logs) == 0 {
 		return nil, fmt.Errorf("no member has a usable log (%s); empty their folders, start them, and run `kiteline recover`", p.describeDisks())
@@ -70,6 +75,16 @@ func PlanForcedQuorum(ctx context.Context, seeds []string, config *tls.Config) (
 	// The step in the version puts this list ahead of any that only the lost disks hold.
 	f.list = ledger.Members{Cluster: p.list.Cluster, Version: p.list.Version + era, Addrs: f.Kept}
 	return f, nil
+}
+
+func servesClients(ctx context.Context, addr string, config *tls.Config) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", shiftPort(addr, clientPortOffset))
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
 
 // prevailingList returns the newest list of the cell to which the most disks belong.

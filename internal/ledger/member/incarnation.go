@@ -53,14 +53,15 @@ func (m *Member) status(in *incarnation) status {
 	if in == nil {
 		return status{}
 	}
-	s := status{ID: in.id, Members: in.list, Mark: m.cfg.Stamp().Mark}
+	stamp := m.cfg.Stamp()
+	s := status{ID: in.id, Members: in.list, Mark: stamp.Mark, Format: stamp.Format}
 	if in.etcd == nil {
 		s.Waiting, s.Log, s.Damaged, s.Full, s.Withdrawn = true, in.disk.end, in.disk.damaged, in.full, in.withdrawn
 		return s
 	}
 	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
 	if in.leads() {
-		s.Roster, s.Refused = in.etcd.roster(), in.refused
+		s.Roster, s.EtcdCluster, s.Refused = in.etcd.roster(), uint64(in.etcd.Cluster().ID()), in.refused
 	}
 	return s
 }
@@ -68,8 +69,8 @@ func (m *Member) status(in *incarnation) status {
 // incarnate runs one incarnation of the member.
 func (m *Member) incarnate(ctx context.Context) {
 	in := incarnation{id: 1 + rand.Uint64N(math.MaxUint64), disk: m.disk.examine()}
-	if in.list = in.disk.list; len(in.list.Addrs) == 0 {
-		in.list.Addrs = m.cfg.Seeds
+	if in.list = in.disk.list; in.list.Version == 0 { // No list has been saved.
+		in.list.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(in.list.Addrs, m.cfg.Seeds))))
 	}
 	if in.full = !m.reserves.suffice(in.disk.freshest); in.full {
 		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
@@ -114,16 +115,25 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 			return nil, list, errors.New("the free space on its disk has changed")
 		case in.full:
 			obstacle = m.DiskFull()
+		case p.newerFormat() != nil:
+			obstacle = p.newerFormat()
 		case invited:
 			m.reserves.releaseToStart(in.disk.freshest)
 			// Joining fails, with nothing started, if the roster has just changed.
 			var e *etcd
-			if e, obstacle = m.join(in.id, leader); obstacle == nil {
-				return e, leader.Members, nil
+			if e, obstacle = m.join(in.id, leader); obstacle != nil {
+				break
 			}
+			if uint64(e.MemberID()) != in.id || uint64(e.Cluster().ID()) != leader.EtcdCluster {
+				e.stop()
+				return nil, list, errors.New("etcd took its IDs from a leader that has been replaced")
+			}
+			return e, leader.Members, nil
 		case p.refusal(m.cfg.Self) != "":
 			obstacle = fmt.Errorf("the leader refuses this member: %s; nothing in %s has been changed; if that is the wrong disk, restart "+
 				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs", p.refusal(m.cfg.Self), m.cfg.Dir)
+		case p.claimed(m.cfg.Self, m.cfg.Seeds) != nil:
+			obstacle = p.claimed(m.cfg.Self, m.cfg.Seeds)
 		case candidate == m.cfg.Self && list.Version == p.list.Version && list.Cluster == p.list.Cluster && m.hasListened(list):
 			m.reserves.releaseToStart(in.disk.freshest)
 			e, list, err := m.bootstrap(ctx, in, p, forced != nil)
@@ -182,9 +192,6 @@ func (l *obstacleLog) note(obstacle error) string {
 // run looks after a running etcd, and returns why it should stop.
 func (m *Member) run(ctx context.Context, in incarnation) error {
 	e := in.etcd
-	if got := uint64(e.MemberID()); got != in.id {
-		return fmt.Errorf("a peer that is behind took this member for %x, which it no longer is", got)
-	}
 	m.publish(in)
 	e.ResumeSending()
 	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
@@ -216,6 +223,11 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 		// A cold start finds the list in the log if it could not be saved.
 		if saved != in.list.Version && m.disk.saveList(in.list) == nil {
 			saved = in.list.Version
+		}
+		if len(in.list.Addrs) == 1 { // It has no peer whose loss would show that its disk is wrong.
+			if err := m.pollWidely(ctx, in.list).claimed(m.cfg.Self, m.cfg.Seeds); err != nil {
+				return err
+			}
 		}
 		if e.leads() {
 			refused, isolated := m.reconcile(ctx, e, in.list)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -150,29 +151,31 @@ func TestARottenLogIsPassedOverButAMajorityOfThemIsNot(t *testing.T) {
 	c.expectSilence(0, 1, 2)
 }
 
+// writeFor writes without pause for d, and then for as long as then runs.
+func (c *cell) writeFor(d time.Duration, then func()) {
+	done := make(chan struct{})
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for !closed(done) {
+			c.tryWrite()
+		}
+	})
+	defer writing.Wait()
+	defer close(done)
+	time.Sleep(d)
+	then()
+}
+
 // Each round damages at most one disk, and then kills members at random moments
 // of their return, and often all of them, while writes go on.
 func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
 	r := rand.New(rand.NewPCG(*seed, 0))
-	writeFor := func(d time.Duration, then func()) {
-		done := make(chan struct{})
-		var writing sync.WaitGroup
-		writing.Go(func() {
-			for !closed(done) {
-				c.tryWrite()
-			}
-		})
-		defer writing.Wait()
-		defer close(done)
-		time.Sleep(d)
-		then()
-	}
 	for range *rounds {
 		victim := r.IntN(3)
 		damage := []func(){func() { c.wipe(victim) }, c.backUp(victim)}[r.IntN(2)]
-		writeFor(100*time.Millisecond, func() {
+		c.writeFor(100*time.Millisecond, func() {
 			c.kill(victim)
 			damage()
 			c.start(victim)
@@ -188,6 +191,89 @@ func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
 		c.verify(0, 1, 2)
 	}
 	t.Logf("%d writes were acknowledged", len(c.acked))
+}
+
+// list returns the member list, once the ledger can be read.
+func (c *cell) list() (list ledger.Members) {
+	c.eventually("the member list is read", func() bool {
+		res, err := c.client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.MembersKey)}})
+		if err == nil {
+			list, err = ledger.DecodeMembers(res.Ops[0].Entry())
+		}
+		return err == nil
+	})
+	return list
+}
+
+// Each round replaces a member, and kills nodes at random moments of that, often all of them.
+// One disk comes back empty, or with the list of before the change. The nodes that have been
+// removed keep running on the disks that they had.
+func TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 5)
+	r := rand.New(rand.NewPCG(*seed, 1))
+	members, others := []int{0, 1, 2}, []int{3, 4}
+	for range *rounds {
+		leaving, joining := &members[r.IntN(3)], &others[r.IntN(2)]
+		change := func(list ledger.Members) ledger.Members {
+			list.Leaving, list.Joining = c.configs[*leaving].Self, c.configs[*joining].Self
+			return list
+		}
+		want := change(c.list()).Changed().Addrs
+		victim := slices.DeleteFunc(slices.Clone(members), func(i int) bool { return i == *leaving })[r.IntN(2)]
+		damage := []func(){func() { c.wipe(victim) }, c.backUp(victim)}[r.IntN(2)]
+		c.writeFor(50*time.Millisecond, func() {
+			c.eventually("the change is asked for", func() bool {
+				list := c.list()
+				if list.Leaving != "" || slices.Equal(list.Addrs, want) {
+					return true
+				}
+				_, _ = c.client.Do(c.Context(), ledger.SetMembers(change(list))) // The next read shows the outcome.
+				return false
+			})
+			for strike := range 3 {
+				time.Sleep(time.Duration(r.IntN(900)) * time.Millisecond)
+				some := r.Perm(5)[:min(5, 1+r.IntN(7))]
+				if strike == 0 && !slices.Contains(some, victim) {
+					some = append(some, victim)
+				}
+				if c.kill(some...); strike == 0 {
+					damage()
+				}
+				c.start(some...)
+			}
+			c.eventually("the change is complete", func() bool { list := c.list(); return slices.Equal(list.Addrs, want) && list.Leaving == "" })
+			*leaving, *joining = *joining, *leaving
+			c.awaitVoting(members...)
+		})
+		c.write(1)
+		c.verify(members...)
+	}
+	t.Logf("%d writes were acknowledged", len(c.acked))
+}
+
+func TestTheLastMemberIsForcedToGoOnAlone(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.write(10)
+	leader, second, third := c.roles()
+	c.kill(second, third)
+	var plan *ForcedQuorum
+	c.eventually("the leader has stepped down", func() bool {
+		plan, _ = PlanForcedQuorum(c.Context(), []string{c.configs[leader].Self}, c.identity.TLS())
+		return plan != nil
+	})
+	if plan.Lossless || len(plan.Dropped) != 2 {
+		t.Errorf("the plan understates its risk: %+v", plan)
+	}
+	c.must(plan.Apply(c.Context()))
+	c.write(10)
+
+	// The two that were given up are a majority of their own list, and must not serve.
+	c.kill(leader)
+	c.start(0, 1, 2)
+	c.verify(leader)
+	c.expectSilence(second, third)
 }
 
 func TestAPortInUseIsReportedAtOnce(t *testing.T) {

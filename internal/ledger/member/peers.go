@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	statusPath = "/kiteline/status"
+	statusPath      = "/kiteline/status"
+	etcdMembersPath = "/members"
 	// askTimeout allows a new TLS connection between distant sites.
 	askTimeout = 500 * time.Millisecond
 	// answerTTL is how long what a peer said is believed. It outlasts the latency samples that find a leader slow.
@@ -60,6 +61,9 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	case in != nil && r.URL.Path == statusPath:
 		m.contacts.askedBy(r.URL.Query().Get("from"))
 		_ = json.NewEncoder(w).Encode(m.status(in)) // The peer will ask again.
+	case r.URL.Path == etcdMembersPath && !in.leads():
+		// An etcd that joins takes its IDs from the first peer to answer, which might be behind.
+		http.Error(w, "ask the leader", http.StatusServiceUnavailable)
 	case in != nil && in.etcd != nil:
 		defer m.streams.add(r)()
 		in.etcd.peerHandler.ServeHTTP(w, r)

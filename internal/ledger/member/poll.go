@@ -2,9 +2,11 @@ package member
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -19,6 +21,8 @@ type status struct {
 	// Mark is a write that the member's node has seen acknowledged. It is zero if the node's
 	// folder has no stamp.
 	Mark ledger.Mark
+	// Format is that of the ledger, by the node's stamp.
+	Format int
 
 	// Waiting says that this incarnation has not joined or bootstrapped a cluster. Until it
 	// does, Log, Damaged and Full do not change.
@@ -39,8 +43,10 @@ type status struct {
 	Voting  bool
 	Latency latency
 
-	// Roster is etcd's own membership, if this member leads.
-	Roster roster
+	// Roster is etcd's own membership, and EtcdCluster its cluster's ID, if this member leads.
+	// Each bootstrap draws a new ID.
+	Roster      roster
+	EtcdCluster uint64
 	// Refused holds, by ID, why this leader does not admit a member.
 	Refused map[uint64]string
 }
@@ -140,6 +146,27 @@ func (p poll) newestList(self string) ledger.Members {
 		}
 	}
 	return newest.Members
+}
+
+// newerFormat returns an error if a member of this cell holds a ledger that this build cannot read.
+func (p poll) newerFormat() error {
+	for _, addr := range p.where(func(s status) bool { return !p.foreign(s) }) {
+		if err := format.Check("the ledger at "+addr, p.of[addr].Format); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claimed returns an error if most of the seeds belong to another cell, which counts self as a
+// member. The operator meant this node for that cell, so the disk is the mistake. A cold start
+// sees that by itself, unless the disk's own list lacks the seeds.
+func (p poll) claimed(self string, seeds []string) error {
+	claims := func(addr string) bool { return p.foreign(p.of[addr]) && p.of[addr].Members.Has(self) }
+	if p.list.Cluster == "" || 2*count(seeds, claims) <= len(seeds) {
+		return nil
+	}
+	return errors.New("this disk belongs to another cell than the control nodes of --join; restart this node on its own disk or on an empty one")
 }
 
 // stranded reports whether self, which runs but has long had no leader, should stop. Stopping

@@ -31,20 +31,17 @@ type Client interface {
 	Unreachable() []string
 }
 
-// Unwritable returns why a node's writes through c cannot become durable now, or nil.
-func Unwritable(n *node.Node, c Client) error {
-	unreachable := c.Unreachable()
-	if n.S3 != "" {
-		return nil
-	}
-	stores, usable := n.Mirror.Nodes(ledger.Store), 0
+// Lacking returns an error if fewer than need stores are up and in a node's reach. A cell
+// with fewer stores than that needs them all. S3 is not checked.
+func Lacking(n *node.Node, c Client, need int) error {
+	stores, unreachable, usable := n.Mirror.Nodes(ledger.Store), c.Unreachable(), 0
 	for _, store := range stores {
 		if store.State != ledger.Down && !slices.Contains(unreachable, store.Name) {
 			usable++
 		}
 	}
-	if need := max(1, min(Quorum, len(stores))); usable < need {
-		return fmt.Errorf("%d stores are up and in reach, and saving needs %d", usable, need)
+	if need = max(1, min(need, len(stores))); usable < need && n.S3 == "" {
+		return fmt.Errorf("%d stores are up and in reach, and this node needs %d", usable, need)
 	}
 	return nil
 }
