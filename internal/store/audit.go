@@ -48,7 +48,7 @@ func (a *auditor) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.rollCall(time.Now())
+	a.updateHomes(time.Now())
 	wanting := 0
 	for _, w := range writers {
 		for first := uint64(0); first < w.Settled && ctx.Err() == nil; first += pack.ShelfSize {
@@ -75,8 +75,8 @@ func (a *auditor) audit(ctx context.Context) error {
 	return err
 }
 
-// rollCall finds the stores that count as homes.
-func (a *auditor) rollCall(now time.Time) {
+// updateHomes finds the stores that count as homes.
+func (a *auditor) updateHomes(now time.Time) {
 	present := slices.DeleteFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool {
 		if s.State != ledger.Down {
 			delete(a.downSince, s.Name)
@@ -111,7 +111,7 @@ func (a *auditor) auditShelf(ctx context.Context, w ledger.Writer, shelf pack.Sh
 	// A pack that a recovery did not find is wanted only if a store has come back with it.
 	elsewhere := sync.OnceValue(func() []uint64 {
 		a.gapped[shelf] = true
-		return slices.Concat(slices.Collect(maps.Values(a.survey(ctx, shelf)))...)
+		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, shelf)))...)
 	})
 	var wanted, surplus []feed.PackID
 	for seq := shelf.First; seq < end; seq++ {
@@ -145,7 +145,7 @@ func (a *auditor) isHome(id feed.PackID) bool {
 // restoreAll returns how many of the packs could not be restored, and the first reason.
 func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
 	var restored atomic.Int64
-	err := sideBySide(len(ids), func(i int) error {
+	err := inParallel(len(ids), func(i int) error {
 		if err := a.restore(ctx, ids[i]); err != nil {
 			return fmt.Errorf("restore pack %s: %w", ids[i], err)
 		}
@@ -174,7 +174,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		return err
 	}
 	a.stock.cleared(id)
-	a.eraser.lookAgain(pack.ShelfOf(id))
+	a.eraser.invalidate(pack.ShelfOf(id))
 	a.metrics.restored.Inc()
 	return a.pace.WaitN(ctx, len(data))
 }
@@ -186,7 +186,7 @@ func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID)
 	if len(ids) == 0 {
 		return nil
 	}
-	holdings := a.survey(ctx, shelf)
+	holdings := a.listPeers(ctx, shelf)
 	var err error
 	for _, id := range ids {
 		homes := bucket.Homes(id, a.present)
@@ -203,8 +203,8 @@ func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID)
 	return err
 }
 
-// survey returns what each other store that is up and answers has on a shelf.
-func (s *store) survey(ctx context.Context, shelf pack.Shelf) map[string][]uint64 {
+// listPeers returns what each other store that is up and answers has on a shelf.
+func (s *store) listPeers(ctx context.Context, shelf pack.Shelf) map[string][]uint64 {
 	holdings := map[string][]uint64{}
 	for _, other := range s.mirror.Nodes(ledger.Store) {
 		if other.Name != s.name && other.State == ledger.Up {

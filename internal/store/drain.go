@@ -43,7 +43,7 @@ func (s *store) heldElsewhere(ctx context.Context, shelf pack.Shelf, need int) e
 	if err != nil {
 		return err
 	}
-	holdings := s.survey(ctx, shelf)
+	holdings := s.listPeers(ctx, shelf)
 	for _, seq := range seqs {
 		copies := 0
 		for _, theirs := range holdings {

@@ -23,9 +23,9 @@ import (
 // rewritten whole, so that a crash cannot harm the other rooms in it.
 const eraseRate = 64 << 20
 
-// shelving is where an eraser finds packs: on a disk, or in S3. A pack that has
+// storage is where an eraser finds packs: on a disk, or in S3. A pack that has
 // gone meanwhile gives fs.ErrNotExist.
-type shelving interface {
+type storage interface {
 	list(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
 	// tail returns the last size bytes of a pack, or all if it is shorter.
 	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
@@ -37,42 +37,43 @@ type shelving interface {
 // packs' own tables, not by a feed's index, so it also finds parts that were
 // refused, and those on a disk that has come back old.
 type eraser struct {
-	kv       ledger.KV
-	catalog  *catalog.Catalog
-	shelving shelving
-	log      *slog.Logger
-	pace     *rate.Limiter
-	// digests holds a *digest for each shelf, so that a deletion costs reads only
+	kv      ledger.KV
+	catalog *catalog.Catalog
+	storage storage
+	log     *slog.Logger
+	pace    *rate.Limiter
+	// summaries holds a *shelfSummary for each shelf, so that a deletion costs reads only
 	// on the shelves that it touches.
-	digests sync.Map
+	summaries sync.Map
 }
 
-type digest struct {
+// A shelfSummary is what an eraser remembers of a shelf from its last pass.
+type shelfSummary struct {
 	packs   int
 	rooms   []room.ID // in order; those in the shelf's packs that were not deleted
 	checked int64     // the last deletion that has been carried out here
 	settled uint64    // the packs before this one had all arrived by then
 }
 
-func newEraser(kv ledger.KV, c *catalog.Catalog, s shelving, log *slog.Logger) *eraser {
-	return &eraser{kv: kv, catalog: c, shelving: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
+func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, log *slog.Logger) *eraser {
+	return &eraser{kv: kv, catalog: c, storage: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
 }
 
-// lookAgain notes that a shelf has got a pack from elsewhere, which may not be erased yet.
-func (e *eraser) lookAgain(shelf pack.Shelf) { e.digests.Delete(shelf) }
+// invalidate drops a shelf's summary. The shelf has received a pack from another store, which may not have erased it yet.
+func (e *eraser) invalidate(shelf pack.Shelf) { e.summaries.Delete(shelf) }
 
 func (e *eraser) erase(ctx context.Context) error {
 	last, err := ledger.LastDeletion(ctx, e.kv)
 	if last == 0 {
 		return err
 	}
-	// Only the packs of the ledger's own writers are judged by its heads.
+	// The packs of a writer that the ledger does not list are never touched.
 	writers, err := ledger.Writers(ctx, e.kv)
 	for _, w := range writers {
 		for first := uint64(0); first <= w.Reach() && ctx.Err() == nil; first += pack.ShelfSize {
 			shelf := pack.Shelf{Writer: w.ID, First: first}
-			entry, _ := e.digests.LoadOrStore(shelf, &digest{})
-			d, settled := entry.(*digest), max(first, min(w.Settled, first+pack.ShelfSize))
+			entry, _ := e.summaries.LoadOrStore(shelf, &shelfSummary{})
+			d, settled := entry.(*shelfSummary), max(first, min(w.Settled, first+pack.ShelfSize))
 			var failure error
 			if d.checked < last {
 				failure = e.eraseShelf(ctx, shelf, d, first, nil)
@@ -90,34 +91,34 @@ func (e *eraser) erase(ctx context.Context) error {
 
 // eraseShelf erases a shelf's packs from number from on. The rooms in known, which is sorted,
 // have been looked up since the last deletion, and are not deleted.
-func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest, from uint64, known []room.ID) error {
-	seqs, err := e.shelving.list(ctx, shelf)
+func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *shelfSummary, from uint64, known []room.ID) error {
+	seqs, err := e.storage.list(ctx, shelf)
 	if err != nil {
 		return err
 	}
 	packs := len(seqs)
 	if packs == d.packs && known == nil {
-		if gone, _, err := e.sift(ctx, d.rooms); len(gone) == 0 {
+		if gone, _, err := e.splitDeleted(ctx, d.rooms); len(gone) == 0 {
 			return err
 		}
 	}
 	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool { return seq < from })
 	tables := make([][]room.ID, len(seqs))
-	unread := sideBySide(len(seqs), func(i int) (err error) {
+	unread := inParallel(len(seqs), func(i int) (err error) {
 		tables[i], err = e.roomsIn(ctx, shelf.Pack(seqs[i]))
 		return err
 	})
 	rooms := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...))))
-	gone, kept, err := e.sift(ctx, slices.DeleteFunc(rooms, func(id room.ID) bool { return has(known, id) }))
+	gone, kept, err := e.splitDeleted(ctx, slices.DeleteFunc(rooms, func(id room.ID) bool { return has(known, id) }))
 	if err != nil {
 		return err
 	}
 	isGone := func(id room.ID) bool { return gone[id] }
-	unerased := sideBySide(len(seqs), func(i int) error {
+	unerased := inParallel(len(seqs), func(i int) error {
 		if !slices.ContainsFunc(tables[i], isGone) {
 			return nil
 		}
-		size, err := e.shelving.erase(ctx, shelf.Pack(seqs[i]), isGone)
+		size, err := e.storage.erase(ctx, shelf.Pack(seqs[i]), isGone)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("erase deleted recordings from pack %s: %w", shelf.Pack(seqs[i]), err)
 		}
@@ -133,7 +134,7 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *digest, fr
 }
 
 func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error) {
-	entries, err := pack.ReadTable(ctx, id, e.shelving.tail)
+	entries, err := pack.ReadTable(ctx, id, e.storage.tail)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -146,9 +147,9 @@ func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error)
 	return slices.Compact(rooms), err
 }
 
-// sift separates the rooms whose deletion is on record from all others. A room that
+// splitDeleted separates the rooms whose deletion is on record from all others. A room that
 // the ledger does not know is kept.
-func (e *eraser) sift(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
+func (e *eraser) splitDeleted(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
 	statuses, err := e.catalog.Statuses(ctx, e.kv, rooms)
 	gone = map[room.ID]bool{}
 	for i, status := range statuses {
@@ -161,7 +162,7 @@ func (e *eraser) sift(ctx context.Context, rooms []room.ID) (gone map[room.ID]bo
 	return gone, kept, err
 }
 
-// onDisk is a store's own shelving.
+// onDisk is a store's own storage.
 type onDisk struct{ *store }
 
 func (d onDisk) list(_ context.Context, shelf pack.Shelf) ([]uint64, error) {

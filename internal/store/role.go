@@ -119,14 +119,14 @@ func (c chore) repeat(ctx context.Context, n *node.Node) {
 	}
 }
 
-// hands is how many packs a chore works on at once. They keep up its pace through
-// a disk's syncs, or the round trips to S3.
-const hands = 8
+// parallelPacks is how many packs a chore works on at once. That hides the latency
+// of a disk's syncs, and of requests to S3.
+const parallelPacks = 8
 
-// sideBySide does all of n jobs, whichever fail, and returns the first error.
-func sideBySide(n int, do func(i int) error) error {
+// inParallel does all of n jobs, whichever fail, and returns the first error.
+func inParallel(n int, do func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(hands)
+	group.SetLimit(parallelPacks)
 	for i := range n {
 		group.Go(func() error { return do(i) })
 	}
