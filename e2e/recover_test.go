@@ -3,10 +3,12 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -87,12 +89,28 @@ func savedParts(store *manualNode, id room.ID) (next feed.Part) {
 	for _, shelf := range must(d.Shelves()) {
 		for _, seq := range must(d.List(shelf)) {
 			data, _ := os.ReadFile(d.Path(shelf.Pack(seq))) // It may have been collected since.
-			entries, _ := pack.Contents(shelf.Pack(seq), data)
-			for _, e := range entries {
-				if e.Room == id && e.Kind == pack.Part {
-					next = max(next, e.Part+1)
-				}
-			}
+			next = max(next, partsIn(shelf.Pack(seq), data, id))
+		}
+	}
+	return next
+}
+
+// savedParts is the same for the bucket.
+func (s ceph) savedParts(id room.ID) (next feed.Part) {
+	for _, key := range s.keys() {
+		var name feed.PackID
+		if _, err := fmt.Sscanf(path.Base(path.Dir(key))+"/"+path.Base(key), "%x/%d", &name.Writer, &name.Seq); err == nil {
+			next = max(next, partsIn(name, s.get(key), id))
+		}
+	}
+	return next
+}
+
+func partsIn(name feed.PackID, data []byte, id room.ID) (next feed.Part) {
+	entries, _ := pack.Contents(name, data)
+	for _, e := range entries {
+		if e.Room == id && e.Kind == pack.Part {
+			next = max(next, e.Part+1)
 		}
 	}
 	return next
@@ -268,7 +286,7 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 }
 
 // recoverOnS3 takes a cell of `kiteline up` through the rollback and then the loss of its control disks.
-func (c *cell) recoverOnS3(kept recordings, deleted room.ID) {
+func (c *cell) recoverOnS3(s3 ceph, kept recordings, deleted room.ID) {
 	t := c.t
 	controls := must(filepath.Glob(filepath.Join(c.dir, "control-?")))
 	c.stop()
@@ -279,9 +297,19 @@ func (c *cell) recoverOnS3(kept recordings, deleted room.ID) {
 	c.start()
 
 	for _, restored := range []bool{true, false} {
-		live := c.openShow(1)
+		live := c.openShow(2)
 		c.letRun(live, 3)
 		before := c.announced(live)
+		// While S3 is frozen, the parts with the guest in them wait to be saved. The kick then fences them off.
+		check(s3.gateway.Signal(syscall.SIGSTOP))
+		time.Sleep(2 * time.Second)
+		must(c.operator.Change(t.Context(), live, room.Kick, 2))
+		announced, _ := c.segments(live)
+		for _, dir := range controls {
+			check(syscall.Kill(c.pid(filepath.Base(dir)), syscall.SIGSTOP))
+		}
+		check(s3.gateway.Signal(syscall.SIGCONT))
+		eventually(t, "a whole fenced segment to be saved", func() bool { return s3.savedParts(live).Segment() > uint64(announced) })
 		c.stop()
 		// On S3 no node needs its disk, so the bucket is the only witness.
 		for _, dir := range must(filepath.Glob(filepath.Join(c.dir, "*-?"))) {
@@ -295,7 +323,9 @@ func (c *cell) recoverOnS3(kept recordings, deleted room.ID) {
 		}
 		c.start()
 		c.checkWhole(kept)
-		kept[live] = c.checkRecovered(live, before)
+		if kept[live] = c.checkRecovered(live, before); len(kept[live]) > announced {
+			t.Errorf("%d segments were announced before the kick, and %d are recovered", announced, len(kept[live]))
+		}
 		c.awaitUnserved(deleted)
 	}
 	if out, err := runRecover(t, "--dir", c.dir); err == nil || !strings.Contains(out, "nothing to recover") {

@@ -69,12 +69,17 @@ func (s ceph) keys() (keys []string) {
 	return keys
 }
 
+func (s ceph) get(key string) []byte {
+	object := must(s.GetObject(s.t.Context(), cephBucket, key, minio.GetObjectOptions{}))
+	defer object.Close()
+	data, _ := io.ReadAll(object) // it may have been deleted since
+	return data
+}
+
 // find returns the key of an object that holds data, or "".
 func (s ceph) find(data []byte) string {
 	for _, key := range s.keys() {
-		object := must(s.GetObject(s.t.Context(), cephBucket, key, minio.GetObjectOptions{}))
-		pack, _ := io.ReadAll(object) // it may have been deleted since
-		if object.Close(); bytes.Contains(pack, data) {
+		if bytes.Contains(s.get(key), data) {
 			return key
 		}
 	}
@@ -143,5 +148,5 @@ func TestACellRunsOnS3(t *testing.T) {
 	eventually(t, "the recording to be erased", func() bool { return !s3.holds(first) && !s3.holds([]byte(c.demo)) })
 	c.checkRecording(other, c.end(other))
 
-	c.recoverOnS3(recordings{other: c.announced(other)}, c.demo)
+	c.recoverOnS3(s3, recordings{other: c.announced(other)}, c.demo)
 }
