@@ -407,23 +407,16 @@ func TestAnOutageOfTheCellFreesNoSeatAndEndsNoRoom(t *testing.T) {
 		fault.begin()
 		time.Sleep(outage)
 		fault.end()
-		for _, id := range []room.ID{empty.ID, show.ID} {
-			var r api.RoomDetail
-			var err error
-			eventually(t, "an answer", func() bool {
-				r, err = c.operator.Room(t.Context(), id)
-				return err == nil || api.CodeOf(err) == api.Ended
-			})
-			if err != nil || id == show.ID && r.State.Version != 1 {
-				t.Fatalf("after %s: %v, %+v", fault.name, err, r.State)
+		// The empty room's count must start again, so it cannot end within roomTimeout of this.
+		for over := time.Now(); time.Since(over) < roomTimeout/2; time.Sleep(100 * time.Millisecond) {
+			if _, err := c.operator.Room(t.Context(), empty.ID); api.CodeOf(err) == api.Ended && time.Since(over) < roomTimeout {
+				t.Fatalf("the empty room had ended %v after the outage", time.Since(over))
 			}
 		}
 		c.awaitMoving(show.ID, 1)
+		if r := must(c.operator.Room(t.Context(), show.ID)); r.State.Version != 1 {
+			t.Fatalf("the show's seats are %+v, want them unchanged since the host joined", r.State)
+		}
 	}
-
-	// The timeouts were in force all along.
-	c.awaitClosedRecording(empty.ID)
-	if r := must(c.operator.Room(t.Context(), show.ID)); r.State.Version != 1 {
-		t.Errorf("the show's seats are %+v, want them unchanged since the host joined", r.State)
-	}
+	c.awaitClosedRecording(empty.ID) // The timeouts were in force all along.
 }
