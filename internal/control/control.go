@@ -121,6 +121,8 @@ type server struct {
 	queue    *queue
 	signals  *signals
 	limiters *otter.Cache[any, *rate.Limiter]
+
+	requested atomic.Bool // An API request has passed its guard since trackPresence last looked.
 }
 
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {

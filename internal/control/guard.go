@@ -51,6 +51,7 @@ func (s *server) guard(meantFor token.Role) func(huma.Context, func(huma.Context
 	return func(ctx huma.Context, next func(huma.Context)) {
 		c, refusal := s.authorize(ctx, meantFor)
 		if refusal == nil {
+			s.requested.Store(true)
 			connlimit.FromContext(ctx.Context()).Progress(connlimit.Anonymous)
 			next(huma.WithValue(ctx, clientKey{}, c))
 			return

@@ -46,7 +46,10 @@ func (s *server) trackPresence(ctx context.Context) {
 			}
 			step.Reset(presenceInterval / 5) // An answer that takes longer serves the next step.
 		case <-step.C:
-			outcome := tracker.Step(monotonic.Now(), s.signals.inTouch(), s.mirror.Room)
+			conditions := presence.Conditions{
+				LedgerAvailable: s.signals.inTouch(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers(),
+			}
+			outcome := tracker.Step(monotonic.Now(), conditions, s.mirror.Room)
 			s.signals.setDisconnected(outcome.Disconnected)
 			// The rest come up again at the next step.
 			batch := outcome.Expired[:min(len(outcome.Expired), ledger.RoomsPerTxn)]
@@ -103,6 +106,18 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 		}
 	}
 	return err
+}
+
+// hasSpeakers reports whether any stream is open, apart from the operator's.
+func (s *signals) hasSpeakers() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, streams := range s.streams {
+		if slices.ContainsFunc(streams, func(st *stream) bool { return !st.operator }) {
+			return true
+		}
+	}
+	return false
 }
 
 // setDisconnected takes the disconnected speakers of all rooms, and wakes the streams of those that have changed.

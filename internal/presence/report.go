@@ -2,9 +2,9 @@
 // seats are freed, and when a room that nobody is in ends.
 //
 // It has one rule: absence counts only while every relay of the room keeps
-// reporting it, and the ledger is available. After any break the count starts
-// again from zero. An outage of the cell is such a break, so it frees no seat
-// and ends no room.
+// reporting it, the ledger is available, and nothing suggests that speakers cannot
+// reach us. After any break the count starts again from zero. An outage of the
+// cell is such a break, so it frees no seat and ends no room.
 //
 // Relays serve a [Report] on the mesh, and each control node feeds those to a
 // [Tracker]. Nothing is written to the ledger until a timeout expires.

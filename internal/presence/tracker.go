@@ -33,8 +33,9 @@ type Tracker struct {
 	timeouts Timeouts
 	relays   map[string]*witness // by name
 	rooms    map[room.ID]*absence
-	// outage is when the ledger was last unavailable. Speakers cannot connect without it.
-	outage clock.Time
+	// outage is when speakers were last unable to connect: the ledger was unavailable, or the cell isolated.
+	outage    clock.Time
+	isolation isolation
 }
 
 // A witness is a relay whose latest report is still valid.
@@ -89,15 +90,14 @@ func (t *Tracker) Hear(asked clock.Time, relay string, r Report) {
 }
 
 // Step brings the absences up to date. lookUp returns a room as the ledger last showed it.
-func (t *Tracker) Step(now clock.Time, ledgerAvailable bool, lookUp func(room.ID) (ledger.Room, bool)) Outcome {
-	if !ledgerAvailable {
-		t.outage = now
-	}
+func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledger.Room, bool)) Outcome {
 	maps.DeleteFunc(t.relays, func(_ string, w *witness) bool { return now.Sub(w.until) > MaxReportAge })
 
 	out := Outcome{Disconnected: map[room.ID][]room.Speaker{}}
 	rooms := make(map[room.ID]*absence, len(t.rooms))
+	receiving := false
 	for name, w := range t.relays {
+		receiving = receiving || w.Receiving
 		for id := range w.Silent {
 			r, ok := lookUp(id)
 			if !ok || r.Seats.Ended || r.Placement.Relay.Node != name {
@@ -118,6 +118,9 @@ func (t *Tracker) Step(now clock.Time, ledgerAvailable bool, lookUp func(room.ID
 		}
 	}
 	t.rooms = rooms
+	if t.isolation.suspect(now, c, receiving, len(out.Disconnected)) || !c.LedgerAvailable {
+		t.outage, out.Expired = now, nil
+	}
 	return out
 }
 

@@ -26,12 +26,12 @@ type rig struct {
 	now        clock.Time
 	room       ledger.Room
 	reports    map[string]*Report // A relay that is missing does not answer.
-	ledgerDown bool
+	conditions Conditions
 	last       Outcome
 }
 
 func newRig(t *testing.T, timeouts Timeouts) *rig {
-	r := &rig{T: t, tracker: NewTracker(timeouts), now: 1e18, room: seatedRoom("r")}
+	r := &rig{T: t, tracker: NewTracker(timeouts), now: 1e18, room: seatedRoom("r"), conditions: Conditions{LedgerAvailable: true}}
 	r.silence()
 	return r
 }
@@ -57,8 +57,16 @@ func (r *rig) run(d time.Duration) (changes []string) {
 		for name, report := range r.reports {
 			r.tracker.Hear(r.now, name, *report)
 		}
-		r.last = r.tracker.Step(r.now, !r.ledgerDown, func(room.ID) (ledger.Room, bool) { return r.room, true })
+		r.last = r.tracker.Step(r.now, r.conditions, func(id room.ID) (ledger.Room, bool) {
+			if id != r.room.ID {
+				return seatedRoom(id), true
+			}
+			return r.room, true
+		})
 		for _, e := range r.last.Expired {
+			if e.Room.ID != r.room.ID {
+				continue
+			}
 			for _, c := range e.Changes {
 				var err error
 				if r.room.Seats, _, err = r.room.Seats.Apply(c); err != nil {
@@ -128,7 +136,7 @@ func TestEveryBreakStartsTheCountAgain(t *testing.T) {
 		"the standby is silent":     func(r *rig) { delete(r.reports, "b") },
 		"a relay has restarted":     func(r *rig) { r.reports["b"].Run++ },
 		"a relay receives nobody":   func(r *rig) { r.reports["b"].Receiving = false },
-		"the ledger is unavailable": func(r *rig) { r.ledgerDown = true },
+		"the ledger is unavailable": func(r *rig) { r.conditions.LedgerAvailable = false },
 		"this node is paused":       func(r *rig) { r.now, r.reports = r.now.Add(time.Hour), nil },
 	}
 	for name, begin := range breaks {
@@ -139,7 +147,7 @@ func TestEveryBreakStartsTheCountAgain(t *testing.T) {
 				r.expect(59 * time.Second)
 				begin(r)
 				r.expect(length)
-				r.ledgerDown = false
+				r.conditions.LedgerAvailable = true
 				r.silence(room.Host, guest)
 				r.expect(time.Hour, "leave 1 after 1m0s", "leave 2 after 1m0s", "end 0 after 5m0s")
 			})
@@ -171,6 +179,31 @@ func TestTheLastSpeakersOfARelayTimeOutOnceTheyHaveStoppedTrying(t *testing.T) {
 	r.expect(time.Hour, "leave 1 after 30s", "leave 2 after 30s", "end 0 after 4m30s")
 }
 
+func TestWhenEveryRoomFallsSilentNothingCountsWithoutASignFromOutside(t *testing.T) {
+	for name, test := range map[string]struct{ before, after Conditions }{
+		"the streams hang":        {Conditions{true, true, true}, Conditions{true, false, true}},
+		"this node had no stream": {Conditions{true, true, false}, Conditions{true, false, false}},
+		"the streams were closed": {Conditions{true, true, true}, Conditions{true, false, false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, defaults)
+			r.conditions = test.before
+			r.expect(time.Minute)
+			r.conditions = test.after
+			r.expect(Silence)
+			r.silence(room.Host, guest)
+			for _, report := range r.reports {
+				report.Silent["other"], report.Receiving, report.Expecting = []room.Speaker{guest}, false, false
+			}
+			if closed := test.before.Signaling && !test.after.Signaling; !closed {
+				r.expect(time.Hour)
+				r.conditions.Requested = true
+			}
+			r.expect(2*time.Minute, "leave 1 after 1m0s", "leave 2 after 1m0s")
+		})
+	}
+}
+
 // BenchmarkStep is one control node's work for one interval, decoding included, in a
 // cell of 20,000 rooms of which some have a disconnected speaker.
 func BenchmarkStep(b *testing.B) {
@@ -192,7 +225,7 @@ func BenchmarkStep(b *testing.B) {
 					_ = json.Unmarshal(encoded, &r)
 					tracker.Hear(1, name, r)
 				}
-				tracker.Step(1, true, lookUp)
+				tracker.Step(1, Conditions{LedgerAvailable: true}, lookUp)
 			}
 		})
 	}
