@@ -218,14 +218,24 @@ func (t *track) add(peer *webrtc.PeerConnection, codec, parameters string) (_ *w
 }
 
 // obey notes each request for a keyframe and passes it to the camera, until the line is closed.
+// Up to three FIRs in a row with one sequence number are one request.
 func obey(video *webrtc.RTPSender, v *voice, cam *camera) {
+	var last []rtcp.FIREntry
+	copies := 0
 	for messages, _, err := video.ReadRTCP(); err == nil; messages, _, err = video.ReadRTCP() {
 		for _, m := range messages {
-			switch m.(type) {
-			case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
-				note(&v.Asked, now())
-				cam.wanted.Store(true)
+			switch m := m.(type) {
+			case *rtcp.PictureLossIndication:
+			case *rtcp.FullIntraRequest:
+				if copies++; slices.Equal(m.FIR, last) && copies <= 3 {
+					continue
+				}
+				last, copies = m.FIR, 1
+			default:
+				continue
 			}
+			note(&v.Asked, now())
+			cam.wanted.Store(true)
 		}
 	}
 }

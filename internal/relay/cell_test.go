@@ -142,7 +142,6 @@ type tap struct {
 	stalled    bool
 	current    bool
 	upTo       clock.Time
-	insisted   clock.Time
 	got        []tapped
 }
 
@@ -176,7 +175,6 @@ func (t *tap) UpTo() clock.Time {
 	return t.upTo.Add(t.relay.core.lead)
 }
 
-func (t *tap) Insisted() clock.Time           { return t.insisted }
 func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 
@@ -194,8 +192,6 @@ func (t *tap) send(batch []byte) []byte {
 			switch batch = batch[size:]; {
 			case m.Kind == trunk.Packets:
 				t.deliver(m.Run)
-			case m.Kind == trunk.Insisted:
-				t.insisted = m.UpTo
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			default:
@@ -287,6 +283,9 @@ type end struct {
 	seq         [rtc.Kinds]rtc.Seq
 	parity      rtc.Parity
 	paritySeq   rtc.Seq
+	firSeq      uint16
+	firAt       clock.Time
+	firCopies   int
 	sent        map[rtc.Header][]byte // by SSRC and Seq
 	seen        map[rtc.Header][]byte
 	receivers   [room.Slots * rtc.Kinds]*rtc.Receiver
@@ -461,7 +460,7 @@ func (e *end) receiveFeedback(data []byte) {
 	for m := range rtc.Messages(messages) {
 		switch {
 		case m.Type == rtc.KeyframeRequest:
-			g.keyWanted, g.keyRequests = true, append(g.keyRequests, g.cell.now)
+			e.askedForKeyframe(m)
 		case m.Type == rtc.Nack:
 			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
 			if packet := e.sent[key]; packet != nil {
@@ -473,6 +472,16 @@ func (e *end) receiveFeedback(data []byte) {
 			e.sendRTCP(rtc.AppendReceiverReport(nil, rtc.AudioSSRC, r.Report(g.cell.now)))
 		}
 	}
+}
+
+// askedForKeyframe counts requests as the promise does: up to three copies of a FIR within 2 RTT are one.
+func (e *end) askedForKeyframe(m rtc.Message) {
+	g, now := e.guest, e.guest.cell.now
+	if e.firCopies++; m.FIR && m.Seq == e.firSeq && e.firCopies <= 3 && now.Sub(e.firAt) <= 2*(g.up.delay+g.down.delay) {
+		return
+	}
+	e.firSeq, e.firAt, e.firCopies = m.Seq, now, 1
+	g.keyWanted, g.keyRequests = true, append(g.keyRequests, now)
 }
 
 // share returns how much of what a speaker captured in a span reached g within a delay.

@@ -70,6 +70,7 @@ type conn struct {
 
 	path     path
 	reports  reports
+	fir      fir
 	downlink *downlink
 }
 
@@ -144,7 +145,9 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	receiver := c.receivers[kind]
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
-		c.stage.seats[c.seat].tally.see(now)
+		if seat := &c.stage.seats[c.seat]; seat.Live() {
+			seat.requests.see(now)
+		}
 	}
 	c.stage.planRepair(c.seat, kind, receiver.Due())
 	if !c.listening {
@@ -175,12 +178,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 		return
 	}
 	if c.stream == nil || c.stream.ended {
-		next := c.stage.open(seat, c.core().nextStream(seat.Since), true)
-		if c.stream != nil {
-			// It is the same speaker who is asked, and their last answer may have fallen into the mute.
-			next.requests.asked, next.requests.answered = c.stream.requests.asked, true
-		}
-		c.stream = next
+		c.stream = c.stage.open(seat, c.core().nextStream(seat.Since), true)
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()

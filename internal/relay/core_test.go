@@ -234,7 +234,7 @@ func (c *cell) insist(d time.Duration, relays ...int) {
 	for range d / ms {
 		for _, relay := range relays {
 			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-				s.requests.wanted, s.requests.answered = true, false
+				s.keyframe.wanted = true
 			}
 		}
 		c.run(ms)
@@ -255,7 +255,7 @@ func (c *cell) expectCalm(asked []clock.Time) {
 }
 
 func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
-	for before, within := range map[time.Duration]time.Duration{0: time.Second, 200 * ms: time.Second, time.Second: 4 * time.Second} {
+	for before, within := range map[time.Duration]time.Duration{0: 2 * time.Second, 200 * ms: 2 * time.Second, time.Second: 2 * time.Second} {
 		c, guests := start(t, clean, clean)
 		c.run(4 * time.Second)
 		g := guests[1]
@@ -270,21 +270,6 @@ func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
 			t.Errorf("after %d requests of the old primary, the new one's second took %v", earlier, second)
 		}
 		c.expectCalm(g.keyRequests)
-	}
-}
-
-func TestTheLastPrimarysWordOutlastsItsPost(t *testing.T) {
-	c, guests := start(t, clean, clean)
-	c.run(4 * time.Second)
-	c.appoint(primary, false, relayNames[standby])
-	c.appoint(standby, true, relayNames[primary])
-	g := guests[1]
-	g.move(standby)
-	c.run(2 * time.Second)
-	c.appoint(standby, true, "")
-	g.keyRequests = nil
-	if c.insist(800*ms, standby); len(g.keyRequests) != 2 {
-		t.Errorf("a lost request and its repeat made %d", len(g.keyRequests))
 	}
 }
 
@@ -401,7 +386,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 	mixer, since := c.relays[standby].tap(trunk.Everything, c.now), c.now
 	for range 200 {
 		for _, g := range guests[1:] {
-			g.active.sendRTCP(rtc.AppendKeyframeRequest(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
+			g.active.sendRTCP(rtc.AppendPLI(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
 		}
 		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].picture.id)
 		c.run(50 * ms)

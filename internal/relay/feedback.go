@@ -88,6 +88,9 @@ func (c *conn) tick(now clock.Time) {
 		c.downlink.stop()
 	}
 	c.depart(now, c.appendFeedback(now, c.core().feedback[:0]))
+	if c.listening {
+		c.requestKeyframe(now)
+	}
 }
 
 // depart sends what is in the outbox, and feedback if there is any.
@@ -118,10 +121,6 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	video := c.receivers[rtc.Video].SSRC()
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
-	}
-	if c.stream != nil && !c.stream.ended && c.takeRequest(now) {
-		c.core().counts[countKeyframeAsked]++
-		b = rtc.AppendKeyframeRequest(b, rtc.RelaySSRC, video)
 	}
 	return b
 }

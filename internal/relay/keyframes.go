@@ -4,128 +4,134 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
-	// requestSpacing lets a speaker have two requests from one relay in any three seconds.
+	// requestSpacing is the least time between two keyframe requests to one speaker. It is just
+	// over half of the 3 s in which a speaker may get three: see requestLimit.
 	requestSpacing = 1550 * time.Millisecond
-	// A request may be lost. One that has brought no keyframe in two round trips and
-	// answerTime is made again, in the place of the next.
-	answerTime = 300 * time.Millisecond
-	// requestPace and requestBurst hold a loop to 200 requests a second, so that a
-	// storm's keyframes arrive spread out.
+	// firCopies is how many times each FIR is sent, in case of loss. Copies share a sequence
+	// number, so the sender makes one keyframe for all of them (RFC 5104, section 4.3.1.2).
+	firCopies = 3
+	// requestPace and requestBurst hold a loop to 200 requests a second, so that the
+	// keyframes of a mass failover arrive spread out.
 	requestPace  = 5 * time.Millisecond
 	requestBurst = 50 * requestPace
 
-	// A stream that has yielded no frame for this long needs a keyframe: soon if
-	// it has not shown one yet, and otherwise only once repair has had its chance.
+	// A stream that has yielded no decodable frame for this long needs a keyframe: soon if
+	// it has not shown one yet, and otherwise only once retransmission has had its chance.
 	stuckOpening = 300 * time.Millisecond
 	stuckShowing = 800 * time.Millisecond
-	// videoPause is the silence after which a stream's picture counts as stopped.
+	// videoPause is the silence after which a stream's video counts as stopped.
 	// It is over a frame interval of the thin profile.
 	videoPause = 300 * time.Millisecond
-	// handover is how long after a speaker has come the other relay may still take them for
-	// its own: a pause, and what the way to it may be longer.
-	handover = videoPause + 150*time.Millisecond
 )
 
-// keyframeRequests merges the wishes of listeners, mixers and the relay itself
-// for a keyframe of one stream.
-type keyframeRequests struct {
-	wanted   bool       // until a keyframe comes
-	answered bool       // one has come since the last request
-	asked    clock.Time // the last request
-	heard    clock.Time // the last video packet
-	useful   clock.Time // when the stream last yielded a frame, or started afresh
+// keyframeDemand merges the needs of listeners, mixers and the relay itself for a keyframe of one stream.
+type keyframeDemand struct {
+	wanted    bool       // until a keyframe comes
+	heard     clock.Time // the last video packet
+	useful    clock.Time // when the stream last yielded a frame, or started afresh
+	forwarded clock.Time // the last request to the other relay, if the stream comes from there
 }
 
-// observe notes a video packet. If showing, the stream is its seat's picture, and
-// if grew, the packet completed a frame.
-func (r *keyframeRequests) observe(now clock.Time, p *trunk.Packet, showing, grew bool) {
-	if p.Key || showing && grew || now.Sub(r.heard) > videoPause {
-		r.useful = now
+// observe notes a video packet. If showing, the stream is the one that listeners
+// get of its seat, and if grew, the packet completed a frame.
+func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew bool) {
+	if p.Key || showing && grew || now.Sub(d.heard) > videoPause {
+		d.useful = now
 	}
-	r.heard = now
-	stuck := now.Sub(r.useful)
-	r.answered = r.answered || p.Key
-	r.wanted = r.wanted && !p.Key || stuck > stuckShowing || stuck > stuckOpening && !showing
+	d.heard = now
+	stuck := now.Sub(d.useful)
+	d.wanted = d.wanted && !p.Key || stuck > stuckShowing || stuck > stuckOpening && !showing
 }
 
-// take reports whether to send a request now. Only a stream that is running is
-// asked: the speaker of one that is not has stopped, or is at the other relay.
-// Requests are spacing apart, but one without an answer is followed after retry.
-func (r *keyframeRequests) take(now clock.Time, spacing, retry time.Duration, pace *allowance) bool {
-	since := now.Sub(r.asked)
-	due := since >= spacing || !r.answered && since >= retry
-	if !r.wanted || !due || now.Sub(r.heard) > videoPause || !pace.take(now, requestPace, requestBurst) {
-		return false
-	}
-	r.answered, r.asked = false, now
-	return true
+// pending reports whether a request is called for. Only a stream that is running is
+// asked: the speaker of one that is not has stopped, or has moved to the other relay.
+func (d *keyframeDemand) pending(now clock.Time) bool {
+	return d.wanted && now.Sub(d.heard) <= videoPause
 }
 
-// A tally keeps a speaker to three requests in any three seconds, from both relays together.
+// A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of
+// their relays together, without the relays exchanging a word.
 //
-// Each relay may make one without asking anybody. It may make a second only if it knows that
-// the other has made one at most. Of four requests, the last would break that rule. It does not
-// matter which relay is the primary, or thinks so, and one that knows nothing just waits.
-//
-// A relay knows it of the time that the speaker has been sending to it, since they send to one at
-// a time, and only that one asks. The other relay's word can reach further back.
-type tally struct {
-	asked [2]clock.Time // our last request, and the one before
-	seen  clock.Time    // the speaker's last packet that was no repair, or the start of their spell
-	away  clock.Time    // when they may last have been sending to another relay
-	here  clock.Time    // that, or the start of their spell if it is later
-	clear clock.Time    // since when other relays have made one request at most
+// A relay may ask once in two spacings. It may ask sooner only if the speaker has stayed with
+// it for one whole spacing since its last request. Four requests would be two from each relay.
+// A speaker sends to one relay at a time, so those two stays cannot overlap, and they take 3.1 s.
+type requestLimit struct {
+	asked   clock.Time // our last request
+	arrived clock.Time // the start of the speaker's present stay
+	seen    clock.Time // their last packet, not counting the time for which they were off air
+	muted   clock.Time // when they last went off air
 }
 
-func (t *tally) see(now clock.Time) {
-	if now.Sub(t.seen) > videoPause {
-		t.away, t.here, t.clear = now, now, now
+// see notes a packet of a speaker who is on air. A gap before it may have been a stay at the other relay.
+func (l *requestLimit) see(now clock.Time) {
+	if now.Sub(l.seen) > videoPause {
+		l.arrived = now
 	}
-	t.seen = now
+	l.seen = now
 }
 
-// turn notes the start or the end of a spell. No relay asks a speaker who is off air.
-func (t *tally) turn(now clock.Time, wasLive bool) {
-	if wasLive {
-		t.see(now)
-	}
-	t.seen, t.here = now, now
-}
-
-// hear takes the other relay's word, if it is from after the last request that it can have made.
-func (t *tally) hear(insisted, upTo clock.Time) {
-	if upTo >= t.away.Add(handover) {
-		t.clear = min(t.clear, insisted)
+// setOnAir notes a mute or an unmute. No relay asks a speaker who is off air, so that time does not end a stay.
+func (l *requestLimit) setOnAir(now clock.Time, onAir bool) {
+	if !onAir {
+		l.muted = now
+	} else if l.muted != 0 {
+		l.seen = l.seen.Add(now.Sub(l.muted))
 	}
 }
 
-// allows reports whether there is room for another request, beside those since a time. A
-// second waits until the speaker has been here for so long that the other relay has missed them.
-func (t *tally) allows(now, since clock.Time) bool {
-	second := t.asked[1] <= since && t.clear <= since && t.seen.Sub(t.here) >= handover
-	return now.Sub(t.seen) <= videoPause && (t.asked[0] <= since || second)
+func (l *requestLimit) allows(now clock.Time, spacing time.Duration) bool {
+	return now.Sub(l.asked) >= 2*spacing || l.seen.Sub(max(l.asked, l.arrived)) >= spacing
 }
 
-// takeRequest reports whether to ask for a keyframe now. It allows for a path on which
-// one request may catch up with the last.
-func (c *conn) takeRequest(now clock.Time) bool {
-	s, core := c.stage, c.core()
-	t := &s.seats[c.seat].tally
-	spacing, retry := requestSpacing+c.path.queue(), answerTime+2*c.path.roundTrip()
-	since := now.Add(-2 * spacing)
-	if !s.paired {
-		t.clear, t.here = 0, 0 // a gap in their packets was no visit to another
-	} else if s.link != nil && t.clear > since {
-		upTo := s.link.UpTo() // first, as it vouches only for what came before it
-		t.hear(s.link.Insisted().Add(-core.lead), upTo.Add(-core.lead))
+// A fir is the last full intra request of a connection.
+type fir struct {
+	seq    uint8
+	unsent int        // copies
+	began  clock.Time // when the first was sent
+}
+
+// requestKeyframe asks the speaker for a keyframe, if one is wanted and the limits allow it.
+func (c *conn) requestKeyframe(now clock.Time) {
+	core, limit := c.core(), &c.stage.seats[c.seat].requests
+	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
+	if c.stream != nil && !c.stream.ended && c.stream.keyframe.pending(now) &&
+		limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
+		core.counts[countKeyframeAsked]++
+		if limit.asked = now; c.formats.FIR {
+			c.fir = fir{c.fir.seq + 1, firCopies, now}
+		} else {
+			c.depart(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC()))
+		}
 	}
-	if s.inherited > since || !t.allows(now, since) || !c.stream.requests.take(now, spacing, retry, &core.requestPace) {
-		return false
+	c.sendFIR(now)
+}
+
+// sendFIR spreads a FIR's copies over one RTT, so that a short burst of loss does not take them all.
+// The speaker must get them within two. Copies can only leave with a tick, so each takes the last
+// tick that is sure to come before it is due, and one that has missed the RTT is not sent.
+func (c *conn) sendFIR(now clock.Time) {
+	for f := &c.fir; f.unsent > 0; f.unsent-- {
+		rtt, elapsed := c.path.least, now.Sub(f.began)
+		if due := rtt * time.Duration(firCopies-f.unsent) / (firCopies - 1); elapsed+idleTick < due {
+			return
+		}
+		if elapsed <= rtt {
+			c.depart(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC(), f.seq))
+		}
 	}
-	t.asked, s.insisted = [2]clock.Time{now, t.asked[0]}, max(s.insisted, t.asked[0])
-	return true
+}
+
+// forwardKeyframeRequests passes our listeners' needs on to the other relay, which applies its own limit.
+func (s *stage) forwardKeyframeRequests(now clock.Time, seat *seat) {
+	for _, st := range seat.streams {
+		if d := &st.keyframe; !st.local && s.link != nil && d.pending(now) && now.Sub(d.forwarded) >= requestSpacing {
+			d.forwarded = now
+			s.link.RequestKeyframe(st.id)
+		}
+	}
 }

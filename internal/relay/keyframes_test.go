@@ -35,8 +35,7 @@ func (c *cell) restart(relay int) {
 	}
 }
 
-// Both relays want a keyframe, all the time or in fits. Each hears of swaps late or never,
-// and may have no word of the other.
+// Both relays want a keyframe, all the time or in fits. Each hears of swaps late or never.
 func TestNoMovesSwapsOrRestartsBringFourRequestsInThreeSeconds(t *testing.T) {
 	for seed := range uint64(100) {
 		c, g := seeded(t, seed, []wire{clean, lossy, {delay: 90 * ms, jitter: 80 * ms}}[seed%3])
@@ -135,5 +134,19 @@ func TestAnUnmuteShowsInTimeAroundADrain(t *testing.T) {
 				t.Errorf("it took over 2 s with the seeds %v", late)
 			}
 		})
+	}
+}
+
+func TestARequestIsThreeFIRsOrOnePLI(t *testing.T) {
+	for _, delay := range []time.Duration{2 * ms, 40 * ms, 150 * ms} {
+		for fir, datagrams := range map[bool]int{true: firCopies, false: 1} {
+			c, g := seeded(t, 1, wire{delay: delay})
+			c.relays[primary].core.stages[0].seats[1].conn.formats.FIR, g.keyRequests = fir, nil
+			c.insist(20*ms, primary)
+			c.run(time.Second)
+			if got := g.active; len(g.keyRequests) != 1 || got.firCopies != datagrams || (got.firSeq != 0) != fir {
+				t.Errorf("with %v each way and FIR %v: %d requests, the last in %d datagrams", delay, fir, len(g.keyRequests), got.firCopies)
+			}
+		}
 	}
 }

@@ -24,12 +24,12 @@ const (
 // so both relays come to the same choice without a word.
 type seat struct {
 	room.Seat
-	conn    *conn // the one that has keys
-	pending *conn // the one that is being set up, and will replace it
-	streams []*stream
-	spellAt clock.Time // when we learned of the spell
-	tally   tally
-	contact contact
+	conn     *conn // the one that has keys
+	pending  *conn // the one that is being set up, and will replace it
+	streams  []*stream
+	spellAt  clock.Time // when we learned of the spell
+	requests requestLimit
+	contact  contact
 
 	picture *stream    // the one with the latest whole keyframe
 	sound   *stream    // the one with the latest sound
@@ -59,7 +59,7 @@ func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool
 		if grew && (s.picture == nil || from.chain.key.capture > s.picture.chain.key.capture) {
 			s.picture = from
 		}
-		from.requests.observe(now, p, s.picture == from, grew)
+		from.keyframe.observe(now, p, s.picture == from, grew)
 		return grew
 	}
 	if p.Capture > s.soundAt {

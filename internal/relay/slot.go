@@ -150,7 +150,7 @@ func (s *pictureSlot) start(source *stream) bool {
 	var p trunk.Packet
 	if c.key.seq < c.start || c.key.capture < s.notBefore || c.end-c.key.seq > maxCatchUp || !source.get(rtc.Video, c.key.seq, &p) {
 		// A chain that has just skipped to a keyframe is about to have one.
-		s.from, source.requests.wanted = nil, source.requests.wanted || c.end > c.start
+		s.from, source.keyframe.wanted = nil, source.keyframe.wanted || c.end > c.start
 		return false
 	}
 	s.from, s.next, s.midFrame = source, c.key.seq, false

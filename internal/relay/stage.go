@@ -37,7 +37,6 @@ type charge struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
-	Insisted() clock.Time
 	RequestKeyframe(trunk.Stream)
 	Close()
 }
@@ -49,12 +48,10 @@ type stage struct {
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	paired   bool // it has, or has had, another relay
 	shed     bool // its listeners get no pictures
 
-	// inherited is when we got a post that another relay may have held, whose keyframe requests
-	// we know nothing of. Since insisted, neither it nor we have asked any speaker twice.
-	inherited, insisted clock.Time
+	// inherited is when we were assigned a running room, which another relay may have carried.
+	inherited clock.Time
 
 	core          *core
 	charge        charge
@@ -78,19 +75,22 @@ func (s *stage) update(now clock.Time, to charge) {
 		unlink(&s.soundLink)
 	}
 	if to.epoch > max(s.charge.epoch, firstEpoch) {
-		s.inherited, s.insisted = now, now
+		s.inherited = now
 	}
-	s.charge, s.paired = to, s.paired || to.peer != ""
+	s.charge = to
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
 			s.core.close(seat.conn)
 			s.core.close(seat.pending)
-			seat.tally.asked = [2]clock.Time{}
+			seat.requests = requestLimit{}
 			seat.contact = s.newContact(now)
 		}
-		if next.Live() != seat.Live() || next.Since != seat.Since {
-			seat.tally.turn(now, seat.Live())
+		if s.inherited == now {
+			seat.requests.asked = now // the relay that we replace may just have asked
+		}
+		if next.Live() != seat.Live() {
+			seat.requests.setOnAir(now, next.Live())
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
@@ -199,11 +199,7 @@ func (s *stage) tick(now clock.Time) {
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.sounds = seat.sounds[:0]
-		for _, st := range seat.streams {
-			if !st.local && s.link != nil && st.requests.take(now, requestSpacing, requestSpacing, &s.core.requestPace) {
-				s.link.RequestKeyframe(st.id)
-			}
-		}
+		s.forwardKeyframeRequests(now, seat)
 	}
 }
 

@@ -41,7 +41,7 @@ type stream struct {
 	tracks    [rtc.Kinds]index
 	keyframes []keyframe // in order of number
 	chain     chain
-	requests  keyframeRequests
+	keyframe  keyframeDemand
 }
 
 type keyframe struct {

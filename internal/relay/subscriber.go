@@ -61,8 +61,7 @@ type subscription struct {
 	stage        *stage
 	cursors      []cursor
 	asked, since clock.Time
-	insisted     clock.Time // the stage's, as last told
-	ready        bool       // for its replay
+	ready        bool // for its replay
 	ended        bool
 }
 
@@ -103,7 +102,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case sub != nil:
 		for _, cursor := range sub.cursors {
 			if cursor.stream.id == r.Stream {
-				cursor.stream.requests.wanted = true
+				cursor.stream.keyframe.wanted = true
 			}
 		}
 	}
@@ -218,10 +217,6 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 
 func (s *subscription) export(to *subscriber, replay bool) {
 	core := s.stage.core
-	if s.scope == trunk.Peer && s.insisted != s.stage.insisted {
-		s.insisted = s.stage.insisted
-		to.say(trunk.Message{Kind: trunk.Insisted, ID: s.id, UpTo: s.insisted.Add(core.lead)})
-	}
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	for i := range s.cursors {
 		c := &s.cursors[i]

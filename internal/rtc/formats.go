@@ -38,6 +38,7 @@ type Formats struct {
 	Parity      uint8 // the payload type of FlexFEC for video
 	Resend      uint8 // the payload type of RTX for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
+	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8
 }

@@ -13,7 +13,7 @@ func FuzzDatagram(f *testing.F) {
 	credentials := NewCredentials()
 	f.Add(Check(credentials, credentials, Transaction{}))
 	f.Add(client.SealRTP(nil, Header{SSRC: 1}, []byte("payload"), 4))
-	f.Add(client.SealRTCP(nil, AppendKeyframeRequest(nil, 1, 2)))
+	f.Add(client.SealRTCP(nil, AppendPLI(nil, 1, 2)))
 	f.Fuzz(func(_ *testing.T, b []byte) {
 		Classify(b)
 		Checked(slices.Clone(b), credentials)

@@ -198,7 +198,13 @@ func AppendNack(dst []byte, from, ssrc uint32, missing []Seq) []byte {
 	return finishMessage(b, len(dst))
 }
 
-// AppendKeyframeRequest appends a picture loss indication for the stream ssrc.
-func AppendKeyframeRequest(dst []byte, from, ssrc uint32) []byte {
+// AppendPLI appends a picture loss indication for the stream ssrc.
+func AppendPLI(dst []byte, from, ssrc uint32) []byte {
 	return finishMessage(be.AppendUint32(beginMessage(dst, typePayloadFeedback, formatPictureLoss, from), ssrc), len(dst))
+}
+
+// AppendFIR appends a full intra request for the stream ssrc. A repeat of a request keeps its seq.
+func AppendFIR(dst []byte, from, ssrc uint32, seq uint8) []byte {
+	b := be.AppendUint32(beginMessage(dst, typePayloadFeedback, formatFullIntra, from), 0)
+	return finishMessage(append(be.AppendUint32(b, ssrc), seq, 0, 0, 0), len(dst))
 }

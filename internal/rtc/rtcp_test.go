@@ -20,7 +20,7 @@ func TestRTCPMatchesPion(t *testing.T) {
 	ours := AppendSenderReport(nil, 1, reading)
 	ours = AppendReceiverReport(ours, 1, reception)
 	ours = AppendNack(ours, 1, 2, []Seq{65530, 65531, 65546, 65547})
-	ours = AppendKeyframeRequest(ours, 1, 2)
+	ours = AppendFIR(AppendPLI(ours, 1, 2), 1, 3, 7)
 
 	theirs, err := rtcp.Marshal([]rtcp.Packet{
 		&rtcp.SenderReport{SSRC: 1, NTPTime: uint64(reading.NTP), RTPTime: 4, PacketCount: 5, OctetCount: 6},
@@ -29,6 +29,7 @@ func TestRTCPMatchesPion(t *testing.T) {
 		}}},
 		&rtcp.TransportLayerNack{SenderSSRC: 1, MediaSSRC: 2, Nacks: rtcp.NackPairsFromSequenceNumbers([]uint16{65530, 65531, 10, 11})},
 		&rtcp.PictureLossIndication{SenderSSRC: 1, MediaSSRC: 2},
+		&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 3, SequenceNumber: 7}}},
 	})
 	if diff := cmp.Diff(theirs, ours); err != nil || diff != "" {
 		t.Fatalf("our bytes differ from pion's (%v):\n%s", err, diff)
@@ -36,7 +37,6 @@ func TestRTCPMatchesPion(t *testing.T) {
 
 	more, _ := rtcp.Marshal([]rtcp.Packet{
 		rtcp.NewCNAMESourceDescription(1, "ignored"),
-		&rtcp.FullIntraRequest{SenderSSRC: 1, FIR: []rtcp.FIREntry{{SSRC: 3, SequenceNumber: 7}}},
 	})
 	want := []Message{
 		{Type: SenderReport, SSRC: 1, Reading: reading},

@@ -141,6 +141,7 @@ func (o *Offer) choosePicture(s section) error {
 		return errors.New("every video section of the offer must list H.264 Constrained Baseline with packetization-mode=1")
 	}
 	if s.role == uplink {
+		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
 		f.Parity, _ = s.findFormat("flexfec/90000")
 		f.Resend, _ = s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
 	}

@@ -18,7 +18,7 @@ const (
 
 // SpeakerFormats are what our own speakers offer. They send at a fixed rate, so
 // they have no use for transport-cc.
-var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, Redundant: 97, Parity: 98}
+var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, Redundant: 97, Parity: 98, FIR: true}
 
 // SpeakerOffer returns the offer of one of our own speakers: a section to send
 // each kind, then a pair for every slot.
@@ -38,7 +38,7 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 		w.transport(ours, "actpass")
 		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
 		if kind == Video {
-			w.line("a=rtcp-fb:%d nack pli", SpeakerFormats.Media[kind])
+			w.line("a=rtcp-fb:%d nack pli\r\na=rtcp-fb:%[1]d ccm fir", SpeakerFormats.Media[kind])
 		}
 		if r == uplink {
 			w.line("a=ssrc:%d cname:%s", AudioSSRC+uint32(kind), ours.Ufrag)

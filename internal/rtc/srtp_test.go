@@ -50,7 +50,7 @@ func TestSRTPMatchesPionAcrossAWrap(t *testing.T) {
 
 func TestSRTCPMatchesPion(t *testing.T) {
 	client, server := NewCiphers(testSecret())
-	messages := AppendNack(AppendKeyframeRequest(nil, 1, 2), 1, 2, []Seq{5})
+	messages := AppendNack(AppendPLI(nil, 1, 2), 1, 2, []Seq{5})
 	if got, err := pionClient(t).DecryptRTCP(nil, client.SealRTCP(nil, messages), nil); err != nil || !bytes.Equal(got, messages) {
 		t.Errorf("pion opened %x, %v; want %x", got, err, messages)
 	}
@@ -64,7 +64,7 @@ func TestReplayedRTCPIsRefused(t *testing.T) {
 	client, server := NewCiphers(testSecret())
 	var sealed [][]byte
 	for range 100 {
-		sealed = append(sealed, client.SealRTCP(nil, AppendKeyframeRequest(nil, 1, 2)))
+		sealed = append(sealed, client.SealRTCP(nil, AppendPLI(nil, 1, 2)))
 	}
 	for _, step := range []struct {
 		index int
@@ -79,7 +79,7 @@ func TestReplayedRTCPIsRefused(t *testing.T) {
 func TestAnyChangedByteIsRefused(t *testing.T) {
 	client, server := NewCiphers(testSecret())
 	media := client.SealRTP(nil, Header{Seq: 9, SSRC: 1}, []byte("payload"), 3)
-	feedback := client.SealRTCP(nil, AppendKeyframeRequest(nil, 1, 2))
+	feedback := client.SealRTCP(nil, AppendPLI(nil, 1, 2))
 	flip := func(b []byte, i int) []byte { b = slices.Clone(b); b[i%len(b)] ^= 1; return b }
 	for i := range max(len(media), len(feedback)) {
 		_, mediaOK := server.OpenRTP(flip(media, i))

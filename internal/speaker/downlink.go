@@ -134,7 +134,7 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 	}
 	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(t, shot.Stamp) })
 	if c == s.active && t.decoder.wantsKeyframe(now) {
-		s.loop.plain = rtc.AppendKeyframeRequest(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
+		s.loop.plain = rtc.AppendPLI(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
 		c.sendRTCP(s.loop.plain)
 	}
 }

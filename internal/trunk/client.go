@@ -55,8 +55,6 @@ type Subscription struct {
 	request Request
 	deliver func(Run)
 	lane    atomic.Pointer[atomic.Int64] // nil until the first replay has ended
-
-	insisted atomic.Int64
 }
 
 // Connect returns a client for the relay whose mesh address is addr. It lasts
@@ -108,9 +106,6 @@ func (s *Subscription) UpTo() clock.Time {
 // Queued reports whether the first replay has yet to end, and the relay has not
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.lane.Load() == nil }
-
-// Insisted returns the time of the last such message, or 0. Only the scope Peer has them.
-func (s *Subscription) Insisted() clock.Time { return clock.Time(s.insisted.Load()) }
 
 // RequestKeyframe asks the sender of a stream for a keyframe. The relay merges
 // and paces such requests, so ask again if none has come after a second.
@@ -263,8 +258,6 @@ func (c *Client) dispatch(m *Message, lanes *[MaxLanes]atomic.Int64) {
 		lane := &lanes[m.Lane]
 		lane.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
 		s.lane.Store(lane)
-	case m.Kind == Insisted:
-		s.insisted.Store(int64(m.UpTo))
 	case m.Kind == Unknown:
 		stopped := new(atomic.Int64)
 		stopped.Store(int64(s.UpTo()))

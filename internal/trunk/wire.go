@@ -91,9 +91,6 @@ const (
 	Unknown
 	// Tick says that all the packets that Lane had at time UpTo have been sent.
 	Tick
-	// Insisted tells the other relay that since time UpTo no speaker of ID's room has been
-	// asked for more than one keyframe, by this relay or one that held its post.
-	Insisted
 )
 
 const (
@@ -128,7 +125,7 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.Spare {
 		kind |= spareBit
 	}
-	if m.Kind == Tick || m.Kind == Insisted {
+	if m.Kind == Tick {
 		value = uint64(m.UpTo)
 	}
 	b = le.AppendUint16(append(b, kind, m.Lane), uint16(len(m.Run.Records)))
@@ -150,7 +147,7 @@ func (m *Message) Read(b []byte) (int, error) {
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
 		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[messageHeader:size]}
-	case Tick, Insisted:
+	case Tick:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:
 	default:
