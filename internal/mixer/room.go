@@ -17,7 +17,7 @@ const (
 	// Deadline is how long after a part's end its packets may still reach the relay.
 	// It leaves a good link time for parity and a resend, and every millisecond of it puts
 	// viewers further from live.
-	Deadline = 300 * time.Millisecond
+	Deadline = 340 * time.Millisecond
 	// longestFill is how far behind the present a room may fall and still cut every part. That
 	// allows for a relay's replay of about 4 s, and as much of held pictures as a failover may show.
 	longestFill = 7 * time.Second

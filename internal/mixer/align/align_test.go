@@ -64,7 +64,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 		{
 			name: "reordering and duplicates", worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {
-				s.arrives, s.copies = s.arrives+upTo(random, 250*ms), 1+random.IntN(3)
+				s.arrives, s.copies = s.arrives+upTo(random, 300*ms), 1+random.IntN(3)
 			}},
 		},
 		{
@@ -130,7 +130,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 		},
 		{name: "a move to a relay that agrees, and back", guest: guest{link: moves(during, 0)}, worst: inStep},
 		{
-			name: "a move to a relay that guesses early, and back", audio: 20, video: 5, worst: 290*ms + inStep,
+			name: "a move to a relay that guesses early, and back", audio: 15, video: 5, worst: 290*ms + inStep,
 			guest: guest{link: moves(during, -290*ms)},
 		},
 		{
