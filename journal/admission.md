@@ -109,7 +109,8 @@ rooms. So it admits over 100% of the rooms, and 80 to 90% of the speakers, where
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need
 a higher one. Ranking rooms by how full the cell was when they opened is not enough: the flood's
 first room opens at the same fill as the last room before it. So most of the margin goes by how
-long before the newest room a room opened. A flood that starts the moment the others have opened,
+long before the newest room a room opened. The first 5 s of that earn nothing, since a flood's own rooms are admitted over
+a few seconds ([figures](corrections-to-the-lab.md#bounds-that-had-been-widened)). A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
 Guests are never refused for load that was admitted already, however the meter has wavered since.

@@ -68,6 +68,8 @@ The design said 500 ms, and we began with 400. Every millisecond of it puts view
 from good links in the feed and 99.99% of their sound, and from poor links 96.7% and 99.6%. Viewers were at most 3,172 ms
 behind. The deadline counts from a part's end, so most of its frames have far longer.
 
+It is now 340 ms. Going to 300 had [cost two of the aligner's tests their bounds](corrections-to-the-lab.md#bounds-that-had-been-widened), and 340 is the least that meets both.
+
 ## Decoded frames stay until they are committed
 
 The plan was one recovery path for a takeover and a refused commit: subscribe again, and replay. But a commit is refused

@@ -31,8 +31,8 @@ made by reading and with unit tests; no scenario was run for it.
 | 2e82b1f, 2269d5d | Expected an ended room's last part and its end at once. | hls.js never loads a part that comes with the end, so the mixer now waits. | **Stands.** It expects the same parts, and now their times too. 8757b7a only followed a signature. |
 | 74ae9d9 | Expected eight parts under way. | The mixer now stops at six, to keep the 20 s of `live`. | **Stands.** The bound is exact, and lower. |
 | ab2ad53 | Wanted a 2xx for the operator's deletion of a recording. | The room is live, so 409 is the right answer behind the guard. | **Stands.** But the table had always taken any 409 as a refusal, which a forged token could have earned only by getting past the guard. Since e667351 only someone who is asking for a seat may get one. |
-| 37163cf | Reordered packets by up to 300 ms, and allowed 15 lost sounds in a move between relays that disagree by 290 ms. Now 250 ms and 20. | The mixer's deadline went from 400 to 300 ms. | **Stands, as a price.** The text fixes no deadline, and 250 ms is over a poor link's 170. The scenarios judge the loss. |
-| d0dae7c | Let a flood's guests fill a cell to 1.08 of its limit. Now 1.14. | Earlier rooms got a margin of their own, so that a flood can't refuse their guests. | **Laxer, by design.** The text fixes no such figure. Only a full cell that loses a node can show that the margin is safe. |
+| 37163cf | Reordered packets by up to 300 ms, and allowed 15 lost sounds in a move between relays that disagree by 290 ms. Now 250 ms and 20. | The mixer's deadline went from 400 to 300 ms. | **Since [undone](#bounds-that-had-been-widened).** This reading had let it stand as a price, as the text fixes no deadline. |
+| d0dae7c | Let a flood's guests fill a cell to 1.08 of its limit. Now 1.14. | Earlier rooms got a margin of their own, so that a flood can't refuse their guests. | **Since [undone](#bounds-that-had-been-widened).** This reading had called it laxer by design, as the text fixes no such figure. |
 | 1344988 | Wanted every frame at the mixer, and within 25 ms of its capture on a good link. The change dropped the first, and allowed 30 ms. | A relay that can't bound a capture time now says so. | **Both restored in 751a7b4.** The relay meets them. The new cases are harder than the old. |
 | fb43007, e2701af, 2dfc0c6, d25b252 | Pinned behaviour that those commits removed on purpose. | | **Stand.** The first two bring harder tests of what replaced it. |
 | 93006ad | The audit deleted a recording once, 31 s after its end. It now retries. | A restart of control starts the half minute again, which `docs/store.md` now says. | **Too wide; narrowed in 1bb517c.** It waited for the run's last restart, so the half minute after the end could not fail. Now a refusal 34 s after the end, or after control last started, fails. |
@@ -329,6 +329,25 @@ were held missing. Since 7271c02 a picture from the last frame interval of all t
 | Is the new one as strict? | **Stands.** It is the same wherever a later part was seen, for sound, and outside failovers and outages. Our mixer needs only half an interval and 15 ms. But `content` lets a picture lie a whole interval and 80 ms from what it is mixed with, so by the text no less would do. |
 | Can it hide a loss? | **Of one picture for each speaker, at the end of a record.** That picture counts as delivered. When we took out the last 1, 2 and 5 pictures of four speakers, it counted 0, 4 and 16, and as much lost sound as before. To see even those, the lab would have to read the next part after the restart. |
 | Does its test hold it? | **With two gaps.** It fails on the old checker, and if we forgive two intervals, one and a half, the picture before, or a picture whose next part was seen. No test fails if we forgive that interval's sound too, or forgive the picture with no outage. That case misses 918 pictures anyway, and the test asks only for more than 4. |
+
+## Bounds that had been widened
+
+Three commits had widened the bounds of unit tests. A reader who wrote none of them put each old bound back and ran it. None of
+the old tests was wrong, so the system was changed to meet them.
+
+| commit | old bound | with it back | verdict |
+|---|---|---|---|
+| 37163cf | Packets that are reordered by up to 300 ms are all mixed. It had become 250 ms. | 2 audio packets were left out. | **Restored.** With the link's 40 ms they arrive up to 340 ms after capture, and the mixer's deadline had gone from 400 to 300 ms. It is now 340 ms, which puts viewers 40 ms further from live. |
+| 37163cf | A move to a relay that guesses 290 ms early loses at most 15 audio packets. It had become 20. | 18 were lost. | **Restored,** by the same deadline. |
+| 37163cf | A transcript in `room_test.go` waits 1,500 ms. It had become 1,400. | One part more is cut. | **Stands.** It is a step of the script that follows the deadline, and no bound. The parts that it expects are exact and unchanged. |
+| d0dae7c | A flood's guests fill a cell, or a node that was asked for, to at most 1 + `churnMargin` + `earlyMargin`, which is now 1.06. Half of `seniorMargin` had been added. | 1.08 for the cell, and 1.07 for the node. | **Restored.** That commit spread a flood's openings over seconds, so its first rooms earned seniority over its last. Now the first 5 s earn none, and the cell fills to 1.05. |
+| d0dae7c | After a flood on two relays, and the death of one, 20 guests of rooms that are 5 s older get seats. The cell had become three relays, and the rooms 15 s older. | A guest was refused. | **Restored,** by the same change and by seniority that then grows twice as fast. Its ceiling is as it was. The newer cell stays as a second case, at 1.07 instead of 1.11. |
+| 1789423 | A new viewer of a feed that stands still waits at most 900 ms. It had become 1,100. | | **Restored** in dea0e65, which also ended the edge's shorter wait beside a dead edge, and that test's 450 ms for it. The sweep still holds first pictures to 2 s with a dead edge. |
+
+`overload.yaml` was not run for the change of seniority. Its flood opens within 3 s, so its guests get a lower ceiling than before, and the earlier rooms' a higher one.
+
+Two checkers' tests became stricter with the definitions: an audio packet with half of its samples no longer counts as mixed, whether or not the
+last announced part cuts it.
 
 ## Laxer than the text from the start
 

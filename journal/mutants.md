@@ -53,3 +53,6 @@ A missing fence does no harm until a stale mixer commits, and a client sees less
 
 In the first two we slowed the disks before the mixer was replaced, which also held up the commits that were meant to come late.
 `late-commits.yaml` does the third twice, with 32 rooms.
+
+`zombies.yaml`, with 60 rooms, shows neither bug: `saved` and `absent` held in one run of each. Its mixers are replaced, and their successors have committed, seconds
+before they come back, so no client is given a wrong byte. We did not make the lab read the ledger to see more, since everything is judged at the clients.

@@ -11,8 +11,16 @@ type mutant struct {
 
 var mutants = []mutant{
 	{
-		// A commit is accepted although someone was kicked or muted after its parts were mixed.
+		// Parts are published although someone was kicked or muted after they were mixed. Neither their commit nor a
+		// seat check compares the seats.
 		name: "no-seat-fence", scenario: "stale-seats.yaml", breaks: "absent",
+		file: "internal/mixer/publish/seatcheck.go",
+		old:  "return f.parts[i].SeatsRev",
+		new:  "return ledger.AnySeats",
+	},
+	{
+		// The same, but only the commit's compare is missing.
+		name: "no-seat-compare", scenario: "stale-seats.yaml", breaks: "absent",
 		file: "internal/ledger/commit.go",
 		old:  ", NotSince(ExitKey(a.Room), a.SeatsRev)",
 		new:  "",

@@ -20,7 +20,7 @@ const (
 	ms, second = time.Millisecond, time.Second
 
 	origin        = clock.Time(1_800_000_000e9)
-	deadline      = 340 * ms
+	deadline      = 340 * ms // mixer.Deadline
 	packetSamples = 160
 )
 
