@@ -343,6 +343,7 @@ the old tests was wrong, so the system was changed to meet them.
 | d0dae7c | A flood's guests fill a cell, or a node that was asked for, to at most 1 + `churnMargin` + `earlyMargin`, which is now 1.06. Half of `seniorMargin` had been added. | 1.08 for the cell, and 1.07 for the node. | **Restored.** That commit spread a flood's openings over seconds, so its first rooms earned seniority over its last. Now the first 5 s earn none, and the cell fills to 1.05. |
 | d0dae7c | After a flood on two relays, and the death of one, 20 guests of rooms that are 5 s older get seats. The cell had become three relays, and the rooms 15 s older. | A guest was refused. | **Restored,** by the same change and by seniority that then grows twice as fast. Its ceiling is as it was. The newer cell stays as a second case, at 1.07 instead of 1.11. |
 | 1789423 | A new viewer of a feed that stands still waits at most 900 ms. It had become 1,100. | | **Restored** in dea0e65, which also ended the edge's shorter wait beside a dead edge, and that test's 450 ms for it. The sweep still holds first pictures to 2 s with a dead edge. |
+| 1789423 | The sweep of pauses that stall nobody went to 2 s. That commit had lengthened it to 2.2 s, and dea0e65 put it back. | At 2.2 s, new viewers are over 4 s behind. | **Narrower than it was between those commits.** It is the price of the shorter wait. A pause of that length outside a failover can break `live`. |
 
 `overload.yaml` was not run for the change of seniority. Its flood opens within 3 s, so its guests get a lower ceiling than before, and the earlier rooms' a higher one.
 
