@@ -111,7 +111,7 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	s.kickNext()
 
 	t.Log("the volumes are not mounted, and the real disks then come back one by one")
-	real := coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())
+	own := coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())
 	a.awaitLog("this is a new cell")
 	for range 2 { // Each cold start raises the term, so these logs end up ahead of the real ones.
 		awaitReady(controls...)
@@ -119,11 +119,11 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	}
 	awaitReady(controls...)
 	otherCell := []string{a.dir, b.dir, c.dir}
-	a.expectUntouched(real[0], "this disk belongs to another cell")
-	b.restartOn(real[1])
+	a.expectUntouched(own[0], "this disk belongs to another cell")
+	b.restartOn(own[1])
 	awaitReady(a, b)
 	c.awaitLog("this disk belongs to another cell")
-	c.restartOn(real[2])
+	c.restartOn(own[2])
 	awaitReady(s.nodes...)
 	s.audit("three empty folders")
 
@@ -133,7 +133,7 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	a.expectUntouched(otherCell[0], "this disk belongs to another cell")
 	awaitReady(b, c)
 	s.kickNext()
-	a.restartOn(real[0])
+	a.restartOn(own[0])
 	awaitReady(a)
 	s.audit("a foreign disk")
 
@@ -141,12 +141,12 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	killNodes(controls...)
 	b.restartOn(t.TempDir())
 	c.restartOn(t.TempDir())
-	a.expectUntouched(real[0], "no majority of the members' disks hold one ledger")
+	a.expectUntouched(own[0], "no majority of the members' disks hold one ledger")
 
 	t.Log("restored copies run for a while, and the real disks then come back one by one")
 	killNodes(controls...)
-	copies := []string{copyDir(t, real[0]), copyDir(t, real[1]), copyDir(t, real[2])}
-	coldStartOn(controls, real...)
+	copies := []string{copyDir(t, own[0]), copyDir(t, own[1]), copyDir(t, own[2])}
+	coldStartOn(controls, own...)
 	awaitReady(s.nodes...)
 	s.kickNext()
 	for range 2 {
@@ -155,11 +155,11 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 			n.awaitVoting()
 		}
 	}
-	a.expectUntouched(real[0], "lacks writes that this disk has seen")
-	b.restartOn(real[1])
+	a.expectUntouched(own[0], "lacks writes that this disk has seen")
+	b.restartOn(own[1])
 	c.awaitLog("leaves the cold start to the others")
 	awaitReady(a, b)
-	c.restartOn(real[2])
+	c.restartOn(own[2])
 	awaitReady(s.nodes...)
 	s.audit("restored copies")
 
@@ -168,7 +168,7 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	s.kickNext()
 	c.join = []string{c.addr()}
 	killNodes(a, b)
-	c.expectUntouched(real[2], "no answer from")
+	c.expectUntouched(own[2], "no answer from")
 	startNodes(a, b)
 	awaitReady(s.nodes...)
 	s.audit("a --join of one node")

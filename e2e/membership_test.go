@@ -60,13 +60,6 @@ func (c *manualCell) startControl(seed *manualNode) *manualNode {
 	return n
 }
 
-func (c *manualCell) awaitDown(n *manualNode) {
-	c.t.Helper()
-	eventually(c.t, n.name+" to be down", func() bool {
-		return slices.ContainsFunc(must(c.operator.Nodes(c.t.Context())), func(listed api.Node) bool { return listed.Name == n.name && listed.State == "down" })
-	})
-}
-
 // retire drains a node and removes it, as the runbook says.
 func (c *manualCell) retire(n *manualNode) {
 	c.t.Helper()
@@ -209,7 +202,6 @@ func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *test
 	s.kickNext()
 
 	killNodes(retired)
-	c.awaitDown(retired)
 	c.expectRefusal("node remove "+retired.name, "not safe without it")
 
 	t.Log("one control machine is gone, and a second restarts")

@@ -29,6 +29,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 ## Order and ownership
 
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
+- [Wrong control disks](wrong-control-disks.md): a log wins a cold start only if it holds what a majority of the disks have seen.
+- [Changing the members](changing-the-members.md): only listed members vote, and a cold start waits for the list in the winning log.
 - [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.

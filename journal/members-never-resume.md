@@ -1,5 +1,8 @@
 # A member of the ledger never resumes
 
+The code now says *incarnation* for a life, *poll* for a survey and *bootstrap* for founding. Two later entries add to this one:
+[wrong disks](wrong-control-disks.md), and [changes of the member list](changing-the-members.md).
+
 ## The problem
 
 Raft assumes that a member remembers what it acknowledged and for whom it voted. A restored backup, a rolled-back volume

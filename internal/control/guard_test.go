@@ -57,8 +57,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			refused = refused || name == "asker" && res.StatusCode == api.NotSeated.Status()
 			// The room is live, so whoever gets past the guard to its recording is told to wait.
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
-			// So is the node. And a ledger in memory, like an operator's own etcd, has no members to list or change.
-			passed = passed || route == "DELETE /v1/nodes/{node}" && res.StatusCode == api.Live.Status()
+			// A ledger in memory, like an operator's own etcd, has no members to list or change.
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)

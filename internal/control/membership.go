@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
@@ -273,19 +275,19 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 	return respond(drained, refusal)
 }
 
-// removeNode deletes the record and the heartbeat of a node that is down, and has a member
+// removeNode deletes the record and the heartbeat of a node that has stopped, and has a member
 // leave the ledger.
 func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Removal], error) {
+	stillSilent, refusal := s.awaitSilence(ctx, in.Name)
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
 	c, refusal := s.readNodes(ctx, ifMember(in.Name))
 	n, ok := c.named(in.Name)
 	next := c.list
 	switch {
 	case refusal != nil || !ok:
 		return respond(api.Removal{}, refusal)
-	case n.State == ledger.Draining:
-		refusal = refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", n.Name)
-	case n.State != ledger.Down:
-		refusal = refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`", n.Name)
 	case c.isMember(n):
 		next, refusal = c.change("", n.Addr)
 	case n.Role == ledger.Store && !s.onS3:
@@ -294,10 +296,39 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 		}
 	}
 	if refusal == nil {
-		unchanged := []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}
-		refusal = s.commit(ctx, c, unchanged, append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BeatKey(n.Name)))...)
+		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BeatKey(n.Name)))
+		refusal = s.commit(ctx, c, []ledger.Compare{stillSilent}, steps...)
 	}
 	return respond(api.Removal{Removed: true, WasMember: c.isMember(n)}, refusal)
+}
+
+// awaitSilence refuses a node whose process answers. Otherwise it gives the node time for a few
+// heartbeats, and returns the compare that holds if none came. The node's state would prove
+// nothing: one that has just died is still up, and one that is cut off from the ledger is down.
+func (s *server) awaitSilence(ctx context.Context, name string) (ledger.Compare, *api.Error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
+	defer cancel()
+	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.NodeKey(name)), ledger.Get(ledger.BeatKey(name))}})
+	if err != nil {
+		return ledger.Compare{}, refuse(api.Unavailable, "%v", err)
+	}
+	silent := ledger.Unchanged(ledger.BeatKey(name), res.Ops[1].Entry().Rev)
+	n, _ := ledger.DecodeNode(res.Ops[0].Entry()) // A record that cannot be read counts as absent.
+	succeeded := slices.ContainsFunc(s.mirror.Nodes(), func(later ledger.Node) bool { return later.Addr == n.Addr && later.Run > n.Run })
+	if n.Name == "" || succeeded {
+		return silent, nil
+	}
+	ctx, cancel = context.WithTimeout(ctx, time.Duration(missedBeats*float64(n.Role.BeatInterval())))
+	defer cancel()
+	switch _, err := node.FetchStamp(ctx, s.peers, n.Addr); {
+	case err == nil && n.State == ledger.Draining:
+		return silent, refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", name)
+	case err == nil:
+		return silent, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)
+	case n.State != ledger.Down:
+		<-ctx.Done()
+	}
+	return silent, nil
 }
 
 // storeIsSpare returns nil if the stores that are up say that they hold every pack without
