@@ -78,7 +78,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
-- [Newcomers](newcomers.md) wait out a short pause, and after a long one the mixer leaves out a second for their sake.
+- [Outages](outages.md): the mixer keeps a backlog, the recording misses nothing, and viewers jump.
+- [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
 ## Knowing that it works

@@ -103,7 +103,7 @@ relay within 500 ms. The old stream is then the one that runs on. After a stay o
 What is left of 15: if the old primary has missed a swap and cannot hear the new one either, as in a cut, a speaker who goes there and back
 still gets four requests in 1.47 s. And a primary that restarts within 3 s, and is still the room's standby, speaks for requests that it has forgotten: four came in 2.62 s.
 
-999335a addresses most of 16, and what was left of 14. 17, 18 and the rest of 15 stand. 56da74f has since [addressed 18](newcomers.md#three-waits-in-a-row).
+999335a addresses most of 16, and what was left of 14. 17, 18 and the rest of 15 stand. 56da74f has since [addressed 18](first-picture.md).
 
 ### After the tally, the stays and the long round trip
 
@@ -178,7 +178,7 @@ in mid-speech also gets three packets twice in each slot. The change has since b
 
 ### After the second that is left out
 
-We read the fixes of 22, 23 and `random-1406.yaml` twice, each time with the old code and the new in virtual time. [Newcomers](newcomers.md#a-second-of-the-recording) and [limping nodes](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) have the figures.
+We read the fixes of 22, 23 and `random-1406.yaml` twice, each time with the old code and the new in virtual time. [Newcomers](outages.md#a-viewer-who-arrives-in-a-pause) and [limping nodes](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) have the figures.
 
 | | at | the fix had made this worse | now |
 |---|---|---|---|

@@ -223,7 +223,7 @@ The sweep has one lag of commits, 550 ms, and does not look at the 7 s of `live`
 turned a hold of 3.0 s into one of 3.7 s and a skip; at 5 s they made one first picture take 2.04 s. So "over before either wait begins to matter" holds only for a feed that was on time.
 
 112de12 made new viewers wait for a feed that stands still, and changed two tests that then failed. **A second reader rejected both changes**, so the tests are back as they were, and the edge was changed instead.
-One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](newcomers.md#between-catching-up-and-rejoining), and it had passed only by a wait that suited the lab's player. No limit changed. A second reader holds that it is narrower all the same: a silent pause of 5.5 to 8 s, as from two slow disks, is no longer tested. It would fail, and `docs/promises.md` says so.
+One change remains. In the sweep's outages the mixer's beat now says that it has lost the stores, as a real one's does. Without that, [no edge can tell them from a failover](outages.md#a-viewer-who-arrives-in-a-pause), and it had passed only by a wait that suited the lab's player. No limit changed. A second reader holds that it is narrower all the same: a silent pause of 5.5 to 8 s, as from two slow disks, is no longer tested. It would fail, and `docs/promises.md` says so.
 
 ## Keyframe requests and stays: 907cb72 to 7097231
 

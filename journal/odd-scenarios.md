@@ -68,7 +68,7 @@ and every relay, mixer and control node paused.
 | 700 to 729 | 464c375 | 30 | |
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
 | 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](verdicts.md#what-we-got-wrong). |
-| 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](newcomers.md#three-waits-in-a-row), and has passed since. |
+| 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](first-picture.md), and has passed since. |
 | 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 | 1301 to 1306 | ebcb421 | 5 | 1301 has two stores. |
 | 1310 to 1358 | e1d8dda | 47 | 1312 has two stores. In 1334 [the checker charged a failover for a join](corrections-to-the-lab.md). |

@@ -1,5 +1,8 @@
 # What becomes of the parts in hand, in a long outage?
 
+**The rule now** is in [outages](outages.md): a room keeps up to 40 s of parts, not six. What follows is why refused parts are cut again, and why
+rooms do not move during an outage. Both still hold.
+
 ## The problem
 
 When nothing can be saved, each room cuts six parts and waits. The first begins about 0.8 s before the outage, in time that

@@ -27,7 +27,8 @@ index page was among them, and it led to all the parts before.
 ## What we chose
 
 No system that keeps its bytes on the stores can pass both files. It must break `hold` in one or `saved` in the other, and `saved`
-is never excused. Nor may safety rest on a failure detector. So two copies come first, and both files fail on `hold`.
+is never excused. Nor may safety rest on a failure detector. So two copies come first, and both files failed on `hold`. The definitions have
+since made one store of two an outage, through which the recording is still judged.
 
 A second copy on the mixer's disk would pass these two, and lose data when that is wiped with the store, which is also legal. To
 pass every file a cell needs three places for bytes, of which any two will do. That is a third store, which may be a folder on a

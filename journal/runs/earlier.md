@@ -176,7 +176,7 @@ The long holds of `zombies.yaml` fall in its seconds without a majority, and tho
 | 65ce940 | One storm and one overload passed. Of 51 more files of `scenarios/extra`, 47 passed. `random-119` [failed by one packet](../corrections-to-the-lab.md#a-packet-cut-in-two). `degraded-badly` failed, with holds of 4.6 s, probably because another run was on its cores by mistake. |
 | 47da469 | Three crowds and three overloads passed. Of 49 files, 45 passed. `degraded-badly` [failed](../odd-scenarios.md#what-still-fails), and so did `overload-mixers`, with stalls of 13 s, in the same mistake. [The soak](../soak.md) was invalid. |
 | c559b5a | Three crowds and `failover` passed. Of 47 files, 44 passed, and `random-119` failed. |
-| e8aa60b | Of 39 files, 36 passed, and `alone` [failed](../newcomers.md). |
+| e8aa60b | Of 39 files, 36 passed, and `alone` [failed](../outages.md). |
 | 177099a | `moves` was invalid, on three cores. |
 | 4771113 | Three storms passed, with no stall. |
 | 9469491 | A storm passed on only 23 cores, with a stall of 234 ms. At 464c375 one had just passed on all 32. `degraded-badly` [failed two runs of four](../signaling.md#a-join-that-races-a-swap). |

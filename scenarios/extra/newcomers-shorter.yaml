@@ -1,4 +1,4 @@
-# newcomers.yaml with outages of 5.7 s, which leave a viewer almost 7 s behind. See journal/newcomers.md.
+# newcomers.yaml with outages of 5.7 s, which leave a viewer almost 7 s behind. See journal/outages.md.
 name: newcomers-shorter
 seed: 21
 ramp: 3s

@@ -1,4 +1,4 @@
-# Viewers keep arriving through outages of the store that end just short of a rejoin. See journal/newcomers.md.
+# Viewers keep arriving through outages of the store that end just short of a rejoin. See journal/outages.md.
 name: newcomers-stores
 seed: 21
 ramp: 3s

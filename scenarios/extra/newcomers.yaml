@@ -1,4 +1,4 @@
-# Viewers keep arriving through outages that are just too short to be skipped. See journal/newcomers.md.
+# Viewers keep arriving through outages that are just too short to be skipped. See journal/outages.md.
 name: newcomers
 seed: 21
 ramp: 3s

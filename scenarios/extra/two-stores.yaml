@@ -1,5 +1,5 @@
 # One of two stores is only very slow to reach, which to every other node looks like a pause. Then the other loses its
-# disk, as the mixer dies. `saved` must hold. The feeds hold too, which is a breach: see journal/two-stores.md.
+# disk, as the mixer dies. `saved` must hold. The feeds hold, as in any outage: see journal/two-stores.md.
 name: two-stores
 seed: 15
 profile: thin
