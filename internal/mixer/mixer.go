@@ -90,7 +90,8 @@ type post struct {
 	placement room.Placement
 	taps      taps
 	claimed   bool
-	over      bool // the feed has ended, or a later epoch has it
+	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
+	over      bool       // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
 	due         clock.Time // 0 while the room waits for something else
@@ -208,7 +209,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
-	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true}
+	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true, bufferAt: m.node.Clock.Now().Add(replayable)}
 	p.taps = taps{room: id, deliver: func(run trunk.Run) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -236,6 +237,17 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 		p.owed, p.since = p.room.Owed(), p.room.Since(now)
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
 	}
+}
+
+// bufferIfUnclaimed subscribes to a room whose claim an outage of the ledger is holding up.
+func (m *mixer) bufferIfUnclaimed(p *post, now clock.Time) {
+	if p.claimed || p.over || p.bufferAt == 0 || now < p.bufferAt {
+		return
+	}
+	p.bufferAt = 0
+	m.change(p, func(now clock.Time) {
+		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.room.Buffer(now))
+	})
 }
 
 func (m *mixer) relayAt(post room.Post) *relay {

@@ -36,6 +36,8 @@ type Room struct {
 
 	seatsRev int64
 	ending   bool
+	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
+	bufferedFrom clock.Time
 
 	turn turn
 }
@@ -52,8 +54,8 @@ type turn struct {
 	origin      clock.Time // where the current anchor puts media time zero
 
 	jumped feed.Part // the last part that jumped
-	// The parts before redo were cut in an earlier turn, and refused. We hold what they
-	// were made of, which by now no relay may, so they are cut again however late it is.
+	// The parts before redo were refused in an earlier turn, or fell due while the claim waited.
+	// We hold their input, which by now no relay may, so they are cut however late it is.
 	redo feed.Part
 }
 
@@ -81,6 +83,14 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 // Receive takes packets from a relay, and keeps none of the run's memory.
 func (r *Room) Receive(run trunk.Run) { r.aligner.Receive(run) }
 
+// Buffer is for a room that was given to us just before an outage of the ledger, and whose claim is
+// still unanswered. It returns the time from which the driver should subscribe now, before the relays
+// forget. The room then fills the outage from those packets, once it is told where to resume.
+func (r *Room) Buffer(now clock.Time) clock.Time {
+	r.bufferedFrom = now.Add(-longestFill)
+	return r.bufferedFrom
+}
+
 // Hear takes an outcome of the room's claim. Taking over from another mixer and
 // having a part refused are the same: go on from the head that the publisher gives.
 func (r *Room) Hear(now clock.Time, o publish.Outcome) {
@@ -95,6 +105,10 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
 		}
+		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
+			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
+		}
+		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Head.Next > t.committed && t.number != 0:
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)

@@ -234,6 +234,26 @@ func TestAnOutageWithinTheBacklogLeavesNothingOut(t *testing.T) {
 	}
 }
 
+func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
+	s := started(t)
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.wait(replayable)
+	s.room.Buffer(s.now)
+	for _, run := range s.history {
+		s.room.Receive(run)
+	}
+	s.wait(20 * time.Second)
+	s.refuse() // The claim is answered.
+	s.cut()
+	got := strings.Join(s.commit(), "\n")
+	for picture := 4; picture < 108; picture++ {
+		if !strings.Contains(got, fmt.Sprintf("[%d %[1]d]", picture)) {
+			t.Fatalf("the feed lacks picture %d:\n%s", picture, got)
+		}
+	}
+}
+
 func TestALongerOutageKeepsItsBeginningAndCostsOneSkip(t *testing.T) {
 	s := started(t)
 	s.standStill(time.Minute)
