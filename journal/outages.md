@@ -60,6 +60,11 @@ each role's CPU showed the machine's nine cores full, and the relays getting 0.6
 Taking turns spreads the viewers' jumps too, and the average room is live sooner than if all shared the same 5 s. The price is that the last room's viewers
 wait up to 5 s after the outage, of the 10 s that are allowed. In the last two runs the recordings lacked no video frame of 1.1 million, and 60 and 31 audio packets of 930,000.
 
+## The watch page
+
+After outages of 5 to 11 s, hls.js in Chromium stayed 6.8 to 12.2 s behind for good: it plays faster only when it is near the live end. The page now jumps when it is over 3 s
+behind its place, which no failover causes. It was 2.9 to 3.1 s behind one second after the stores were restarted.
+
 ## A viewer who arrives in a pause
 
 **The rule.** If the feed is between 1.7 and 2.6 s behind the present, a new viewer's first playlist waits until it has caught up or is 2.6 s behind. Such a
