@@ -252,6 +252,37 @@ func TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced(t *testing.T) {
 	t.Logf("%d writes were acknowledged", len(c.acked))
 }
 
+// The three disks of the old list all say that it is still in force, and the newest writes are on none of them.
+func TestAColdStartFindsANewerListInTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 4)
+	const rewound, lagging, replaced, newcomer = 0, 1, 2, 3
+	c.write(10)
+	path := filepath.Join(c.configs[lagging].Dir, listFile)
+	oldList, err := os.ReadFile(path)
+	c.must(err)
+	rewind := c.backUp(rewound)
+	c.kill(replaced)
+	c.eventually("the member is replaced", func() bool {
+		list := c.list()
+		if list.Leaving == "" && list.Has(c.configs[replaced].Self) {
+			list.Leaving, list.Joining = c.configs[replaced].Self, c.configs[newcomer].Self
+			_, _ = c.client.Do(c.Context(), ledger.SetMembers(list)) // The next read shows the outcome.
+		}
+		return c.answers(newcomer)
+	})
+	c.kill(lagging)
+	c.must(os.WriteFile(path, oldList, 0o600)) // As if it had died before it saved the new one.
+	c.write(100)
+	c.kill(rewound, newcomer)
+	rewind()
+
+	c.start(rewound, lagging, replaced)
+	c.expectSilence(rewound, lagging, replaced)
+	c.start(newcomer)
+	c.verify(rewound, lagging, newcomer)
+}
+
 func TestTheLastMemberIsForcedToGoOnAlone(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
