@@ -29,6 +29,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 ## Order and ownership
 
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
+- [Wrong control disks](wrong-control-disks.md): a log wins a cold start only if it holds what a majority of the disks have seen.
+- [Changing the members](changing-the-members.md): only listed members vote, and a cold start waits for the list in the winning log.
 - [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
@@ -76,7 +78,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
-- [Newcomers](newcomers.md) wait out a short pause, and after a long one the mixer leaves out a second for their sake.
+- [Outages](outages.md): the mixer keeps a backlog, the recording misses nothing, and viewers jump.
+- [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
 ## Knowing that it works
@@ -86,6 +89,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.
 - [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.
 - [Reading the promises](reading-the-promises.md), where the definitions leave a choice.
+- [Mutants](mutants.md): seven planted bugs that the lab missed, and what it took to see each.
 - [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.
 - [The simulation](simulation.md), and what 20,000 seeds found.
 - [Odd and random scenarios](odd-scenarios.md).
