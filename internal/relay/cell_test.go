@@ -48,7 +48,7 @@ type cell struct {
 func newCell(t testing.TB) *cell {
 	c := &cell{TB: t, now: epoch, random: rand.New(rand.NewPCG(1, 2)), events: map[clock.Time][]func(){}}
 	for i := range c.relays {
-		r := &testRelay{cell: c, epoch: firstEpoch, stepEvery: stepEvery, ends: map[netip.AddrPort]*end{}}
+		r := &testRelay{cell: c, epoch: firstEpoch, stepEvery: stepEvery, punctual: -1, ends: map[netip.AddrPort]*end{}}
 		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
 		c.relays[i], r.core.lead = r, roomLead
 	}
@@ -72,6 +72,7 @@ func (c *cell) run(d time.Duration) {
 		}
 		for _, r := range c.relays {
 			if !r.dead && c.now.Sub(epoch)%r.stepEvery == 0 {
+				r.served = 0
 				r.core.step(c.now)
 			}
 		}
@@ -108,7 +109,9 @@ type testRelay struct {
 	writes, trips int
 	ends          map[netip.AddrPort]*end
 	dead          bool
-	spy           func(*end, []byte) // sees what arrives
+	// punctual is for how many rooms in each step the loop is not yet late, or negative for all. served counts them.
+	punctual, served int
+	spy              func(*end, []byte) // sees what arrives
 }
 
 func (r *testRelay) write(datagrams []rtc.Datagram) {
@@ -124,6 +127,11 @@ func (r *testRelay) write(datagrams []rtc.Datagram) {
 			}
 		}
 	}
+}
+
+func (r *testRelay) late() bool {
+	r.served++
+	return r.punctual >= 0 && r.served > r.punctual
 }
 
 func (r *testRelay) accept(*conn) handshake { panic("test guests are given their keys") }

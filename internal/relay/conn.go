@@ -235,8 +235,8 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 	if !c.listening {
 		c.stage.hurry() // they may be moving here, and need a report to echo
 	}
-	if !c.stage.seats[c.seat].Live() {
-		c.mediaAt = now // a muted speaker has no other way to show where they listen
+	if !c.stage.seats[c.seat].Live() || c.core().shedder.dropped() > 0 {
+		c.mediaAt = now // A speaker who is muted, or whose video we drop, may have no other way to show where they listen.
 	}
 }
 

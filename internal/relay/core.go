@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -24,6 +25,8 @@ const (
 type driver interface {
 	// write sends datagrams, and is done with them when it returns.
 	write([]rtc.Datagram)
+	// late reports whether datagrams may by now have waited in the socket for longer than maxLateness.
+	late() bool
 	// accept starts a handshake, whose outcome is to be given to core.secure.
 	accept(*conn) handshake
 	// follow subscribes at another relay, whose packets are for core.receiveRun.
@@ -36,16 +39,14 @@ type core struct {
 	driver driver
 	lane   uint8
 	tick   time.Duration // how long a room's packets gather before they are sent
-	slip   slip
 	// lead is how far the room clock is ahead of the times that the core is handed.
 	// Those never step, so a room clock that does cannot hold up the speakers.
 	// Times are converted where they meet a trunk.
-	lead time.Duration
-	// unread says that datagrams are still waiting. A packet that seems lost may be one of
-	// them, and to ask for all those would double what a loop that is behind has to read.
-	unread bool
+	lead         time.Duration
+	shedder      shedder
+	payloadTypes rtc.PayloadTypes
 
-	stages       []*stage
+	stages       []*stage // oldest first, which is the order in which they are served
 	stagesByRoom map[room.ID]*stage
 	byUfrag      map[string]*conn
 	byAddr       map[netip.AddrPort]*conn
@@ -55,7 +56,6 @@ type core struct {
 
 	lastStream  trunk.Stream
 	requestPace allowance
-	shedding    shedding
 	counts      [counts]uint64
 
 	// Memory that all the rooms take turns with.
@@ -87,7 +87,8 @@ func (c *core) carry(now clock.Time, ch charge) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
 		s = &stage{core: c}
-		c.stages, c.stagesByRoom[ch.room] = append(c.stages, s), s
+		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].charge.opened > ch.opened })
+		c.stages, c.stagesByRoom[ch.room] = slices.Insert(c.stages, i, s), s
 	}
 	s.update(now, ch)
 }
@@ -125,6 +126,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, c.byUfrag[fresh.Ufrag] = o.Key, seat.pending
+	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil
 }
@@ -251,20 +253,22 @@ func (c *core) detach(s *subscriber) {
 
 // step sends all that is due, the most urgent first.
 func (c *core) step(now clock.Time) {
-	c.slip.observe(now)
 	for _, conn := range c.asking {
-		if now < conn.stage.due { // or else the answers share the tick's trains
+		if now < conn.stage.due && conn.stage.withheld == 0 { // or else the answers share the tick's trains
 			conn.resend(now)
 			conn.depart(now, nil)
 		}
 	}
 	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
+	late := c.shedder.behind()
 	for _, s := range c.stages {
-		if now >= s.repairs && !c.unread {
+		// A packet that seems lost may be among those still unread, and to NACK them all would double the backlog.
+		if now >= s.repairs && c.shedder.backlog == 0 {
 			s.askForRepairs(now)
 		}
-		if now.Sub(s.due) >= c.slip.by {
-			s.tick(now)
+		if now >= s.due || s.withheld != 0 && !late {
+			late = late || c.driver.late()
+			s.serve(now, late)
 		}
 	}
 	c.outbox.flush()

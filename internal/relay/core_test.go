@@ -814,43 +814,6 @@ func FuzzSpeaker(f *testing.F) {
 	})
 }
 
-func TestALoopThatIsBehindMakesFewerTripsAndIsStillInTime(t *testing.T) {
-	c, guests := start(t, lossy, lossy, lossy, lossy, lossy, lossy)
-	r := c.relays[primary]
-	r.core.tick = longTick
-	trips := func(every time.Duration) int {
-		r.stepEvery, r.trips = every, 0
-		c.run(10 * time.Second)
-		return r.trips
-	}
-	prompt, since := trips(stepEvery), c.now
-	behind, until := trips(promptStep+stepEvery), c.now
-	if behind > prompt*3/4 {
-		t.Errorf("it made %d trips while behind, and %d before", behind, prompt)
-	}
-	if trips(stepEvery); r.core.slip.by != 0 {
-		t.Errorf("it has caught up, and its ticks are still %v late", r.core.slip.by)
-	}
-	for _, from := range guests[1:] {
-		if share := guests[0].share(from, true, since, until, 400*ms); share < 0.97 {
-			t.Errorf("%.0f%% of speaker %d's pictures were in time", 100*share, from.id)
-		}
-	}
-	for _, video := range []bool{false, true} {
-		var sum, pairs float64
-		for _, to := range guests {
-			for _, from := range guests {
-				if to != from {
-					sum, pairs = sum+to.share(from, video, since, until, 400*ms), pairs+1
-				}
-			}
-		}
-		if sum < 0.99*pairs {
-			t.Errorf("%.2f%% of all frames were in time (video: %v)", 100*sum/pairs, video)
-		}
-	}
-}
-
 func TestALateAnswerIsNotGivenTwice(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[primary].core
@@ -870,53 +833,6 @@ func TestALateAnswerIsNotGivenTwice(t *testing.T) {
 	}
 	if n := answers(trip); n != copies {
 		t.Errorf("a request that shows the answer lost got %d copies", n)
-	}
-}
-
-func TestALoopThatFallsBehindShedsItsNewestRooms(t *testing.T) {
-	c, guests := start(t, clean, clean)
-	core := c.relays[primary].core
-	ours := core.stagesByRoom[testRoom]
-	for i := range shedShare - 1 {
-		newer := &stage{core: core, due: never, repairs: never, charge: charge{opened: c.now.Add(time.Duration(i))}}
-		newer.seats[0].conn = &conn{listening: true}
-		core.stages = append(core.stages, newer)
-	}
-	fallBehind := func(steps int) {
-		for range steps {
-			core.cope(c.now, lateStep, 1)
-		}
-	}
-	fallBehind(shedAfter - 1)
-	core.cope(c.now, stepEvery, 1)
-	if fallBehind(shedAfter); core.counts[countShed] != 1 || !core.stages[shedShare-1].shed {
-		t.Fatalf("%d rooms were shed, want only the newest", core.counts[countShed])
-	}
-
-	fallBehind(shedAfter * shedShare)
-	since := c.now
-	c.run(2 * time.Second)
-	until := since.Add(time.Second)
-	sound, picture := guests[0].share(guests[1], false, since, until, 125*ms), guests[0].share(guests[1], true, since, until, time.Second)
-	if sound < 1 || picture > 0 {
-		t.Errorf("a shed room got %.0f%% of its sound and %.0f%% of its pictures", 100*sound, 100*picture)
-	}
-
-	if core.cope(c.now, stepEvery, restoreLoad/2); ours.shed || !core.stages[1].shed {
-		t.Fatal("the oldest room was not restored first, and alone")
-	}
-	c.run(2 * time.Second)
-	c.expectAll(c.now.Add(-time.Second), 125*ms, guests...)
-}
-
-func TestALoopAsksForNothingWhileDatagramsWait(t *testing.T) {
-	c, _ := start(t, lossy, lossy)
-	core := c.relays[primary].core
-	for _, core.unread = range []bool{true, false} {
-		core.counts[countRepairAsked] = 0
-		if c.run(time.Second); (core.counts[countRepairAsked] == 0) != core.unread {
-			t.Errorf("with datagrams waiting (%v), it asked for %d packets", core.unread, core.counts[countRepairAsked])
-		}
 	}
 }
 

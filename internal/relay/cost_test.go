@@ -121,6 +121,7 @@ func (n *bench) listen() *rtc.Socket {
 	return socket
 }
 
+func (n *bench) late() bool           { return false }
 func (n *bench) backlog() int         { return 0 }
 func (n *bench) send(b []byte) []byte { return b[:0] }
 

@@ -39,9 +39,9 @@ func (c *conn) deliver(now clock.Time) {
 		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
 			sent += c.deliverSound(now, slot, source)
 		}
-		if picture := &d.pictures[slot]; d.width.hides(slot) || c.stage.shed {
+		if picture := &d.pictures[slot]; d.width.hides(slot) || c.stage.shed(now) {
 			picture.from, picture.notBefore = nil, now
-		} else if slot < d.slots[rtc.Video] && picture.follow(source.picture) {
+		} else if c.stage.withheld == 0 && slot < d.slots[rtc.Video] && picture.follow(source.picture) {
 			sent += c.deliverPicture(now, slot, quota)
 		}
 	}

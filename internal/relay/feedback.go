@@ -74,6 +74,9 @@ func (p *path) roundTrip() time.Duration {
 // queue returns how long packets have lately waited along the way.
 func (p *path) queue() time.Duration { return max(0, max(p.latest, p.smooth)-p.least-tripJitter) }
 
+// emptyReport is the keepalive: a receiver report with no blocks.
+var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
+
 // reports remembers when each kind of feedback was last sent.
 type reports struct {
 	anything, receiver, sender, arrivals clock.Time
@@ -87,7 +90,13 @@ func (c *conn) tick(now clock.Time) {
 	} else {
 		c.downlink.stop()
 	}
-	c.depart(now, c.appendFeedback(now, c.core().feedback[:0]))
+	feedback := c.appendFeedback(now, c.core().feedback[:0])
+	// At a long tick, two or three lost datagrams in a row look like a dead relay. A speaker who moves for that costs
+	// both relays a keyframe and a subscription, so feedback that would travel alone is backed by a keepalive.
+	if c.listening && c.core().outbox.empty() && now.Sub(c.reports.anything) >= 2*keepalive {
+		c.core().outbox.add(parcel{payload: emptyReport, feedback: true})
+	}
+	c.depart(now, feedback)
 	if c.listening {
 		c.requestKeyframe(now)
 	}
@@ -116,7 +125,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if now.Sub(r.receiver) >= receiverReportEvery {
 		b, r.receiver = c.appendReceptions(now, b), now
 	} else if silent {
-		b = rtc.AppendReceiverReport(b, rtc.RelaySSRC)
+		b = append(b, emptyReport...)
 	}
 	video := c.receivers[rtc.Video].SSRC()
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
@@ -142,6 +151,9 @@ func (c *conn) askForRepairs(now clock.Time) {
 	b := core.feedback[:0]
 	for kind, receiver := range c.receivers {
 		core.missing = receiver.Missing(now, c.path.roundTrip(), core.missing[:0])
+		if rtc.Kind(kind) == rtc.Video && core.shedder.dropped() > 0 {
+			core.missing = core.missing[:0] // Most of these are packets that we had dropped.
+		}
 		core.counts[countRepairAsked] += uint64(len(core.missing))
 		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
 		c.stage.planRepair(c.seat, rtc.Kind(kind), receiver.Due())

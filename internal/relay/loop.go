@@ -23,10 +23,8 @@ const (
 	stepEvery = 5 * time.Millisecond
 	// doze is added while a loop has no room. It is short of the 50 ms between a trunk's ticks.
 	doze = 40 * time.Millisecond
-	// readBatch datagrams come with one system call. A step reads for at most
-	// longestRead, so that a flood cannot keep the loop from sending.
-	readBatch   = 64
-	longestRead = 100 * time.Millisecond
+	// readBatch is how many datagrams one system call reads.
+	readBatch = 64
 	// After a pause this long, what waits in the socket is dropped. Its arrival
 	// times are unknown, and its speakers have gone to the standby.
 	longPause = 500 * time.Millisecond
@@ -50,22 +48,23 @@ const (
 // A loop drives one core: it owns a UDP port and a goroutine, and is the only
 // one to touch its rooms. Others post to it.
 type loop struct {
-	relay   *relay
-	core    *core
-	clock   *clock.Clock // its own, which nothing steers
-	socket  *rtc.Socket
-	batch   *rtc.Batch
-	emptied clock.Time // all that is in the socket came after this
-	public  netip.AddrPort
-	mailbox chan func(now clock.Time)
+	relay    *relay
+	core     *core
+	clock    *clock.Clock // its own, which nothing steers
+	socket   *rtc.Socket
+	batch    *rtc.Batch
+	readUpTo clock.Time // everything in the socket arrived after this
+	filter   filter     // the one on the socket
+	public   netip.AddrPort
+	mailbox  chan func(now clock.Time)
 	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
 	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
 	// For the heartbeat: the mean lateness, and the time at which the next step is due.
-	meanLateness, nextStep atomic.Int64
-	luxury                 atomic.Uint64 // the bits of its load's
-	shelters               atomic.Bool   // see stage.shelters
+	meanLateness, videoLateness, nextStep atomic.Int64
+	luxury                                atomic.Uint64 // the bits of its load's
+	shelters                              atomic.Bool   // see stage.shelters
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -85,8 +84,8 @@ type roomRun struct {
 func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
-	l.emptied = l.clock.Now()
-	l.nextStep.Store(int64(l.emptied))
+	l.readUpTo = l.clock.Now()
+	l.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
 	return l
@@ -106,7 +105,7 @@ func (l *loop) run(ctx context.Context) {
 	for began, counted, trimmed := now(), now(), now(); ctx.Err() == nil; {
 		var late time.Duration
 		if len(l.core.stages) > 0 {
-			late = began.Sub(l.emptied)
+			late = began.Sub(l.readUpTo)
 		}
 		l.step(began)
 		if began.Sub(counted) >= countEvery {
@@ -119,13 +118,7 @@ func (l *loop) run(ctx context.Context) {
 		worked := now().Sub(began)
 		l.nextStep.Store(int64(now().Add(stepEvery + doze)))
 		l.relay.steps.Observe(worked.Seconds())
-		if worked > stepEvery/2 {
-			runtime.Gosched() // a loop that never sleeps must still let trunks, handshakes and beats run
-		}
-		time.Sleep(stepEvery - now().Sub(began))
-		if len(l.core.stages) == 0 {
-			time.Sleep(doze)
-		}
+		l.rest(began, worked)
 
 		elapsed := now().Sub(began)
 		if began = began.Add(elapsed); elapsed > longPause {
@@ -135,18 +128,34 @@ func (l *loop) run(ctx context.Context) {
 		l.meanLateness.Store(mean + int64(float64(int64(late)-mean)*float64(elapsed)/float64(loadMemory+elapsed)))
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
-		l.core.cope(began, elapsed, busy)
+	}
+}
+
+// rest waits until the next step is due, and lets the other goroutines on the loop's core run.
+func (l *loop) rest(began clock.Time, worked time.Duration) {
+	if worked > stepEvery/2 {
+		runtime.Gosched()
+	}
+	time.Sleep(stepEvery - l.clock.Now().Sub(began))
+	// A trunk's writer loses its turn at every system call, so beside a loop that never sleeps it would fall behind
+	// for good. The feeds come before the next step's video. The bound is for a subscriber that has stopped reading.
+	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.core.subscribers, (*subscriber).writing); {
+		time.Sleep(time.Millisecond)
+	}
+	if len(l.core.stages) == 0 {
+		time.Sleep(doze)
 	}
 }
 
 // reportLateness returns how long datagrams have lately waited for the loop, or for how long the loop has been stuck
 // if that is more. Any goroutine may call it.
 func (l *loop) reportLateness() time.Duration {
-	return max(time.Duration(l.meanLateness.Load()), l.clock.Now().Sub(clock.Time(l.nextStep.Load())))
+	return max(time.Duration(l.meanLateness.Load()+l.videoLateness.Load()), l.clock.Now().Sub(clock.Time(l.nextStep.Load())))
 }
 
 // report shows the rest of the node how the loop is doing.
 func (l *loop) report(busy load) {
+	l.videoLateness.Store(int64(l.core.videoLateness(l.clock.Now())))
 	l.relay.counters.absorb(&l.core.counts)
 	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
 	if slices.ContainsFunc(l.core.stages, (*stage).thin) {
@@ -163,34 +172,63 @@ func (l *loop) step(began clock.Time) {
 		(<-l.mailbox)(began)
 	}
 	l.takeInbox(began)
-	l.read(began)
-	l.core.unread = l.emptied < began
-	l.core.step(l.clock.Now())
+	backlog := l.read(began)
+	now := l.clock.Now()
+	l.core.shedder.observe(now, backlog)
+	l.setFilter(now)
+	l.core.step(now)
 }
 
-// read takes in what waits in the socket. We may be stopped between any two lines, and no
-// arrival time must show it.
-func (l *loop) read(began clock.Time) {
-	for now := began; now.Sub(began) < longestRead; {
+// A filter says whose video the kernel drops.
+type filter struct {
+	lots int
+	salt uint32
+}
+
+// setFilter has the socket drop what the shedder asks for. The lots are drawn anew at each housekeeping, because
+// SRTP cannot resume a stream after a gap of 32,768 packets.
+func (l *loop) setFilter(now clock.Time) {
+	var want filter
+	if lots := l.core.shedder.dropped(); lots > 0 {
+		want = filter{lots, uint32(now / clock.Time(trimEvery))}
+	}
+	if want == l.filter {
+		return
+	}
+	l.core.counts[countVideoDropped] += uint64(max(0, want.lots-l.filter.lots))
+	l.filter = want
+	if err := l.socket.DropVideo(&l.core.payloadTypes, want.lots, want.salt); err != nil {
+		slog.Warn("an overloaded loop could not change how much video it drops", "port", l.public.Port(), "err", err)
+	}
+}
+
+// read takes in what waits in the socket. If that is more than it has time for, it returns how long the
+// oldest datagram left has waited. The thread may be stopped between any two lines, and no arrival time may show that.
+func (l *loop) read(began clock.Time) (backlog time.Duration) {
+	for now := began; ; {
 		before, datagrams := now, l.socket.Read(l.batch)
 		if now = l.clock.When(l.batch.Taken); now.Sub(began) > longPause {
-			return
+			return now.Sub(l.readUpTo)
 		}
 		l.core.warm(datagrams)
 		for _, d := range datagrams {
 			// Capture times and round trips must not depend on how busy we are. The
 			// bound is for a wall clock that steps.
-			l.core.receive(max(now.Add(-d.Waited), l.emptied), d)
+			l.readUpTo = max(now.Add(-d.Waited), l.readUpTo)
+			l.core.receive(l.readUpTo, d)
 		}
 		if len(datagrams) < readBatch {
-			l.emptied = before
-			return
+			l.readUpTo = max(l.readUpTo, before)
+			return 0
+		}
+		if now.Sub(began) >= maxLateness {
+			return l.clock.Now().Sub(l.readUpTo)
 		}
 	}
 }
 
 func (l *loop) discard() {
-	for n, began := readBatch, l.clock.Now(); n >= readBatch && l.clock.Now().Sub(began) < longestRead; {
+	for n, began := readBatch, l.clock.Now(); n >= readBatch && l.clock.Now().Sub(began) < maxLateness; {
 		n = len(l.socket.Read(l.batch))
 		l.core.counts[countStale] += uint64(n)
 	}
@@ -204,6 +242,8 @@ func (l *loop) takeInbox(now clock.Time) {
 		l.core.receiveRun(now, r.room, r.run)
 	}
 }
+
+func (l *loop) late() bool { return l.clock.Now().Sub(l.readUpTo) > maxLateness }
 
 func (l *loop) write(datagrams []rtc.Datagram) {
 	l.core.counts[countUnsent] += uint64(l.socket.Write(datagrams))

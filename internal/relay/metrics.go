@@ -20,6 +20,7 @@ const (
 	countKeyframeAsked
 	countNarrowed
 	countShed
+	countVideoDropped
 	countReplayed
 	countTrunkStalled
 	countPeerDropped
@@ -42,7 +43,8 @@ var countNames = [counts]struct{ name, help string }{
 	countRepairAsked:     {"repair_requests", "Packets that speakers were asked to resend."},
 	countKeyframeAsked:   {"keyframe_requests", "Keyframe requests sent to speakers."},
 	countNarrowed:        {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
-	countShed:            {"shed_rooms", "Times that a room's speakers were sent no more pictures, because their loop could not keep up."},
+	countShed:            {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
+	countVideoDropped:    {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
 	countReplayed:        {"replays", "Subscriptions started with a replay."},
 	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
 	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},

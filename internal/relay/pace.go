@@ -2,8 +2,6 @@ package relay
 
 import (
 	"time"
-
-	"kiteline.dev/kiteline/internal/clock"
 )
 
 // A room's packets gather for a tick before they are sent. A longer tick makes
@@ -41,23 +39,4 @@ func (l load) tick() time.Duration {
 func (l load) luxury() float64 {
 	ease := 1 - l.strain()
 	return float64(l * shortTickShare * ease * ease)
-}
-
-const (
-	// A loop is behind by as much as its steps are further apart than promptStep.
-	promptStep = 2 * stepEvery
-	// maxSlip takes the long tick past the round trip of a good link, and leaves 50 ms of the promise.
-	maxSlip = 40 * time.Millisecond
-)
-
-// A slip is how late a loop that is behind lets its ticks be. The requests for what
-// one tick lost then come in while the next is overdue, and their answers need no
-// trips of their own. That saves a seventh of the work, just when there is too much.
-type slip struct {
-	by      time.Duration
-	stepped clock.Time
-}
-
-func (s *slip) observe(now clock.Time) {
-	s.by, s.stepped = max(0, min(maxSlip, s.by+now.Sub(s.stepped)-promptStep)), now
 }

@@ -84,7 +84,7 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	*answer = q
 	d.width.resent += n
 	// Resending pictures into a full queue would only push out something newer.
-	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || r.debt >= maxPictureDebt) {
+	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || c.stage.shed(now) || r.debt >= maxPictureDebt) {
 		core.counts[countResendRefused]++
 		return
 	}

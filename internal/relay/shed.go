@@ -1,71 +1,89 @@
 package relay
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// Admission goes by a forecast, and cores can be taken away. A loop that cannot keep
-// up would lose packets of every room, and the requests for those would add to its
-// work. So it sends no pictures in its newest rooms, which is half of what a room
-// costs. Their sound and their feeds go on, and the older rooms are on time again.
+// A loop that lacks CPU gives up work in a fixed order, and always keeps audio:
+//
+//  1. While it is late, it sends listeners no video. Rooms are served oldest first, so the newest lose theirs first.
+//  2. If it falls further behind even so, the kernel drops the video of some speakers before the loop reads it. Their
+//     video is then missing from the feed too.
+//
+// Neither causes more work. A late loop sends no NACKs and no keyframe requests for what it has given up, and
+// retransmits only with a room's tick. journal/falling-behind.md has the measurements.
 const (
-	// Rooms are shed after shedAfter steps in a row have each taken lateStep, which is
-	// about a second. A shorter lapse does less harm than shedding would.
-	lateStep  = longestRead
-	shedAfter = 8
-	// shedShare is the part of the rooms that is shed at a time: one in this many.
-	shedShare = 8
-	// Below restoreLoad, one room gets its pictures back every restoreEvery.
-	restoreLoad  = 0.9
-	restoreEvery = 50 * time.Millisecond
+	// maxLateness is how long a datagram may have waited in the socket before the loop counts as late. A step also
+	// reads for no longer than this, so that a backlog does not keep the loop from sending audio and keepalives.
+	maxLateness = 40 * time.Millisecond
+
+	// freeSteps is how many steps may end further behind than the last before any video is dropped. One stall of the
+	// machine is one such step, and the loop catches up after it.
+	freeSteps = 2
+	// readmitEvery is how long a loop must keep up before it takes back one lot of speakers' video. The effect of the
+	// last lot shows within about half of that.
+	readmitEvery = 250 * time.Millisecond
 )
 
-// shedding is a core's memory of being overloaded.
-type shedding struct {
-	behind   int // steps in a row
-	restored clock.Time
+// A shedder decides how much incoming video the kernel drops.
+type shedder struct {
+	// level rises with each step that loses ground, and falls with time. Each level past freeSteps drops one lot.
+	level   int
+	backlog time.Duration // at the last step
+	settled clock.Time    // when the level last fell, or the loop last had a backlog
 }
 
-// cope is told after each step how long it took, and how busy the loop is.
-func (c *core) cope(now clock.Time, took time.Duration, busy load) {
-	s := &c.shedding
-	if s.behind++; took < lateStep {
-		s.behind = 0
-	}
+// dropped returns how many of the [rtc.Lots] lots of speakers have their video dropped.
+func (s *shedder) dropped() int { return max(0, s.level-freeSteps) }
+
+// observe takes the age of the oldest datagram that a step has left unread, or 0 if it emptied the socket.
+func (s *shedder) observe(now clock.Time, backlog time.Duration) {
 	switch {
-	case s.behind >= shedAfter:
-		s.behind = shedAfter / 2
-		c.shed()
-	case busy < restoreLoad && now.Sub(s.restored) >= restoreEvery:
-		s.restored = now
-		c.restore()
+	case backlog > max(s.backlog, maxLateness):
+		s.level, s.settled = min(s.level+1, freeSteps+rtc.Lots), now
+	case backlog > 0:
+		s.settled = now
+	case now.Sub(s.settled) >= readmitEvery:
+		s.level, s.settled = max(s.level-1, 0), now
 	}
+	s.backlog = backlog
 }
 
-func (c *core) shed() {
-	shown := slices.DeleteFunc(slices.Clone(c.stages), func(s *stage) bool {
-		_, listening := s.attendance()
-		return s.shed || listening == 0
-	})
-	slices.SortFunc(shown, func(a, b *stage) int { return cmp.Compare(b.charge.opened, a.charge.opened) })
-	for _, s := range shown[:(len(shown)+shedShare-1)/shedShare] {
-		s.shed = true
-		c.counts[countShed]++
+// behind reports whether the step that is under way began with more to read than it had time for, or is spared some.
+func (s *shedder) behind() bool { return s.backlog > 0 || s.dropped() > 0 }
+
+// serve ticks a room that is due, without video if the loop is late. A room whose video was withheld
+// is ticked as soon as there is time, due or not.
+func (s *stage) serve(now clock.Time, late bool) {
+	switch {
+	case !late:
+		s.withheld = 0
+	case now < s.due:
+		return
+	case s.withheld == 0:
+		s.withheld = now
+	case s.shed(now) && !s.shed(s.ticked):
+		s.core.counts[countShed]++
 	}
+	s.tick(now)
 }
 
-func (c *core) restore() {
-	var oldest *stage
+// shed reports whether the room's video has been withheld for too long to be of use. Until then it is only delayed.
+// After that, listeners start again from the next keyframe.
+func (s *stage) shed(now clock.Time) bool {
+	return s.withheld != 0 && now.Sub(s.withheld) > rtc.Patience
+}
+
+// videoLateness returns for how long the rooms' video has been withheld, on average. A room that is shed counts as
+// [rtc.Patience].
+func (c *core) videoLateness(now clock.Time) (sum time.Duration) {
 	for _, s := range c.stages {
-		if s.shed && (oldest == nil || s.charge.opened < oldest.charge.opened) {
-			oldest = s
+		if s.withheld != 0 {
+			sum += min(now.Sub(s.withheld), rtc.Patience)
 		}
 	}
-	if oldest != nil {
-		oldest.shed = false
-	}
+	return sum / time.Duration(max(1, len(c.stages)))
 }

@@ -44,11 +44,11 @@ type link interface {
 // A stage is one room on this relay.
 type stage struct {
 	due      clock.Time // of the next tick
+	withheld clock.Time // since when its listeners have been sent no video because the loop is late; otherwise 0
 	repairs  clock.Time // none of repairAt is sooner
 	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	shed     bool // its listeners get no pictures
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time

@@ -23,6 +23,9 @@ func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }
 // TimeArrivals has Read say how long each datagram waited, where the system can tell.
 func (*Socket) TimeArrivals() {}
 
+// DropVideo does nothing: only Linux can filter a UDP socket.
+func (*Socket) DropVideo(*PayloadTypes, int, uint32) error { return nil }
+
 // A Batch is the memory for one Read. Any number of sockets may take turns with it.
 type Batch struct {
 	// Taken is when the last Read had its datagrams.
