@@ -45,6 +45,7 @@ import (
 // Config is a relay's own settings.
 type Config struct {
 	Loops int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
+	Nice  int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
 }
 
 const (
@@ -129,6 +130,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return err
+	}
+	if config.Nice != 0 {
+		if err := setNice(config.Nice); err != nil {
+			n.Log.Info("running at the inherited priority; if this relay shares its cores, grant it CAP_SYS_NICE or raise RLIMIT_NICE", "err", err)
+		}
 	}
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
