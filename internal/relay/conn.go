@@ -48,8 +48,10 @@ type conn struct {
 	formats     rtc.Formats
 	addr        netip.AddrPort   // where we send
 	checked     []netip.AddrPort // from where we accept
-	handshake   handshake        // from the first DTLS until the first SRTP
-	greeted     clock.Time       // the first DTLS
+	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
+	rank        int              // how many of the room's speakers were queued shortly before it
+	handshake   handshake        // from its turn in the queue until the first SRTP
+	greeted     clock.Time       // when it was queued, and then when its handshake started
 	secured     clock.Time
 	cipher      *rtc.Cipher
 	proven      bool // the speaker has used the keys
@@ -110,22 +112,6 @@ func (c *conn) moveTo(addr netip.AddrPort) {
 		c.path.forget()
 	}
 	c.addr = addr
-}
-
-func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
-	if c.proven {
-		return countReceived // an alert or a repeated flight, which changes nothing
-	}
-	if !c.setupLimit.take(now, setupCost, connBurst) {
-		return countFlood
-	}
-	if c.handshake == nil {
-		c.handshake, c.greeted = c.core().driver.accept(c), now
-	}
-	if c.addr = d.Addr; !c.handshake.Feed(d.Data) {
-		return countFlood
-	}
-	return countReceived
 }
 
 func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {

@@ -16,8 +16,8 @@ import (
 const (
 	never = clock.Time(math.MaxInt64)
 
-	// maxPending bounds the connections of one loop that are being set up. Further
-	// offers are refused, which paces a storm's handshakes.
+	// maxPending bounds the connections of one loop that are being set up. Beyond it each
+	// room may have one, so that no room's first speaker is refused for another's second.
 	maxPending = 1024
 )
 
@@ -51,6 +51,7 @@ type core struct {
 	byUfrag      map[string]*conn
 	byAddr       map[netip.AddrPort]*conn
 	pending      int
+	handshakes   handshakeQueue
 	subscribers  []*subscriber
 	asking       []*conn // listeners who wait for resends
 
@@ -120,7 +121,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 			return conn.credentials, nil
 		}
 	}
-	if c.close(seat.pending); c.pending == maxPending {
+	if c.close(seat.pending); c.pending >= maxPending && s.connecting() {
 		c.counts[countOfferRefused]++
 		return none, trunk.ErrBusy
 	}
@@ -275,4 +276,5 @@ func (c *core) step(now clock.Time) {
 	for _, s := range c.subscribers {
 		c.export(now, s)
 	}
+	c.startHandshakes(now)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/deadline"
@@ -112,6 +113,7 @@ func (id *Identity) open(active bool, peer Fingerprint, p *pipe) (*dtls.Conn, er
 	}
 	shared := []dtls.Option{
 		dtls.WithCertificates(id.certificate),
+		dtls.WithEllipticCurves(elliptic.P256), // every WebRTC stack has it (RFC 8827), and it costs Go less than X25519
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithInsecureSkipVerify(true), dtls.WithVerifyPeerCertificate(verify), // the fingerprint stands in for a chain
 		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true),

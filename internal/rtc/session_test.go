@@ -132,3 +132,29 @@ func TestAnotherCertificateIsRefused(t *testing.T) {
 		t.Errorf("the handshake ended with %v", server.err)
 	}
 }
+
+// BenchmarkHandshake times both ends of a handshake together. Run it with -cpu 1 to get their CPU time.
+func BenchmarkHandshake(b *testing.B) {
+	client, _ := NewIdentity()
+	server, _ := NewIdentity()
+	b.ReportAllocs()
+	for b.Loop() {
+		toClient, toServer, done := make(chan []byte, inboxSize), make(chan []byte, inboxSize), make(chan error, 2)
+		finish := func(_ *Cipher, err error) { done <- err }
+		passive := server.Accept(client.Fingerprint, func(d []byte) { toClient <- d }, finish)
+		active := client.Connect(server.Fingerprint, func(d []byte) { toServer <- d }, finish)
+		for ended := 0; ended < 2; {
+			select {
+			case d := <-toClient:
+				active.Feed(d)
+			case d := <-toServer:
+				passive.Feed(d)
+			case err := <-done:
+				if ended++; err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+		passive.Close()
+	}
+}

@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// A loop starts one DTLS handshake every handshakeCost at most, after a first handshakeBurst. A
+	// handshake takes about 0.5 ms of CPU, so a storm of them leaves two thirds of a core to each loop.
+	handshakeCost  = 1500 * time.Microsecond
+	handshakeBurst = 16
+	// maxHello bounds the datagrams kept for a handshake that waits. It holds two copies of a
+	// ClientHello in two fragments. The speaker retransmits whatever is dropped.
+	maxHello = 4
+)
+
+// A handshakeQueue holds the connections whose ClientHello has arrived, until the loop can afford
+// their handshakes. Waiting here costs a speaker no signaling, and any DTLS client does it by itself,
+// so the pace and the order hold even if every speaker connects at once.
+type handshakeQueue struct {
+	waiting []*conn
+	budget  allowance
+}
+
+// receiveDTLS passes a datagram to the connection's handshake, or keeps it until that has started.
+func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
+	if c.proven {
+		return countReceived // an alert or a repeated flight, which changes nothing
+	}
+	if !c.setupLimit.take(now, setupCost, connBurst) {
+		return countFlood
+	}
+	c.addr = d.Addr
+	switch {
+	case c.handshake != nil && !c.handshake.Feed(d.Data):
+		return countFlood
+	case c.handshake != nil || len(c.hello) == maxHello:
+		return countReceived
+	case len(c.hello) == 0:
+		q := &c.core().handshakes
+		c.rank, c.greeted = c.stage.newcomers(now), now
+		q.waiting = append(q.waiting, c)
+	}
+	c.hello = append(c.hello, slices.Clone(d.Data))
+	return countReceived
+}
+
+// newcomers counts the room's connections that began a handshake lately. Older ones are left out, so
+// that a guest who joins a settled room does not wait behind every speaker of a failover.
+func (s *stage) newcomers(now clock.Time) (n int) {
+	for i := range s.seats {
+		if c := cmp.Or(s.seats[i].pending, s.seats[i].conn); c != nil && c.greeted != 0 && now.Sub(c.greeted) < deliveryLife {
+			n++
+		}
+	}
+	return n
+}
+
+// connecting reports whether any of the room's speakers has a connection that is being set up.
+func (s *stage) connecting() bool {
+	for i := range s.seats {
+		if s.seats[i].pending != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// startHandshakes starts as many waiting handshakes as the budget allows. Speakers who need this relay
+// now go before those who want it as a standby, and the first speaker of every room before the second of
+// any. Standbys also wait while the loop is behind with its media.
+func (c *core) startHandshakes(now clock.Time) {
+	q := &c.handshakes
+	q.waiting = slices.DeleteFunc(q.waiting, func(conn *conn) bool { return conn.closed })
+	slices.SortStableFunc(q.waiting, func(a, b *conn) int { return a.priority() - b.priority() })
+	started := 0
+	for _, conn := range q.waiting {
+		if c.shedder.behind() && !conn.stage.charge.primary || !q.budget.take(now, handshakeCost, handshakeBurst*handshakeCost) {
+			break
+		}
+		conn.handshake, conn.greeted = c.driver.accept(conn), now
+		for _, datagram := range conn.hello {
+			conn.handshake.Feed(datagram)
+		}
+		conn.hello = nil
+		started++
+	}
+	q.waiting = slices.Delete(q.waiting, 0, started)
+}
+
+// priority orders the handshakes that wait. The lowest goes first.
+func (c *conn) priority() int {
+	if c.stage.charge.primary {
+		return c.rank
+	}
+	return len(c.stage.seats) + c.rank
+}
