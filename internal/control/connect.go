@@ -6,7 +6,10 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -18,6 +21,35 @@ import (
 
 // relayPatience is how long a relay may take to answer an offer. A dead one is silent.
 const relayPatience = 3 * time.Second
+
+// offersInFlight bounds the offers that one control node has at one relay. It is below the number of
+// connections that the mesh keeps open, so a storm of offers causes no storm of TLS handshakes, and a
+// relay that answers slowly is sent fewer.
+const offersInFlight = 32
+
+// relaySlots holds a semaphore of offersInFlight for each relay. A relay that has restarted gets a new
+// one, as the old one may be full of offers that will never be answered.
+type relaySlots struct {
+	mu     sync.Mutex
+	byName map[string]runSlots
+}
+
+type runSlots struct {
+	run uint64
+	*semaphore.Weighted
+}
+
+func (r *relaySlots) of(post room.Post) *semaphore.Weighted {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byName == nil {
+		r.byName = map[string]runSlots{}
+	}
+	if slots, ok := r.byName[post.Node]; !ok || slots.run < post.Run {
+		r.byName[post.Node] = runSlots{post.Run, semaphore.NewWeighted(offersInFlight)}
+	}
+	return r.byName[post.Node].Weighted
+}
 
 // checkOffer refuses an oversized SDP before it has cost a relay or the ledger anything.
 func checkOffer(id room.ID, sdp string) *api.Error {
@@ -58,6 +90,11 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, relayPatience)
 	defer cancel()
+	slots := s.relaySlots.of(post)
+	if slots.Acquire(ctx, 1) != nil {
+		return api.Answer{}, refusalOf(id, trunk.ErrBusy)
+	}
+	defer slots.Release(1)
 	relay, _ := s.mirror.Node(post.Node)
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)

@@ -101,16 +101,18 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // A server is one control node.
 type server struct {
-	config  Config
-	name    string
-	secret  mesh.Secret
-	ledger  ledger.Ledger
-	mirror  *ledger.Mirror
-	clock   *clock.Clock
-	peers   *http.Client
-	tokens  token.Key
-	salt    atomic.Pointer[[]byte] // See roomIDSalt.
-	metrics *metrics
+	config Config
+	name   string
+	secret mesh.Secret
+	ledger ledger.Ledger
+	mirror *ledger.Mirror
+	clock  *clock.Clock
+	peers  *http.Client
+
+	relaySlots relaySlots
+	tokens     token.Key
+	salt       atomic.Pointer[[]byte] // See roomIDSalt.
+	metrics    *metrics
 
 	catalog     *catalog.Catalog
 	deleter     *catalog.Deleter

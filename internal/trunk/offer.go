@@ -1,13 +1,14 @@
 package trunk
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"kiteline.dev/kiteline/internal/room"
@@ -16,7 +17,11 @@ import (
 // OfferPath is where a relay takes offers on the mesh.
 const OfferPath = "/relay/offers"
 
-// maxOffer bounds a request and its answer. It leaves room for JSON to escape the largest SDP.
+// An offer's SDP is the request's body, and the rest of it is JSON in this header. To escape
+// and unescape the SDP as JSON would cost more than to parse it.
+const offerHeader = "Kiteline-Offer"
+
+// maxOffer bounds a request and its answer.
 const maxOffer = 1 << 20
 
 // An Offer is a seated speaker's request for a connection to one relay. Control
@@ -29,7 +34,7 @@ type Offer struct {
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far.
 	Revision int64  `json:"revision"`
-	SDP      string `json:"sdp"`
+	SDP      string `json:"-"`
 }
 
 // Why a relay refuses an offer. Any other error is worth another try.
@@ -53,14 +58,15 @@ var refusals = map[int]error{
 // Send passes the offer to the relay at the mesh address addr, and returns its
 // SDP answer. A dead relay is silent, so ctx needs a deadline.
 func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (string, error) {
-	body, err := json.Marshal(o)
+	header, err := json.Marshal(o)
 	if err != nil {
 		return "", err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+OfferPath, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+OfferPath, strings.NewReader(o.SDP))
 	if err != nil {
 		return "", err
 	}
+	req.Header.Set(offerHeader, string(header))
 	// After a relay's restart, every idle connection to it is dead and does not know
 	// it. This lets the transport go on to the next, rather than fail one offer on each.
 	req.Header["Idempotency-Key"] = nil
@@ -69,14 +75,14 @@ func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (stri
 		return "", fmt.Errorf("pass an offer for room %s to its relay: %w", o.Room, err)
 	}
 	defer resp.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(resp.Body, maxOffer))
+	answer, err := readText(resp.Body, resp.ContentLength)
 	if err != nil {
 		return "", fmt.Errorf("read the relay's answer for room %s: %w", o.Room, err)
 	}
 	if resp.StatusCode == http.StatusOK {
-		return string(answer), nil
+		return answer, nil
 	}
-	reason := strings.TrimSpace(string(answer))
+	reason := strings.TrimSpace(answer)
 	if refusal, ok := refusals[resp.StatusCode]; ok {
 		return "", fmt.Errorf("%w%s", refusal, strings.TrimPrefix(reason, refusal.Error()))
 	}
@@ -87,12 +93,16 @@ func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (stri
 func OfferHandler(answer func(context.Context, Offer) (string, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var o Offer
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxOffer)).Decode(&o); err != nil {
+		var err error
+		o.SDP, err = readText(r.Body, r.ContentLength)
+		if err = cmp.Or(err, json.Unmarshal([]byte(r.Header.Get(offerHeader)), &o)); err != nil {
 			http.Error(w, fmt.Sprintf("%v: %v", ErrBadOffer, err), http.StatusBadRequest)
 			return
 		}
 		sdp, err := answer(r.Context(), o)
 		if err == nil {
+			w.Header().Set("Content-Type", "application/sdp")
+			w.Header().Set("Content-Length", strconv.Itoa(len(sdp)))
 			_, _ = io.WriteString(w, sdp) // if control has gone, the connection expires unused
 			return
 		}
@@ -104,4 +114,14 @@ func OfferHandler(answer func(context.Context, Offer) (string, error)) http.Hand
 		}
 		http.Error(w, err.Error(), status)
 	})
+}
+
+// readText reads a body of a known length. Both ends of this protocol always give one.
+func readText(body io.Reader, length int64) (string, error) {
+	if length < 0 || length > maxOffer {
+		return "", fmt.Errorf("the body must have a length of at most %d bytes, not %d", maxOffer, length)
+	}
+	text := make([]byte, length)
+	_, err := io.ReadFull(body, text)
+	return string(text), err
 }
