@@ -18,8 +18,9 @@ const (
 	// verdictTime is by when control has taken a dead relay out of a placement. One
 	// that is silent and still there is alive, and only cut off from us.
 	verdictTime = 1500 * time.Millisecond
-	// longestWait is how long a room's feed waits for relays that deliver nothing
-	// new. That gives control time to move the room to a mixer that can hear them.
+	// longestWait is how long a room's feed waits for a relay that we hear, and that delivers nothing
+	// new. With no relay heard it waits twice silence, which is about when control would move the room to
+	// a mixer that hears one. After that the feed goes on with held pictures, so that no player stalls.
 	longestWait = 2 * time.Second
 	// longestReplay is how long it waits for a replay from a relay that it hears. In a storm
 	// that only has to wait its turn, and to go on without it would hold the picture for longer.
@@ -158,6 +159,9 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	}
 	if t.waitingSince == 0 {
 		t.waitingSince = now
+	}
+	if !heard {
+		patience = 2 * silence
 	}
 	return now.Sub(t.waitingSince) > patience
 }

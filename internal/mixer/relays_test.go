@@ -153,12 +153,12 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 	}
 }
 
-func TestAFeedGoesOnWithoutRelaysAfterOneLongWait(t *testing.T) {
+func TestAFeedGoesOnWithoutRelaysAfterOneWait(t *testing.T) {
 	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
 		for _, end := range ends {
 			end.set(func(f *farEnd) { f.cut = true })
 		}
-		if first, second := wait(), wait(); first < longestWait || first > longestWait+4*round || second > round {
+		if first, second := wait(), wait(); first < 2*silence || first > 2*silence+4*round || second > round {
 			t.Errorf("waited %v for one part and %v for the next", first, second)
 		}
 	})
