@@ -166,7 +166,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if r.Seats.Admits(st.who) {
 				trust = connlimit.Authenticated
 			}
-			text, last = st.news(&r, s.lateIn(&r), s.disconnectedIn(&r))
+			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.disconnectedIn(&r))
 		case <-ping.C:
 			if !s.inTouch() {
 				ping.Reset(4 * pingGrid)
@@ -219,13 +219,14 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 }
 
 // news returns what the client has yet to hear of r, and whether that is the last.
-func (st *stream) news(r *ledger.Room, late, disconnected []room.Speaker) (text []byte, last bool) {
+func (st *stream) news(now clock.Time, r *ledger.Room, late, disconnected []room.Speaker) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
 	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
 		st.relays = api.Relays{Version: p.Version, Primary: p.Relay, Standby: p.Standby}
+		st.relays.TurnMS = max(0, p.ConnectBy.Sub(now).Milliseconds()) / int64(max(1, r.Seats.Taken()))
 		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
 	}
 	for _, who := range slices.Concat(st.late, late) {

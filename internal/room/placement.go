@@ -40,8 +40,10 @@ type Placement struct {
 	Standby Post         `json:"standby,omitzero"`
 	Mixer   Post         `json:"mixer,omitzero"`
 	// Since is when this version was made. A room is left to settle between moves.
-	Since   clock.Time `json:"since,omitempty"`
-	Booking Booking    `json:"booking,omitzero"`
+	Since clock.Time `json:"since,omitempty"`
+	// ConnectBy is when the last speaker should have connected to the relay that was named last.
+	ConnectBy clock.Time `json:"connect_by,omitempty"`
+	Booking   Booking    `json:"booking,omitzero"`
 }
 
 // A Booking is the terms on which a room was admitted. It never changes.

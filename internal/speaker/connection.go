@@ -64,9 +64,9 @@ type lane struct {
 
 // standing is the part that the choice of relay needs.
 type standing struct {
-	post room.Post
-	// The offer goes at offerAt, or at urgentAt if the speaker is stranded.
-	offerAt, urgentAt               clock.Time
+	post                            room.Post
+	offerAt                         clock.Time // never, once the offer has gone
+	hurried                         bool       // offerAt has been brought forward because the speaker was stranded
 	checkAt                         clock.Time
 	roundTrip                       time.Duration
 	steadySince, promotedAt, leftAt clock.Time
@@ -76,7 +76,7 @@ func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
 	up, down := s.Link.Paths()
 	return &connection{
 		ends:     ends{speaker: s, up: lane{up, prefetch.Behind(up)}, down: lane{down, prefetch.Behind(down)}},
-		standing: standing{post: post, offerAt: offerAt, urgentAt: offerAt},
+		standing: standing{post: post, offerAt: offerAt},
 		backoff:  minBackoff, uplink: newUplink(s.random),
 	}
 }
@@ -105,7 +105,7 @@ func (c *connection) fail(now clock.Time, err error) {
 	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.post.Node, "err", err)
 	c.close()
 	retry := newConnection(s, c.post, now.Add(c.backoff/2+s.within(c.backoff/2)))
-	retry.backoff = min(2*c.backoff, maxBackoff)
+	retry.backoff, retry.hurried = min(2*c.backoff, maxBackoff), true
 	for i := range s.conns {
 		if s.conns[i] == c {
 			s.conns[i] = retry
@@ -132,6 +132,13 @@ func (c *connection) step(now clock.Time) (next clock.Time) {
 		next = min(next, c.report(now))
 	}
 	return next
+}
+
+// offerBy brings the offer forward to a time, unless it has gone already.
+func (c *connection) offerBy(at clock.Time) {
+	if c.offerAt != never {
+		c.offerAt = min(c.offerAt, at)
+	}
 }
 
 func (c *connection) offer() {

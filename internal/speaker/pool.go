@@ -127,7 +127,7 @@ func newSignaling(s *speaker) *http.Client {
 	return &http.Client{Transport: &signaling{speaker: s, Transport: http.Transport{
 		DialContext: s.Link.DialSignaling,
 		// A connection takes a file at both ends, so it is kept only from a join's first offer to its second.
-		IdleConnTimeout: offerSpread,
+		IdleConnTimeout: joinSpread,
 		ReadBufferSize:  1 << 10,
 		WriteBufferSize: 1 << 10,
 	}}}

@@ -16,32 +16,47 @@ const (
 	// probation is how long the primary must answer before we go back to it, so
 	// that one that comes and goes does not cost a keyframe each time.
 	probation = 2 * time.Second
-	// offerSpread spreads the offers that one change of placement causes, when a
-	// failed relay's thousands of speakers all hear of it at once.
-	// A speaker with nowhere to send waits only this share of that.
-	offerSpread = 1500 * time.Millisecond
-	urgentShare = 5
+	// joinSpread is the longest that a joining speaker puts off its offer to the standby,
+	// which it makes sooner once it is on air or finds the primary out of reach.
+	joinSpread = 1500 * time.Millisecond
 )
 
-// place starts a connection to each relay that we have none to.
+// place starts a connection to each relay that we have none to. When a relay fails, thousands of
+// speakers hear of the next at once, so each offers in its turn, whose length control sets.
 func (s *speaker) place(now clock.Time, relays api.Relays) {
-	first := len(s.conns) == 0
+	joining := len(s.conns) == 0
 	if c := s.connection(relays.Primary); c != nil && relays.Primary != s.relays.Primary {
 		c.promoted(now)
 	}
 	s.relays = relays
 	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
-		if post.Vacant() || s.connection(post) != nil {
+		wait := s.turn(time.Duration(relays.TurnMS) * time.Millisecond)
+		switch {
+		case post.Vacant():
 			continue
-		}
-		wait := s.within(offerSpread)
-		if first && post == relays.Primary {
+		case joining && post == relays.Primary:
 			s.firstChoice, wait = post, 0
+		case joining:
+			wait = s.within(joinSpread)
 		}
-		c := newConnection(s, post, now.Add(wait))
-		c.urgentAt = now.Add(wait / urgentShare)
-		s.conns = append(s.conns, c)
+		if c := s.connection(post); c == nil {
+			s.conns = append(s.conns, newConnection(s, post, now.Add(wait)))
+		} else if post == relays.Primary {
+			c.offerBy(now.Add(wait)) // a standby that has been promoted has shorter turns
+		}
 	}
+}
+
+// turn returns the wait until a random moment of our turn. A room's speakers go in the order of
+// their seats, and the muted last, so the first turn brings the picture of every room back.
+func (s *speaker) turn(length time.Duration) time.Duration {
+	own, ahead := s.seats.Find(s.Speaker), 0
+	for i, seat := range s.seats.Seat {
+		if own >= 0 && seat.Speaker != room.Nobody && (seat.Live() && !s.live() || seat.Live() == s.live() && i < own) {
+			ahead++
+		}
+	}
+	return time.Duration(ahead)*length + s.within(length)
 }
 
 func (s *speaker) connection(post room.Post) *connection {
@@ -85,9 +100,13 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	if s.active == nil && giveUpAt > now {
 		return min(next, giveUpAt)
 	}
-	for _, c := range s.conns {
-		if c.offerAt != never {
-			c.offerAt = c.urgentAt
+	// We have nowhere to send, and control may never know. The standby's turns were meant for
+	// speakers who do, so we take shorter ones.
+	if standby != nil && !standby.hurried {
+		standby.hurried = true
+		standby.offerBy(now.Add(s.turn(silence)))
+		if s.active == nil {
+			standby.offerBy(now)
 		}
 	}
 	return next
@@ -130,9 +149,7 @@ func (s *speaker) move(now clock.Time, c *connection) {
 		s.studio.start(now)
 		// Others see us from here on, and would miss us for as long as we lack a standby.
 		for _, other := range s.conns {
-			if other.offerAt != never {
-				other.offerAt = now
-			}
+			other.offerBy(now)
 		}
 	}
 	s.active, s.movedAt = c, now

@@ -145,3 +145,28 @@ func TestAJoinTakesTheStandbyEarlyOnlyIfThePrimaryIsOutOfReach(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
+	a, b := room.Post{Node: "a"}, room.Post{Node: "b"}
+	for who, turn := range map[room.Speaker]time.Duration{2: 0, 3: 1, 1: 2} {
+		l := &loop{wakes: []clock.Time{never}, now: epoch}
+		s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Speaker: who})
+		s.hear(api.Signal{Seats: &room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: 1, MutedBy: 1}, {Speaker: 2}, {}, {Speaker: 3}}}})
+		s.place(epoch, api.Relays{Primary: a})
+		s.active = s.conns[0]
+		expect := func(when string, length time.Duration) {
+			if wait := s.connection(b).offerAt.Sub(epoch); wait > (turn+1)*length {
+				t.Errorf("%s, speaker %d offers after %v; want turn %d, of %v each", when, who, wait, turn, length)
+			}
+		}
+		s.place(epoch, api.Relays{Primary: a, Standby: b, TurnMS: 4000})
+		if wait := s.connection(b).offerAt.Sub(epoch); wait < turn*4*time.Second {
+			t.Errorf("speaker %d offers after %v, before its turn", who, wait)
+		}
+		expect("to a new standby", 4*time.Second)
+		s.chooseRelay(epoch)
+		expect("with the primary silent", silence)
+		s.place(epoch, api.Relays{Primary: b, TurnMS: 10})
+		expect("with the standby promoted", 10*ms)
+	}
+}

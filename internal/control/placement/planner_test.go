@@ -92,36 +92,6 @@ func TestARestartIsADeath(t *testing.T) {
 	}
 }
 
-func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
-	w := NewWorld(t, Config{}, 3, 3)
-	w.Open(120, Pairs)
-	w.Node("relay-0").Dead = true
-	w.Pass(1100 * time.Millisecond)
-	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
-	w.Pass(2 * time.Second)
-	if made := w.Actions[placement.Reconciled]; made == 0 || made > 2*(placement.Handovers+2*placement.RebalanceCost) {
-		t.Errorf("%d standbys were made in the first second", made)
-	}
-	w.Pass(3 * time.Second)
-	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
-}
-
-func TestNodesThatShareTheirCoresShareTheirPace(t *testing.T) {
-	made := func(coreSet string) int {
-		w := NewWorld(t, Config{}, 3, 3)
-		for _, f := range w.Nodes {
-			f.Report.Cores, f.Report.CoreSet = placement.PacedCores, coreSet
-		}
-		w.Open(240, Pairs)
-		w.Node("relay-0").Dead = true
-		w.Pass(3100 * time.Millisecond)
-		return w.Actions[placement.Reconciled]
-	}
-	if apart, together := made(""), made("one"); together == 0 || together > apart/2 {
-		t.Errorf("%d standbys were made on shared cores, and %d apart", together, apart)
-	}
-}
-
 func TestRoomsStayWhenThereIsNowhereToGo(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 2)
 	w.Open(12, Pairs)

@@ -45,19 +45,27 @@ type sweep struct {
 	now     clock.Time
 	actions []Action
 	credit  map[string]float64
+
+	sharers  map[string]float64 // How many nodes run on each set of cores.
+	filled   map[string]int     // How many vacant standby posts each relay has been given.
+	unfilled int                // How many more wait for a later sweep.
 }
 
 func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) bool) {
+	var moved []*cell.Room
 	next := new(cell.Room)
 	for _, t := range rooms {
 		*next = *t
 		next.Placement.Version++
 		if rule(next) {
 			next.Placement.Since = s.now
-			s.actions = append(s.actions, Action{kind, string(t.ID), ledger.Place(t.ID, t.PlacementRev, next.Placement)})
 			s.cell.Assume(next)
-			next = new(cell.Room)
+			moved, next = append(moved, next), new(cell.Room)
 		}
+	}
+	s.schedule(moved)
+	for _, r := range moved {
+		s.actions = append(s.actions, Action{kind, string(r.ID), ledger.Place(r.ID, r.PlacementRev, r.Placement)})
 	}
 }
 
@@ -126,17 +134,10 @@ func (s *sweep) canTake(target *cell.Node) bool {
 // allow gives each node its handovers for one sweep. They do not add up, except
 // to pay for one move of the dearest kind.
 func (s *sweep) allow() {
-	sharers := map[string]float64{}
-	for _, role := range cell.Roles {
-		for _, m := range s.cell.Available(role) {
-			sharers[m.CoreSet()]++
-		}
-	}
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, m := range s.cell.Nodes(role) {
 			ease := min(1, (busiest-m.Report.Busy/m.Cores())/(busiest-0.5))
-			cores := min(max(1, m.Cores()/max(1, sharers[m.CoreSet()])), pacedCores)
-			allowance := max(fewestHandovers, ease*handovers) * cores * sweepInterval.Seconds()
+			allowance := max(fewestHandovers, ease*handovers) * max(1, s.coreShare(m)) * sweepInterval.Seconds()
 			s.credit[m.Name] = min(s.credit[m.Name]+allowance, max(allowance, rebalanceCost))
 		}
 	}
@@ -161,7 +162,7 @@ func (s *sweep) reconcile(t *cell.Room) bool {
 	switch {
 	case t.Ended || primary == nil:
 	case standby == nil:
-		return s.settled(t, mourning) && s.moveStandby(t, bestStandby(c, t), 1) || mixed
+		return s.settled(t, mourning) && s.fillStandby(t) || mixed
 	case !s.settled(t, settling):
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, t); target != nil {
@@ -243,7 +244,8 @@ func (s *sweep) swapRelays(t *cell.Room, standby *cell.Node, cost float64) bool 
 	return true
 }
 
-// settled reports whether the room has stayed where it is for d.
+// settled reports whether the room has stayed where it is for d, after its speakers' time to connect.
 func (s *sweep) settled(t *cell.Room, d time.Duration) bool {
-	return s.now.Sub(t.Placement.Since).Abs() >= d // Whoever moved it may have had the time wrong.
+	p := &t.Placement
+	return s.now.Sub(p.Since).Abs() >= d+max(0, p.ConnectBy.Sub(p.Since)) // Whoever moved it may have had the time wrong.
 }

@@ -19,6 +19,8 @@ export class Connection {
   /** When we last left it. */
   leftAt = 0;
   roundTripMs = 100;
+  /** Whether its offer has been brought forward because we had nowhere to send. */
+  hurried = false;
   /** What each slot plays. @type {MediaStream[]} */
   slots = [];
 
@@ -28,6 +30,8 @@ export class Connection {
   #closed = false;
   /** When the relay answered the present offer. */
   #answeredAt = Infinity;
+  /** When the first offer is due, and what makes it. */
+  #offerAt = Infinity;
   #endWait = () => {};
   /** @type {Promise<unknown>} */
   #configuring = Promise.resolve();
@@ -46,25 +50,28 @@ export class Connection {
     return ["new", "checking"].includes(this.#peer?.iceConnectionState ?? "") ? Math.max(0, now - this.#answeredAt) : 0;
   }
 
-  /** Makes the first offer now, if it is still waiting. */
-  hurry() {
-    this.#endWait();
+  /** Brings the first offer forward to so many milliseconds from now, if it is still waiting. @param {number} ms */
+  offerWithin(ms) {
+    if (performance.now() + ms >= this.#offerAt) return;
+    this.#offerAt = performance.now() + ms;
+    setTimeout(() => this.#endWait(), ms);
   }
 
   /**
-   * Connects after a wait, and connects again whenever the connection fails, until close.
+   * Connects when offerWithin says, and connects again whenever the connection fails, until close.
    * @param {import("./control.js").Control} control @param {RTCConfiguration} configuration
    * @param {() => void} lost Called when a connection is given up.
-   * @param {number} waitMs
    */
-  async keep(control, configuration, lost, waitMs) {
-    await new Promise((done) => setTimeout((this.#endWait = () => done(null)), waitMs));
+  async keep(control, configuration, lost) {
+    const turn = new Promise((done) => (this.#endWait = () => done(null)));
     for (let failures = 0; !this.#closed; await backOff(failures++)) {
       const peer = this.#open(configuration);
       try {
         // Without this, a keyframe whose first packet is late passes for whole, and cannot be decoded.
         const offer = (await peer.createOffer()).sdp?.replaceAll("packetization-mode=1", "sps-pps-idr-in-keyframe=1;$&");
         await peer.setLocalDescription({ type: "offer", sdp: offer });
+        await turn; // The browser has made its certificate and its sockets meanwhile.
+        if (this.#closed) break;
         const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
         await peer.setRemoteDescription({ type: "answer", sdp });
         this.#answeredAt = performance.now();

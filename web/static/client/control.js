@@ -6,7 +6,7 @@
  * @typedef {{speaker?: number, name?: string}} Person
  * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
- * @typedef {{version: number, primary?: Post, standby?: Post}} Relays
+ * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[]}}} Signal
  */
 

@@ -27,8 +27,8 @@ const LISTEN_MS = 50;
 const ALIVE_MS = 6000;
 // The primary must answer for this long before we go back, as each move costs a keyframe.
 const PROBATION_MS = 3000;
-// A failed relay's speakers all hear of the next at once. This spreads their offers.
-const SPREAD_MS = 1500;
+// The longest that a joining speaker puts off the offer to the standby.
+const JOIN_SPREAD_MS = 1500;
 // A browser sends keyframes only on request. With one this often, a relay always
 // holds one to start a new listener from, or a mixer that takes over.
 const KEYFRAME_MS = 2000;
@@ -183,18 +183,42 @@ export class Speaker extends EventTarget {
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
   }
 
-  /** Starts a connection to each relay that we have none to. @param {import("./control.js").Relays} relays */
+  /**
+   * Starts a connection to each relay that we have none to. When a relay fails, thousands of speakers
+   * hear of the next at once, so each offers in its turn, whose length control sets.
+   * @param {import("./control.js").Relays} relays
+   */
   #place(relays) {
-    const first = this.#connections.length === 0;
+    const joining = this.#connections.length === 0;
     this.#relays = relays;
     for (const post of [relays.primary, relays.standby]) {
-      if (!post || this.#connectionTo(post)) continue;
-      const connection = new Connection(post);
-      const lost = () => this.#active === connection && this.#move(undefined);
-      this.#connections.push(connection);
-      if (first && post === relays.primary) this.#firstChoice = connection;
-      connection.keep(this.#control, this.#configuration, lost, connection === this.#firstChoice ? 0 : Math.random() * SPREAD_MS);
+      if (!post) continue;
+      const primary = post === relays.primary;
+      const known = this.#connectionTo(post);
+      const connection = known ?? this.#connect(post);
+      if (joining && primary) this.#firstChoice = connection;
+      if (joining) connection.offerWithin(primary ? 0 : Math.random() * JOIN_SPREAD_MS);
+      // A standby that has been promoted has shorter turns.
+      else if (!known || primary) connection.offerWithin(this.#turn(relays.turn_ms ?? 0));
     }
+  }
+
+  /** @param {import("./control.js").Post} post */
+  #connect(post) {
+    const connection = new Connection(post);
+    this.#connections.push(connection);
+    connection.keep(this.#control, this.#configuration, () => this.#active === connection && this.#move(undefined));
+    return connection;
+  }
+
+  /**
+   * Returns the wait until a random moment of our turn. A room's speakers go in the order of their
+   * seats, and the muted last, so the first turn brings the picture of every room back.
+   * @param {number} lengthMs
+   */
+  #turn(lengthMs) {
+    const order = this.seats.sort((a, b) => Number(a.mutedBy > 0) - Number(b.mutedBy > 0));
+    return (Math.max(0, order.findIndex(({ self }) => self)) + Math.random()) * lengthMs;
   }
 
   /** @param {import("./control.js").Post} [post] */
@@ -228,7 +252,12 @@ export class Speaker extends EventTarget {
     const trusted = (/** @type {Connection} */ c) => c.heardAt - c.steadySince > PROBATION_MS;
     // Control may well hear a primary that we cannot reach, so nobody else will tell us.
     const unreachedMs = primary?.unreachedMs(now) ?? 0;
-    if (!active && unreachedMs > SILENCE_MS) standby?.hurry();
+    if (!active && unreachedMs > SILENCE_MS) standby?.offerWithin(0);
+    // We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
+    if (this.#movedAt && stranded && standby && !standby.hurried) {
+      standby.hurried = true;
+      standby.offerWithin(this.#turn(SILENCE_MS));
+    }
     // At the start, the standby may merely have won the race to connect, unless it had a head start or the primary is out of reach.
     const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);

@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"math"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Naming a new relay is one write, but each of the room's speakers must then connect to it, which
+// costs control, the relay and the speaker far more. So what is paced is the connections. A placement
+// says by when they should be made, and the speakers take turns until then, one from each room at a time.
+
+const (
+	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
+	connectCost = time.Millisecond
+	// A relay spends this share of its cores on connecting speakers who have no other relay. For
+	// standbys it spends as much while it is empty, and down to leastDuty as it fills with rooms.
+	mostDuty, leastDuty = 0.6, 0.1
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// coreShare returns the cores that a node can count on: its own, or an even share of those
+// that it has in common with other nodes.
+func (s *sweep) coreShare(n *cell.Node) float64 {
+	if s.sharers == nil {
+		s.sharers = map[string]float64{}
+		for _, role := range cell.Roles {
+			for _, other := range s.cell.Available(role) {
+				s.sharers[other.CoreSet()]++
+			}
+		}
+	}
+	return min(n.Cores()/max(1, s.sharers[n.CoreSet()]), pacedCores)
+}
+
+// connectRate returns how many connections a second a relay should be sent, as a primary or as a standby.
+func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
+	duty := mostDuty
+	if free := max(0, 1-relay.Fill(0)); !primary {
+		duty = max(leastDuty, mostDuty*free*free)
+	}
+	return duty * s.coreShare(relay) / connectCost.Seconds()
+}
+
+// fillStandby gives a room the standby that it lacks. In one sweep a relay is given as many rooms as it
+// can connect one speaker of, so the writes are spread out, and a relay that comes up next gets its share.
+func (s *sweep) fillStandby(r *cell.Room) bool {
+	to := bestStandby(s.cell, r)
+	if to == nil || to.State != ledger.Up || s.cell.Suspect(to) {
+		return false
+	}
+	if s.filled == nil {
+		s.filled = map[string]int{}
+	}
+	if float64(s.filled[to.Name]) >= s.connectRate(to, false)*sweepInterval.Seconds() {
+		s.unfilled++
+		return false
+	}
+	s.filled[to.Name]++
+	r.Placement.Standby = assignment(to, r.Placement.Version)
+	return true
+}
+
+// schedule sets the time by which the speakers of the rooms just moved should have connected. One turn
+// is as long as the relay needs for one speaker of every room that is connecting to it, or soon will be.
+func (s *sweep) schedule(moved []*cell.Room) {
+	if len(moved) == 0 {
+		return
+	}
+	rooms := map[string]int{}
+	for name := range s.filled {
+		rooms[name] = s.unfilled / len(s.filled)
+	}
+	for _, r := range moved {
+		if p := &r.Placement; newestRelay(p).Epoch == p.Version {
+			p.ConnectBy = never
+		}
+	}
+	for _, r := range s.cell.Rooms() {
+		if r.Placement.ConnectBy > s.now {
+			rooms[newestRelay(&r.Placement).Node]++
+		}
+	}
+	for _, r := range moved {
+		p := &r.Placement
+		post := newestRelay(p)
+		// A standby that is promoted while its speakers still connect gets a primary's pace.
+		if relay := s.cell.Node(post.Node); relay != nil {
+			turn := float64(rooms[post.Node]) / s.connectRate(relay, post == p.Relay)
+			p.ConnectBy = min(p.ConnectBy, s.now.Add(time.Duration(turn*float64(r.Seated)*float64(time.Second))))
+		}
+	}
+}
+
+// newestRelay returns the relay post that was filled last.
+func newestRelay(p *room.Placement) room.Post {
+	if p.Standby.Epoch > p.Relay.Epoch {
+		return p.Standby
+	}
+	return p.Relay
+}

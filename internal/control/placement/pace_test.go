@@ -1,0 +1,80 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// openSeated opens rooms of two, with both speakers seated.
+func openSeated(w *World, n int) []room.ID {
+	ids := w.Open(n, Pairs)
+	for _, id := range ids {
+		w.Ask(w.Changing(id, room.Join, room.Host))
+		w.Seat(id)
+	}
+	return ids
+}
+
+// connectRate returns how many connections a second the rooms' placements ask of a relay, from
+// the first of them that names it until the last speaker's turn is over.
+func connectRate(w *World, ids []room.ID, relay string) float64 {
+	var from, until clock.Time
+	speakers := 0
+	for _, id := range ids {
+		r, _ := w.Mirror.Room(id)
+		p := &r.Placement
+		if newest := placement.NewestRelay(p); newest.Node == relay && p.ConnectBy != 0 {
+			if from == 0 || p.Since < from {
+				from = p.Since
+			}
+			until, speakers = max(until, p.ConnectBy), speakers+r.Seats.Taken()
+		}
+	}
+	return float64(speakers) / until.Sub(from).Seconds()
+}
+
+func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	ids := openSeated(w, 120)
+	w.Node("relay-0").Dead = true
+	w.Pass(1100 * time.Millisecond)
+	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
+	w.Pass(5 * time.Second)
+	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
+	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate < placement.MostConnects) {
+		t.Errorf("a relay that carries rooms was sent %.0f standby connections a second", rate)
+	}
+}
+
+func TestNodesThatShareTheirCoresShareTheirPace(t *testing.T) {
+	rate := func(coreSet string) float64 {
+		w := NewWorld(t, Config{}, 3, 3)
+		for _, f := range w.Nodes {
+			f.Report.Cores, f.Report.CoreSet = placement.PacedCores, coreSet
+		}
+		ids := openSeated(w, 240)
+		w.Node("relay-0").Dead = true
+		w.Pass(3100 * time.Millisecond)
+		return connectRate(w, ids, "relay-1")
+	}
+	if apart, together := rate(""), rate("one"); !(together > 0 && together <= apart/2) {
+		t.Errorf("%.0f connections a second were planned on shared cores, and %.0f apart", together, apart)
+	}
+}
+
+func TestRoomsWithNoRelayAllMoveAtOnceAndConnectAtAPace(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	ids := openSeated(w, 100)
+	w.Start(ledger.Relay, 0, "z0")
+	w.Pass(PlanInterval)
+	w.Want(ByPair, Counts{"relay-0 ": 100})
+	if rate := connectRate(w, ids, "relay-0"); !(rate > 0.9*placement.MostConnects && rate < 1.01*placement.MostConnects) {
+		t.Errorf("the relay was sent %.0f connections a second, want %.0f", rate, placement.MostConnects)
+	}
+}
