@@ -51,10 +51,6 @@ func crewSize(job load.Job) int {
 	return job.Workers(int(min(files.Cur, maxFiles)))
 }
 
-// favoured reports whether a crew of this size goes first on a shared core. A large load stands for clients on machines
-// of their own, which no burst of the servers would delay.
-func favoured(size int) bool { return size > 1 }
-
 // hire starts as many workers as a job needs. If the assignment has no Zero, the ramp begins at once.
 func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 	count := crewSize(a.Job)
@@ -63,14 +59,10 @@ func hire(ctx context.Context, a assignment, shards []*line) (*crew, error) {
 
 	// Each worker may use twice its share of the cores. With all of them, idle threads would mostly look for work.
 	threads := fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/count)))
-	prepare := func() error {
-		if favoured(count) {
-			return proc.FavourThread()
-		}
-		return nil
-	}
+	// The clients stand for machines of their own, which no burst of the servers would delay. So on a shared
+	// core the workers take the same priority as a relay takes.
 	for range count {
-		worker, err := startChild(workerPart, nil, prepare, threads, thrift)
+		worker, err := startChild(workerPart, nil, proc.FavourThread, threads, thrift)
 		if err != nil {
 			c.dismiss()
 			return nil, err
