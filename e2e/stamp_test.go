@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
@@ -159,7 +160,11 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	for version, accepted := range map[int]bool{format.Version: true, format.Version + 1: false} {
 		config := must(mesh.NewIdentityAt(version, secret, "peer")).TLS()
 		if _, err := node.FetchStamp(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
-			t.Errorf("a peer of format %d gets %v", version, err)
+			t.Errorf("a peer of format %d gets %v from a store", version, err)
+		}
+		etcdPeerPort := fmt.Sprint("https://127.0.0.1:", c.node("control-0").port+3, "/version")
+		if _, err := fetch.Get(t.Context(), clientWith(config), etcdPeerPort); (err == nil) != accepted {
+			t.Errorf("a peer of format %d gets %v from a member of the ledger", version, err)
 		}
 	}
 

@@ -111,7 +111,7 @@ func (id *Identity) TLS() *tls.Config {
 		RootCAs:          cell,
 		ClientCAs:        cell,
 		ClientAuth:       tls.RequireAndVerifyClientCert,
-		VerifyConnection: refuseNewerFormat,
+		VerifyConnection: RefuseNewerFormat,
 		// Small first records help a browser paint early. Between nodes they only cost CPU.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -120,8 +120,9 @@ func (id *Identity) TLS() *tls.Config {
 // formatWarnings keeps a peer that tries again and again from filling the log.
 var formatWarnings = rate.Sometimes{Interval: 10 * time.Second}
 
-// refuseNewerFormat ends the handshake with a peer whose messages this binary might misread.
-func refuseNewerFormat(state tls.ConnectionState) error {
+// RefuseNewerFormat ends the handshake with a peer whose messages this binary might misread.
+// It is for the field VerifyConnection of a [tls.Config] that requires the peer's certificate.
+func RefuseNewerFormat(state tls.ConnectionState) error {
 	peer, version := state.PeerCertificates[0].Subject, 0
 	for _, unit := range peer.OrganizationalUnit {
 		_, _ = fmt.Sscanf(unit, formatUnit, &version) // Format 1 had no such unit.

@@ -38,6 +38,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
 )
 
 // A member's ports follow its mesh port.
@@ -147,6 +148,7 @@ func (m *Member) open() (err error) {
 	if m.tls, err = m.tlsFiles.ServerConfig(); err != nil {
 		return err
 	}
+	m.tls.VerifyConnection = mesh.RefuseNewerFormat
 	// The client port stays closed until the member votes, but a port that is taken
 	// should be reported now.
 	l, err := m.listen(clientPortOffset)

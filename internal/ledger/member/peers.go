@@ -34,6 +34,7 @@ func (m *Member) openPeerPort() error {
 	if err != nil {
 		return err
 	}
+	clientTLS.VerifyConnection = m.tls.VerifyConnection
 	m.peerClient = newPeerClient(clientTLS)
 	l, err := m.listen(peerPortOffset)
 	if err != nil {
