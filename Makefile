@@ -33,7 +33,7 @@ unit: tools ## Test the packages, under the race detector
 e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m ./e2e/...
 
-mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about six minutes
+mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about eight minutes
 	go run ./mutants
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
