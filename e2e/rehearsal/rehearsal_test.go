@@ -1,6 +1,6 @@
 // Package rehearsal measures control's and etcd's share of a large cell on one
 // machine. The three control nodes are real. The other nodes are understudies
-// that carry no media: they mirror, beat, claim, commit and read heads through
+// that carry no media: they mirror, claim, commit and read heads through
 // the real client and the real publisher, at the rates of scenarios/peak.yaml.
 // It judges no promise, and its figures are no substitute for a run.
 //
@@ -27,6 +27,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -58,6 +59,8 @@ type stage struct {
 	debug    []string
 	operator *api.Client
 	cast     []*understudy
+	keys     heartbeat.Keys
+	addrs    []string // of the control nodes
 
 	openings, changes, commits samples
 }
@@ -106,9 +109,17 @@ func newStage(b *testing.B) *stage {
 		b.Cleanup(func() { _ = cmd.Wait() })
 		s.controls = append(s.controls, cmd)
 	}
+	s.keys, s.addrs = heartbeat.NewKeys(secret), join
 	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
 	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}})
 	return s
+}
+
+func (s *stage) controlNodes() (nodes []ledger.Node) {
+	for _, addr := range s.addrs {
+		nodes = append(nodes, ledger.Node{Addr: addr})
+	}
+	return nodes
 }
 
 // A show is an open room, and its host's client.
@@ -118,7 +129,7 @@ type show struct {
 }
 
 func (s *stage) openRooms() []show {
-	time.Sleep(2 * time.Second) // for the understudies' first beats
+	time.Sleep(2 * time.Second) // for the understudies' first heartbeats
 	shows := make([]show, *rooms)
 	var opening sync.WaitGroup
 	start := time.Now()

@@ -39,7 +39,7 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	for err := context.Canceled; err != nil; {
 		u.Node, err = ledger.Register(ctx, u.client, ledger.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Zone: fmt.Sprint(index % 10)})
 	}
-	go heartbeat.KeepBeating(ctx, u.client, u.Node, func() heartbeat.Report {
+	go heartbeat.Send(ctx, s.keys, u.Node, s.controlNodes, func() heartbeat.Report {
 		return heartbeat.Report{Cores: 8, CoreSet: u.Name, DiskFree: 1 << 42, DiskSize: 1 << 42}
 	})
 	switch role {

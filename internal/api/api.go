@@ -126,7 +126,7 @@ type Node struct {
 	Name     string  `json:"name"`
 	Role     string  `json:"role" enum:"control,relay,mixer,store,edge"`
 	Zone     string  `json:"zone"`
-	State    string  `json:"state" enum:"up,down,draining"`
+	State    string  `json:"state" enum:"up,degraded,down,draining"`
 	URL      string  `json:"url,omitempty"`
 	Rooms    int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
 	Standbys int     `json:"standbys" doc:"The rooms for which a relay stands by."`

@@ -1,12 +1,12 @@
 // Package control is a cell's front door and its housekeeper: the API and
-// signaling, the order of seat changes, admission, placement, and the verdicts on
-// nodes that have gone silent.
+// signaling, the order of seat changes, admission, placement, and the health of
+// the nodes.
 //
 // Control has no leader and keeps nothing that matters in memory. Any node serves
 // any request, and every decision is a compare-and-swap in the ledger, so a node
 // that is paused, cut off or behind can waste work but cannot give a wrong answer.
 //
-// This package is the API. Its [Batcher] and the packages under it (cell, placement and admission)
+// This package is the API. Its [Batcher] and the packages under it (health, cell, placement and admission)
 // are handed their time and their ledger, and start no goroutines. This file drives them.
 package control
 
@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -65,7 +67,7 @@ func (c *Config) Validate() error {
 	return c.Timeouts.Validate()
 }
 
-// planInterval is the most that the planner adds to the wait for a verdict.
+// planInterval is the most that the planner adds to the time that a failover takes.
 const planInterval = 20 * time.Millisecond
 
 // Run plays the control role until ctx ends or the node is drained.
@@ -76,17 +78,23 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
-	s.signals.freshness.outrun = n.Outrun
+	s.ledgerLost = n.Ledger.Lost
 	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
+	// The work outlives ctx, for the requests in flight.
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	heartbeats, err := heartbeat.Listen(n.ListenAddr(), heartbeat.NewKeys(n.Secret))
+	if err != nil {
+		return err
+	}
+	go heartbeats.Serve(work, s.hear)
 	report := func() heartbeat.Report {
-		return n.ReportLedgerDisk(heartbeat.Report{Prompt: s.signals.freshness.prompt(n.Clock.Now())})
+		return n.ReportLedgerDisk(s.health.Report(s.monotonic.Now(), n.Mirror.LastChange()))
 	}
 	if err := n.Announce(ctx, report); err != nil {
 		return err
 	}
-	// The work outlives ctx, for the requests in flight.
-	work, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
+	s.awaitHeartbeats(ctx)
 	go s.work(work)
 	go func() {
 		select {
@@ -121,6 +129,10 @@ type server struct {
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.State
 	onS3         bool
 
+	monotonic  *clock.Clock // The room clock may be stepped, which would lengthen a silence or an absence.
+	ledgerLost func() time.Duration
+
+	health    *health.Monitor
 	cell      *cell.Cell
 	admission *admission.Controller
 	queue     *queue
@@ -130,14 +142,15 @@ type server struct {
 	requested atomic.Bool // An API request has passed its guard since trackPresence last looked.
 }
 
-func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, clock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
-	model := cell.New(mirror)
+func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
+	monitor := health.NewMonitor(name)
+	model := cell.New(mirror, monitor)
 	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
 	metrics := newMetrics(registry, admitter)
 	s := &server{
-		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: clock, peers: peers,
-		tokens: token.NewKey(secret), metrics: metrics,
-		cell: model, admission: admitter, queue: newQueue(metrics), signals: newSignals(mirror, clock, metrics), limiters: newLimiters(),
+		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
+		tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
+		cell: model, admission: admitter, queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	return s
@@ -154,15 +167,11 @@ func (s *server) work(ctx context.Context) {
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}
-	heartbeat.WatchBeats(ctx, s.ledger, func(name string, beat heartbeat.Report, rev int64) {
-		s.cell.Hear(s.clock.Now(), name, beat, rev)
-		s.signals.hear(name, beat.Late)
-		s.signals.freshness.hear(s.clock.Now(), beat)
-	})
+	wg.Go(func() { s.passOnHealth(ctx) })
 	wg.Wait()
 }
 
-// plan steps the planner, at once after a verdict and otherwise every planInterval.
+// plan steps the planner, at once after a change of a node's state and otherwise every planInterval.
 func (s *server) plan(ctx context.Context) {
 	planner := placement.NewPlanner(s.cell, s.name, s.config.Webhook != "")
 	changes := s.mirror.Subscribe()
@@ -187,21 +196,25 @@ func (s *server) plan(ctx context.Context) {
 	}
 }
 
-// report logs each verdict, and a count of the rooms that moved for each reason.
+// report logs each change of a node's state, and the rooms that moved for each reason.
 func (s *server) report(actions []placement.Action) {
-	rooms := map[placement.ActionKind]int{}
-	for _, d := range actions {
-		s.metrics.actions.WithLabelValues(string(d.Kind)).Inc()
-		switch ledger.State(d.Kind) {
-		case ledger.Down:
-			slog.Warn("a node has gone silent", "peer", d.Subject)
+	type cause struct {
+		kind   placement.ActionKind
+		reason string
+	}
+	rooms := map[cause][]string{}
+	for _, a := range actions {
+		s.metrics.actions.WithLabelValues(string(a.Kind)).Inc()
+		switch ledger.State(a.Kind) {
+		case ledger.Down, ledger.Degraded:
+			slog.Warn("a node is "+string(a.Kind), "peer", a.Subject, "reason", a.Reason)
 		case ledger.Up:
-			slog.Info("a node is back", "peer", d.Subject)
+			slog.Info("a node is up again", "peer", a.Subject)
 		default:
-			rooms[d.Kind]++
+			rooms[cause{a.Kind, a.Reason}] = append(rooms[cause{a.Kind, a.Reason}], a.Subject)
 		}
 	}
-	for kind, n := range rooms {
-		slog.Info("rooms "+string(kind), "rooms", n)
+	for c, ids := range rooms {
+		slog.Info("rooms "+string(c.kind), "rooms", len(ids), "reason", c.reason, "ids", strings.Join(ids, ","))
 	}
 }

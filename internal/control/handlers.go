@@ -248,7 +248,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	Token string `query:"access_token" doc:"The token, for a client that can set no header."`
 },
 ) (*huma.StreamResponse, error) {
-	if !s.signals.inTouch() {
+	if s.signals.cutOff.Load() {
 		return nil, reply(refuse(api.Unavailable, "this node is out of touch with its cell; try another"))
 	}
 	if _, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After }); refusal != nil {

@@ -260,7 +260,7 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 	case refusal != nil:
 	case !ok:
 		refusal = refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name)
-	case n.State == ledger.Up:
+	case n.State == ledger.Up || n.State == ledger.Degraded:
 		if refusal = c.mayDrain(n); refusal == nil {
 			mark := ledger.SetState(n, ledger.Draining)
 			n.State, refusal = ledger.Draining, s.commit(ctx, c, mark.If, mark.Then...)
@@ -276,10 +276,10 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 	return respond(drained, refusal)
 }
 
-// removeNode deletes the record and the heartbeat of a node that has stopped, and has a member
+// removeNode deletes the record of a node that has stopped, and has a member
 // leave the ledger.
 func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Removal], error) {
-	stillSilent, refusal := s.awaitSilence(ctx, in.Name)
+	stopped, refusal := s.awaitSilence(ctx, in.Name)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -289,6 +289,8 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 	switch {
 	case refusal != nil || !ok:
 		return respond(api.Removal{}, refusal)
+	case n.Run != stopped:
+		refusal = refuse(api.Live, "%s has just started again", n.Name)
 	case c.isMember(n):
 		next, refusal = c.change("", n.Addr)
 	case n.Role == ledger.Store && !s.onS3:
@@ -297,39 +299,40 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 		}
 	}
 	if refusal == nil {
-		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BeatKey(n.Name)))
-		refusal = s.commit(ctx, c, []ledger.Compare{stillSilent}, steps...)
+		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)))
+		refusal = s.commit(ctx, c, []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}, steps...)
 	}
 	return respond(api.Removal{Removed: true, WasMember: c.isMember(n)}, refusal)
 }
 
-// awaitSilence refuses a node whose process answers. Otherwise it gives the node time for a few
-// heartbeats, and returns the compare that holds if none came. The node's state would prove
-// nothing: one that has just died is still up, and one that is cut off from the ledger is down.
-func (s *server) awaitSilence(ctx context.Context, name string) (ledger.Compare, *api.Error) {
+// awaitSilence refuses a node whose process answers, or from which a heartbeat comes within a few
+// intervals. Otherwise it returns the incarnation that has stopped. The node's state would prove
+// nothing: one that has just died is still up, and one that is cut off from control is down.
+func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *api.Error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
-	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.NodeKey(name)), ledger.Get(ledger.BeatKey(name))}})
+	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.NodeKey(name))}})
 	if err != nil {
-		return ledger.Compare{}, refuse(api.Unavailable, "%v", err)
+		return 0, refuse(api.Unavailable, "%v", err)
 	}
-	silent := ledger.Unchanged(ledger.BeatKey(name), res.Ops[1].Entry().Rev)
 	n, _ := ledger.DecodeNode(res.Ops[0].Entry()) // A record that cannot be read counts as absent.
 	succeeded := slices.ContainsFunc(s.mirror.Nodes(), func(later ledger.Node) bool { return later.Addr == n.Addr && later.Run > n.Run })
 	if n.Name == "" || succeeded {
-		return silent, nil
+		return n.Run, nil
 	}
 	ctx, cancel = context.WithTimeout(ctx, 4*heartbeat.Interval(n.Role))
 	defer cancel()
-	switch _, err := node.FetchStamp(ctx, s.peers, n.Addr); {
-	case err == nil && n.State == ledger.Draining:
-		return silent, refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", name)
-	case err == nil:
-		return silent, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)
-	case n.State != ledger.Down:
+	_, err = node.FetchStamp(ctx, s.peers, n.Addr)
+	if err != nil && n.State != ledger.Down {
 		<-ctx.Done()
 	}
-	return silent, nil
+	switch {
+	case err != nil && !s.health.Hears(s.monotonic.Now(), n):
+		return n.Run, nil
+	case n.State == ledger.Draining:
+		return 0, refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", name)
+	}
+	return 0, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)
 }
 
 // storeIsSpare returns nil if the stores that are up say that they hold every pack without

@@ -9,7 +9,7 @@ import (
 )
 
 type metrics struct {
-	waits                     prometheus.Histogram
+	waits, heartbeats         prometheus.Histogram
 	answers, actions, hooks   *prometheus.CounterVec
 	timeouts                  *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
@@ -24,8 +24,11 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 		waits: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
 		}),
+		heartbeats: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "heartbeat_wait_seconds", Help: "How long each heartbeat waited in this node's socket.", Buckets: []float64{.001, .01, .1, 1},
+		}),
 		answers:   with.NewCounterVec(counter("answers_total", "Requests that the batcher answered or a guard turned away, by their outcome."), []string{"code"}),
-		actions:   with.NewCounterVec(counter("actions_total", "Verdicts on nodes and moves of rooms that this node made."), []string{"kind"}),
+		actions:   with.NewCounterVec(counter("actions_total", "Changes of node states and moves of rooms that this node made."), []string{"kind"}),
 		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
 		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),

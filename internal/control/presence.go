@@ -28,7 +28,6 @@ type relayReport struct {
 // one and acts on it. The writes are compare-and-swap, so the first of them wins.
 func (s *server) trackPresence(ctx context.Context) {
 	tracker := presence.NewTracker(s.config.Timeouts)
-	monotonic := clock.New() // The room clock may be stepped, which would lengthen an absence.
 	reports := make(chan relayReport)
 	ask, step := time.NewTicker(presenceInterval), time.NewTimer(presenceInterval)
 	defer ask.Stop()
@@ -41,15 +40,15 @@ func (s *server) trackPresence(ctx context.Context) {
 		case <-ask.C:
 			for _, relay := range s.mirror.Nodes(ledger.Relay) {
 				if relay.State != ledger.Down { // One that is down may not know the seats.
-					go s.askRelay(ctx, monotonic.Now(), relay, reports)
+					go s.askRelay(ctx, s.monotonic.Now(), relay, reports)
 				}
 			}
 			step.Reset(presenceInterval / 5) // An answer that takes longer serves the next step.
 		case <-step.C:
 			conditions := presence.Conditions{
-				LedgerAvailable: s.signals.inTouch(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers(),
+				LedgerAvailable: s.hasLedger(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers(),
 			}
-			outcome := tracker.Step(monotonic.Now(), conditions, s.mirror.Room)
+			outcome := tracker.Step(s.monotonic.Now(), conditions, s.mirror.Room)
 			s.signals.setDisconnected(outcome.Disconnected)
 			// The rest come up again at the next step.
 			batch := outcome.Expired[:min(len(outcome.Expired), ledger.RoomsPerTxn)]

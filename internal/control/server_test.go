@@ -66,7 +66,6 @@ func newFront(t testing.TB, config Config) *front {
 		go s.mirror.Follow(t.Context(), f.kv)
 		go s.queue.serve(t.Context(), NewBatcher(s.cell, s.admission), f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
-		s.signals.heard.Store(int64(s.clock.Now().Add(time.Hour)))
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
 			t.Fatal(err)
 		}
@@ -276,7 +275,7 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	for _, hears := range []func(...string){host, guest, other} {
 		hears("seats 5", "on relay-0")
 	}
-	f.servers[0].signals.hear("mixer-0", []heartbeat.Guest{{Room: id, Speaker: 2}})
+	f.servers[0].signals.setLate("mixer-0", []heartbeat.Guest{{Room: id, Speaker: 2}})
 	host("{Speaker:2 Late:true}")
 	guest("{Speaker:2 Late:true}")
 

@@ -19,10 +19,6 @@ import (
 )
 
 const (
-	// outOfTouch is how long a node may hear no beat at all before it stops its
-	// pings, so that its speakers go to a node that can tell them of a kick. An
-	// election is over well before they give up.
-	outOfTouch = time.Second
 	// pingGrid makes the pings of many streams fall due together, so that they
 	// wake the process twenty times a second and not once each.
 	pingGrid = 50 * time.Millisecond
@@ -39,12 +35,13 @@ const (
 // woken it sends the difference between that and the mirror. So a slow client
 // costs no memory and holds up only its own goroutine.
 type signals struct {
-	freshness freshness
-	mirror    *ledger.Mirror
-	clock     *clock.Clock
-	metrics   *metrics
-	closed    chan struct{}
-	heard     atomic.Int64 // The clock.Time of the last beat.
+	mirror  *ledger.Mirror
+	clock   *clock.Clock
+	metrics *metrics
+	closed  chan struct{}
+	// A node that is cut off from the ledger stops its pings, and one that is behind closes its
+	// streams. Either way its speakers go to a node that can tell them of a kick.
+	cutOff, behind atomic.Bool
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
@@ -54,19 +51,14 @@ type signals struct {
 }
 
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
-	s := &signals{
+	return &signals{
 		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
 		streams: map[room.ID][]*stream{}, late: map[string][]heartbeat.Guest{},
 	}
-	s.heard.Store(int64(clock.Now()))
-	return s
 }
 
 // close ends every stream, so that its speaker resumes it at another node.
 func (s *signals) close() { close(s.closed) }
-
-// inTouch reports whether the ledger's news reaches this node.
-func (s *signals) inTouch() bool { return s.clock.Now().Sub(clock.Time(s.heard.Load())) < outOfTouch }
 
 // follow wakes the streams of each room that changes, until ctx ends.
 func (s *signals) follow(ctx context.Context) {
@@ -87,12 +79,14 @@ func (s *signals) follow(ctx context.Context) {
 	}
 }
 
-// hear takes note of a node's beat, and of the speakers whom it finds late.
-func (s *signals) hear(node string, late []heartbeat.Guest) {
-	s.heard.Store(int64(s.clock.Now()))
+// setLate takes note of the speakers whom a mixer finds late.
+func (s *signals) setLate(node string, late []heartbeat.Guest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.late[node]
+	if slices.Equal(before, late) {
+		return
+	}
 	s.late[node] = late
 	for _, g := range slices.Concat(before, late) {
 		if slices.Contains(before, g) != slices.Contains(late, g) {
@@ -153,7 +147,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	w.Header().Set("X-Accel-Buffering", "no")
 	ping := time.NewTimer(0)
 	defer ping.Stop()
-	for !s.freshness.lags(s.clock.Now()) {
+	for !s.behind.Load() {
 		var text []byte
 		var last bool
 		select {
@@ -168,7 +162,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			}
 			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.disconnectedIn(&r))
 		case <-ping.C:
-			if !s.inTouch() {
+			if s.cutOff.Load() {
 				ping.Reset(4 * pingGrid)
 				continue
 			}

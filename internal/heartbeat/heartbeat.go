@@ -1,129 +1,90 @@
-// Package heartbeat is how a node tells control that it is alive, and how it is doing.
+// Package heartbeat carries each node's sign of life, with a report on its load and its
+// health, straight to every control node.
+//
+// A heartbeat is one authenticated UDP datagram. It shares no connection, queue or lock
+// with other work, a lost one delays no other, and the receiver takes its time of arrival
+// from the kernel. So a control node that is short of CPU reads heartbeats late, but still
+// knows when each of them came.
 package heartbeat
 
 import (
-	"context"
-	"log/slog"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/mesh"
 )
 
-// Report is a node's sign of life, and its report to admission and placement.
-// Beats pass through the ledger, so a node that cannot commit is silent for
-// every observer alike. Each role fills in what applies to it.
-type Report struct {
-	// Run is the life of the process that sent the beat.
-	Run uint64 `json:"run"`
-	// At is when it was sent.
-	At clock.Time `json:"at,omitempty"`
-	// Prompt says that a control node hears other beats without delay.
-	Prompt bool `json:"prompt,omitempty"`
-	// Cores is how many cores the node may use, and Busy how many it has kept
-	// busy lately. Nodes with the same CoreSet have those cores between them.
-	Cores   float64 `json:"cores,omitempty"`
-	Busy    float64 `json:"busy,omitempty"`
-	CoreSet string  `json:"core_set,omitempty"`
-	// Luxury is the part of Busy that a full node would do without.
-	Luxury float64 `json:"luxury,omitempty"`
-	// Lateness is how long datagrams have lately waited in the socket of a relay's slowest loop. It is 5 to 20 ms on
-	// a relay that keeps up, and grows with every moment on one whose loop is stuck.
-	Lateness time.Duration `json:"lateness,omitempty"`
-	// Shelters says that some room's speakers are using this relay, its standby.
-	Shelters bool `json:"shelters,omitempty"`
-	// Throughput is how many bytes a second a store judges that it can sync.
-	Throughput float64 `json:"throughput,omitempty"`
-	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its
-	// growth, and DiskSize the size of their file system. The next two say the same of inodes.
-	DiskFree   int64 `json:"disk_free,omitempty"`
-	DiskSize   int64 `json:"disk_size,omitempty"`
-	InodesFree int64 `json:"inodes_free,omitempty"`
-	Inodes     int64 `json:"inodes,omitempty"`
-	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
-	DiskFull bool `json:"disk_full,omitempty"`
-	// Covers names the stores that have been down for a while, once this store holds
-	// every pack that is its to keep without them.
-	Covers []string `json:"covers,omitempty"`
-	// Unreachable names the relays and stores that the node cannot reach.
-	Unreachable []string `json:"unreachable,omitempty"`
-	// Trip is the least time that any of the node's last few beats took to commit.
-	Trip time.Duration `json:"trip,omitempty"`
-	// Behind names the nodes that most of a mixer's feeds are late on: itself, and relays.
-	Behind []string `json:"behind,omitempty"`
-	// Backlog says that a mixer holds parts that have awaited their commit for longer than
-	// a relay could replay them to another mixer.
-	Backlog bool `json:"backlog,omitempty"`
-	// Real says that a mixer has the real engine.
-	Real bool `json:"real,omitempty"`
-	// Late names speakers whose frames always reach a mixer too late to be mixed.
-	Late []Guest `json:"late,omitempty"`
+// A Heartbeat is one datagram's content.
+type Heartbeat struct {
+	// Node and Run name the incarnation that sent it.
+	Node string `json:"node"`
+	Run  uint64 `json:"run"`
+	// Sent is the time on the sender's monotonic clock, whose origin is arbitrary.
+	Sent time.Duration `json:"sent"`
+	Report
 }
 
-// SetDisk fills in the fields that describe the node's disk.
-func (b *Report) SetDisk(free, size space.Amount, full bool) {
-	b.DiskFree, b.DiskSize, b.InodesFree, b.Inodes, b.DiskFull = free.Bytes, size.Bytes, free.Inodes, size.Inodes, full
-}
-
-// Guest names a speaker across the cell.
-type Guest struct {
-	Room    room.ID      `json:"room"`
-	Speaker room.Speaker `json:"speaker"`
-}
-
-// Interval is how often a node of the role beats. A mixer's death stops
-// feeds until control notices it, so mixers beat fastest. Speakers leave a dead
-// relay by themselves, and nobody waits for the verdict on the other roles.
+// Interval is how often a node of the role sends a heartbeat. A mixer's death stops feeds until
+// control notices it, so mixers send most often. Speakers leave a dead relay by themselves, and
+// nobody waits for control to notice a dead store or edge.
 func Interval(r ledger.Role) time.Duration {
 	switch r {
 	case ledger.Mixer:
 		return 100 * time.Millisecond
-	case ledger.Relay:
+	case ledger.Relay, ledger.Control:
 		return 200 * time.Millisecond
 	default:
 		return 500 * time.Millisecond
 	}
 }
 
-// KeepBeating writes what report returns as n's beat, at the interval of n's
-// role, until ctx is done.
-func KeepBeating(ctx context.Context, kv ledger.KV, n ledger.Node, report func() Report) {
-	// A beat that failed is repeated almost at once: after an election, control
-	// counts silence from the moment the ledger moves again.
-	const retry = 20 * time.Millisecond
-	var trips [4]time.Duration
-	for i := 0; ctx.Err() == nil; i++ {
-		start, beat := time.Now(), report()
-		next := start.Add(Interval(n.Role))
-		beat.Run, beat.Trip = n.Run, slices.Min(trips[:])
-		if _, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(n.Name), beat)}}); err != nil {
-			next = time.Now().Add(retry)
-		} else {
-			trips[i%len(trips)] = time.Since(start)
+// maxDatagram, in bytes, keeps a heartbeat from being fragmented on any usual network.
+const maxDatagram = 1380
+
+// Keys authenticate heartbeats. The first signs, and any verifies, so the cell's secret can be rotated.
+type Keys [][]byte
+
+// NewKeys derives the keys from the cell's secret.
+func NewKeys(secret mesh.Secret) (keys Keys) {
+	for _, each := range secret.All() {
+		keys = append(keys, each.Key("heartbeats"))
+	}
+	return keys
+}
+
+func sign(key, body []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(body)
+	return mac.Sum(nil)
+}
+
+// seal returns h as JSON followed by its HMAC. It leaves out the late guests that do not fit.
+func (k Keys) seal(h Heartbeat) ([]byte, error) {
+	for {
+		body, err := json.Marshal(h)
+		if err != nil {
+			return nil, fmt.Errorf("encode a heartbeat: %w", err)
 		}
-		clock.Sleep(ctx, time.Until(next))
+		if len(body)+sha256.Size <= maxDatagram || len(h.Late) == 0 {
+			return append(body, sign(k[0], body)...), nil
+		}
+		h.Late = h.Late[:len(h.Late)*7/8]
 	}
 }
 
-// WatchBeats calls hear with every node's last beat, however old, and then with
-// each new one, in the ledger's order, until ctx is done. After an outage it may
-// repeat the last beats; rev tells those from new ones.
-func WatchBeats(ctx context.Context, w ledger.Watcher, hear func(name string, beat Report, rev int64)) {
-	w.Watch(ctx, ledger.BeatsPrefix, func(u ledger.Update) {
-		for _, e := range u.Events {
-			if e.Deleted {
-				continue
-			}
-			beat, err := ledger.Decode[Report](e.Entry)
-			if err != nil {
-				slog.Error("skipping a beat", "err", err)
-				continue
-			}
-			hear(strings.TrimPrefix(e.Key, ledger.BeatsPrefix), beat, e.Rev)
-		}
-	})
+var errForged = errors.New("the heartbeat is not signed with this cell's secret")
+
+func (k Keys) open(datagram []byte) (h Heartbeat, err error) {
+	body := datagram[:max(0, len(datagram)-sha256.Size)]
+	if !slices.ContainsFunc(k, func(key []byte) bool { return hmac.Equal(sign(key, body), datagram[len(body):]) }) {
+		return h, errForged
+	}
+	err = json.Unmarshal(body, &h)
+	return h, err
 }

@@ -190,6 +190,14 @@ func (c *Client) Replaced() <-chan struct{} { return c.fence.replaced }
 // Leader returns the endpoint of the member that leads, or "" if none is known to.
 func (c *Client) Leader() string { return c.router.leader() }
 
+// Lost returns for how long no member in reach has known a leader, or zero if one does. It never waits.
+func (c *Client) Lost() time.Duration {
+	if since := c.router.lost.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 // Trouble returns the last reason for which a member was out of reach for a
 // while, such as a certificate that was refused, or nil.
 func (c *Client) Trouble() error {

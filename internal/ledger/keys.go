@@ -9,14 +9,13 @@ import (
 )
 
 // The ledger's keys fall under these prefixes. Every node mirrors the state,
-// which changes at the pace of people. Beats and heads change many times a
+// which changes at the pace of people. Heads change many times a
 // second, and are read only by those who need them.
 const (
 	StatePrefix = "state/"
 	NodesPrefix = StatePrefix + "nodes/"
 	SeatsPrefix = StatePrefix + "seats/"
 	PlacePrefix = StatePrefix + "place/"
-	BeatsPrefix = "beats/"
 	HeadsPrefix = "heads/"
 	ExitsPrefix = "exits/"
 )
@@ -30,8 +29,8 @@ func SeatsKey(id room.ID) string { return SeatsPrefix + string(id) }
 // PlaceKey holds a room's [room.Placement].
 func PlaceKey(id room.ID) string { return PlacePrefix + string(id) }
 
-// BeatKey holds a node's last heartbeat.
-func BeatKey(name string) string { return BeatsPrefix + name }
+// runKey has no value. Each registration writes it, and takes the revision as its [Node.Run].
+const runKey = "run"
 
 // HeadKey holds the head of a room's feed.
 func HeadKey(id room.ID) string { return HeadsPrefix + string(id) }
@@ -67,7 +66,7 @@ func scan(ctx context.Context, kv KV, prefix string, visit func(Entry) error) er
 	}
 }
 
-// PutJSON writes v under key as JSON, the form of all state and of beats, so
+// PutJSON writes v under key as JSON, the form of all state, so
 // that an operator can read them with etcd's own tools.
 func PutJSON(key string, v any) Op {
 	value, err := json.Marshal(v)

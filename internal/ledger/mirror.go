@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -31,6 +32,7 @@ type Room struct {
 type Mirror struct {
 	mu       sync.RWMutex
 	rev      int64
+	changed  atomic.Int64  // See LastChange.
 	advanced chan struct{} // Closed and replaced whenever rev grows.
 	nodes    map[string]Node
 	rooms    map[room.ID]Room
@@ -60,6 +62,10 @@ func (m *Mirror) Rev() int64 {
 	defer m.mu.RUnlock()
 	return m.rev
 }
+
+// LastChange returns the revision of the latest write that the mirror shows. Every mirror reaches
+// that, whereas Rev after a snapshot may be that of a write to some other key. It never waits.
+func (m *Mirror) LastChange() int64 { return m.changed.Load() }
 
 // WaitFor waits until the mirror has reached rev, which must be the revision of a
 // write to what it follows. Waiting for revision 1 is waiting for the first snapshot.
@@ -136,6 +142,7 @@ func (m *Mirror) Apply(u Update) {
 		clear(m.rooms)
 	}
 	for _, e := range u.Events {
+		m.changed.Store(max(m.changed.Load(), e.Rev))
 		if e.Deleted {
 			e.Entry = Entry{Key: e.Key}
 		}

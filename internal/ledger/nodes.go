@@ -17,14 +17,15 @@ const (
 	Edge    Role = "edge"
 )
 
-// State is control's verdict on a node. It guides placement and nothing else:
+// State is control's judgement of a node. It guides placement and nothing else:
 // a node that is wrongly thought to be down costs work, never a wrong answer.
 type State string
 
-// A node registers as up. Control marks it down when its beats stop, up when
-// they resume, and draining when the operator asks.
+// A node registers as up. Control marks it down when its heartbeats stop, degraded when it is a relay
+// or a mixer that does far worse than the others, and draining when the operator asks.
 const (
 	Up       State = "up"
+	Degraded State = "degraded"
 	Down     State = "down"
 	Draining State = "draining"
 )
@@ -58,7 +59,7 @@ func DecodeNode(e Entry) (Node, error) {
 func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 	// A revision belongs to one transaction, so a write of our own yields a
 	// number that nobody else has or will have.
-	res, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(BeatKey(n.Name), struct{}{}), Get(NodeKey(n.Name))}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), Get(NodeKey(n.Name))}})
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}

@@ -159,11 +159,14 @@ type router struct {
 	// found is nil while the route is good. While no member knows a leader, it is
 	// the channel that will be closed when one does.
 	found chan struct{}
+	// lost is when found was last made, or nil with it. It can be read without the lock.
+	lost atomic.Pointer[time.Time]
 }
 
 func newRouter(ctx context.Context, vet func(context.Context, *endpoint) error) *router {
 	r := &router{ctx: ctx, vet: vet, found: make(chan struct{})}
 	r.endpoints.Store(new([]*endpoint))
+	r.lost.Store(new(time.Now()))
 	return r
 }
 
@@ -330,6 +333,7 @@ func (r *router) choose() {
 		// Calls under way are left to run: it may be this process that stalled.
 		if r.found == nil {
 			r.found = make(chan struct{})
+			r.lost.Store(new(time.Now()))
 		}
 		return
 	}
@@ -343,5 +347,6 @@ func (r *router) choose() {
 	if r.found != nil {
 		close(r.found)
 		r.found = nil
+		r.lost.Store(nil)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -31,14 +30,6 @@ import (
 const (
 	// round is how often the mixer looks for rooms that are due.
 	round = 25 * time.Millisecond
-	// maxLate bounds the late guests in a beat.
-	maxLate = 64
-	// overdue is how long after it is due a part may be committed. It is a few times
-	// the usual, and leaves half of a viewer's buffer for moving the room.
-	overdue = 600 * time.Millisecond
-	// replayable is how long after it is due a part can surely still be composed by another
-	// mixer, from what the relay has kept. After that ours is the only copy.
-	replayable = 2 * time.Second
 )
 
 // Config is a mixer's own settings.
@@ -46,7 +37,7 @@ type Config struct {
 	NoCodecSandbox bool `help:"Run the video codec without its sandbox, where there is none, as on macOS. Only for speakers whom you trust."`
 }
 
-// A mixer belongs to the goroutine that runs its rounds, but for its cutters, piles and beat.
+// A mixer belongs to the goroutine that runs its rounds, but for its cutters, piles and latest report.
 type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
@@ -63,7 +54,7 @@ type mixer struct {
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
 	receipts pile[receipt]
 	outcomes pile[publish.Outcome]
-	beat     atomic.Pointer[heartbeat.Report]
+	latest   atomic.Pointer[roundReport]
 }
 
 // A pile is what other goroutines leave for the next round.
@@ -97,6 +88,7 @@ type post struct {
 	// These say when to cut, and spare each round a look into every room.
 	due         clock.Time // 0 while the room waits for something else
 	owed, since clock.Time // see Room.Owed and Room.Since
+	ready       clock.Time // since when its next part has waited only for a cutter, or 0
 	catchingUp  bool       // it has not been on time since we took it over
 	late        []room.Speaker
 	cutting     atomic.Bool // from when a cutter takes the room until its receipt is heard
@@ -119,15 +111,15 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		engines: openEngines(n.Log, config),
 	}
 	m.cutters.carryOut = m.cut
-	m.report()
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
 	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 
+	m.report()
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
-	if err := n.Announce(ctx, func() heartbeat.Report { return *m.beat.Load() }); err != nil {
+	if err := n.Announce(ctx, m.heartbeat); err != nil {
 		return err
 	}
 	rounds := time.NewTicker(round)
@@ -270,48 +262,4 @@ func (m *mixer) hearOutcomes() {
 			m.change(p, func(now clock.Time) { p.room.Hear(now, o) })
 		}
 	}
-}
-
-// report leaves our next beat where the node will find it.
-func (m *mixer) report() {
-	now := m.node.Clock.Now()
-	beat := &heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), Behind: m.behind()}
-	for name, r := range m.relays {
-		if r.silent() {
-			beat.Unreachable = append(beat.Unreachable, name)
-		}
-	}
-	for _, p := range m.posts {
-		beat.Backlog = beat.Backlog || p.claimed && !p.over && now.Sub(p.owed) > replayable
-		for _, who := range p.late[:min(len(p.late), maxLate-len(beat.Late))] {
-			beat.Late = append(beat.Late, heartbeat.Guest{Room: p.id, Speaker: who})
-		}
-	}
-	m.metrics.rooms.Set(float64(len(m.posts)))
-	m.beat.Store(beat)
-}
-
-// behind names the nodes on which more of our feeds are overdue than on time.
-func (m *mixer) behind() (names []string) {
-	now, votes := m.node.Clock.Now(), map[string]int{}
-	for _, p := range m.posts {
-		if p.over || p.catchingUp {
-			continue
-		}
-		vote := -1
-		if now.Sub(p.owed) > overdue {
-			vote = 1
-		}
-		votes[m.node.Name] += vote
-		if now.Sub(p.owed) > replayable && now.Sub(p.due) < overdue {
-			vote = -1 // The relay delivers on time. It is the commits that are held up.
-		}
-		votes[p.placement.Relay.Node] += vote
-	}
-	for name, sum := range votes {
-		if sum > 0 {
-			names = append(names, name)
-		}
-	}
-	return names
 }

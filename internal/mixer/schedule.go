@@ -37,12 +37,13 @@ func (m *mixer) cutDue() {
 		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
 			m.change(p, func(clock.Time) {})
 		}
-		if p.due == 0 || p.due > now || p.cutting.Load() {
+		ready := cmp.Or(p.ready, now)
+		if p.ready = 0; p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
 		p.taps.reroute(now, p.since)
 		if p.taps.delivered(now, p.due) {
-			m.due = append(m.due, p)
+			p.ready, m.due = ready, append(m.due, p)
 		}
 	}
 	slices.SortFunc(m.due, byUrgency(now))
@@ -84,6 +85,7 @@ func (m *mixer) hearReceipts() {
 	for _, r := range m.receipts.take() {
 		p := r.post
 		m.change(p, func(clock.Time) {})
+		p.ready = 0
 		p.cutting.Store(false)
 		if !r.cut || p.over {
 			continue

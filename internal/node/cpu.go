@@ -11,8 +11,8 @@ import (
 // cpuWindow spans a feed's whole cycle of parts and keyframes.
 const cpuWindow = time.Second
 
-// withCPU adds to each of a role's beats how many cores the process may use, and
-// how many it has kept busy lately.
+// withCPU adds to each of a role's reports how many cores the process may use, how many
+// it has kept busy lately, and whether it reaches the ledger.
 func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 	set := coreSet()
 	since, used, busy := time.Now(), n.cpuTime(), 0.0
@@ -22,7 +22,7 @@ func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		beat := report()
-		beat.At = n.Clock.Now()
+		beat.LedgerLost = n.Ledger.Lost()
 		// GOMAXPROCS follows a cgroup's quota, but may also be set above the cores that there are.
 		beat.Cores = float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 		beat.Busy, beat.CoreSet = busy, set

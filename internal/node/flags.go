@@ -17,7 +17,7 @@ type Flags struct {
 	Dir        string     `type:"path" help:"The node's own folder. By default, data/NAME."`
 	Listen     string     `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
 	Advertise  string     `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
-	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P and up, one for each of a relay's cores."`
+	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P for heartbeats to a control node; P and up, one for each of a relay's cores."`
 	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger. They are the members of a new cell; later, one current member is enough to find the rest. A control node that is not a member serves the API only."`
 	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
 	TLSCert    string     `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API or the feeds over HTTPS with this PEM certificate chain. A renewed file is picked up within a minute."`
@@ -63,6 +63,9 @@ func (f *Flags) Validate() error {
 
 // Addr returns the address at which other nodes reach this one.
 func (f *Flags) Addr() string { return hostPort(f.Advertise, f.Port) }
+
+// ListenAddr returns the address at which this node listens for the others.
+func (f *Flags) ListenAddr() string { return hostPort(f.Listen, f.Port) }
 
 // url returns where the public reaches a control node or an edge.
 func (f *Flags) url() string {

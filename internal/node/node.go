@@ -229,7 +229,7 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 	return nil
 }
 
-// Announce enters the node in the ledger, sets Run, and beats with what report
+// Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr()}
@@ -242,7 +242,8 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 			n.Run = registered.Run
 			n.ledgerSeen.Store(new(time.Now()))
 			n.registered.Store(&registered)
-			go heartbeat.KeepBeating(ctx, n.Ledger, registered, n.withCPU(report))
+			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
+			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
 			return nil
@@ -252,9 +253,6 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 		}
 	}
 }
-
-// Outrun reports whether this node has a member of the ledger, and that is far slower than another.
-func (n *Node) Outrun() bool { return n.member != nil && n.member.Degraded() }
 
 // Draining is closed when the operator asks this node to hand over and stop.
 func (n *Node) Draining() <-chan struct{} { return n.draining }

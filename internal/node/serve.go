@@ -41,7 +41,7 @@ const (
 // is reported at once.
 func (n *Node) listen(ctx context.Context) error {
 	n.exportConnections()
-	peers, err := n.open("other nodes", hostPort(n.Listen, n.Port))
+	peers, err := n.open("other nodes", n.ListenAddr())
 	if err != nil {
 		return err
 	}

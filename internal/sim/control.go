@@ -2,12 +2,12 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/admission"
 	model "kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -20,6 +20,7 @@ const planInterval = 50 * time.Millisecond
 type controlNode struct {
 	waiting []ticket
 	serving bool
+	monitor *health.Monitor
 	batcher *control.Batcher
 }
 
@@ -30,20 +31,17 @@ type ticket struct {
 
 func (c *cell) bootControl(p *process) {
 	delete(c.desks, p.host)
-	account := model.New(c.mirror(p))
+	monitor, mirror := health.NewMonitor(p.host.name), c.mirror(p)
+	account := model.New(mirror, monitor)
 	admitter := admission.New(account, admission.Config{NodeRooms: c.nodeRooms})
-	c.register(p, emptyBeat, func(self ledger.Node) {
-		c.desks[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter)}
-		c.etcd.watch(p, ledger.BeatsPrefix, func(u ledger.Update) {
-			for _, e := range u.Events {
-				account.Hear(p.clock(), strings.TrimPrefix(e.Key, ledger.BeatsPrefix), c.beats.decode(e.Entry), e.Rev)
-			}
-		})
+	report := func() heartbeat.Report { return monitor.Report(p.monotonic(), mirror.LastChange()) }
+	c.register(p, report, func(self ledger.Node) {
+		c.desks[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter), monitor: monitor}
 		p.spawn(func(t *task) {
 			for planner := placement.NewPlanner(account, self.Name, false); ; t.sleep(planInterval) {
 				actions, _ := planner.Step(ctx, c.kv(t), p.clock())
 				for _, d := range actions {
-					c.note("%s: %s is %s", self.Name, d.Subject, d.Kind)
+					c.note("%s: %s is %s: %s", self.Name, d.Subject, d.Kind, d.Reason)
 				}
 			}
 		})
@@ -78,17 +76,4 @@ func (n *controlNode) serve(t *task, kv ledger.KV) {
 		})
 	}
 	n.serving = false
-}
-
-// beatCache decodes each value of a beat once. Beats are most of a run's
-// traffic, and nearly all of them repeat the last.
-type beatCache map[string]heartbeat.Report
-
-func (b beatCache) decode(e ledger.Entry) heartbeat.Report {
-	beat, ok := b[string(e.Value)]
-	if !ok {
-		beat = must(ledger.Decode[heartbeat.Report](e))
-		b[string(e.Value)] = beat
-	}
-	return beat
 }

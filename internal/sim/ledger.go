@@ -86,7 +86,7 @@ func (w *watch) push(e *etcd) {
 	w.send(func() { w.apply(u) })
 }
 
-// register enters a node in the ledger and keeps it beating. It calls started with the
+// register enters a node in the ledger and starts its heartbeats. It calls started with the
 // node's record, from a task of its own.
 func (c *cell) register(p *process, report func() heartbeat.Report, started func(ledger.Node)) {
 	p.spawn(func(t *task) {
@@ -95,13 +95,7 @@ func (c *cell) register(p *process, report func() heartbeat.Report, started func
 			self, err = ledger.Register(ctx, c.kv(t), ledger.Node{Name: p.host.name, Role: p.host.role, Zone: p.host.name})
 		}
 		started(self)
-		for {
-			beat := report()
-			beat.Run = self.Run
-			if _, err := c.kv(t).Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(self.Name), beat)}}); err == nil {
-				t.sleep(heartbeat.Interval(self.Role))
-			}
-		}
+		c.sendHeartbeats(p, self, report)
 	})
 }
 

@@ -54,6 +54,9 @@ func (m *mixerNode) report() (beat heartbeat.Report) {
 			beat.Unreachable = append(beat.Unreachable, h.name)
 		}
 	}
+	now := m.clock()
+	beat.SaveLatency = m.publisher.SaveLatency(now)
+	beat.Backlog = slices.ContainsFunc(m.posts, func(p *post) bool { return p.claimed && !p.over && p.HasBacklog(now) })
 	return beat
 }
 

@@ -122,7 +122,6 @@ type cell struct {
 	desks   map[*host]*controlNode
 	relays  map[uint64]*relay // By run.
 	disks   []*disk
-	beats   beatCache
 	shows   map[room.ID]*show
 	opened  []*show
 	frames  []*frame // Payloads and parts are only handles of these.
@@ -141,7 +140,7 @@ type cell struct {
 func newCell(seed uint64, transcript io.Writer) *cell {
 	c := &cell{
 		world: newWorld(seed), transcript: transcript, digest: xxhash.New(),
-		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, beats: beatCache{}, shows: map[room.ID]*show{},
+		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{},
 	}
 	c.nodeRooms = 1 + c.IntN(2)
 	c.profile = pick(c.world, []feed.Profile{feed.Thin, feed.Thin, feed.Standard})

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/health"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -50,6 +52,7 @@ type Cell struct {
 
 	mirror  *ledger.Mirror
 	changes *ledger.Subscription
+	health  *health.Monitor
 
 	mu      sync.Mutex
 	rev     int64
@@ -59,17 +62,11 @@ type Cell struct {
 	assumed []room.ID
 	newest  clock.Time
 	events  uint64
-
-	// complained is the pulse at which any node last named a peer as unreachable.
-	complained time.Duration
-	// saving is when a beat last showed that some mixer can save, and resumed when the first after a long outage did.
-	saving, resumed clock.Time
-	pulse           pulse
 }
 
-// New returns a model of what mirror shows.
-func New(mirror *ledger.Mirror) *Cell {
-	return &Cell{mirror: mirror, changes: mirror.Subscribe(), nodes: map[string]*Node{}}
+// New returns a model of what mirror shows, and of what monitor hears.
+func New(mirror *ledger.Mirror, monitor *health.Monitor) *Cell {
+	return &Cell{mirror: mirror, changes: mirror.Subscribe(), health: monitor, nodes: map[string]*Node{}}
 }
 
 // Open locks the cell and brings it up to date. The caller must call [Cell.Close].
@@ -92,6 +89,18 @@ func (c *Cell) Open() {
 	}
 	if changes.Nodes {
 		c.setNodes(c.mirror.Nodes())
+	}
+	resized := false
+	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
+		n := c.nodes[name]
+		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue {
+			c.events++
+		}
+		resized = resized || report.Cores != n.Report.Cores || report.Real != n.Report.Real
+		n.Health, n.Report = status, *report
+	})
+	if resized {
+		c.Capacity.Resize()
 	}
 }
 
@@ -127,6 +136,20 @@ func (c *Cell) Assignee(post room.Post) *Node {
 	return nil
 }
 
+// Holder returns the node that holds an assignment, unless it is down or has restarted. One that is
+// heard again keeps what it has, or the first of several nodes to come back would be given the rooms of them all.
+func (c *Cell) Holder(post room.Post) *Node {
+	if n := c.Assignee(post); n != nil && (n.State != ledger.Down || !n.Health.Silent) {
+		return n
+	}
+	return nil
+}
+
+// Suspect reports whether a node should be given no work that can wait or go elsewhere.
+func (c *Cell) Suspect(n *Node) bool {
+	return n.Missing() || n.State == ledger.Degraded || n.Health.Strained
+}
+
 // IsFirst reports whether a control node is the one that does the work that needs only one.
 // For a moment two may think so, which wastes a little work.
 func (c *Cell) IsFirst(name string) bool {
@@ -142,18 +165,17 @@ func (c *Cell) Assume(r *Room) {
 
 func (c *Cell) setNodes(records []ledger.Node) {
 	c.byRole = map[ledger.Role][]*Node{}
-	maps.DeleteFunc(c.nodes, func(name string, n *Node) bool { // The operator has removed these.
+	maps.DeleteFunc(c.nodes, func(name string, _ *Node) bool { // The operator has removed these.
 		_, listed := slices.BinarySearchFunc(records, name, func(r ledger.Node, name string) int { return cmp.Compare(r.Name, name) })
-		return n.Rev != 0 && !listed
+		return !listed
 	})
 	for _, record := range records {
-		n := c.node(record.Name)
-		if record.Run != n.Run {
-			n.heard, n.back = c.pulse.elapsed, c.pulse.elapsed
+		n := c.nodes[record.Name]
+		if n == nil {
+			n = new(Node)
+			c.nodes[record.Name] = n
 		}
-		if record.Rev != n.Rev {
-			n.Node, n.steady = record, 0
-		}
+		n.Node = record
 		n.Rooms, n.Standbys, n.Load, n.Inherits = 0, 0, 0, map[string]int64{}
 		c.byRole[n.Role] = append(c.byRole[n.Role], n)
 	}
@@ -164,17 +186,8 @@ func (c *Cell) setNodes(records []ledger.Node) {
 		}
 	}
 	c.events++
+	c.health.SetNodes(records)
 	c.Capacity.NodesChanged()
-}
-
-// node returns the node of that name. One that has not registered has no state.
-func (c *Cell) node(name string) *Node {
-	n := c.nodes[name]
-	if n == nil {
-		n = new(Node)
-		c.nodes[name] = n
-	}
-	return n
 }
 
 // put replaces what is known of a room. A nil r removes it.

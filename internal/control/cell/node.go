@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -14,7 +15,7 @@ var Roles = []ledger.Role{ledger.Control, ledger.Relay, ledger.Mixer, ledger.Sto
 // A Node is a node's record in the ledger, its latest report, and the work assigned to it.
 type Node struct {
 	ledger.Node
-	vitals
+	Health health.Status
 	Report heartbeat.Report
 
 	// Rooms counts the rooms whose primary relay or mixer it is, and Standbys those whose standby it is.
@@ -45,11 +46,15 @@ func Available(nodes []*Node) []*Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.TakesWork(anyUp) })
 }
 
+// Missing reports whether the node is down, or halfway there. Nodes that fail together are found
+// out one by one, and must not be given each other's rooms.
+func (n *Node) Missing() bool { return n.State == ledger.Down || n.Health.Overdue }
+
 // IsUp reports whether the node's state is up.
 func (n *Node) IsUp() bool { return n.State == ledger.Up }
 
 // TakesWork reports whether the node may be given work, given whether any node of its role is up.
 // Until one is, a relay or a mixer that has rooms cannot finish draining, so it need turn nobody away.
 func (n *Node) TakesWork(anyUp bool) bool {
-	return n.IsUp() || !anyUp && n.State == ledger.Draining && n.Rooms > 0
+	return n.IsUp() || !anyUp && (n.State == ledger.Degraded || n.State == ledger.Draining && n.Rooms > 0)
 }

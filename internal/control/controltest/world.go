@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -33,18 +34,20 @@ type Config struct {
 // A World is a cell whose nodes exist only as heartbeats.
 type World struct {
 	testing.TB
-	Config    Config
-	Now       clock.Time
-	KV        *memory.Ledger
-	Mirror    *ledger.Mirror
-	Cell      *cell.Cell
-	Admission *admission.Controller
-	Batcher   *control.Batcher
-	Planner   *placement.Planner
-	Nodes     []*Node
-	Markup    float64 // What rooms really cost, over their list price.
-	Actions   map[placement.ActionKind]int
-	serial    int
+	Config     Config
+	Now        clock.Time
+	KV         *memory.Ledger
+	Mirror     *ledger.Mirror
+	Health     *health.Monitor
+	Cell       *cell.Cell
+	Admission  *admission.Controller
+	Batcher    *control.Batcher
+	Planner    *placement.Planner
+	Nodes      []*Node
+	Markup     float64 // What rooms really cost, over their list price.
+	Actions    map[placement.ActionKind]int
+	LastAction placement.Action
+	serial     int
 }
 
 // A Node sends its Report, unless it is Dead.
@@ -52,12 +55,15 @@ type Node struct {
 	ledger.Node
 	Report heartbeat.Report
 	Dead   bool
+	// Delay is how long its heartbeats take to arrive.
+	Delay time.Duration
 }
 
 // NewWorld starts a control node, three stores, and relays and mixers of one core.
 func NewWorld(t testing.TB, config Config, relays, mixers int) *World {
 	w := &World{TB: t, Config: config, Now: clock.Time(time.Hour), KV: memory.New(), Mirror: ledger.NewMirror(), Markup: 1, Actions: map[placement.ActionKind]int{}}
-	w.Cell, w.Admission = w.model(w.Mirror)
+	w.Health = health.NewMonitor("control-0")
+	w.Cell, w.Admission = w.model(w.Mirror, w.Health)
 	w.Batcher, w.Planner = control.NewBatcher(w.Cell, w.Admission), placement.NewPlanner(w.Cell, "control-0", config.Webhook)
 	for i, count := range []int{1, relays, mixers, 3} {
 		for n := range count {
@@ -68,14 +74,14 @@ func NewWorld(t testing.TB, config Config, relays, mixers int) *World {
 	return w
 }
 
-func (w *World) model(mirror *ledger.Mirror) (*cell.Cell, *admission.Controller) {
-	c := cell.New(mirror)
+func (w *World) model(mirror *ledger.Mirror, monitor *health.Monitor) (*cell.Cell, *admission.Controller) {
+	c := cell.New(mirror, monitor)
 	return c, admission.New(c, admission.Config{NodeRooms: w.Config.NodeRooms, Off: w.Config.Off})
 }
 
 // OtherBatcher returns the batcher of another control node, which sees what mirror shows.
 func (w *World) OtherBatcher(mirror *ledger.Mirror) *control.Batcher {
-	return control.NewBatcher(w.model(mirror))
+	return control.NewBatcher(w.model(mirror, health.NewMonitor("other")))
 }
 
 // Start registers a node, or a new incarnation of one.
@@ -85,7 +91,7 @@ func (w *World) Start(role ledger.Role, n int, zone string) {
 		w.Fatal(err)
 	}
 	w.Nodes = slices.DeleteFunc(w.Nodes, func(f *Node) bool { return f.Name == node.Name })
-	w.Nodes = append(w.Nodes, &Node{Node: node, Report: heartbeat.Report{Run: node.Run, Cores: 1}})
+	w.Nodes = append(w.Nodes, &Node{Node: node, Report: heartbeat.Report{Cores: 1}})
 }
 
 // Node returns the node of that name.
@@ -111,6 +117,7 @@ func (w *World) Pass(d time.Duration) {
 		}
 		for _, d := range actions {
 			w.Actions[d.Kind]++
+			w.LastAction = d
 		}
 	}
 	w.CatchUp()
@@ -121,8 +128,7 @@ func (w *World) Beat(f *Node) {
 	if m := w.Cell.Node(f.Name); m != nil && m.CarriesRooms() && w.Config.NodeRooms == 0 {
 		f.Report.Busy = 0.02 + w.Markup*float64(m.Load)/1e6
 	}
-	res := w.Do(ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.BeatKey(f.Name), f.Report)}})
-	w.Cell.Hear(w.Now, f.Name, f.Report, res.Rev)
+	w.Health.Hear(w.Now, 0, heartbeat.Heartbeat{Node: f.Name, Run: f.Run, Sent: time.Duration(w.Now) - f.Delay, Report: f.Report})
 }
 
 // Do runs a transaction.

@@ -13,21 +13,13 @@ import (
 // fill, and all the penalties below it.
 const (
 	sameZonePenalty = 1e3
-	cutOffPenalty   = 1e4
-	suspectPenalty  = 1e5
+	suspectPenalty  = 1e4
+	unablePenalty   = 1e5
 )
 
-// lagFill is how full a node that lags counts as, at least. That spares it work
-// while the others have little, and changes nothing in a busy cell.
-const lagFill = 0.25
-
-// burden is the fill by which a node is chosen.
-func burden(m *cell.Node, extra int64) float64 {
-	if m.Lagging {
-		return max(m.Fill(extra), lagFill)
-	}
-	return m.Fill(extra)
-}
+// maxFill is the fill at which a node would fail its own rooms by taking in another's.
+// It allows for a size that is judged too small.
+const maxFill = 1.5
 
 // assignment names the node in the placement of that version.
 func assignment(m *cell.Node, version uint64) room.Post {
@@ -39,14 +31,17 @@ func mixes(m *cell.Node, t *cell.Room) bool { return t.Placement.Engine != room.
 
 // best returns the node of a role that may be given work and has the least finite cost, or nil.
 func best(c *cell.Cell, role ledger.Role, cost func(*cell.Node) float64) (best *cell.Node) {
-	least, relieved := math.Inf(1), slices.ContainsFunc(c.Nodes(role), (*cell.Node).IsUp)
+	least, anyUp := math.Inf(1), slices.ContainsFunc(c.Nodes(role), (*cell.Node).IsUp)
 	for _, m := range c.Nodes(role) {
-		if !m.TakesWork(relieved) {
+		if !m.TakesWork(anyUp) && m.State != ledger.Degraded {
 			continue
 		}
 		cost := cost(m)
 		if c.Suspect(m) {
 			cost += suspectPenalty
+		}
+		if !canTake(c, m) {
+			cost += unablePenalty
 		}
 		if cost < least {
 			best, least = m, cost
@@ -55,24 +50,25 @@ func best(c *cell.Cell, role ledger.Role, cost func(*cell.Node) float64) (best *
 	return best
 }
 
+// canTake reports whether a node could carry a room that must leave another. It may be nil.
+func canTake(c *cell.Cell, m *cell.Node) bool {
+	return m != nil && !m.Missing() && (m.Fill(0) < maxFill || !c.Capacity.Enforced())
+}
+
 // bestRelay returns the relay that the room would leave least full.
 func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Relay)
-	return best(c, ledger.Relay, func(m *cell.Node) float64 { return burden(m, weight) })
+	return best(c, ledger.Relay, func(m *cell.Node) float64 { return m.Fill(weight) })
 }
 
-// bestMixer returns the mixer that the room would leave least full, of those that
-// can reach its relays and the stores.
+// bestMixer returns the mixer that the room would leave least full, of those that have its engine.
 func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Mixer)
 	return best(c, ledger.Mixer, func(m *cell.Node) float64 {
-		switch {
-		case !mixes(m, t):
+		if !mixes(m, t) {
 			return math.Inf(1)
-		case c.Unfit(m, &t.Placement):
-			return cutOffPenalty + burden(m, weight)
 		}
-		return burden(m, weight)
+		return m.Fill(weight)
 	})
 }
 
@@ -82,7 +78,7 @@ func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 	primary, weight := c.Node(t.Placement.Relay.Node), c.Capacity.Weight(t, ledger.Relay)
 	return best(c, ledger.Relay, func(m *cell.Node) float64 {
-		switch inherited := burden(m, m.Inherits[primary.Name]+weight); {
+		switch inherited := m.Fill(m.Inherits[primary.Name] + weight); {
 		case m == primary:
 			return math.Inf(1)
 		case m.Zone == primary.Zone:

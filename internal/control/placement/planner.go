@@ -28,9 +28,9 @@ const (
 	fullGrace = 10 * time.Second
 )
 
-// A Planner passes verdicts on nodes, and keeps every room on nodes that are up.
+// A Planner records the nodes' states in the ledger, and keeps every room on nodes that are up.
 //
-// Every control node runs one, and all of them act on a death at once: each write
+// Every control node runs one, and all of them act on a failure at once: each write
 // is a compare-and-swap, so the first wins and none has to be elected. What can
 // wait is left to the first control node that is up, which keeps its pace.
 type Planner struct {
@@ -50,10 +50,11 @@ type Planner struct {
 // tries to retire it, and when it next tries to close its feed if the stores are full.
 type ending struct{ seen, due, closeDue clock.Time }
 
-// A Action is one thing that a planner did.
+// An Action is one thing that a planner did.
 type Action struct {
 	Kind    ActionKind
 	Subject string // A node's name or a room's id.
+	Reason  string // For the log.
 	txn     ledger.Txn
 }
 
@@ -63,6 +64,7 @@ type ActionKind string
 // What a planner does to rooms.
 const (
 	FailedOver ActionKind = "failed over" // Taken from a node that failed.
+	Evacuated  ActionKind = "evacuated"   // Taken from a node that is degraded.
 	Reconciled ActionKind = "reconciled"  // Given a new standby, or taken from a draining node.
 	Rebalanced ActionKind = "rebalanced"  // Moved to even out the load.
 	Retired    ActionKind = "retired"
@@ -103,7 +105,7 @@ func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, actions []Action) 
 	ok, rev, err := ledger.DoEach(ctx, kv, txns)
 	if err != nil {
 		p.events = 0
-		return nil, fmt.Errorf("carry out %d moves and verdicts: %w", len(actions), err)
+		return nil, fmt.Errorf("carry out %d moves and changes of state: %w", len(actions), err)
 	}
 	for i, d := range actions {
 		if ok[i] {
@@ -126,8 +128,8 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	}
 	for _, role := range cell.Roles {
 		for _, m := range c.Nodes(role) {
-			if state := c.Verdict(m); state != m.State {
-				plan = append(plan, Action{ActionKind(state), m.Name, ledger.SetState(m.Node, state)})
+			if state := m.Health.State; state != m.State {
+				plan = append(plan, Action{ActionKind(state), m.Name, m.Health.Reason, ledger.SetState(m.Node, state)})
 			}
 		}
 	}
@@ -144,6 +146,9 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	}
 	p.swept = now
 	c.Capacity.Measure()
+	if len(s.actions) == 0 {
+		s.pass(Evacuated, c.Rooms(), s.evacuate())
+	}
 	if !c.IsFirst(p.self) || len(s.actions) > 0 {
 		return s.actions, nil
 	}
@@ -188,14 +193,14 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 			e = ending{now, now.Add(Afterlife), now.Add(fullGrace)}
 		}
 		if full && now >= e.closeDue && len(actions) < ledger.RoomsPerTxn {
-			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(t.ID)}), now.Add(fullGrace)
+			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(t.ID), Reason: "the stores are full"}), now.Add(fullGrace)
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
 			if p.webhook && now.Sub(e.seen) < limbo {
 				only = append(only, ledger.IsTold(t.ID, t.SeatsVersion))
 			}
-			actions, e.due = append(actions, Action{Retired, string(t.ID), ledger.Retire(t.ID, only...)}), now.Add(Afterlife)
+			actions, e.due = append(actions, Action{Retired, string(t.ID), "it has ended", ledger.Retire(t.ID, only...)}), now.Add(Afterlife)
 		}
 		ended[t.ID] = e
 	}

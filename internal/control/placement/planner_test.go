@@ -2,12 +2,14 @@ package placement_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/cell"
 	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 
 	"github.com/google/go-cmp/cmp"
@@ -33,7 +35,7 @@ func TestStandbysAreSpreadOverOtherZones(t *testing.T) {
 func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 3)
 	w.Open(450, Pairs)
-	w.Pass(cell.Homecoming) // Nobody beats while rooms are opened, and with so many that looks like an outage.
+	w.Pass(time.Second)
 	w.Node("mixer-1").Dead = true
 	w.Pass(300 * time.Millisecond)
 	w.Want(ByMixer, Counts{"mixer-0": 150, "mixer-1": 150, "mixer-2": 150})
@@ -66,7 +68,7 @@ func TestPlannersBeginARescueAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.
 	w.Want(ByMixer, Counts{"mixer-0": 360, "mixer-2": 360})
 }
 
-func TestASilentLedgerAccusesNobody(t *testing.T) {
+func TestAnObserverThatHearsNobodyAccusesNobody(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(10, Pairs)
 	for _, dead := range []bool{true, false} {
@@ -203,6 +205,12 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 			w.Node("mixer-1").Report.Unreachable = nil
 		},
 		"although it is the last to reach the ledger again": func(w *World) {
+			w.Node("mixer-0").Report.LedgerLost, w.Node("mixer-1").Report.LedgerLost = time.Second, time.Second
+			w.Pass(8 * time.Second)
+			w.Node("mixer-1").Report.LedgerLost = 0
+		},
+		"although it falls silent as the outage ends": func(w *World) {
+			w.Pass(time.Second)
 			w.Now = w.Now.Add(8 * time.Second)
 			w.Node("mixer-0").Dead = true
 		},
@@ -217,10 +225,12 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := NewWorld(t, Config{}, 2, 2)
 			w.Open(10, Pairs)
+			w.Node("mixer-0").Report.Backlog = true
 			outage(w)
-			w.Pass(cell.Homecoming - time.Second)
+			w.Pass(health.BacklogGrace - time.Second)
 			w.Want(ByMixer, Counts{"mixer-0": 5, "mixer-1": 5})
-			w.Pass(cell.Homecoming)
+			w.Node("mixer-0").Report.Backlog = !strings.Contains(name, "drained") // Only that one can commit.
+			w.Pass(health.BacklogGrace)
 			w.Want(ByMixer, Counts{"mixer-1": 10})
 		})
 	}
@@ -229,7 +239,6 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(10, api.NewRoom{Speakers: 2})
-	w.Pass(cell.Homecoming)
 	before := w.Tally(ByMixer)["mixer-0"]
 	w.Node("mixer-0").Report.Backlog = true
 	w.Pass(time.Second)
@@ -372,9 +381,10 @@ func BenchmarkTheTarget(b *testing.B) {
 	w := NewWorld(b, Config{Off: true}, 30, 10)
 	w.Rush(20_000, api.NewRoom{Speakers: 6})
 	w.Pass(placement.Settling)
-	b.Run("a beat", func(b *testing.B) {
-		for rev := w.Mirror.Rev() + 1e9; b.Loop(); rev++ {
-			w.Cell.Hear(w.Now, "mixer-0", w.Node("mixer-0").Report, rev)
+	b.Run("a heartbeat", func(b *testing.B) {
+		for b.Loop() {
+			w.Now = w.Now.Add(4 * time.Millisecond)
+			w.Beat(w.Nodes[int(w.Now/4e6)%len(w.Nodes)])
 		}
 	})
 	b.Run("an admission", func(b *testing.B) {
@@ -393,245 +403,14 @@ func BenchmarkTheTarget(b *testing.B) {
 		}
 	})
 	b.Run("a mixer's death", func(b *testing.B) {
-		n, _ := w.Mirror.Node("mixer-1")
-		w.Do(ledger.SetState(n, ledger.Down))
+		w.Node("mixer-1").Dead = true
+		for w.Actions[placement.ActionKind(ledger.Down)] == 0 {
+			w.Pass(PlanInterval)
+		}
 		for w.CatchUp(); b.Loop(); w.Planner.LookAgain() {
 			if plan, _ := w.Planner.Plan(w.Now); len(plan) != 2000 {
 				b.Fatalf("%d rooms move", len(plan))
 			}
 		}
 	})
-}
-
-func TestNoRoomsAreEvenedOutOntoASlowNode(t *testing.T) {
-	w := NewWorld(t, Config{}, 2, 1)
-	w.Open(10, Pairs)
-	w.Start(ledger.Mixer, 1, "z1")
-	newcomer := w.Node("mixer-1")
-	newcomer.Report.Trip = 2 * time.Millisecond
-	w.Beat(newcomer)
-	newcomer.Report.Trip = 100 * time.Millisecond
-	w.Beat(newcomer)
-	w.Pass(10 * time.Second)
-	w.Want(ByMixer, Counts{"mixer-0": 10})
-	newcomer.Report.Trip = 2 * time.Millisecond
-	w.Pass(10 * time.Second)
-	w.Want(ByMixer, Counts{"mixer-0": 6, "mixer-1": 4})
-}
-
-func TestANodeThatLagsGetsNoWorkUntilTheOthersAreAQuarterFull(t *testing.T) {
-	w := NewWorld(t, Config{NodeRooms: 80}, 3, 3)
-	trips := func(trip time.Duration, names ...string) {
-		for _, name := range names {
-			w.Node(name).Report.Trip = trip
-		}
-		w.Pass(10 * time.Second)
-	}
-	trips(time.Millisecond, "relay-0", "relay-1", "relay-2", "mixer-0", "mixer-1", "mixer-2")
-	trips(6*time.Millisecond, "relay-0", "mixer-0")
-	w.Open(16, Pairs)
-	w.Pass(time.Minute)
-	w.Want(ByPair, Counts{"relay-1 relay-2": 8, "relay-2 relay-1": 8})
-	w.Want(ByMixer, Counts{"mixer-1": 8, "mixer-2": 8})
-
-	w.Open(59, Pairs)
-	w.Want(ByRelay, Counts{"relay-0": 25, "relay-1": 25, "relay-2": 25})
-	w.Want(ByMixer, Counts{"mixer-0": 25, "mixer-1": 25, "mixer-2": 25})
-}
-
-func TestNobodyLagsInCompanyOrForBeingFarAway(t *testing.T) {
-	for _, ms := range [][2][3]time.Duration{{{1, 1, 1}, {9, 8, 9}}, {{1, 1, 1}, {9, 8, 1}}, {{20, 1, 1}, {24, 1, 1}}} {
-		w := NewWorld(t, Config{}, 3, 1)
-		for _, trips := range ms {
-			for i, trip := range trips {
-				w.Node(fmt.Sprint("relay-", i)).Report.Trip = trip * time.Millisecond
-			}
-			w.Pass(time.Second)
-		}
-		w.Open(12, Pairs)
-		w.Want(ByRelay, Counts{"relay-0": 4, "relay-1": 4, "relay-2": 4})
-	}
-}
-
-func TestNoRoomsAreEvenedOutOntoARelayThatLags(t *testing.T) {
-	w := NewWorld(t, Config{}, 1, 1)
-	w.Open(10, Pairs)
-	w.Start(ledger.Relay, 1, "z1")
-	w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
-	w.Beat(w.Node("relay-1"))
-	w.Node("relay-1").Report.Trip = 6 * time.Millisecond
-	w.Pass(time.Minute)
-	w.Want(ByPair, Counts{"relay-0 relay-1": 10})
-}
-
-func TestARelayThatLagsHandsItsRoomsToStandbysThatHaveLittleToDo(t *testing.T) {
-	for rooms, want := range map[int]Counts{6: {"relay-1": 6}, 40: {"relay-0": 20, "relay-1": 20}} {
-		w := NewWorld(t, Config{NodeRooms: 80}, 2, 1)
-		w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
-		w.Open(rooms, Pairs)
-		w.Pass(10 * time.Second)
-		w.Node("relay-0").Report.Trip = 6 * time.Millisecond
-		w.Pass(2 * time.Second)
-		w.Want(ByRelay, want)
-		w.Pass(time.Minute)
-		w.Want(ByRelay, want)
-	}
-}
-
-func TestLagMovesARoomRarelyIfItProvesNothing(t *testing.T) {
-	for name, tt := range map[string]struct {
-		queues func(relay string, carries bool, at time.Duration) bool
-		deaf   []string
-		most   int
-	}{
-		"one narrow link":    {func(r string, carries bool, _ time.Duration) bool { return r == "relay-0" && carries }, nil, 3},
-		"two narrow links":   {func(_ string, carries bool, _ time.Duration) bool { return carries }, nil, 3},
-		"a late beat":        {func(r string, _ bool, at time.Duration) bool { return r == "relay-0" && at%(10*time.Second) == 0 }, nil, 0},
-		"an unheard standby": {func(r string, _ bool, _ time.Duration) bool { return r == "relay-0" }, []string{"relay-1"}, 0},
-	} {
-		w := NewWorld(t, Config{}, 2, 1)
-		w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = time.Millisecond, time.Millisecond
-		w.Node("mixer-0").Report.Unreachable = tt.deaf
-		id := w.Open(1, Pairs)[0]
-		w.Pass(10 * time.Second)
-		primary, moves := "relay-0", 0
-		for at := time.Duration(0); at < 2*time.Minute; at += 200 * time.Millisecond {
-			for _, relay := range []string{"relay-0", "relay-1"} {
-				if w.Node(relay).Report.Trip = time.Millisecond; tt.queues(relay, relay == primary, at) {
-					w.Node(relay).Report.Trip = 6 * time.Millisecond
-				}
-			}
-			w.Pass(200 * time.Millisecond)
-			if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node != primary {
-				primary, moves = state.Placement.Relay.Node, moves+1
-			}
-		}
-		if moves > tt.most {
-			t.Errorf("with %s, the room moved %d times in two minutes", name, moves)
-		}
-	}
-}
-
-func TestARoomLeavesTheRelayThatItAskedForOnlyOnceThatIsSlow(t *testing.T) {
-	w := NewWorld(t, Config{}, 2, 1)
-	w.Node("relay-1").Report.Trip = time.Millisecond
-	w.Open(2, api.NewRoom{Relay: "relay-0", Speakers: 2})
-	for _, step := range []struct {
-		trip time.Duration
-		want string
-	}{{time.Millisecond, "relay-0"}, {6 * time.Millisecond, "relay-0"}, {60 * time.Millisecond, "relay-1"}} {
-		w.Node("relay-0").Report.Trip = step.trip
-		w.Pass(10 * time.Second)
-		w.Want(ByRelay, Counts{step.want: 2})
-	}
-}
-
-func TestOneRelayLagsAtATimeAndForAMinute(t *testing.T) {
-	w := NewWorld(t, Config{}, 3, 1)
-	for _, slow := range []string{"", "relay-0", "relay-1", ""} {
-		for _, relay := range []string{"relay-0", "relay-1", "relay-2"} {
-			if w.Node(relay).Report.Trip = time.Millisecond; relay == slow {
-				w.Node(relay).Report.Trip = 6 * time.Millisecond
-			}
-		}
-		w.Pass(2 * time.Second)
-	}
-	w.Open(12, Pairs)
-	w.Want(ByRelay, Counts{"relay-1": 6, "relay-2": 6})
-	w.Pass(time.Minute)
-	w.Open(24, Pairs)
-	w.Want(ByRelay, Counts{"relay-0": 12, "relay-1": 12, "relay-2": 12})
-}
-
-func TestASlowRelayWhoseTrunkStallsLimps(t *testing.T) {
-	w := NewWorld(t, Config{}, 2, 1)
-	w.Node("relay-0").Report.Trip, w.Node("relay-1").Report.Trip = 2*time.Millisecond, 2*time.Millisecond
-	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
-	w.Pass(time.Second)
-	w.Node("relay-0").Report.Trip, w.Node("mixer-0").Report.Unreachable = 100*time.Millisecond, []string{"relay-0"}
-	w.Pass(time.Second)
-	if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node != "relay-1" {
-		t.Errorf("the room is still on %s", state.Placement.Relay.Node)
-	}
-	w.Pass(2 * placement.Settling)
-	if state, _ := w.Mirror.Room(id); state.Placement.Standby.Vacant() {
-		t.Error("the room lost a poor standby, and there is no better")
-	}
-}
-
-func TestARelayThatLimpsOutlivesItsPostByAMoment(t *testing.T) {
-	w := NewWorld(t, Config{}, 3, 1)
-	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
-		w.Node(name).Report.Trip = 2 * time.Millisecond
-	}
-	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
-	w.Pass(5 * time.Second)
-	w.Node("relay-0").Report.Trip, w.Node("mixer-0").Report.Behind = 100*time.Millisecond, []string{"relay-0"}
-	for _, want := range []bool{true, false} {
-		w.Pass(placement.Settling * 9 / 10)
-		if state, _ := w.Mirror.Room(id); state.Placement.Relay.Node == "relay-0" || (state.Placement.Standby.Node == "relay-0") != want {
-			t.Errorf("it should be the standby (%v) in %+v", want, state.Placement)
-		}
-	}
-}
-
-func TestARoomWhosePrimaryDiesDoesNotWaitForAStandbyThatLimps(t *testing.T) {
-	w := NewWorld(t, Config{}, 3, 1)
-	for _, name := range []string{"relay-0", "relay-1", "relay-2"} {
-		w.Node(name).Report.Trip = 2 * time.Millisecond
-	}
-	id := w.Open(1, api.NewRoom{Relay: "relay-0"})[0]
-	w.Pass(time.Second)
-	before, _ := w.Mirror.Room(id)
-	standby := w.Node(before.Placement.Standby.Node)
-	standby.Report.Trip, standby.Report.Shelters, w.Node("mixer-0").Report.Behind = 100*time.Millisecond, true, []string{standby.Name}
-	w.Pass(2 * placement.Settling)
-	w.Node("relay-0").Dead = true
-	w.Pass(time.Second)
-	after, _ := w.Mirror.Room(id)
-	if p := after.Placement; p.Relay.Node == "relay-0" || p.Relay.Node == standby.Name || p.Standby != before.Placement.Standby {
-		t.Errorf("the third relay should be primary, and the standby stay, in %+v", p)
-	}
-}
-
-func TestANodeThatLimpsLosesItsRoomsUntilItsNetworkHeals(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		name   string
-		slow   []string // Whose beats come to take 100 ms.
-		behind string
-		moves  bool
-	}{
-		{"a mixer", []string{"mixer-0"}, "mixer-0", true},
-		{"a relay", []string{"relay-0"}, "relay-0", true},
-		{"one that is slow but keeps up", []string{"mixer-0"}, "", false},
-		{"one that is behind for another reason", nil, "mixer-0", false},
-		{"one that is as slow as the others", []string{"mixer-0", "mixer-1"}, "mixer-0", false},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			w := NewWorld(t, Config{}, 2, 2)
-			trips := func(trip time.Duration, names ...string) {
-				for _, name := range names {
-					w.Node(name).Report.Trip = trip
-				}
-			}
-			carried := func() int {
-				return min(w.Tally(ByMixer)["mixer-0"], w.Tally(func(p room.Placement) string { return p.Relay.Node })["relay-0"])
-			}
-			trips(2*ms, "mixer-0", "mixer-1", "relay-0", "relay-1")
-			w.Open(10, Pairs)
-			w.Pass(time.Second)
-			trips(100*ms, c.slow...)
-			for _, behind := range [][]string{{c.behind}, nil} {
-				w.Node("mixer-0").Report.Behind = behind
-				if w.Pass(5 * time.Second); (carried() == 0) != c.moves {
-					t.Fatalf("with feeds behind on %v, it carries %d rooms", behind, carried())
-				}
-			}
-			trips(2*ms, c.slow...)
-			if w.Pass(10 * time.Second); carried() == 0 {
-				t.Error("it was given no rooms after it healed")
-			}
-		})
-	}
 }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -32,9 +31,6 @@ const (
 	// uneven is the share of the fuller node's fill by which two nodes must differ
 	// to be evened out. Seats that come and go make less of a difference than that.
 	uneven = 0.25
-	// crushing is the fill at which a node would fail its own rooms by taking in a
-	// dead node's. It allows for a size that is judged too small.
-	crushing = 1.5
 )
 
 // A sweep is one walk over the rooms, with the rules for moving them. A rule is
@@ -53,82 +49,22 @@ type sweep struct {
 
 func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) bool) {
 	var moved []*cell.Room
+	var reasons []string
 	next := new(cell.Room)
 	for _, t := range rooms {
 		*next = *t
 		next.Placement.Version++
 		if rule(next) {
 			next.Placement.Since = s.now
+			reasons = append(reasons, s.explain(&t.Placement, &next.Placement))
 			s.cell.Assume(next)
 			moved, next = append(moved, next), new(cell.Room)
 		}
 	}
 	s.schedule(moved)
-	for _, r := range moved {
-		s.actions = append(s.actions, Action{kind, string(r.ID), ledger.Place(r.ID, r.PlacementRev, r.Placement)})
+	for i, r := range moved {
+		s.actions = append(s.actions, Action{kind, string(r.ID), reasons[i], ledger.Place(r.ID, r.PlacementRev, r.Placement)})
 	}
-}
-
-// failOver takes a room from nodes that have failed. With nowhere to go it stays,
-// since they may only be cut off from us, or come back.
-func (s *sweep) failOver(t *cell.Room) bool {
-	relays := !t.Ended && s.failOverRelays(t)
-	return s.failOverMixer(t) || relays
-}
-
-func (s *sweep) failOverRelays(t *cell.Room) bool {
-	c, p := s.cell, &t.Placement
-	primary, standby := c.Holder(p.Relay), c.Holder(p.Standby)
-	switch {
-	case primary != nil && primary.Limping && standby != nil && !c.Suspect(standby):
-		// It stays on for a moment, since what the speakers last sent is still on its way to the mixer.
-		p.Relay, p.Standby = p.Standby, p.Relay
-		return true
-	case primary != nil && standby != nil && standby.Limping && !c.Suspect(primary) && s.dispensable(t, standby):
-	case primary != nil && (standby != nil || p.Standby.Vacant() || c.Suspect(primary)):
-		return false
-	case primary != nil:
-	case standby != nil && standby.Limping && s.canTake(bestRelay(c, t)):
-		// It keeps its post, since the speakers have nowhere else to send until they have connected anew.
-		p.Relay = assignment(bestRelay(c, t), p.Version)
-		return true
-	case standby != nil && c.Suspect(standby):
-		return false
-	case standby != nil:
-		p.Relay = p.Standby
-	default:
-		target := bestRelay(c, t)
-		if !s.canTake(target) {
-			return false
-		}
-		p.Relay = assignment(target, p.Version)
-	}
-	p.Standby = room.Post{}
-	return true
-}
-
-// dispensable reports whether a room's standby can go: no speaker needs it, and there is a sound one to be had.
-func (s *sweep) dispensable(t *cell.Room, standby *cell.Node) bool {
-	target := bestStandby(s.cell, t)
-	return s.settled(t, settling) && !standby.Report.Shelters && target != nil && !s.cell.Suspect(target)
-}
-
-func (s *sweep) failOverMixer(t *cell.Room) bool {
-	c, p := s.cell, &t.Placement
-	mixer := c.Holder(p.Mixer)
-	if mixer != nil && (!c.CutOff(mixer, p) || c.Flushing(mixer, s.now)) || c.Assignee(p.Mixer) != nil && c.Unsaved(s.now) {
-		return false
-	}
-	target := bestMixer(c, t)
-	if !s.canTake(target) || mixer != nil && c.Unfit(target, p) {
-		return false
-	}
-	p.Mixer = assignment(target, p.Version)
-	return true
-}
-
-func (s *sweep) canTake(target *cell.Node) bool {
-	return target != nil && !s.cell.Suspect(target) && (target.Fill(0) < crushing || !s.cell.Capacity.Enforced())
 }
 
 // allow gives each node its handovers for one sweep. They do not add up, except
@@ -152,7 +88,7 @@ func (s *sweep) hand(m *cell.Node, cost float64) bool {
 	return true
 }
 
-// reconcile gives a room the standby that it lacks, and takes it from draining nodes.
+// reconcile gives a room the standby that it lacks, replaces one that is impaired, and takes the room from draining nodes.
 // A relay is left in two steps, so that every speaker is connected to the next
 // before leaving the last: it changes places with the standby, and is then replaced.
 func (s *sweep) reconcile(t *cell.Room) bool {
@@ -170,6 +106,8 @@ func (s *sweep) reconcile(t *cell.Room) bool {
 		}
 		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
 		return true
+	case standby.Health.Impaired && !standby.Report.Shelters:
+		return s.moveStandby(t, bestStandby(c, t), 1) || mixed
 	case primary.State == ledger.Draining:
 		return s.swapRelays(t, standby, 1) || mixed
 	case standby.Zone == primary.Zone:
@@ -180,7 +118,7 @@ func (s *sweep) reconcile(t *cell.Room) bool {
 }
 
 // rebalance makes one move towards a node that has much less to do. A room stays
-// on a node that was wished for it, unless that is a relay that has turned slow.
+// on a node that was wished for it.
 func (s *sweep) rebalance(t *cell.Room) bool {
 	c, p := s.cell, &t.Placement
 	primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
@@ -196,11 +134,7 @@ func (s *sweep) rebalance(t *cell.Room) bool {
 		return false
 	}
 	weight := c.Capacity.Weight(t, ledger.Relay)
-	// If a narrow link were left to fill, what the relay could not pass on would be lost to the feed.
-	spares := primary.Lagging && !standby.Slow() && burden(standby, weight) < lagFill
-	heard := mixer == nil || !slices.Contains(mixer.Report.Unreachable, standby.Name)
-	free := primary.Name != p.Booking.Relay || spares && primary.Slow()
-	if free && heard && (spares || evens(primary, 0, standby, 0, weight)) {
+	if primary.Name != p.Booking.Relay && hears(mixer, standby) && evens(primary, 0, standby, 0, weight) {
 		return s.swapRelays(t, standby, rebalanceCost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
@@ -211,9 +145,8 @@ func (s *sweep) rebalance(t *cell.Room) bool {
 
 // evens reports whether two nodes, each with some extra load, are uneven, and
 // would be no less even the other way after one room of this weight had moved.
-// A slow node may have little to do only because it has just failed its rooms.
 func evens(from *cell.Node, fromExtra int64, to *cell.Node, toExtra, weight int64) bool {
-	return !to.Slow() && burden(to, toExtra) < (1-uneven)*from.Fill(fromExtra) && to.Fill(toExtra+weight) <= from.Fill(fromExtra-2*weight)
+	return to.Fill(toExtra) < (1-uneven)*from.Fill(fromExtra) && to.Fill(toExtra+weight) <= from.Fill(fromExtra-2*weight)
 }
 
 // moveMixer makes a move that can wait. It does wait while the room's mixer has a backlog, which would be lost.
@@ -221,7 +154,7 @@ func (s *sweep) moveMixer(t *cell.Room, to *cell.Node, cost float64) bool {
 	if from := s.cell.Node(t.Placement.Mixer.Node); from != nil && from.Report.Backlog {
 		return false
 	}
-	if to == nil || s.cell.Unsaved(s.now) || s.cell.Unfit(to, &t.Placement) || !s.canTake(to) || !s.hand(to, cost) {
+	if !canTake(s.cell, to) || !s.hand(to, cost) {
 		return false
 	}
 	t.Placement.Mixer = assignment(to, t.Placement.Version)

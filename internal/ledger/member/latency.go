@@ -83,7 +83,7 @@ func (m *Member) measureLatency(ctx context.Context) {
 		for i, s := range samples {
 			took[i] = s.took()
 		}
-		m.setLatency(latency{slices.Min(took[:]), slices.Max(took[:])}, in.list)
+		m.latency.Store(&latency{slices.Min(took[:]), slices.Max(took[:])})
 		if in := m.current.Load(); in.leads() && m.stepAside(ctx, in) {
 			samples = nil
 		}
@@ -100,23 +100,6 @@ func (m *Member) syncOneByte() error {
 		return err
 	}
 	return f.Sync()
-}
-
-// setLatency records the member's latency, and whether another member's is far lower. It goes
-// by what they have lately said, since a member with a bad link may hear no more of them.
-func (m *Member) setLatency(own latency, list ledger.Members) {
-	m.latency.Store(&own)
-	p := poll{list, m.contacts.recent()}
-	if len(p.where(func(peer status) bool { return peer.Latency.farBelow(own) })) > 0 {
-		m.degradedAt.Store(new(time.Now()))
-	}
-}
-
-// Degraded reports whether this member's disk or network has lately been slow, and another's
-// far quicker. That outlasts a handover, in which the member takes no samples.
-func (m *Member) Degraded() bool {
-	at := m.degradedAt.Load()
-	return at != nil && time.Since(*at) < answerTTL
 }
 
 // stepAside has a far quicker member lead, and reports whether there was one.

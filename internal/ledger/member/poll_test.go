@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -227,32 +226,4 @@ func TestSuccessor(t *testing.T) {
 			t.Errorf("%s: member %q succeeds, want %q", tc.name, got, tc.want)
 		}
 	}
-}
-
-func TestAMemberIsDegradedForAWhileAfterAnotherWasFarQuicker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const ms = time.Millisecond
-		quick, slow := latency{ms, 3 * ms}, latency{300 * ms, 500 * ms}
-		m := new(Member)
-		for _, step := range []struct {
-			what      string
-			after     time.Duration
-			own, peer latency // A zero peer says nothing.
-			degraded  bool
-		}{
-			{"all are quick", 0, quick, quick, false},
-			{"all are slow", 0, slow, slow, false},
-			{"it alone is slow", 0, slow, quick, true},
-			{"it takes new samples after a handover", answerTTL - ms, latency{}, latency{}, true},
-			{"it has long heard nobody", ms, slow, latency{}, false},
-		} {
-			time.Sleep(step.after)
-			if step.peer != (latency{}) {
-				m.contacts.heard("c", status{ID: 3, Latency: step.peer})
-			}
-			if m.setLatency(step.own, three); m.Degraded() != step.degraded {
-				t.Errorf("when %s, degraded is %v", step.what, m.Degraded())
-			}
-		}
-	})
 }

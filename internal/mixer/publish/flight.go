@@ -37,6 +37,7 @@ const (
 // A flight is one pack on its way: first to the stores, then to the ledger.
 type flight struct {
 	id     feed.PackID
+	sealed clock.Time
 	shares []share
 	// checkpoints are the heads that the pack holds apart from its shares.
 	checkpoints []checkpoint
@@ -102,6 +103,21 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	return jobs, wake
 }
 
+// SaveLatency returns how long the last pack took to become durable, or how long the oldest has
+// been waiting for that if this is more. It is zero if the publisher has no feeds.
+func (p *Publisher) SaveLatency(now clock.Time) time.Duration {
+	if len(p.feeds) == 0 {
+		p.lastSave = 0
+		return 0
+	}
+	for _, fl := range p.flights {
+		if _, writing := fl.job.(*writeJob); writing {
+			return max(p.lastSave, now.Sub(fl.sealed))
+		}
+	}
+	return p.lastSave
+}
+
 // enqueue lines a room up for a pack, if it has parts that are in none.
 func (p *Publisher) enqueue(f *feedState) {
 	if !f.queued && f.packed < len(f.parts) {
@@ -132,7 +148,7 @@ func (p *Publisher) maySeal() bool {
 
 // seal makes a pack of the rooms that have waited longest.
 func (p *Publisher) seal(now clock.Time) {
-	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}}
+	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, sealed: now}
 	job := &writeJob{flight: fl}
 	b := pack.NewBuilder(fl.id)
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {

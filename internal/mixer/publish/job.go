@@ -76,7 +76,7 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		p.retry(j.flight, now)
 		return
 	}
-	j.flight.job, j.flight.running = nil, false
+	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
 }
 
 type commitJob struct {

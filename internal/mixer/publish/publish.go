@@ -15,6 +15,7 @@ package publish
 
 import (
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -101,6 +102,7 @@ type Publisher struct {
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
+	lastSave time.Duration // how long the last pack took to become durable
 	outcomes []Outcome
 	counts   Counts
 }

@@ -70,6 +70,13 @@ func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) 
 // Release is [Publisher.Release].
 func (s *Service) Release(id room.ID) { s.change(func(p *Publisher) { p.Release(id) }) }
 
+// SaveLatency is [Publisher.SaveLatency].
+func (s *Service) SaveLatency() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.publisher.SaveLatency(s.clock.Now())
+}
+
 func (s *Service) change(apply func(*Publisher)) {
 	s.mu.Lock()
 	apply(s.publisher)

@@ -1,0 +1,230 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// A node is silent after this many of its intervals without a heartbeat: 450 ms for a mixer.
+// Four datagrams in a row must be lost for that. It is overdue after half as many.
+const missedHeartbeats = 4.5
+
+// massSilence is the least timeout while most of a role is overdue. That is more often
+// a fault near the observers than the death of all those nodes, and such faults are mostly short.
+const massSilence = 1500 * time.Millisecond
+
+// The limits of the signals.
+const (
+	// maxDelay is how much longer than usual a heartbeat may take. More means a bad path, or a queue on a narrow link.
+	maxDelay = 10 * time.Millisecond
+	// maxRelayLateness is where a relay has to shed video to keep audio flowing.
+	maxRelayLateness = 50 * time.Millisecond
+	// maxFeedDelay bounds each wait that holds a feed up. It leaves half of a viewer's buffer for moving the room.
+	maxFeedDelay = 600 * time.Millisecond
+)
+
+// A signal is one direct measure of a relay or a mixer.
+type signal struct {
+	role    ledger.Role
+	symptom string
+	cutOff  bool // Over the limit, the node cannot do its work at all.
+	// level returns the measure as a share of its limit, or false if the node has none.
+	level func(*survey, *track) (float64, bool)
+}
+
+// signals lists the mixers' first, since only a mixer that is well may testify against a relay.
+var signals = []signal{
+	{ledger.Mixer, "it cannot reach the ledger", true, func(_ *survey, t *track) (float64, bool) {
+		return share(t.report.LedgerLost, maxFeedDelay/2), true // The client has taken as long again to notice.
+	}},
+	{ledger.Mixer, "it reaches too few stores", true, (*survey).storesLost},
+	{ledger.Mixer, "its trunks from the relays are silent or delayed", true, (*survey).trunksLost},
+	{ledger.Mixer, "its network delays its heartbeats", false, (*survey).delay},
+	{ledger.Mixer, "it cuts its parts late", false, func(_ *survey, t *track) (float64, bool) {
+		return share(t.report.Lateness, maxFeedDelay), true
+	}},
+	{ledger.Mixer, "its packs take long to save", false, func(_ *survey, t *track) (float64, bool) {
+		return share(t.report.SaveLatency, maxFeedDelay), t.report.SaveLatency > 0
+	}},
+	{ledger.Relay, "its network delays its heartbeats", false, (*survey).delay},
+	{ledger.Relay, "its loops run late", false, func(_ *survey, t *track) (float64, bool) {
+		return share(t.report.Lateness, maxRelayLateness), true
+	}},
+	{ledger.Relay, "its trunks to most mixers are silent or delayed", false, (*survey).trunksLate},
+}
+
+func share(d, limit time.Duration) float64 { return float64(d) / float64(limit) }
+
+// over is the level of a signal that is either present or absent.
+func over(present bool) float64 {
+	if present {
+		return 2
+	}
+	return 0
+}
+
+// A survey observes all the nodes of a cell at one moment.
+type survey struct {
+	now   time.Duration
+	roles map[ledger.Role][]*track
+	// current holds those of each role whose reports are fresh.
+	current map[ledger.Role][]*track
+	// peers are the other control nodes whose views are fresh.
+	peers []*track
+	// minority says that the observer hears no other control node, and at most half of the cell.
+	minority bool
+}
+
+// observe sets every track's observation.
+func observe(now time.Duration, self string, roles map[ledger.Role][]*track) {
+	s := survey{now: now, roles: roles, current: map[ledger.Role][]*track{}}
+	for role, tracks := range roles {
+		s.current[role] = slices.DeleteFunc(slices.Clone(tracks), func(t *track) bool { return !t.fresh(now) })
+	}
+	s.peers = slices.DeleteFunc(slices.Clone(s.current[ledger.Control]), func(t *track) bool { return t.Name == self || t.report.View == nil })
+	if len(s.peers) == 0 && s.observeAlone(self) {
+		return
+	}
+	for _, tracks := range roles {
+		s.observeSilence(self, tracks)
+	}
+	for _, sig := range signals {
+		s.observeSignal(sig)
+	}
+}
+
+// observeAlone is for an observer that hears no other control node. With an etcd of the operator's, both
+// sides of a partition may still write. The smaller side waits longer, so the larger marks it down first, and an
+// observer that is marked down judges nobody but itself. It reports whether that is the case.
+func (s *survey) observeAlone(self string) bool {
+	controls := s.roles[ledger.Control]
+	i := slices.IndexFunc(controls, func(t *track) bool { return t.Name == self })
+	if i < 0 || len(controls) == 1 {
+		return false
+	}
+	own, balance := controls[i], 0
+	for _, tracks := range s.roles {
+		for _, t := range tracks {
+			t.listed = max(t.listed, own.listed)
+			t.observed = observation{unknown: t != own, overdue: t != own && t.overdue(s.now)}
+			if t.State == ledger.Down {
+				t.observed.silent = t.observed.overdue
+			} else if balance++; t.observed.overdue {
+				balance -= 2
+			}
+		}
+	}
+	s.minority = balance <= 0
+	return own.State == ledger.Down
+}
+
+// agreed reports whether every other control node in touch finds t's heartbeats missing or delayed too.
+func (s *survey) agreed(t *track) bool {
+	return !slices.ContainsFunc(s.peers, func(peer *track) bool { return peer != t && !slices.Contains(peer.report.View.Overdue, t.Name) })
+}
+
+// observeSilence starts the observations of one role's nodes.
+func (s *survey) observeSilence(self string, tracks []*track) {
+	var live, overdue int
+	zones, overdueZones := map[string]bool{}, map[string]bool{}
+	for _, t := range tracks {
+		missed := t.Name != self && t.overdue(s.now)
+		t.observed = observation{overdue: missed && s.agreed(t), backlog: t.report.Backlog}
+		t.observed.unknown = t.Name == self || !t.fresh(s.now) && !t.observed.overdue
+		if t.State == ledger.Down {
+			continue
+		}
+		if live, zones[t.Zone] = live+1, true; t.observed.overdue {
+			overdue, overdueZones[t.Zone] = overdue+1, true
+		}
+	}
+	// Admission keeps a reserve for any one zone, so its loss is believed at once, however large it is.
+	mass := overdue > max(1, live/2) && (len(overdueZones) > 1 || len(zones) == 1)
+	for _, t := range tracks {
+		limit := timeout(t.Role)
+		if mass || s.minority {
+			limit = max(limit, massSilence)
+		}
+		t.observed.silent = t.observed.overdue && (t.State == ledger.Down || t.silence(s.now) > limit)
+	}
+}
+
+func timeout(role ledger.Role) time.Duration {
+	return time.Duration(missedHeartbeats * float64(heartbeat.Interval(role)))
+}
+
+// observeSignal holds a signal against a node only if it is under half its limit on at least half
+// of the others. What most nodes of a role share is the fault of something that they all depend on,
+// or of too much work, and no move would cure it. So at most about half of a role is degraded.
+func (s *survey) observeSignal(sig signal) {
+	var high []*track
+	var measured, low int
+	for _, t := range s.current[sig.role] {
+		level, ok := sig.level(s, t)
+		switch {
+		case !ok:
+			continue
+		case level > 1:
+			high = append(high, t)
+		case level < 0.5:
+			low++
+		}
+		measured++
+	}
+	for _, t := range high {
+		if t.observed.strained = true; t.observed.symptom == "" && 2*low >= max(1, measured-1) {
+			t.observed.symptom, t.observed.cutOff = sig.symptom, sig.cutOff
+		}
+	}
+}
+
+func (s *survey) delay(t *track) (float64, bool) {
+	if t.delay > maxDelay/2 && !s.agreed(t) {
+		return 0, true // The delay is on this observer's side.
+	}
+	return share(t.delay, maxDelay), true
+}
+
+// storesLost finds a mixer that reaches fewer stores than a pack needs, although enough are alive.
+// A mixer notices a store's death before that store is overdue here, so the test for life is stricter.
+func (s *survey) storesLost(mixer *track) (float64, bool) {
+	var reached, alive int
+	for _, store := range s.roles[ledger.Store] {
+		if !slices.Contains(mixer.report.Unreachable, store.Name) {
+			reached++
+		}
+		if store.heard && store.silence(s.now) < heartbeat.Interval(ledger.Store)*3/2 {
+			alive++
+		}
+	}
+	need := min(2, len(s.roles[ledger.Store]))
+	return over(reached < need && alive >= need), true
+}
+
+// trunksLost finds a mixer that misses two live relays, or the only one. For any one, a room's other relay covers.
+func (s *survey) trunksLost(mixer *track) (float64, bool) {
+	relays, lost := s.current[ledger.Relay], 0
+	for _, relay := range relays {
+		if slices.Contains(mixer.report.Unreachable, relay.Name) {
+			lost++
+		}
+	}
+	return over(lost > 0 && lost >= min(2, len(relays))), true
+}
+
+// trunksLate finds a relay of which most mixers complain, not counting those that are strained themselves.
+func (s *survey) trunksLate(relay *track) (float64, bool) {
+	var witnesses, complaints int
+	for _, mixer := range s.current[ledger.Mixer] {
+		if mixer.observed.strained {
+			continue
+		}
+		if witnesses++; slices.Contains(mixer.report.Unreachable, relay.Name) {
+			complaints++
+		}
+	}
+	return over(2*complaints > witnesses), true
+}

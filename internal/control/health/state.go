@@ -1,0 +1,120 @@
+// Package health turns heartbeats into one state for each node: up, degraded, down or draining.
+//
+// A [Monitor] measures each node's silence and the delay of its heartbeats (monitor.go). Those and
+// the node's own report make an observation, by comparison with the other nodes of its role
+// (observe.go). One pure function, decide, turns observations into a state (this file).
+//
+// A state guides placement and nothing else. A wrong one costs work, never a wrong answer.
+package health
+
+import (
+	"cmp"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// confirmation is how long a symptom must last before a node is degraded. It spans three of
+	// a relay's heartbeats, and the time between two mixers' finding the same new leader.
+	confirmation = 450 * time.Millisecond
+	// Recovery is how long a node must look better than its state before that is changed.
+	Recovery = 3 * time.Second
+	// A symptom may go only because the node's rooms have. So the recovery doubles each time that a node
+	// is degraded again within relapseMemory, up to that long.
+	relapseMemory = time.Minute
+	// BacklogGrace is how long a mixer may be silent or cut off while it holds the only copy of
+	// some parts. After an outage the mixers find the ledger and the stores again one by one.
+	BacklogGrace = 4 * time.Second
+)
+
+// An observation is what the heartbeats say of one node now.
+type observation struct {
+	// unknown says that this observer cannot judge the node: it is the observer itself, or
+	// only other control nodes hear it.
+	unknown bool
+	// overdue says that no control node in touch with this one has heard it lately, and silent
+	// that this has lasted for its whole timeout.
+	overdue, silent bool
+	// strained says that one of its signals is over the limit.
+	strained bool
+	// symptom names such a signal if it is low on the others of the node's role, and cutOff
+	// says that the node cannot do its work at all.
+	symptom string
+	cutOff  bool
+	// backlog says that it is a mixer with the only copy of some parts.
+	backlog bool
+}
+
+// Status is one control node's judgement of a node.
+type Status struct {
+	// State is what the ledger should say of the node.
+	State ledger.State
+	// Reason says why it last became down or degraded.
+	Reason string
+	// Silent says that its heartbeats have stopped, and Overdue that they are halfway there.
+	Silent, Overdue bool
+	// Strained says that one of its signals is over the limit, even if that is true of every node.
+	Strained bool
+	// Impaired says that it is degraded and still shows the symptom, so its rooms should leave.
+	Impaired bool
+
+	// trend is +1 while the node looks worse than its recorded state, and -1 while it looks
+	// better. since is when that began.
+	trend int
+	since time.Duration
+	// recorded is the state that the ledger had at the last decision.
+	recorded ledger.State
+	// holdDown is the recovery from the latest degradation, which last showed at degradedAt.
+	holdDown, degradedAt time.Duration
+}
+
+// decide returns a node's status at time now, given the last one and the state that the ledger records.
+//
+// This is the only hysteresis: a node must look worse than its state for a short time, or better
+// for a longer one, before the state changes.
+func decide(last Status, recorded ledger.State, o observation, now time.Duration) Status {
+	s := last
+	s.State, s.recorded, s.Silent, s.Overdue, s.Strained = recorded, recorded, o.silent, o.overdue, o.strained
+	if recorded == ledger.Degraded {
+		if last.recorded != recorded {
+			s.holdDown = Recovery
+			if now-last.degradedAt < relapseMemory {
+				s.holdDown = min(max(Recovery, 2*last.holdDown), relapseMemory)
+			}
+		}
+		s.degradedAt = now
+	}
+
+	looks, patience := ledger.Up, confirmation
+	switch {
+	case o.silent:
+		looks, patience, s.Reason = ledger.Down, 0, "its heartbeats stopped" // The timeout was its confirmation.
+	case o.unknown, o.overdue, recorded == ledger.Draining:
+		looks = recorded
+	case o.symptom != "" && !(o.backlog && recorded == ledger.Down):
+		looks, s.Reason = ledger.Degraded, o.symptom
+	}
+	s.trend = cmp.Compare(severity[looks], severity[recorded])
+	switch {
+	case s.trend < 0 && recorded == ledger.Degraded:
+		patience = s.holdDown
+	case s.trend < 0:
+		patience = Recovery
+	case o.backlog && (o.silent || o.cutOff):
+		patience = BacklogGrace
+	case o.backlog:
+		patience = feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
+	}
+	if s.trend != last.trend || recorded != last.recorded {
+		s.since = now
+	}
+	if now-s.since >= patience {
+		s.State = looks
+	}
+	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
+	return s
+}
+
+var severity = map[ledger.State]int{ledger.Degraded: 1, ledger.Down: 2}

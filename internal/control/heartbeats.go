@@ -1,0 +1,53 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// outOfTouch is how long this node may be without the ledger before it acts on that. An election is over well before.
+const outOfTouch = time.Second
+
+// hear takes one heartbeat. It must wait for nothing, since the next is not read until it returns.
+func (s *server) hear(h heartbeat.Heartbeat, waited time.Duration) {
+	if s.health.Hear(s.monotonic.Now(), waited, h) {
+		s.metrics.heartbeats.Observe(waited.Seconds())
+	}
+}
+
+// awaitHeartbeats gives every node the time to send one, so that admission has their reports from the start.
+func (s *server) awaitHeartbeats(ctx context.Context) {
+	s.cell.Open()
+	s.cell.Close()
+	ctx, cancel := context.WithTimeout(ctx, heartbeat.Interval(ledger.Store)*3/2)
+	defer cancel()
+	for len(s.health.Unheard()) > 0 {
+		if !clock.Sleep(ctx, planInterval) {
+			slog.Warn("no heartbeat has come from some nodes; if they are running, let UDP through to this node's --port", "peers", s.health.Unheard())
+			return
+		}
+	}
+}
+
+// passOnHealth tells signaling what the heartbeats say, until ctx ends: which speakers are late,
+// and whether this node's speakers would be better served by another.
+func (s *server) passOnHealth(ctx context.Context) {
+	for clock.Sleep(ctx, pingGrid) {
+		now := s.monotonic.Now()
+		// In an outage of the ledger no other node could tell the speakers more, and their
+		// search for one would meet control just as it comes back.
+		s.signals.cutOff.Store(!s.hasLedger() && !s.health.LedgerOutage(now))
+		s.signals.behind.Store(s.health.Behind(now, s.mirror.Rev()))
+		for mixer, late := range s.health.LateGuests() {
+			s.signals.setLate(mixer, late)
+		}
+	}
+}
+
+// hasLedger reports whether this node is in touch with the ledger.
+func (s *server) hasLedger() bool { return s.ledgerLost() < outOfTouch }

@@ -1,0 +1,123 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// evacuationsPerSweep is how many rooms of impaired nodes one planner gives one target in a sweep. A node
+// that is only overloaded recovers after the first few have left, and keeps the rest.
+const evacuationsPerSweep = 25
+
+// failOver takes a room from nodes that are down or have restarted. With nowhere to go
+// it stays, since they may only be cut off from control, or come back.
+func (s *sweep) failOver(r *cell.Room) bool {
+	relays := !r.Ended && s.failOverRelays(r)
+	return s.failOverMixer(r) || relays
+}
+
+func (s *sweep) failOverRelays(r *cell.Room) bool {
+	c, p := s.cell, &r.Placement
+	primary, standby := c.Holder(p.Relay), c.Holder(p.Standby)
+	switch {
+	case primary != nil && (standby != nil || p.Standby.Vacant() || primary.Missing()):
+		return false
+	case primary != nil: // Only the standby has failed.
+	case standby == nil:
+		target := bestRelay(c, r)
+		if !canTake(c, target) {
+			return false
+		}
+		p.Relay = assignment(target, p.Version)
+	case standby.Missing():
+		return false
+	case standby.Health.Impaired && s.isRefuge(bestRelay(c, r)):
+		// The standby stays, since the speakers have nowhere else to send until they have connected anew.
+		p.Relay = assignment(bestRelay(c, r), p.Version)
+		return true
+	default:
+		p.Relay = p.Standby // The speakers have moved already.
+	}
+	p.Standby = room.Post{}
+	return true
+}
+
+func (s *sweep) failOverMixer(r *cell.Room) bool {
+	if s.cell.Holder(r.Placement.Mixer) != nil {
+		return false
+	}
+	target := bestMixer(s.cell, r)
+	if !canTake(s.cell, target) {
+		return false
+	}
+	r.Placement.Mixer = assignment(target, r.Placement.Version)
+	return true
+}
+
+// evacuate returns the rule that takes rooms from impaired nodes, for one sweep. Such a
+// node still does some of its work, so its rooms go only to nodes that are well.
+func (s *sweep) evacuate() func(*cell.Room) bool {
+	given := map[*cell.Node]int{}
+	give := func(target *cell.Node) bool {
+		if !s.isRefuge(target) || given[target] == evacuationsPerSweep {
+			return false
+		}
+		given[target]++
+		return true
+	}
+	return func(r *cell.Room) (moved bool) {
+		c, p := s.cell, &r.Placement
+		primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
+		if mixer != nil && mixer.Health.Impaired {
+			if target := bestMixer(c, r); give(target) {
+				p.Mixer, mixer, moved = assignment(target, p.Version), target, true
+			}
+		}
+		if !r.Ended && primary != nil && primary.Health.Impaired && standby != nil && hears(mixer, standby) && give(standby) {
+			// It stays on as the standby, since what the speakers last sent is still on its way to the mixer.
+			p.Relay, p.Standby, moved = p.Standby, p.Relay, true
+		}
+		return moved
+	}
+}
+
+// isRefuge reports whether a node is well, and could carry one more room. It may be nil.
+func (s *sweep) isRefuge(n *cell.Node) bool { return canTake(s.cell, n) && !s.cell.Suspect(n) }
+
+// hears reports whether a mixer, which may be nil, has no complaint of a relay.
+func hears(mixer, relay *cell.Node) bool {
+	return mixer == nil || !slices.Contains(mixer.Report.Unreachable, relay.Name)
+}
+
+// explain says, for the log, what became of each of a room's assignments, and what is wrong with the node that had it.
+func (s *sweep) explain(before, after *room.Placement) string {
+	var changes []string
+	note := func(what string, from, to room.Post) {
+		if from.Node != to.Node || from.Run != to.Run {
+			changes = append(changes, fmt.Sprintf("%s %s -> %s%s", what, cmp.Or(from.Node, "none"), cmp.Or(to.Node, "none"), s.trouble(from)))
+		}
+	}
+	note("relay", before.Relay, after.Relay)
+	note("standby", before.Standby, after.Standby)
+	note("mixer", before.Mixer, after.Mixer)
+	return strings.Join(changes, ", ")
+}
+
+func (s *sweep) trouble(post room.Post) string {
+	switch n := s.cell.Assignee(post); {
+	case post.Vacant() || n != nil && n.IsUp():
+		return ""
+	case n == nil:
+		return " (" + post.Node + " has restarted or was removed)"
+	case n.State == ledger.Draining || n.Health.Reason == "":
+		return fmt.Sprintf(" (%s is %s)", n.Name, n.State)
+	default:
+		return fmt.Sprintf(" (%s is %s: %s)", n.Name, n.State, n.Health.Reason)
+	}
+}

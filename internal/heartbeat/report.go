@@ -1,0 +1,89 @@
+package heartbeat
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+// A Report is what a heartbeat says about its sender. Each role fills in what applies to it.
+type Report struct {
+	// LedgerLost is for how long the node has had no leader of the ledger in reach.
+	LedgerLost time.Duration `json:"ledger_lost,omitempty"`
+	// View is a control node's. It is nil while that node cannot vouch for what it hears.
+	View *View `json:"view,omitempty"`
+	// Cores is how many cores the node may use, and Busy how many it has kept
+	// busy lately. Nodes with the same CoreSet have those cores between them.
+	Cores   float64 `json:"cores,omitempty"`
+	Busy    float64 `json:"busy,omitempty"`
+	CoreSet string  `json:"core_set,omitempty"`
+	// Luxury is the part of Busy that a full node would do without.
+	Luxury float64 `json:"luxury,omitempty"`
+	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
+	// its slowest loop, 5 to 20 ms when all is well. On a mixer it is parts that are ready to be cut, and on a
+	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
+	Lateness time.Duration `json:"lateness,omitempty"`
+	// Shelters says that some room's speakers are using this relay, its standby.
+	Shelters bool `json:"shelters,omitempty"`
+	// Throughput is how many bytes a second a store judges that it can sync.
+	Throughput float64 `json:"throughput,omitempty"`
+	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its
+	// growth, and DiskSize the size of their file system. The next two say the same of inodes.
+	DiskFree   int64 `json:"disk_free,omitempty"`
+	DiskSize   int64 `json:"disk_size,omitempty"`
+	InodesFree int64 `json:"inodes_free,omitempty"`
+	Inodes     int64 `json:"inodes,omitempty"`
+	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
+	DiskFull bool `json:"disk_full,omitempty"`
+	// Covers names the stores that have been down for a while, once this store holds
+	// every pack that is its to keep without them.
+	Covers []string `json:"covers,omitempty"`
+	// Unreachable names the stores that do not answer a mixer, and the relays whose trunks are silent or delayed.
+	Unreachable []string `json:"unreachable,omitempty"`
+	// SaveLatency is how long a mixer's last pack took to become durable, or how long its oldest has
+	// been waiting for that if this is more. It is zero on a mixer that has nothing to save.
+	SaveLatency time.Duration `json:"save_latency,omitempty"`
+	// Backlog says that a mixer holds parts that have awaited their commit for longer than
+	// a relay could replay them to another mixer.
+	Backlog bool `json:"backlog,omitempty"`
+	// Real says that a mixer has the real engine.
+	Real bool `json:"real,omitempty"`
+	// Late names speakers whose frames always reach a mixer too late to be mixed.
+	Late []Guest `json:"late,omitempty"`
+}
+
+// SetDisk fills in the fields that describe the node's disk.
+func (r *Report) SetDisk(free, size space.Amount, full bool) {
+	r.DiskFree, r.DiskSize, r.InodesFree, r.Inodes, r.DiskFull = free.Bytes, size.Bytes, free.Inodes, size.Inodes, full
+}
+
+// A View is what one control node tells the others, so that none has to trust its own ears alone.
+type View struct {
+	// Overdue names the nodes whose heartbeats are missing here, or arrive with a delay.
+	Overdue []string `json:"overdue,omitempty"`
+	// Rev is the revision of the last change to the ledger's state that has arrived here.
+	Rev int64 `json:"rev"`
+}
+
+// Guest names a speaker across the cell.
+type Guest struct {
+	Room    room.ID
+	Speaker room.Speaker
+}
+
+// MarshalText writes ROOM/SPEAKER, so that some fifty guests fit in a datagram.
+func (g Guest) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%s/%d", g.Room, g.Speaker), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (g *Guest) UnmarshalText(text []byte) error {
+	id, speaker, _ := strings.Cut(string(text), "/")
+	n, err := strconv.ParseUint(speaker, 10, 32)
+	*g = Guest{room.ID(id), room.Speaker(n)}
+	return err
+}

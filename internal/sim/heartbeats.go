@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// monotonic is a process's monotonic clock, which no fault steps.
+func (p *process) monotonic() clock.Time { return p.world.now }
+
+// sendHeartbeats has p send a datagram to every control node at its role's interval.
+func (c *cell) sendHeartbeats(p *process, self ledger.Node, report func() heartbeat.Report) {
+	controls, reached := c.hostsOf(ledger.Control), p.monotonic()
+	p.every(heartbeat.Interval(self.Role), func() {
+		h := heartbeat.Heartbeat{Node: self.Name, Run: self.Run, Sent: time.Duration(p.monotonic()), Report: report()}
+		// The real client learns this from its probes.
+		if etcd := c.etcd.host; !etcd.process.paused && p.host.reaches(etcd) && etcd.reaches(p.host) {
+			reached = p.monotonic()
+		}
+		h.LedgerLost = max(0, p.monotonic().Sub(reached)-ledgerTimeout)
+		for _, to := range controls {
+			n, receiver := c.desks[to], to.process
+			delay, lost := c.transit(p.host, to)
+			if n == nil || lost {
+				continue
+			}
+			arrived := p.monotonic().Add(delay) // The kernel notes this even if the process is paused.
+			receiver.after(delay, func() { n.monitor.Hear(receiver.monotonic(), receiver.monotonic().Sub(arrived), h) })
+		}
+	})
+}
