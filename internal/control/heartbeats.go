@@ -22,13 +22,16 @@ func (s *server) hear(h heartbeat.Heartbeat, waited time.Duration) {
 
 // awaitHeartbeats gives every node the time to send one, so that admission has their reports from the start.
 func (s *server) awaitHeartbeats(ctx context.Context) {
-	s.cell.Open()
-	s.cell.Close()
+	unheard := func() []string {
+		s.cell.Open() // That tells the monitor of the latest records.
+		defer s.cell.Close()
+		return s.health.Unheard()
+	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeat.Interval(ledger.Store)*3/2)
 	defer cancel()
-	for len(s.health.Unheard()) > 0 {
+	for len(unheard()) > 0 {
 		if !clock.Sleep(ctx, planInterval) {
-			slog.Warn("no heartbeat has come from some nodes; if they are running, let UDP through to this node's --port", "peers", s.health.Unheard())
+			slog.Warn("no heartbeat has come from some nodes; if they are running, let UDP through to this node's --port", "peers", unheard())
 			return
 		}
 	}
@@ -41,7 +44,7 @@ func (s *server) passOnHealth(ctx context.Context) {
 		now := s.monotonic.Now()
 		// In an outage of the ledger no other node could tell the speakers more, and their
 		// search for one would meet control just as it comes back.
-		s.signals.cutOff.Store(!s.hasLedger() && !s.health.LedgerOutage(now))
+		s.signals.cutOff.Store(!s.hasLedger() && s.health.Isolated(now))
 		s.signals.behind.Store(s.health.Behind(now, s.mirror.Rev()))
 		for mixer, late := range s.health.LateGuests() {
 			s.signals.setLate(mixer, late)

@@ -50,12 +50,15 @@ func (m *Monitor) Behind(now clock.Time, rev int64) bool {
 	})
 }
 
-// LedgerOutage reports whether most of the cell says that it has lost the ledger. A control node that has
-// lost it too is then no worse off than any other.
-func (m *Monitor) LedgerOutage(now clock.Time) bool {
+// Isolated reports whether a control node that has lost the ledger is alone in that: it hears another that
+// has the ledger and spare CPU, or it does not hear most of the cell. Otherwise the ledger is slow or down for all.
+func (m *Monitor) Isolated(now clock.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return now.Sub(m.arrived) < timeout(ledger.Control) && m.most(func(t *track) bool { return t.fresh(m.now) && t.report.LedgerLost > 0 })
+	if now.Sub(m.arrived) > timeout(ledger.Control) {
+		return m.lateness < maxDelay/2 // On a starved node the heartbeats may only be unread.
+	}
+	return slices.ContainsFunc(m.roles[ledger.Control], m.hasSpareCPU) || m.most(func(t *track) bool { return !t.fresh(m.now) })
 }
 
 // most reports whether more than half of the nodes that are not down satisfy is. Control nodes do not count.

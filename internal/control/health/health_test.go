@@ -102,6 +102,9 @@ func (r *rig) send(i int, n ledger.Node) {
 	if i < len(r.observers) {
 		report = r.observers[i].Report(r.now, r.observers[i].rev)
 	}
+	if r.readOnly {
+		report.LedgerLost = time.Second
+	}
 	h := heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(r.now), Report: report}
 	for _, o := range r.observers {
 		if delay := r.path(n.Name, o.self); delay != lost {
@@ -304,16 +307,13 @@ func TestOnlyAControlNodeThatHearsLaterThanAnotherIsBehind(t *testing.T) {
 
 func TestAnOutageOfTheLedgerIsToldFromBeingCutOff(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
-	for _, report := range r.reports {
-		report.LedgerLost = time.Second
-	}
 	r.readOnly = true
 	r.delay(lost, "", "control-1")
 	r.delay(lost, "relay store control", "control-2")
 	r.pass(3 * time.Second)
-	for i, want := range []bool{true, false, false} {
-		if got := r.observers[i].LedgerOutage(r.now); got != want {
-			t.Errorf("control-%d finds an outage: %v", i, got)
+	for i, want := range []bool{false, true, true} {
+		if got := r.observers[i].Isolated(r.now); got != want {
+			t.Errorf("control-%d is isolated: %v", i, got)
 		}
 	}
 }

@@ -113,8 +113,10 @@ func (s *sweep) trouble(post room.Post) string {
 	switch n := s.cell.Assignee(post); {
 	case post.Vacant() || n != nil && n.IsUp():
 		return ""
+	case s.cell.Node(post.Node) == nil:
+		return " (" + post.Node + " was removed)"
 	case n == nil:
-		return " (" + post.Node + " has restarted or was removed)"
+		return " (" + post.Node + " has restarted)"
 	case n.State == ledger.Draining || n.Health.Reason == "":
 		return fmt.Sprintf(" (%s is %s)", n.Name, n.State)
 	default:
