@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -70,14 +71,14 @@ func (s *sender) upTo(now clock.Time) trunk.Run {
 		at := opening.Add(feed.Standard.FrameTime(uint64(s.frames)))
 		shot, payloads := s.camera.Capture(int64(at))
 		for i, payload := range payloads {
-			p := trunk.Packet{Video: true, Seq: s.packets, Time: s.frames * 6000, Capture: at, Payload: payload}
+			p := trunk.Packet{Video: true, Seq: s.packets, Time: s.frames * 6000, Stamp: capture.Stamp{Capture: at}, Payload: payload}
 			p.Key, p.Marker = shot.Key && i == 0, i == len(payloads)-1
 			run.Records, s.packets = p.Append(run.Records), s.packets+1
 		}
 	}
 	for ; opening.Add(time.Duration(s.slots)*20*time.Millisecond) < now; s.slots++ {
 		if (s.slots/50+int64(s.who))%4 == 0 {
-			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Capture: opening.Add(time.Duration(s.slots) * 20 * time.Millisecond)}
+			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Stamp: capture.Stamp{Capture: opening.Add(time.Duration(s.slots) * 20 * time.Millisecond)}}
 			p.Payload = synthetic.NewMicrophone(feed.Standard, uint32(s.who)).Capture(nil, uint32(s.slots), int64(p.Capture))
 			run.Records, s.sounded = p.Append(run.Records), s.sounded+1
 		}

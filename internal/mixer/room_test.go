@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -72,7 +73,7 @@ func (s *show) wait(d time.Duration) {
 			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
 			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.NewStream(s.seats.Seat[i].Since, 1)}
 			for j := range 4 {
-				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Capture: s.filmedTo}
+				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Stamp: capture.Stamp{Capture: s.filmedTo}}
 				if j < len(payloads) {
 					p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
 				}

@@ -164,7 +164,7 @@ func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
-			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead), p.Unsure})
+			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead), p.Unbounded})
 		}
 	}
 	r.core.attach(t.subscriber)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -66,8 +67,7 @@ type conn struct {
 
 	receivers [rtc.Kinds]*rtc.Receiver
 	arrivals  rtc.Arrivals
-	timeline  timeline
-	presumed  uint32  // the source of the report that we took for the sound's, before there was any
+	capture   capture.Connection
 	stream    *stream // nil before the first packet
 
 	path     path
@@ -81,7 +81,6 @@ func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Cred
 	c.downlink = &downlink{slots: offer.Slots, width: width{pictures: room.Slots}}
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
-		c.timeline.tracks[kind].codec = offer.Formats.Codec(rtc.Kind(kind))
 	}
 	return c
 }
@@ -128,6 +127,9 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	if !ok {
 		return countGarbage
 	}
+	if !c.listening && c.willReceiveMedia() {
+		c.capture.ExpectEchoes()
+	}
 	receiver := c.receivers[kind]
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
@@ -142,21 +144,23 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	return countReceived
 }
 
+// willReceiveMedia reports whether the speaker has receive slots, and someone on air to fill one.
+func (c *conn) willReceiveMedia() bool {
+	for i := range c.stage.seats {
+		if i != c.seat && c.stage.seats[i].Live() {
+			return c.downlink.slots != [rtc.Kinds]int{}
+		}
+	}
+	return false
+}
+
 // receiveMedia takes each of the speaker's packets once. Those of a muted seat
-// keep the timeline running, and go no further.
+// keep the bounds on capture time up to date, and go no further.
 func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
-	if t := &c.timeline.tracks[kind]; kind == rtc.Audio && t.heard == 0 && p.SSRC != c.presumed {
-		t.report, t.reported = rtc.Reading{}, 0
-	}
-	if p.Resent {
-		packet.Time, packet.Capture = c.timeline.stampResent(now, kind, p.Header)
-	} else {
-		packet.Time, packet.Capture = c.timeline.stamp(now, kind, p.Header)
-	}
-	packet.Unsure, packet.Spoken = !c.timeline.tracks[kind].sure, c.timeline.tracks[kind].spoken(packet.Time)
+	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Resent)
 
 	seat := &c.stage.seats[c.seat]
 	if !seat.onAir(packet.Capture) {
@@ -180,21 +184,20 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 	if !c.feedbackLimit.take(now, feedbackCost, connBurst) {
 		return countFlood
 	}
-	defer c.timeline.endReports()
-	measured, read := false, 0
+	// A sender report and an echo bound the sender's clock only together, so they are gathered first.
+	reports, echo, read := make([]capture.Report, 0, rtc.Kinds), capture.Echo{Held: -1}, 0
 	for m := range rtc.Messages(messages) {
 		if read++; read%messagesPerCost == 0 && !c.feedbackLimit.take(now, feedbackCost, connBurst) {
 			return countFlood
 		}
 		switch m.Type {
 		case rtc.SenderReport:
-			c.receiveReport(now, m)
+			if c.receiveSenderReport(now, m); len(reports) < cap(reports) {
+				reports = append(reports, capture.Report{SSRC: m.SSRC, Reading: m.Reading})
+			}
 		case rtc.ReceiverReport:
-			if trip, ok := m.Reception.RoundTrip(now); ok && m.Reception.Held() > maxHeld {
-				c.timeline.echoDue = now.Add(echoPatience) // it proves nothing, but this sender does echo
-			} else if ok && !measured {
-				measured = true // the other reports of a datagram say the same
-				c.measure(now, trip)
+			if rtt, ok := m.Reception.RoundTrip(now); ok && (echo.Held < 0 || m.Reception.Held() < echo.Held) {
+				echo = capture.Echo{RTT: rtt, Held: m.Reception.Held()}
 			}
 		case rtc.Nack:
 			c.askedToResend(now, m.SSRC, m.Seq)
@@ -202,21 +205,20 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 			c.askedForKeyframe(now, m.SSRC)
 		}
 	}
+	if echo.Held < 0 {
+		c.capture.RTCP(now, reports, nil)
+	} else {
+		c.capture.RTCP(now, reports, &echo)
+		c.measure(now, echo)
+	}
 	return countReceived
 }
 
-func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
-	for kind, receiver := range c.receivers {
+func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
+	for _, receiver := range c.receivers {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
 			receiver.NoteReport(now, m)
-			c.timeline.tracks[kind].note(now, m.Reading)
 		}
-	}
-	if sound := &c.timeline.tracks[rtc.Audio]; m.SSRC != c.receivers[rtc.Video].SSRC() && c.receivers[rtc.Audio].SSRC() == 0 && !sound.inHand {
-		// The speaker has not talked yet. Without this report, a first packet that came late would
-		// misplace the whole first second of their sound. Before a picture has come, it may be the camera's.
-		sound.note(now, m.Reading)
-		c.presumed = m.SSRC
 	}
 	if !c.listening {
 		c.stage.hurry() // they may be moving here, and need a report to echo
@@ -226,11 +228,9 @@ func (c *conn) receiveReport(now clock.Time, m rtc.Message) {
 	}
 }
 
-func (c *conn) measure(now clock.Time, trip time.Duration) {
-	c.path.measure(trip)
-	c.timeline.measure(now, &c.path)
-	if trip <= maxTrip && !c.path.quick() {
-		c.reports.sender = 0 // ask again at once whether it was luck
+func (c *conn) measure(now clock.Time, echo capture.Echo) {
+	if echo.Held <= maxHeld {
+		c.path.measure(echo.RTT)
+		c.reviewWidth(now)
 	}
-	c.reviewWidth(now)
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -146,9 +147,7 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	c.close(seat.conn)
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
-	// The handshake took at least a round trip, so it says how long the first echo may take,
-	// if a run of them is lost.
-	conn.timeline.flight, conn.timeline.echoDue = usualTrip/2, now.Add(10*(now.Sub(conn.greeted)+usualTrip))
+	conn.capture = capture.NewConnection(now, conn.formats.Sound, now.Sub(conn.greeted))
 	conn.stage.hurry()
 	c.pending--
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 	"weak"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -592,7 +593,7 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
 		"a start in one down":    {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
 		"or in a shallow one":    {clean, []func(*guest){queue(0, 260*ms), queue(0, 0)}, 65 * ms, 4500 * ms},
-		"a long path":            {link: wire{delay: 160 * ms}, acts: []func(*guest){func(*guest) {}}, tolerance: 10 * ms, unsure: longPathTime},
+		"a long path":            {link: wire{delay: 160 * ms}, acts: []func(*guest){func(*guest) {}}, tolerance: 10 * ms, unsure: 6 * s},
 		"a move into a queue":    {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
 		"and one much later":     {clean, append(slices.Repeat([]func(*guest){queue(0, 0)}, 7), moving(queue(s, 0)), queue(0, 0)), 10 * ms, 33 * s},
 		"a queue that gets deep": {clean, []func(*guest){queue(0, 0), queue(s, 0), queue(3*s, s)}, 10 * ms, 400 * ms},
@@ -626,26 +627,18 @@ func TestAFirstSoundIsNeverTimedByTheCamerasReport(t *testing.T) {
 			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(codecs[kind].Ticks(c.now))}
 			reports = rtc.AppendSenderReport(reports, rtc.AudioSSRC+uint32(kind), reading)
 		}
+		tap := c.relays[standby].tap(trunk.Local, c.now)
+		tap.deliver = func(run trunk.Run) {
+			for p := range run.Packets() {
+				off := p.Sender.Sub(capture.SenderTime(readStamp(p.Payload).Captured / clock.Time(ms)))
+				if !p.Video && (p.Sender != 0 || len(kinds) > 1) && off.Abs() > 2*ms {
+					t.Errorf("after reports of %v, the audio's sender time is off by %v", kinds, off)
+				}
+			}
+		}
 		g.move(standby)
 		g.active.sendRTCP(reports)
 		c.run(200 * ms)
-		sound := &c.relays[standby].core.stages[0].seats[0].conn.timeline.tracks[rtc.Audio]
-		spoken := sound.spoken(sound.ticks)
-		if off := int32(spoken - uint32(sound.heard/clock.Time(ms))); (spoken != 0 || kinds[0] == rtc.Audio) && (off > 0 || off < -100) {
-			t.Errorf("after reports of %v, the sound is said to be spoken %d ms after it came", kinds, off)
-		}
-	}
-}
-
-func TestAnIdleStandbyIsProbedUntilAQueueHasGone(t *testing.T) {
-	c, _ := start(t, clean)
-	g := c.join(clean)
-	g.down.delay += 260 * ms
-	c.run(4 * time.Second)
-	g.down = clean
-	c.run(time.Second)
-	if least := c.relays[standby].core.byUfrag[g.ends[standby].credentials.Ufrag].path.least; least > 2*clean.delay+leeway {
-		t.Errorf("the least round trip is %v", least)
 	}
 }
 

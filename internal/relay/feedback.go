@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -23,12 +24,12 @@ const (
 	probeEvery = 40 * time.Millisecond
 	probeTrips = 5
 	probeTime  = 3 * time.Second
-	// One whose capture times are in doubt gets them at doubtEvery, unless its path is choked.
-	// So does one that has yet to show a round trip under longTrip, until longPathTime.
+	// One whose capture times are still unbounded gets them at doubtEvery, unless a queue shows that its path is choked.
 	doubtEvery = 150 * time.Millisecond
+	// maxHeld is the longest that a sender may hold our report for its echo to count as an RTT.
+	// They time that by their own clock, so each second adds half a millisecond of error.
+	maxHeld = 10 * time.Second
 
-	// usualTrip stands in for a round trip that has not been measured.
-	usualTrip = 100 * time.Millisecond
 	// tripJitter is how far a good link's round trip may be above its least without a queue.
 	tripJitter = 50 * time.Millisecond
 	// tripCreep lets the least round trip follow a route that has become longer.
@@ -39,9 +40,6 @@ const (
 type path struct {
 	trips                 int
 	least, latest, smooth time.Duration
-	// quickness rises with each round trip under maxTrip, and falls twice as fast
-	// with each other. On a path with a second of jitter, one in twenty is short.
-	quickness int
 }
 
 func (p *path) measure(trip time.Duration) {
@@ -50,23 +48,14 @@ func (p *path) measure(trip time.Duration) {
 	}
 	p.least, p.latest = min(trip, p.least+tripCreep), trip
 	p.smooth += (trip - p.smooth) / 4
-	if trip <= maxTrip {
-		p.quickness = min(p.quickness+1, probeTrips+1)
-	} else {
-		p.quickness = max(p.quickness-2, 0)
-	}
 }
-
-// quick reports whether packets take a short time on the path, as a rule and just now.
-// The first echoes to come are the quickest, so a few prove nothing.
-func (p *path) quick() bool { return p.latest <= maxTrip && p.quickness >= probeTrips-1 }
 
 // forget starts afresh, on a new network.
 func (p *path) forget() { p.trips = 0 }
 
 func (p *path) roundTrip() time.Duration {
 	if p.trips == 0 {
-		return usualTrip
+		return capture.DefaultRTT
 	}
 	return p.smooth
 }
@@ -113,10 +102,10 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
 	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
 	since := now.Sub(r.sender)
-	searching := c.path.least > longTrip && now.Sub(c.secured) < longPathTime
-	doubting := since >= doubtEvery && (searching || c.path.latest <= maxTrip && c.timeline.wantsEcho(now))
+	doubting := since >= doubtEvery && c.path.queue() < doubtEvery && c.capture.WantsEcho(now)
 	if probing && since >= probeEvery || doubting || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
+		c.capture.SentReport()
 	}
 	if !c.listening {
 		return b

@@ -10,7 +10,7 @@
 // A loop for each core owns a UDP port and some rooms, and drives a core, which
 // holds all the logic and is handed the time. A packet goes
 //
-//	core → conn → timeline → seat → stream ─┬→ slot → outbox → a listener
+//	core → conn → capture  → seat → stream ─┬→ slot → outbox → a listener
 //	                                        └→ subscriber → a mixer or the other relay
 //
 // and is stored once, in its stream's history.

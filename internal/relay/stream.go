@@ -180,8 +180,8 @@ func (s *stream) scan() (grew bool) {
 func (s *stream) replayFrom(t clock.Time) position {
 	for _, key := range slices.Backward(s.keyframes) {
 		if key.capture <= t {
-			// The packets of one frame differ a little in capture time while the timeline slews.
-			return s.history.seek(key.capture.Add(-stepAbove / 8))
+			// The packets of one frame differ a little in capture time while the bounds on it narrow.
+			return s.history.seek(key.capture.Add(-captureError))
 		}
 	}
 	return s.history.seek(t)

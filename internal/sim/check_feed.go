@@ -157,8 +157,13 @@ func (s *show) checkProgress() {
 		if !slices.ContainsFunc(seats.Seat[:], func(seat room.Seat) bool { return seat.Live() && seat.Speaker == sp.id }) {
 			continue
 		}
+		// When an estimate of capture time becomes earlier, two video frames may fall to one frame of the feed.
+		spare := [media.Kinds]int{media.Video: 1}
 		for _, f := range slices.Concat(sp.sent[:]...) {
-			if !f.mixed && f.captured < until && until.Sub(f.captured) < wholeFor && f.captured.Sub(sp.moved) > moveCosts {
+			if f.mixed || f.captured >= until || until.Sub(f.captured) >= wholeFor || f.captured.Sub(sp.moved) <= moveCosts {
+				continue
+			}
+			if spare[f.kind]--; spare[f.kind] < 0 {
 				c.breach(Progress, "room %s: speaker %d's %s %d, of %v, is not in the feed", s.id, sp.id, f.kind, f.number, f.captured.Sub(dawn))
 			}
 		}

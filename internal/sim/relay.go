@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -31,6 +33,7 @@ type relayedStream struct {
 	room    room.ID
 	speaker room.Speaker
 	id      trunk.Stream
+	capture capture.Connection
 	since   uint64         // The speaker's spell, or 0 if they are off air.
 	from    clock.Time     // Nothing captured earlier belongs to it.
 	coming  []arrival      // Sent, and still on the speaker's link.
@@ -39,9 +42,28 @@ type relayedStream struct {
 	wantsKeyframe bool
 }
 
+// An arrival is an RTP packet or, if it has reports, an RTCP datagram.
 type arrival struct {
 	at clock.Time
 	trunk.Packet
+	reports []capture.Report
+	echo    *capture.Echo
+}
+
+// receive runs the real relay's capture-time code, at the time that its kernel would have noted.
+func (s *relayedStream) receive(a arrival) {
+	if a.reports != nil {
+		s.capture.RTCP(a.at, a.reports, a.echo)
+		return
+	}
+	p, kind := a.Packet, rtc.Audio
+	if p.Video {
+		kind = rtc.Video
+	}
+	p.Time, p.Stamp = s.capture.Packet(a.at, kind, rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: uint32(p.Time)}, false)
+	if s.since != 0 && p.Capture >= s.from {
+		s.held = append(s.held, p)
+	}
 }
 
 // A tap is a mixer's subscription to one room.
@@ -71,9 +93,7 @@ func (r *relay) tick() {
 		r.followSeat(s)
 		known := len(s.held)
 		for ; len(s.coming) > 0 && s.coming[0].at <= now; s.coming = s.coming[1:] {
-			if p := s.coming[0].Packet; s.since != 0 && p.Capture >= s.from {
-				s.held = append(s.held, p)
-			}
+			s.receive(s.coming[0])
 		}
 		for _, t := range r.taps {
 			t.forward(s, s.held[known:], false)
@@ -95,7 +115,7 @@ func (r *relay) followSeat(s *relayedStream) {
 		since = state.Seats.Seat[i].Since
 	}
 	if since != s.since {
-		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now.Add(mappingError)
+		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now
 		s.held = nil
 		r.after(100*time.Millisecond, func() { s.wantsKeyframe = true })
 	}

@@ -3,10 +3,12 @@ package sim
 import (
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -14,8 +16,8 @@ const (
 	keyframeInterval = 2 * time.Second
 	// moveAfter is how long a speaker stays with a silent relay.
 	moveAfter = 300 * time.Millisecond
-	// mappingError is how far a relay's idea of a capture time may be from the truth.
-	mappingError = 15 * time.Millisecond
+	// A speaker's first sender reports on a connection are firstReports apart, and the gap doubles up to a second.
+	firstReports = 60 * time.Millisecond
 )
 
 // A speaker sends from its first join to the end of the run, whatever it is told.
@@ -25,6 +27,12 @@ type speaker struct {
 	// poor says that its link loses packets for good, and delivers others too late,
 	// until all is healed.
 	poor bool
+	// up and down are the queues on its link now. They come and go until all is healed.
+	up, down time.Duration
+	// Its own clock is offset ahead of the true time at dawn, and gains ppm.
+	offset time.Duration
+	ppm    int64
+
 	next [media.Kinds]clock.Time // When its next frames are captured.
 	sent [media.Kinds][]*frame
 
@@ -33,17 +41,73 @@ type speaker struct {
 	heard        clock.Time // When the relay was last alive.
 	stream       *relayedStream
 	seq          [media.Kinds]int64
-	offset       time.Duration // How far off that relay's idea of its capture times is.
+	rtpBase      [media.Kinds]uint32
+	reportAt     clock.Time
+	reportGap    time.Duration
 	lastKeyframe clock.Time
 }
 
 func (s *show) newSpeaker(id room.Speaker) *speaker {
 	c := s.cell
-	sp := &speaker{show: s, id: id, poor: c.chance(0.2)}
+	sp := &speaker{show: s, id: id, poor: c.chance(0.2), offset: c.between(-time.Hour, time.Hour), ppm: c.Int64N(1001) - 500}
 	for kind := range sp.next {
 		sp.next[kind] = c.now.Add(c.between(0, time.Second/5))
 	}
+	sp.drawQueues()
 	return sp
+}
+
+// drawQueues gives each direction of the link a queue of up to 3 s, or more often none, for a while.
+func (sp *speaker) drawQueues() {
+	c := sp.show.cell
+	for _, queue := range [...]*time.Duration{&sp.up, &sp.down} {
+		if *queue = 0; c.chance(0.1) {
+			*queue = c.between(0, pick(c.world, []time.Duration{300 * time.Millisecond, 3 * time.Second}))
+		}
+	}
+	c.after(c.between(0, 4*time.Second), sp.drawQueues)
+}
+
+// delay returns how long a packet takes on a direction of the link that has this queue, or false if it is lost.
+func (sp *speaker) delay(queue time.Duration) (time.Duration, bool) {
+	c := sp.show.cell
+	if c.healed {
+		queue = 0
+	} else if sp.poor && c.chance(0.2) {
+		return c.between(0, 1500*time.Millisecond), !c.chance(0.2)
+	}
+	return queue + c.between(20*time.Millisecond, 150*time.Millisecond), true
+}
+
+// ownTime returns what the speaker's clock shows at a true time.
+func (sp *speaker) ownTime(t clock.Time) clock.Time {
+	return t.Add(sp.offset + t.Sub(dawn)/1e6*time.Duration(sp.ppm))
+}
+
+func (sp *speaker) timestamp(kind media.Kind, t clock.Time) uint32 {
+	codec := rtc.PCMU
+	if kind == media.Video {
+		codec = rtc.H264
+	}
+	return sp.rtpBase[kind] + uint32(codec.Ticks(sp.ownTime(t)))
+}
+
+// report sends both tracks' sender reports, with an echo of the relay's.
+func (sp *speaker) report() {
+	now := sp.show.cell.now
+	sp.reportAt, sp.reportGap = now.Add(sp.reportGap), min(2*sp.reportGap, time.Second)
+	up, arrives := sp.delay(sp.up)
+	a := arrival{at: now.Add(up)}
+	for kind := range media.Kind(media.Kinds) {
+		reading := rtc.Reading{NTP: rtc.NTPAt(sp.ownTime(now)), Time: sp.timestamp(kind, now)}
+		a.reports = append(a.reports, capture.Report{SSRC: uint32(kind), Reading: reading})
+	}
+	if down, heard := sp.delay(sp.down); heard {
+		a.echo = &capture.Echo{RTT: up + down}
+	}
+	if arrives {
+		sp.stream.coming = append(sp.stream.coming, a)
+	}
 }
 
 func frameInterval(p feed.Profile, kind media.Kind) time.Duration {
@@ -56,7 +120,9 @@ func frameInterval(p feed.Profile, kind media.Kind) time.Duration {
 // speak sends what has been captured by now.
 func (sp *speaker) speak() {
 	c := sp.show.cell
-	sp.connect()
+	if sp.connect(); sp.relay != nil && c.now >= sp.reportAt {
+		sp.report()
+	}
 	for k := range sp.next {
 		kind := media.Kind(k)
 		for ; sp.next[kind] <= c.now; sp.next[kind] = sp.next[kind].Add(frameInterval(c.profile, kind)) {
@@ -84,15 +150,15 @@ func (sp *speaker) connect() {
 	if to == sp.relay || !alive(to) || !alive(sp.relay) && c.now.Sub(sp.heard) < moveAfter {
 		return
 	}
-	sp.relay, sp.stream = to, &relayedStream{room: sp.show.id, speaker: sp.id}
-	sp.seq, sp.offset = [media.Kinds]int64{c.Int64N(1 << 16), c.Int64N(1 << 16)}, c.between(-mappingError, mappingError)
-	sp.moved = c.now
+	sp.relay, sp.stream = to, &relayedStream{room: sp.show.id, speaker: sp.id, capture: capture.NewConnection(c.now, rtc.PCMU, 0)}
+	sp.seq, sp.rtpBase = [media.Kinds]int64{c.Int64N(1 << 16), c.Int64N(1 << 16)}, [media.Kinds]uint32{c.Uint32(), c.Uint32()}
+	sp.moved, sp.reportAt, sp.reportGap = c.now, c.now, firstReports
 	to.streams = append(to.streams, sp.stream)
 }
 
 func (sp *speaker) send(f *frame) {
 	c := sp.show.cell
-	p := trunk.Packet{Capture: f.captured.Add(sp.offset), Time: int64(f.number) * soundSamples, Payload: handle(len(c.frames))}
+	p := trunk.Packet{Time: int64(sp.timestamp(f.kind, f.captured)), Payload: handle(len(c.frames))}
 	c.frames = append(c.frames, f)
 	packets := 1
 	if f.kind == media.Video {
@@ -105,13 +171,8 @@ func (sp *speaker) send(f *frame) {
 	for i := range packets {
 		p.Key, p.Marker, p.Seq = f.key && i == 0, i == packets-1, sp.seq[f.kind]
 		sp.seq[f.kind]++
-		delay := c.between(20*time.Millisecond, 150*time.Millisecond)
-		if sp.poor && !c.healed && c.chance(0.2) {
-			if c.chance(0.2) {
-				continue
-			}
-			delay = c.between(0, 1500*time.Millisecond)
+		if delay, arrives := sp.delay(sp.up); arrives {
+			sp.stream.coming = append(sp.stream.coming, arrival{at: f.captured.Add(delay), Packet: p})
 		}
-		sp.stream.coming = append(sp.stream.coming, arrival{f.captured.Add(delay), p})
 	}
 }

@@ -13,8 +13,10 @@ package trunk
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -40,19 +42,13 @@ func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(
 
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
-	Video   bool       // H.264 as in RFC 6184; otherwise sound
-	Opus    bool       // of sound, which is otherwise PCMU
-	Marker  bool       // RTP's marker bit: in video, the last packet of a frame
-	Key     bool       // the first packet of a keyframe
-	Seq     int64      // the sequence number, widened so that it never wraps
-	Time    int64      // the RTP timestamp, widened likewise, in the codec's own ticks
-	Capture clock.Time // on the room clock
-	// Spoken is the time of capture on the sender's own clock, in milliseconds that
-	// wrap, or 0 before their first report. It means the same in all their streams.
-	Spoken uint32
-	// Unsure says that Capture may be far out, as the way from the speaker is too
-	// long or too congested to tell. Such a packet is decoded, and not mixed.
-	Unsure  bool
+	Video  bool  // H.264 as in RFC 6184; otherwise sound
+	Opus   bool  // of sound, which is otherwise PCMU
+	Marker bool  // RTP's marker bit: in video, the last packet of a frame
+	Key    bool  // the first packet of a keyframe
+	Seq    int64 // the sequence number, widened so that it never wraps
+	Time   int64 // the RTP timestamp, widened likewise, in the codec's own ticks
+	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
 }
 
@@ -65,16 +61,19 @@ func (p *Packet) SoundRate() int {
 }
 
 // RecordHeader is the size of a packet's record without its payload.
-const RecordHeader = spokenAt + 4
+const RecordHeader = errorAt + 2
 
-const captureAt, spokenAt = 19, 27
+const captureAt, senderAt, errorAt = 19, 27, 31
+
+// errorUnit is the precision of a stamp's Error on the wire, which holds up to 6.5 s.
+const errorUnit = 100 * time.Microsecond
 
 const (
 	flagVideo = 1 << iota
 	flagMarker
 	flagKey
 	flagOpus
-	flagUnsure
+	flagUnbounded
 )
 
 // Append appends the packet's record to b. A relay keeps its history in this
@@ -87,8 +86,8 @@ func (p *Packet) Append(b []byte) []byte {
 	if p.Marker {
 		flags |= flagMarker
 	}
-	if p.Unsure {
-		flags |= flagUnsure
+	if p.Unbounded {
+		flags |= flagUnbounded
 	}
 	if p.Key {
 		flags |= flagKey
@@ -99,7 +98,8 @@ func (p *Packet) Append(b []byte) []byte {
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
 	b = le.AppendUint64(b, uint64(p.Seq))
 	b = le.AppendUint64(b, uint64(p.Time))
-	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), p.Spoken)
+	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), uint32(p.Sender))
+	b = le.AppendUint16(b, uint16(min(p.Error/errorUnit, math.MaxUint16)))
 	return append(b, p.Payload...)
 }
 
@@ -115,11 +115,12 @@ func (p *Packet) Read(b []byte) int {
 	}
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
 	p.Opus = b[2]&flagOpus != 0
-	p.Unsure = b[2]&flagUnsure != 0
+	p.Unbounded = b[2]&flagUnbounded != 0
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
-	p.Spoken = le.Uint32(b[spokenAt:])
+	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))
+	p.Error = time.Duration(le.Uint16(b[errorAt:])) * errorUnit
 	p.Payload = b[RecordHeader:size:size]
 	return size
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Protocol is the name under which a relay serves trunks on the mesh.
-const Protocol = "kiteline-trunk/1"
+const Protocol = "kiteline-trunk/2"
 
 // A Scope says which of a room's streams a subscription is for.
 type Scope uint8

@@ -18,6 +18,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -26,9 +27,6 @@ const (
 	// goes on air. What was captured while muted must stay out, even if its capture
 	// time is a little off.
 	entryMargin = 100 * time.Millisecond
-	// longestEntry is more than a feed is ever behind. A spell that seems to begin
-	// further ahead of it was timed by a clock that was wrong.
-	longestEntry = 5 * time.Second
 	// memory is how long a stream is kept after its last packet. A relay's replay
 	// reaches back less far, so it cannot bring a forgotten one back.
 	memory = 15 * time.Second
@@ -44,6 +42,7 @@ type Aligner struct {
 	speakers  []*speaker
 	spells    [room.MaxSeats]spell
 	cursors   [room.MaxSeats]cursor
+	rewound   bool // the cursors may be another mixer's
 
 	composition media.Composition
 	report      Report
@@ -140,12 +139,18 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		if spell.since == 0 {
 			continue
 		}
-		cur.from = min(cur.from, at.Add(longestEntry))
+		cur.from = min(cur.from, at.Add(memory)) // a spell that begins later was timed by a clock that was wrong
 		s := a.speaker(spell.speaker)
+		if a.rewound {
+			// A relay's replay may not reach back to the last time that the speaker's clock was well known.
+			s.estimator.Observe(rtc.Video, cur.picture.Stamp)
+			s.estimator.Observe(rtc.Audio, cur.sound.Stamp)
+		}
 		s.decode(g, &a.report)
 		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight, Usage: &s.usage}, cur, g)
 		s.play(c, seat, cur, g)
 	}
+	a.rewound = false
 	return c
 }
 

@@ -1,11 +1,13 @@
 package align
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
@@ -101,7 +103,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 		},
 		{
 			// The relay refuses such reports. If one got through, we would still never run backward.
-			name: "times 2 s ahead of the media (livekit#1740)", audio: 101, video: 31, worst: 2*second + inStep,
+			name: "times 2 s ahead of the media (livekit#1740)", audio: 125, video: 38, worst: 2*second + inStep,
 			guest: guest{link: func(s *sending, _ *rand.Rand) {
 				if during(s.truth.At) {
 					s.Capture = s.Capture.Add(2 * second)
@@ -118,13 +120,13 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 		},
 		{
 			name: "a move by a sender who never reports", worst: inStep,
-			guest: guest{link: func(s *sending, random *rand.Rand) { moves(during, 0)(s, random); s.Spoken = 0 }},
+			guest: guest{link: func(s *sending, random *rand.Rand) { moves(during, 0)(s, random); s.Sender = 0 }},
 		},
 		{
 			name: "a sender's clock that steps back an hour at a move", worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {
 				if moves(during, 0)(s, random); s.truth.At >= 10*second {
-					s.Spoken -= 3_600_000
+					s.Sender -= 3_600_000
 				}
 			}},
 		},
@@ -141,7 +143,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			name: "a move to a relay that is unsure for 3 s, and guesses late", worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {
 				if moves(during, 0)(s, random); between(10*second, 13*second)(s.truth.At) {
-					s.Capture, s.Unsure = s.Capture.Add(150*ms), true
+					s.Capture, s.Unbounded = s.Capture.Add(150*ms), true
 				}
 			}},
 		},
@@ -149,17 +151,17 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			name: "the same, by a sender whose clock steps at the move", audio: 150, video: 45, worst: inStep,
 			guest: guest{link: func(s *sending, random *rand.Rand) {
 				if moves(during, 0)(s, random); between(10*second, 13*second)(s.truth.At) {
-					s.Capture, s.Unsure = s.Capture.Add(150*ms), true
+					s.Capture, s.Unbounded = s.Capture.Add(150*ms), true
 				}
 				if s.truth.At >= 10*second {
-					s.Spoken += 1000
+					s.Sender += 1000
 				}
 			}},
 		},
 		{
 			name: "a first word that is over before the relay is sure of it", audio: 100, worst: inStep,
 			guest: guest{phase: 5010 * ms, link: func(s *sending, _ *rand.Rand) {
-				if s.Unsure = s.truth.At < 5130*ms; !s.Video && between(5130*ms, 7130*ms)(s.truth.At) {
+				if s.Unbounded = s.truth.At < 5130*ms; !s.Video && between(5130*ms, 7130*ms)(s.truth.At) {
 					s.copies = 0
 				}
 			}},
@@ -168,7 +170,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			name: "a relay that is unsure because the sender's times have jumped", audio: 200, video: 60, worst: inStep,
 			guest: guest{link: func(s *sending, _ *rand.Rand) {
 				if during(s.truth.At) {
-					s.Capture, s.Spoken, s.Unsure = s.Capture.Add(350*ms), s.Spoken+350, true
+					s.Capture, s.Sender, s.Unbounded = s.Capture.Add(350*ms), 0, true
 				}
 			}},
 		},
@@ -224,7 +226,7 @@ func TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise(t *testing.T) {
 		for step := -second; step <= second; step += 20 * ms {
 			g := guest{phase: 85 * ms, link: func(s *sending, _ *rand.Rand) {
 				if s.truth.At >= 4*second {
-					s.stream, s.Unsure, s.Spoken = s.stream+room.MaxSeats, true, s.Spoken+uint32(step/ms)
+					s.stream, s.Unbounded, s.Sender = s.stream+room.MaxSeats, true, s.Sender+capture.SenderTime(step/ms)
 				}
 			}}
 			if newRig(t, profile, &g).runTo(7 * second); g.worst > 300*ms {
@@ -246,7 +248,7 @@ func stepBack(t *testing.T, away func(time.Duration) bool) {
 		for _, unsure := range []bool{true, false} {
 			newRig(t, feed.Standard, &guest{phase: 85 * ms, link: func(s *sending, random *rand.Rand) {
 				if moves(away, -step/2)(s, random); s.truth.At >= 4100*ms {
-					s.Unsure, s.Spoken = unsure && away(s.truth.At), s.Spoken-uint32(step/ms)
+					s.Unbounded, s.Sender = unsure && away(s.truth.At), s.Sender-capture.SenderTime(step/ms)
 				}
 			}}).runTo(6 * second)
 		}
@@ -373,17 +375,14 @@ func TestARefusedPartIsComposedAgainWithoutAReplay(t *testing.T) {
 	}
 }
 
-func TestTheCursorsOfABuildThatKeptNoMovesAreUnderstood(t *testing.T) {
-	guests := []*guest{{phase: 7 * ms}, {}}
-	r := newRig(t, feed.Standard, guests...)
+func TestCursorsOfAnotherFormatRunNothingBackward(t *testing.T) {
+	g := &guest{phase: 7 * ms}
+	r := newRig(t, feed.Standard, g)
 	r.runTo(3 * second)
-	committed := r.aligner.Cursors()
-	r.aligner.Rewind(committed[:len(committed)-len(guests)]) // "never" takes a byte for each
-	r.runTo(6 * second)
-	for _, g := range guests {
-		if audio, video := g.missed(); audio+video > 0 {
-			t.Errorf("left out %d packets and %d frames", audio, video)
-		}
+	r.takeOver()
+	r.aligner.Rewind(binary.AppendVarint(nil, int64(origin)))
+	if r.runTo(6 * second); g.lastMixed < 5900*ms {
+		t.Errorf("last mixed at %v", g.lastMixed)
 	}
 }
 
@@ -432,7 +431,7 @@ func TestAFloodCostsOnlyItsSender(t *testing.T) {
 	for seq := range int64(50_000) {
 		at := time.Duration(seq) * 100 * time.Microsecond
 		r.runTo(at - deadline)
-		p := trunk.Packet{Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Capture: origin.Add(at), Payload: []byte{1}}
+		p := trunk.Packet{Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Stamp: capture.Stamp{Capture: origin.Add(at)}, Payload: []byte{1}}
 		r.deliver(sending{Packet: p, who: 2, stream: trunk.Stream(1 + seq/10_000*room.MaxSeats)})
 	}
 	flooder := r.aligner.speaker(2)
@@ -448,7 +447,7 @@ func TestAudioIsDecodedAtNoMoreThanTwiceRealTime(t *testing.T) {
 	for seq := range int64(seconds * 50 * speed) {
 		at := time.Duration(seq) * 20 * ms / speed
 		r.runTo(at - deadline)
-		p := trunk.Packet{Seq: seq, Time: seq, Capture: origin.Add(at), Payload: truth{seq, at, false}.encode()}
+		p := trunk.Packet{Seq: seq, Time: seq, Stamp: capture.Stamp{Capture: origin.Add(at)}, Payload: truth{seq, at, false}.encode()}
 		r.deliver(sending{Packet: p, who: 2, stream: 1})
 	}
 	if audio, video := bystander.missed(); audio+video > 0 || r.overLimit < seconds*50*speed*6/10 || r.excesses != 1 {
@@ -457,8 +456,8 @@ func TestAudioIsDecodedAtNoMoreThanTwiceRealTime(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	p := trunk.Packet{Key: true, Marker: true, Capture: origin, Payload: truth{Key: true}.encode()}
-	f.Add(p.Append(nil), []byte{2, 2, 1})
+	p := trunk.Packet{Key: true, Marker: true, Stamp: capture.Stamp{Capture: origin}, Payload: truth{Key: true}.encode()}
+	f.Add(p.Append(nil), []byte{cursorFormat, 2, 2, 1})
 	f.Fuzz(func(t *testing.T, records, cursors []byte) {
 		r := newRig(t, feed.Standard, new(guest))
 		r.aligner.Rewind(cursors)

@@ -4,52 +4,24 @@ import (
 	"encoding/binary"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// Two streams of one speaker share no numbering. A frame from another stream is
-// taken only if two witnesses agree that it is later than the last.
-//
-// One is the sender's own clock, which no queue can mislead, but which may step, or
-// go unreported. The other is the relays' estimates of capture time, which differ.
-// But a speaker sends on one stream at a time, so the frame lies either before or
-// after the whole stretch that we are in, and they need only tell which. A stretch
-// too short for that is left only for a stay that begins after its own has ended, and only
-// if the two witnesses name much the same distance.
-const (
-	// unreported is how long a stream that came with no sender reports must have
-	// stopped before one that has them is believed. Queues have held frames for 3 s.
-	unreported = 3 * time.Second
-	// disagreement is the most by which two estimates may differ: each is promised
-	// to be within 300 ms.
-	disagreement = 600 * time.Millisecond
-	// concord is how near the witnesses come when both are right.
-	concord = 80 * time.Millisecond
-	// stretchGap ends a stretch. It is more than a frame's interval, and less than
-	// a speaker ever spends on the other stream.
-	stretchGap = 250 * time.Millisecond
-)
+// maxSkew is how far two connections' capture times may be out of step without harm to the order of frames,
+// beyond what their bounds admit: by a relay whose room clock is off, or a sender's clock that steps at a move.
+const maxSkew = 250 * time.Millisecond
 
-// A place says where in a speaker's track a frame or a packet stands.
+// A place says where a video frame or an audio packet stands in its speaker's track.
 type place struct {
-	stream  trunk.Stream
-	seq     int64
-	capture clock.Time
-	spoken  uint32 // see trunk.Packet
+	stream        trunk.Stream
+	seq           int64
+	capture.Stamp            // as the speaker's estimator placed it
+	relayed       clock.Time // its capture time by its relay alone, which owes nothing to the sender's clock
 }
 
 func (p place) is(q place) bool { return p.stream == q.stream && p.seq == q.seq }
-
-// discord returns how much further after p the sender's clock puts q than the relays do.
-func (p place) discord(q place) time.Duration {
-	return spokenSince(q.spoken, p.spoken) - q.capture.Sub(p.capture)
-}
-
-func (p place) concurs(q place) bool {
-	return p.spoken != 0 && q.spoken != 0 && p.discord(q).Abs() <= concord
-}
 
 // A cursor is what the feed has had of one seat's spell.
 type cursor struct {
@@ -57,80 +29,92 @@ type cursor struct {
 	from  clock.Time // see spell
 
 	picture, sound mark
-	// moved is when the picture last went from one stream to another, if it has.
-	moved clock.Time
-	// showing says that the last frame had the picture, so the next may hold it.
+	// showing says that the last feed frame had the speaker's video, so the next may hold it.
 	showing bool
-	// The last sound ends at this sample of the feed, and at this RTP time.
+	// The last audio packet ends at this sample of the feed, and at this RTP time.
 	soundEnd, soundEndRTP int64
 }
 
 // A mark is the last frame or packet of a track that was mixed. It is zero until one is.
 type mark struct {
-	// Its capture time is the latest yet, even if a relay's estimate has stepped back since.
 	place
-	// began is when the unbroken stretch of its stream began.
-	began clock.Time
+	// runStart is when the unbroken run of frames that ends here began.
+	runStart clock.Time
 }
-
-// admits reports whether p is surely later than last, and within the spell.
-func (c *cursor) admits(last *mark, p place, s *speaker) bool {
-	if p.stream == last.stream && last.capture != 0 {
-		return p.seq > last.seq
-	}
-	// Sound comes in short stretches, so from a move on it also takes the picture's word.
-	// A picture that has not moved has shown nothing of the streams' order.
-	moved := p.capture > last.began.Add(disagreement) ||
-		p.stream == c.picture.stream && c.moved > last.began && p.capture.Add(pictureSlack) >= c.moved
-	later := p.capture > last.capture && (moved || s.succeeds(p, last.place)) || last.outOfAge(p)
-	return later && last.spokenBefore(p) && p.stream.Within(c.since) && p.capture >= c.from
-}
-
-func spokenSince(spoken, earlier uint32) time.Duration {
-	return time.Duration(int32(spoken-earlier)) * time.Millisecond
-}
-
-// spokenBefore reports whether the sender's clock allows that p comes after m.
-func (m *mark) spokenBefore(p place) bool {
-	switch {
-	case p.spoken == 0:
-		return true
-	case m.spoken == 0:
-		return p.capture.Sub(m.capture).Abs() > unreported
-	}
-	// No frame is so old. The sender's clock has stepped back.
-	after := spokenSince(p.spoken, m.spoken)
-	return after > 0 || after < -memory
-}
-
-// outOfAge reports whether p seems older than m by more than any replay can
-// be. Then the room clock has gone back, and p is really the later.
-func (m *mark) outOfAge(p place) bool { return m.capture.Sub(p.capture) > memory }
 
 func (m *mark) advance(to place) {
-	if !m.outOfAge(to) {
-		to.capture = max(to.capture, m.capture)
-	}
-	if to.stream != m.stream || to.capture.Sub(m.capture).Abs() > stretchGap {
-		m.began = to.capture
+	if to.stream != m.stream || to.Capture.Sub(m.Capture).Abs() > capture.MaxFrameGap {
+		m.runStart = max(to.Capture, to.relayed)
 	}
 	m.place = to
 }
 
-func (c *cursor) showNext(p place) {
-	last := c.picture
-	if c.picture.advance(p); p.stream != last.stream && last.capture != 0 {
-		c.moved = c.picture.capture
+// admits reports whether p is surely later than last, and within the spell.
+//
+// Within a stream, the sequence numbers tell. Across streams, the sender's own clock tells, whatever the
+// relays think. That clock may step or go unreported, so there is a second condition. A speaker sends on one
+// stream at a time, so their runs cannot overlap: last's run must be over, and p's must reach well past its start.
+func (c *cursor) admits(last *mark, p place, s *speaker) bool {
+	if p.stream == last.stream && last.Capture != 0 {
+		return p.seq > last.seq
 	}
+	if !p.stream.Within(c.since) || min(p.Capture, p.Earliest().Add(entryMargin)) < c.from {
+		return false
+	}
+	// Nothing that we hold is older than memory. A clock that says so has been set back.
+	if after := p.Sender.Sub(last.Sender); p.Sender != 0 && last.Sender != 0 && -memory < after && after <= 0 {
+		return false
+	}
+	if p.Capture <= last.Capture {
+		return last.Capture.Sub(p.Capture) > memory
+	}
+	return !s.runReaches(last.stream, p.Capture, p.Capture.Add(soundSlack)) &&
+		s.runReaches(p.stream, p.Capture, last.runStart.Add(max(maxSkew, p.Error+last.Error)))
 }
+
+// runReaches reports whether a stream goes on from one time to another, in either track, with no gap longer
+// than a frame's. It counts packets that are not yet due, so it sees a little beyond the part.
+func (s *speaker) runReaches(id trunk.Stream, from, to clock.Time) bool {
+	for st := s.find(id); st != nil && from < to; {
+		next := from
+		extend := func(stream trunk.Stream, t clock.Time) {
+			if stream == id && t.Sub(from) < capture.MaxFrameGap {
+				next = max(next, t)
+			}
+		}
+		for _, in := range [...]*inbox{&st.audio, &st.video} {
+			for i := range in.packets {
+				extend(id, in.packets[i].placed.Capture)
+			}
+		}
+		for i := range s.sounds {
+			extend(s.sounds[i].stream, s.sounds[i].Capture)
+		}
+		for i := range s.pictures {
+			extend(s.pictures[i].stream, s.pictures[i].Capture)
+		}
+		if next == from {
+			break
+		}
+		from = next
+	}
+	return from >= to
+}
+
+// cursorFormat opens the encoded cursors. The format before it opened with a time, whose first byte is larger.
+const cursorFormat = 1
 
 // Cursors returns what the parts composed so far have had of each speaker. They
 // are committed twice a second for every room, so they are kept small.
 func (a *Aligner) Cursors() []byte {
 	base := a.composition.At
-	b := binary.AppendVarint(make([]byte, 0, 64*len(a.speakers)), int64(base))
-	// Rounding up can only keep a frame out, never let one in again. The lowest bit
-	// tells a time from none.
+	b := binary.AppendVarint(append(make([]byte, 0, 64*len(a.speakers)), cursorFormat), int64(base))
+	put := func(values ...int64) {
+		for _, v := range values {
+			b = binary.AppendVarint(b, v)
+		}
+	}
+	// Rounding up can only keep a frame out, never let one in again. The lowest bit tells a time from none.
 	millis := func(t clock.Time) int64 {
 		if t == 0 {
 			return 0
@@ -138,33 +122,28 @@ func (a *Aligner) Cursors() []byte {
 		return 2*(t.Sub(base).Milliseconds()+1) + 1
 	}
 	for _, c := range a.cursors {
-		if b = binary.AppendVarint(b, int64(c.since)); c.since == 0 {
+		if put(int64(c.since)); c.since == 0 {
 			continue
 		}
 		showing := int64(0)
 		if c.showing {
 			showing = 1
 		}
-		for _, v := range [...]int64{
-			millis(c.from), showing, c.soundEnd, c.soundEndRTP,
-			int64(c.picture.stream), c.picture.seq, millis(c.picture.capture), int64(c.picture.spoken), millis(c.picture.began),
-			int64(c.sound.stream ^ c.picture.stream), c.sound.seq, millis(c.sound.capture), int64(c.sound.spoken), millis(c.sound.began),
-		} {
-			b = binary.AppendVarint(b, v)
-		}
-	}
-	// What a build adds goes at the end, where an older one ignores it and a newer one misses it as 0.
-	for _, c := range a.cursors {
-		if c.since != 0 {
-			b = binary.AppendVarint(b, millis(c.moved))
+		put(millis(c.from), showing, c.soundEnd, c.soundEndRTP, int64(c.picture.stream), int64(c.sound.stream^c.picture.stream))
+		for _, m := range [...]*mark{&c.picture, &c.sound} {
+			put(m.seq, millis(m.Capture), (m.Error + time.Millisecond - 1).Milliseconds(), int64(m.Sender), millis(m.runStart))
 		}
 	}
 	return b
 }
 
-// Rewind makes the next part follow the one whose cursors these are, whichever
-// mixer composed it. Without cursors, everyone starts from when we learned of them.
+// Rewind makes the next part follow the one whose cursors these are, whichever mixer composed
+// it. Without cursors, or with those of another format, everyone starts from when we learned of them.
 func (a *Aligner) Rewind(cursors []byte) {
+	if clear(a.cursors[:]); len(cursors) == 0 || cursors[0] != cursorFormat {
+		return
+	}
+	cursors, a.rewound = cursors[1:], true
 	next := func() int64 {
 		v, size := binary.Varint(cursors)
 		cursors = cursors[max(0, size):]
@@ -177,18 +156,17 @@ func (a *Aligner) Rewind(cursors []byte) {
 		}
 		return 0
 	}
-	for seat := range room.MaxSeats {
-		c := cursor{since: uint64(next())}
-		if c.since != 0 {
-			c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
-			c.picture = mark{place{trunk.Stream(next()), next(), moment(), uint32(next())}, moment()}
-			c.sound = mark{place{trunk.Stream(next()) ^ c.picture.stream, next(), moment(), uint32(next())}, moment()}
-		}
-		a.cursors[seat] = c
-	}
 	for seat := range a.cursors {
-		if c := &a.cursors[seat]; c.since != 0 {
-			c.moved = moment()
+		c := &a.cursors[seat]
+		if c.since = uint64(next()); c.since == 0 {
+			continue
+		}
+		c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
+		c.picture.stream = trunk.Stream(next())
+		c.sound.stream = trunk.Stream(next()) ^ c.picture.stream
+		for _, m := range [...]*mark{&c.picture, &c.sound} {
+			m.seq, m.Capture, m.Error = next(), moment(), time.Duration(next())*time.Millisecond
+			m.Sender, m.runStart = capture.SenderTime(next()), moment()
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
@@ -84,6 +85,8 @@ type sending struct {
 	stream  trunk.Stream
 	arrives time.Duration
 	copies  int
+	// relay, if set, is called on arrival, and reports whether there is a packet to pass on.
+	relay func(*sending) bool
 }
 
 // A guest sends all the time, on a clean link, unless the test says otherwise.
@@ -100,6 +103,7 @@ type guest struct {
 	heardTo                    int
 	showing, wantsKey          bool
 	worst                      time.Duration // the furthest from its capture that anything was mixed
+	earliest, latest           time.Duration // the range of that, for audio
 	firstMixed, lastMixed      time.Duration
 }
 
@@ -187,8 +191,10 @@ func (r *rig) advance(to time.Duration) {
 	r.now = to
 	slices.SortStableFunc(r.onTheWay, func(a, b sending) int { return cmp.Compare(a.arrives, b.arrives) })
 	for ; len(r.onTheWay) > 0 && r.onTheWay[0].arrives <= to; r.onTheWay = r.onTheWay[1:] {
-		r.deliver(r.onTheWay[0])
-		r.history = append(r.history, r.onTheWay[0])
+		if s := &r.onTheWay[0]; s.relay == nil || s.relay(s) {
+			r.deliver(*s)
+			r.history = append(r.history, *s)
+		}
 	}
 	for len(r.history) > 0 && r.history[0].arrives < to-4*second {
 		r.history = r.history[1:]
@@ -207,8 +213,9 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 	for i := range int(kind) + 1 {
 		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
 		s.Packet = trunk.Packet{
-			Video: video, Key: t.Key && i == 0, Marker: i == 1, Capture: origin.Add(at), Spoken: uint32((at - 11*second).Milliseconds()) | 1, Payload: t.encode(),
-			Seq: 1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
+			Video: video, Key: t.Key && i == 0, Marker: i == 1, Payload: t.encode(),
+			Stamp: capture.Stamp{Capture: origin.Add(at), Error: 40 * ms, Sender: capture.SenderTime((at - 11*second).Milliseconds()) | 1},
+			Seq:   1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
 		}
 		if g.link != nil {
 			g.link(&s, r.random)
@@ -264,7 +271,9 @@ func (r *rig) count(seat int, kind media.Kind, t truth, at time.Duration) {
 		r.t.Fatalf("at %v, seat %d is mixed though it is off air", at, seat)
 	}
 	g.last[kind], g.worst = t, max(g.worst, (at-t.At).Abs())
-	g.mixed[kind]++
+	if g.mixed[kind]++; kind == media.Audio {
+		g.earliest, g.latest = min(g.earliest, at-t.At), max(g.latest, at-t.At)
+	}
 	g.firstMixed, g.lastMixed = cmp.Or(g.firstMixed, t.At), t.At
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
@@ -21,6 +22,9 @@ const (
 	// soundSlack is how far sound may drift from its capture time before a gap or
 	// a cut puts it right. It is under a packet's length, so a cut loses none whole.
 	soundSlack = 10 * time.Millisecond
+
+	// maxShift is the furthest from its capture time that anything may be mixed.
+	maxShift = 300 * time.Millisecond
 
 	// maxHold is how long a speaker's last picture is repeated when no new one comes. After
 	// that their tile is removed until one does. No failover takes longer.
@@ -57,7 +61,7 @@ type sound struct {
 	media.Sound
 }
 
-func (p place) captured() clock.Time { return p.capture }
+func (p place) captured() clock.Time { return p.Capture }
 
 // insert keeps a list in the order of capture, and within its bound.
 func insert[T interface{ captured() clock.Time }](list []T, item T) []T {
@@ -79,7 +83,7 @@ type speaker struct {
 	pictures []picture
 	sounds   []sound
 
-	pictureBearing, soundBearing bearing
+	estimator capture.Estimator
 
 	credit    int // video frames that may be decoded
 	audioWork int // samples decoded, less those that time has paid off
@@ -152,13 +156,13 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 	rest := s.pictures
 	for i := range c.Frames {
 		held := true
-		for at := g.frame(i); held && len(rest) > 0 && rest[0].capture <= at.Add(g.window); rest = rest[1:] {
-			if p := &rest[0]; p.capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place, s) {
-				cur.showNext(p.place)
+		for at := g.frame(i); held && len(rest) > 0 && rest[0].Capture <= at.Add(g.window); rest = rest[1:] {
+			if p := &rest[0]; p.Capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place, s) {
+				cur.picture.advance(p.place)
 				image, held, p.shown = p.image, false, true
 			}
 		}
-		if g.frame(i).Sub(cur.picture.capture).Abs() > maxHold {
+		if g.frame(i).Sub(cur.picture.Capture).Abs() > maxHold {
 			image = nil
 		}
 		if image != nil {
@@ -188,7 +192,7 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 		if !cur.admits(&cur.sound, snd.place, s) {
 			continue
 		}
-		start := g.samplesIn(snd.capture.Sub(g.at))
+		start := g.samplesIn(snd.Capture.Sub(g.at))
 		if next := end + int(snd.rtpTime-cur.soundEndRTP); snd.stream == cur.sound.stream && max(next-start, start-next) <= slack {
 			start = next
 		}
@@ -209,11 +213,11 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 func (s *speaker) forget(before clock.Time) {
 	var held place
 	for _, p := range s.pictures {
-		if p.shown && p.capture < before {
+		if p.shown && p.Capture < before {
 			held = p.place
 		}
 	}
-	s.pictures = slices.DeleteFunc(s.pictures, func(p picture) bool { return p.capture < before && p.place != held })
-	s.sounds = slices.DeleteFunc(s.sounds, func(snd sound) bool { return snd.capture < before })
+	s.pictures = slices.DeleteFunc(s.pictures, func(p picture) bool { return p.Capture < before && p.place != held })
+	s.sounds = slices.DeleteFunc(s.sounds, func(snd sound) bool { return snd.Capture < before })
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool { return st.latest < before.Add(-memory) })
 }

@@ -1,14 +1,15 @@
 package align
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -19,9 +20,6 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
-	// hindsight is the most that a capture time is corrected by a later one. A larger
-	// difference is more likely a step in the sender's timestamps.
-	hindsight = 400 * time.Millisecond
 	// keyframeSpacing is the least time between two requests for one stream. The
 	// relay paces them too, and a keyframe takes a round trip to come.
 	keyframeSpacing = 1500 * time.Millisecond
@@ -58,10 +56,9 @@ func (in *inbox) drop(n int) {
 	}
 }
 
-// retime corrects the waiting packets' capture times by the newest one's. A relay
-// must stamp a track's first packets before it knows how quickly they can come, and
-// if they were held up it stamps them late. By our deadline it has seen many more.
-func (in *inbox) retime() {
+// place has the speaker's estimator place each waiting packet, by all that has come so far.
+// Whatever may be further than tolerance from its place is left out of the mix.
+func (in *inbox) place(e *capture.Estimator, tolerance time.Duration) {
 	if len(in.packets) == 0 {
 		return
 	}
@@ -72,14 +69,7 @@ func (in *inbox) retime() {
 	}
 	for i := range in.packets {
 		p := &in.packets[i]
-		before := time.Duration(float64(newest.Time-p.Time) * tick)
-		if p.Spoken == 0 && newest.Spoken != 0 {
-			p.Spoken = newest.Spoken - uint32(before.Milliseconds())
-		}
-		better := newest.Capture.Add(-before)
-		if (better < p.Capture || p.Unsure) && p.Capture.Sub(better).Abs() <= hindsight && len(newest.Payload) > 0 && !newest.Unsure {
-			p.Capture, p.Unsure = better, false
-		}
+		p.placed = e.Place(p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)), tolerance)
 	}
 }
 
@@ -87,7 +77,7 @@ func (in *inbox) retime() {
 // from the back keeps one packet with a wrong time from holding up the rest.
 func (in *inbox) due(by clock.Time) int {
 	n := len(in.packets)
-	for n > 0 && in.packets[n-1].Capture > by {
+	for n > 0 && in.packets[n-1].placed.Capture > by {
 		n--
 	}
 	return n
@@ -97,9 +87,6 @@ func (in *inbox) due(by clock.Time) int {
 type stream struct {
 	id     trunk.Stream
 	latest clock.Time // the capture time of the last packet to come
-	opened uint32     // when the first was spoken
-	stays  stays
-	sure   place // the last packet that its relay was sure of
 
 	audio, video inbox
 	ear          media.AudioDecoder
@@ -124,27 +111,22 @@ func newStream(id trunk.Stream, engine media.Engine) *stream {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.latest, s.opened = p.Capture, cmp.Or(s.opened, p.Spoken)
-		s.stays.note(p.Spoken)
-		if !p.Unsure {
-			s.sure = place{s.id, p.Seq, p.Capture, p.Spoken}
-		}
+		s.latest = p.Capture
 	}
 	if p.Video {
-		from.pictureBearing.take(s.id, p)
+		from.estimator.Observe(rtc.Video, p.Stamp)
 		return s.video.add(p)
 	}
-	from.soundBearing.take(s.id, p)
+	from.estimator.Observe(rtc.Audio, p.Stamp)
 	return s.audio.add(p)
 }
 
 // decodeSound decodes the packets that begin within the part, or before it.
 func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
-	s.audio.retime()
-	to.guideSound(s)
+	s.audio.place(&to.estimator, maxShift-2*soundSlack)
 	due := s.audio.due(g.at.Add(g.length() + soundSlack))
 	for _, p := range s.audio.packets[:due] {
-		if len(p.Payload) == 0 || p.Unsure || p.Capture < g.at.Add(-stale) {
+		if len(p.Payload) == 0 || p.placed.Unbounded || p.placed.Capture < g.at.Add(-stale) {
 			continue
 		}
 		if to.audioWork > audioBurst*audioSpeed*g.samples {
@@ -155,7 +137,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 		if to.audioWork += len(decoded.PCM); err != nil {
 			report.Undecodable++
 		} else {
-			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.Capture, p.Spoken}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
+			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
 		}
 	}
 	s.audio.drop(due)
@@ -165,8 +147,7 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 // them: one that is too late to be shown is still needed by the next. Frames
 // behind a hole stay, until it is filled or a keyframe passes them.
 func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
-	s.video.retime()
-	to.guidePictures(s)
+	s.video.place(&to.estimator, maxShift-soundSlack-g.window)
 	s.skipStale(g.at.Add(-stale))
 	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
@@ -244,11 +225,11 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 	}
 	report.Decoded++
 	first := &packets[0]
-	if first.Unsure || first.Capture < g.at.Add(-g.window) {
+	if first.placed.Unbounded || first.placed.Capture < g.at.Add(-g.window) {
 		report.Late++
 	}
-	if !first.Unsure {
-		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.Capture, first.Spoken}, image: decoded})
+	if !first.placed.Unbounded {
+		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.placed, first.Capture}, image: decoded})
 	}
 	return true
 }
@@ -261,7 +242,7 @@ func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Repo
 	if !stuck || s.latest < at.Add(-stale) || at.Sub(s.asked) < keyframeSpacing {
 		return
 	}
-	if !slices.ContainsFunc(s.video.packets, func(p packet) bool { return p.Key && p.Capture > at }) {
+	if !slices.ContainsFunc(s.video.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {
 		s.asked = at
 		report.Stuck = append(report.Stuck, s.id)
 	}

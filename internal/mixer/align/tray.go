@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -80,7 +81,8 @@ const (
 
 type packet struct {
 	trunk.Packet
-	home home
+	home   home
+	placed capture.Stamp // by the speaker's estimator, for the part that is being composed
 }
 
 // age follows a turn of the tray.

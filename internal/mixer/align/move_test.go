@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/feed"
 )
 
@@ -71,7 +72,7 @@ func TestAClockThatStepsOnAShortTripRunsNothingBackward(t *testing.T) {
 			unsure, camera, word := random.IntN(2) == 0, random.IntN(4) > 0, []time.Duration{70 * ms, 300 * ms, time.Hour}[random.IntN(3)]
 			tr.run(t, off, func(s *sending, moved, away bool) {
 				if moved {
-					s.Unsure, s.Spoken = unsure && away, s.Spoken+uint32(step/ms)
+					s.Unbounded, s.Sender = unsure && away, s.Sender+capture.SenderTime(step/ms)
 				}
 				if s.Video && !camera || !s.Video && s.truth.At/word%2 == 1 {
 					s.copies = 0
@@ -89,7 +90,7 @@ func TestAMoveFromARelayThatWasNeverSureLosesNothingAfterIt(t *testing.T) {
 		}
 		g := tr.run(t, 0, func(s *sending, moved, _ bool) {
 			if !moved {
-				s.Unsure, s.Capture = true, s.Capture.Add(tr.transit)
+				s.Unbounded, s.Capture = true, s.Capture.Add(tr.transit)
 			}
 		})
 		audio, video := g.missed()
@@ -104,7 +105,7 @@ func TestAReturnToARelayThatWasNeverSureIsPlacedByTheOther(t *testing.T) {
 		if tr.first > 215*ms || tr.away != 700*ms || tr.takeOvers {
 			continue
 		}
-		g := tr.run(t, 0, func(s *sending, _, away bool) { s.Unsure = !away })
+		g := tr.run(t, 0, func(s *sending, _, away bool) { s.Unbounded = !away })
 		if audio, _ := g.missed(); time.Duration(audio)*20*ms > tr.first+60*ms || g.lastMixed < 3*second {
 			t.Errorf("%v: left out %d packets, and all after %v", tr, audio, g.lastMixed)
 		}
@@ -121,10 +122,10 @@ func TestARelayThatIsNeverSureRunsNothingBackward(t *testing.T) {
 			doubter, camera, word := random.IntN(2) == 0, random.IntN(4) > 0, []time.Duration{70 * ms, 300 * ms, time.Hour}[random.IntN(3)]
 			tr.run(t, 0, func(s *sending, moved, away bool) {
 				if moved {
-					s.Spoken += uint32(step / ms)
+					s.Sender += capture.SenderTime(step / ms)
 				}
 				if away == doubter {
-					s.Unsure, s.Capture = true, s.Capture.Add(guess)
+					s.Unbounded, s.Capture = true, s.Capture.Add(guess)
 				}
 				if s.Video && !camera || !s.Video && s.truth.At/word%2 == 1 {
 					s.copies = 0

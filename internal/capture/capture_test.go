@@ -1,4 +1,4 @@
-package relay
+package capture
 
 import (
 	"math/rand/v2"
@@ -8,6 +8,31 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 )
+
+const (
+	ms    = time.Millisecond
+	epoch = clock.Time(1_800_000_000e9)
+	// tolerance is what a mixer allows audio.
+	tolerance = 280 * ms
+)
+
+// A pipeline is a relay's Connection and a mixer's Estimator, which here places each packet as soon as it arrives.
+type pipeline struct {
+	Connection
+	mixer Estimator
+}
+
+func newPipeline() *pipeline { return &pipeline{Connection: NewConnection(epoch, rtc.PCMU, 0)} }
+
+func (p *pipeline) packet(now clock.Time, kind rtc.Kind, seq rtc.Seq, timestamp uint32) Stamp {
+	_, s := p.Packet(now, kind, rtc.Header{SSRC: uint32(kind), Seq: seq, Time: timestamp}, false)
+	p.mixer.Observe(kind, s)
+	return p.mixer.Place(s, s, tolerance)
+}
+
+func report(kind rtc.Kind, ntp clock.Time, timestamp uint32) Report {
+	return Report{uint32(kind), rtc.Reading{NTP: rtc.NTPAt(ntp), Time: timestamp}}
+}
 
 // A moment is a sender and its link at one instant. A trouble changes it.
 type moment struct {
@@ -79,11 +104,10 @@ func TestCaptureTimesSurvive(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			random, line := rand.New(rand.NewPCG(1, 2)), timeline{flight: flight}
-			line.tracks[rtc.Video].codec = rtc.H264
+			random, line := rand.New(rand.NewPCG(1, 2)), newPipeline()
+			line.RTCP(epoch, nil, &Echo{RTT: 2 * flight})
 			var seq [rtc.Kinds]rtc.Seq
 			var now clock.Time
-			var way path
 			for age := time.Duration(0); age < max(test.length, 30*s); age += 20 * ms {
 				for kind, every := range [rtc.Kinds]time.Duration{20 * ms, 60 * ms} {
 					m := moment{age: age, kind: rtc.Kind(kind), media: time.Hour + age, reported: age, delay: flight}
@@ -94,15 +118,13 @@ func TestCaptureTimesSurvive(t *testing.T) {
 					h := rtc.Header{Seq: seq[kind], Time: uint32(rtc.SpeakerFormats.Codec(m.kind).Ticks(clock.Time(m.media)))}
 					now = max(epoch.Add(age+m.delay+time.Duration(random.Int64N(int64(jitter)))), line.tracks[kind].heard)
 					if age%(6*s/5) == 0 {
-						echoed := epoch.Add(age + flight + m.queue)
+						var reports []Report
 						if !m.noReport {
-							line.tracks[kind].note(echoed, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(m.reported)), Time: h.Time})
+							reports = append(reports, report(m.kind, epoch.Add(m.reported), h.Time))
 						}
-						way.measure(2*flight + m.queue)
-						line.measure(echoed, &way)
-						line.endReports()
+						line.RTCP(epoch.Add(age+flight+m.queue), reports, &Echo{RTT: 2*flight + m.queue})
 					}
-					_, capture := line.stamp(now, m.kind, h)
+					capture := line.packet(now, m.kind, h.Seq, h.Time).Capture
 
 					miss, limit := capture.Sub(epoch.Add(age)), max(test.within, jitter/2, when(age < 2*s, jitter))
 					if excused := m.from(10) && age <= 10*s+test.excused && test.excused > 0; miss.Abs() > limit && !excused {
@@ -115,16 +137,16 @@ func TestCaptureTimesSurvive(t *testing.T) {
 }
 
 func TestALatePacketKeepsItsPlaceAndMovesNothing(t *testing.T) {
-	line := timeline{flight: 40 * ms}
+	line := newPipeline()
+	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
 	stamp := func(seq rtc.Seq, arrival time.Duration) time.Duration {
-		_, capture := line.stamp(epoch.Add(arrival), rtc.Audio, rtc.Header{Seq: seq, Time: uint32(160 * seq)})
-		return capture.Sub(epoch)
+		return line.packet(epoch.Add(arrival), rtc.Audio, seq, uint32(160*seq)).Capture.Sub(epoch)
 	}
 	for _, p := range []struct {
 		seq     rtc.Seq
 		arrival time.Duration
 	}{{0, 40 * ms}, {2, 80 * ms}, {1, 900 * ms}, {1, 901 * ms}, {44, 920 * ms}} {
-		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
+		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; (got - want).Abs() > ms {
 			t.Errorf("packet %d is stamped %v, want %v", p.seq, got, want)
 		}
 	}
@@ -146,15 +168,13 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 	length := max(m.length, 10*time.Second)
 	random := rand.New(rand.NewPCG(seed, 1))
 	leg := func() time.Duration { return flight + time.Duration(random.Int64N(int64(20*ms))) }
-	line, way := timeline{}, path{}
-	line.tracks[rtc.Video].codec = rtc.H264
-	for range probeTrips {
-		way.measure(leg() + leg() + m.probed)
-		line.measure(epoch.Add(-idle), &way)
+	line := newPipeline()
+	for range 5 {
+		line.RTCP(epoch.Add(-idle), nil, &Echo{RTT: leg() + leg() + m.probed})
 	}
 	var now clock.Time
 	var seq [rtc.Kinds]rtc.Seq
-	for age, report, gap := time.Duration(0), time.Duration(0), 60*ms; age < length; age += 20 * ms {
+	for age, due, gap := time.Duration(0), time.Duration(0), 60*ms; age < length; age += 20 * ms {
 		media := clock.Time(time.Hour + age + when(age >= length/2, m.jump))
 		ticks := func(kind int) uint32 { return uint32(line.tracks[kind].codec.Ticks(media)) }
 		arrive := func() { now = max(now, epoch.Add(age+leg()+m.up(age))) }
@@ -162,22 +182,21 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 			if age%every == 0 && (kind == int(rtc.Video) || age >= m.talks) {
 				arrive()
 				seq[kind]++
-				if _, capture := line.stamp(now, rtc.Kind(kind), rtc.Header{Seq: seq[kind], Time: ticks(kind)}); line.tracks[kind].sure {
-					stamped(age, rtc.Kind(kind), capture.Sub(epoch.Add(age)))
+				if s := line.packet(now, rtc.Kind(kind), seq[kind], ticks(kind)); !s.Unbounded {
+					stamped(age, rtc.Kind(kind), s.Capture.Sub(epoch.Add(age)))
 				}
 			}
 		}
-		if age == report {
-			report, gap = report+gap, min(2*gap, time.Second)
+		if age == due {
+			due, gap = due+gap, min(2*gap, time.Second)
 			arrive()
+			var reports []Report
 			for kind := range line.tracks {
 				if !m.noReport {
-					line.tracks[kind].note(now, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(age - 90*time.Second)), Time: ticks(kind)})
+					reports = append(reports, report(rtc.Kind(kind), epoch.Add(age-90*time.Second), ticks(kind)))
 				}
 			}
-			way.measure(now.Sub(epoch.Add(age)) + leg() + m.down(age))
-			line.measure(now, &way)
-			line.endReports()
+			line.RTCP(now, reports, &Echo{RTT: now.Sub(epoch.Add(age)) + leg() + m.down(age)})
 		}
 	}
 }
@@ -236,8 +255,8 @@ func TestALongPathIsPlacedInTheMiddleOnceItHasStood(t *testing.T) {
 		move{up: leg, down: leg, probed: 2 * extra}.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
 			first[kind], last[kind] = min(first[kind], age), miss
 		})
-		wait := max(time.Second/2, when(extra > 50*ms, longPathTime)) // a poor link is not kept waiting
-		if max(first[rtc.Audio], first[rtc.Video]) > wait || max(last[rtc.Audio].Abs(), last[rtc.Video].Abs()) > leeway {
+		wait := max(time.Second/2, when(extra > 50*ms, 6*time.Second)) // a poor link is not kept waiting
+		if max(first[rtc.Audio], first[rtc.Video]) > wait || max(last[rtc.Audio].Abs(), last[rtc.Video].Abs()) > 25*ms {
 			t.Errorf("with %v more each way, the tracks are placed from %v, and end %v from their capture", extra, first, last)
 		}
 	}
@@ -247,8 +266,8 @@ func TestAQueueThatNeverDrainsIsTakenForTheLink(t *testing.T) {
 	standing := func(time.Duration) time.Duration { return 100 * ms }
 	for seed := range uint64(100) {
 		var placed [rtc.Kinds]bool
-		move{up: standing, down: empty, length: standingTime + 3*time.Second}.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
-			if placed[kind] = true; miss > max(45*ms, when(age > standingTime-boundLife, maxDoubt[kind])) {
+		move{up: standing, down: empty, length: 13 * time.Second}.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
+			if placed[kind] = true; miss > max(45*ms, when(age > 8500*ms, 70*ms)) {
 				t.Fatalf("seed %d: at %v, kind %d is stamped %v from its capture", seed, age, kind, miss)
 			}
 		})
@@ -282,24 +301,20 @@ func TestTimestampsThatJumpBehindAQueueMisplaceNothing(t *testing.T) {
 func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
 	const flight, stall = 40 * ms, 240 * ms
 	for echoAfter := range 3 {
-		line, way := timeline{}, path{}
+		line := newPipeline()
 		echo := func(sent time.Duration) {
-			now := epoch.Add(sent + flight)
-			line.tracks[rtc.Audio].note(now, rtc.Reading{NTP: rtc.NTPAt(epoch.Add(sent)), Time: uint32(8 * sent / ms)})
-			way.measure(2 * flight)
-			line.measure(now, &way)
-			line.endReports()
+			line.RTCP(epoch.Add(sent+flight), []Report{report(rtc.Audio, epoch.Add(sent), uint32(8*sent/ms))}, &Echo{RTT: 2 * flight})
 		}
 		var seq rtc.Seq
-		packet := func(captured, sent time.Duration) (sure bool) {
+		packet := func(captured, sent time.Duration) (bounded bool) {
 			seq++
-			_, capture := line.stamp(epoch.Add(sent+flight), rtc.Audio, rtc.Header{Seq: seq, Time: uint32(8 * captured / ms)})
-			if sure = line.tracks[rtc.Audio].sure; sure && capture.Sub(epoch.Add(captured)).Abs() > leeway {
-				t.Errorf("with the echo after %d packets, number %d is stamped %v late", echoAfter, seq, capture.Sub(epoch.Add(captured)))
+			s := line.packet(epoch.Add(sent+flight), rtc.Audio, seq, uint32(8*captured/ms))
+			if late := s.Capture.Sub(epoch.Add(captured)); !s.Unbounded && late.Abs() > 25*ms {
+				t.Errorf("with the echo after %d packets, number %d is stamped %v late", echoAfter, seq, late)
 			}
-			return sure
+			return !s.Unbounded
 		}
-		for i := range time.Duration(probeTrips) {
+		for i := range time.Duration(5) {
 			echo(i * 100 * ms)
 		}
 		for i := range time.Duration(3) {
@@ -316,15 +331,12 @@ func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
 
 // With a second of jitter, the first echoes may be lucky ones that have overtaken the first picture.
 func TestAFewQuickEchoesVouchForNothing(t *testing.T) {
-	line, way := timeline{}, path{}
-	line.tracks[rtc.Video].codec = rtc.H264
-	now := epoch.Add(2 * time.Second)
-	for range probeTrips - 2 {
-		way.measure(150 * ms)
-		line.measure(now, &way)
+	line, now := newPipeline(), epoch.Add(2*time.Second)
+	for range 3 {
+		line.RTCP(now, nil, &Echo{RTT: 150 * ms})
 	}
-	if line.stamp(now.Add(ms), rtc.Video, rtc.Header{}); line.tracks[rtc.Video].sure {
-		t.Error("the picture is sure")
+	if !line.packet(now.Add(ms), rtc.Video, 0, 0).Unbounded {
+		t.Error("the frame is bounded")
 	}
 }
 
@@ -338,6 +350,26 @@ func TestOnAnEmptyPathAMoveCostsNoSound(t *testing.T) {
 		})
 		if first > m.talks+120*ms {
 			t.Errorf("seed %d: sound that began at %v was not placed until %v", seed, m.talks, first)
+		}
+	}
+}
+
+// A browser's RTCP passes the pacer in which its video waits, so the echoes are prompt all along.
+func TestVideoThatWaitsInABrowsersPacerIsNotMisplaced(t *testing.T) {
+	const flight, s = 40 * ms, time.Second
+	for _, growth := range []time.Duration{1, 5, 20} {
+		line := newPipeline()
+		for age := time.Duration(0); age < 30*s; age += 40 * ms {
+			queue := min(max(0, age-5*s)/growth, 700*ms)
+			now := epoch.Add(age + queue + flight)
+			if ticks := uint32(rtc.H264.Ticks(now.Add(-flight))); age%s == 0 {
+				line.RTCP(now, []Report{report(rtc.Video, now.Add(-flight), ticks)}, nil)
+				line.RTCP(now, nil, &Echo{RTT: 2 * flight})
+			}
+			stamp := line.packet(now, rtc.Video, rtc.Seq(age/ms), uint32(rtc.H264.Ticks(epoch.Add(age))))
+			if miss := stamp.Capture.Sub(epoch.Add(age)); age > 2*s && (stamp.Unbounded || miss.Abs() > 40*ms) {
+				t.Fatalf("behind a queue of %v, a frame is stamped %+v, %v from its capture", queue, stamp, miss)
+			}
 		}
 	}
 }

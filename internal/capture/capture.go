@@ -1,0 +1,74 @@
+// Package capture works out when a speaker's frames were captured, on the room clock.
+//
+// The sender's clocks run at an unknown offset from ours, and only two kinds of fact bound it.
+// A packet was captured before it arrived, which bounds the offset from above. An RTCP packet that
+// echoes our sender report left the sender after our report left us, which bounds it from below.
+// A queue, wherever it is, can only loosen a bound. It can never make one wrong.
+//
+// On a relay, a [Connection] collects those bounds and writes them on each packet, as a [Stamp].
+// On a mixer, one [Estimator] for each speaker combines the stamps of all their tracks and connections,
+// by way of the sender's own clock, and decides where each frame belongs or that it is too uncertain to mix.
+//
+// Both sides have one rule for a discontinuity. Bounds that are more than maxJump apart
+// do not describe the same clock, so the older ones are given up.
+//
+// Everything here is a state machine that is handed the time. Nothing is safe for concurrent use.
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+const (
+	// driftDivisor widens a bound by 1 ms a second, which is twice what a bad crystal drifts.
+	driftDivisor = 1000
+	// maxJump is the most by which two bounds on one clock may disagree. They can
+	// disagree at all because encoding takes the sender a varying time.
+	maxJump = 150 * time.Millisecond
+)
+
+// MaxFrameGap is more than the interval between two frames of a running track, and less
+// than a speaker ever stays at one relay.
+const MaxFrameGap = 250 * time.Millisecond
+
+// A Stamp says when one packet was captured.
+type Stamp struct {
+	// Capture is the best estimate, on the room clock. The packet was captured no later than Capture+Error.
+	Capture clock.Time
+	Error   time.Duration
+	// Sender is the capture time on the sender's own clock, which is the same for all of a
+	// speaker's tracks and connections. It is 0 until a sender report has told it.
+	Sender SenderTime
+	// Unbounded says that the packet may have been captured long before Capture. Otherwise
+	// it was captured no earlier than Capture-Error.
+	Unbounded bool
+}
+
+// Earliest returns the lower bound on the capture time, unless the stamp is Unbounded.
+func (s Stamp) Earliest() clock.Time { return s.Capture.Add(-s.Error) }
+
+// Latest returns the upper bound on the capture time.
+func (s Stamp) Latest() clock.Time { return s.Capture.Add(s.Error) }
+
+// After returns the stamp of what was captured d later, by the sender's clocks.
+func (s Stamp) After(d time.Duration) Stamp {
+	s.Capture, s.Error = s.Capture.Add(d), s.Error+d.Abs()/driftDivisor
+	if s.Sender != 0 {
+		s.Sender = max(1, s.Sender+SenderTime(d.Milliseconds()))
+	}
+	return s
+}
+
+// A SenderTime is a time on the NTP clock of a sender's reports, in milliseconds that wrap. 0 means unknown.
+type SenderTime uint32
+
+func senderTimeAt(t clock.Time) SenderTime {
+	return max(1, SenderTime(t/clock.Time(time.Millisecond)))
+}
+
+// Sub returns t-u.
+func (t SenderTime) Sub(u SenderTime) time.Duration {
+	return time.Duration(int32(t-u)) * time.Millisecond
+}

@@ -1,0 +1,261 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// Bounds are as far apart as the RTT, queues included, and their midpoint is off by half of any queue that only
+	// one direction had. The 80 ms between speakers leave no room for that, so bounds are not passed on until
+	// they are within rttJitter of the least RTT, and not much over longRTT, which is a poor link's.
+	rttJitter = 25 * time.Millisecond
+	longRTT   = 200 * time.Millisecond
+	// A longer RTT may be a queue that every echo has met. After settleTime it counts as the length
+	// of the path. After twice that, so does a queue that is known to be one, but has not drained.
+	settleTime = 5 * time.Second
+	// The least RTT rises by one part in rttCreep with each echo, so that it follows a route that has become longer.
+	rttCreep = 128
+	// Bounds further apart than maxWidth are of no use at all.
+	maxWidth = 500 * time.Millisecond
+
+	// A path is steady once the delays of steadyFrames frames in a row have stayed within steadyJitter.
+	steadyFrames = 10
+	steadyJitter = 80 * time.Millisecond
+	// For a sender that does not echo, believedFrames steady frames stand in for an echo.
+	believedFrames = 50
+
+	// A sender is taken for one that does not echo when it has ignored unansweredReports of ours, over
+	// echoTimeout. A new connection's timeout is handshakeMultiple times its handshake instead.
+	unansweredReports = 20
+	echoTimeout       = 20 * time.Second
+	handshakeMultiple = 10
+)
+
+// DefaultRTT stands in for an RTT that has not been measured.
+const DefaultRTT = 100 * time.Millisecond
+
+// An Echo is a reception report that names one of our sender reports.
+type Echo struct {
+	RTT  time.Duration
+	Held time.Duration // by the sender, before they answered
+}
+
+// A Report is an RTCP sender report.
+type Report struct {
+	SSRC uint32
+	rtc.Reading
+}
+
+// A Connection bounds the capture times of the packets that come over one WebRTC connection.
+//
+// Where its lower bounds come from depends on the sender:
+//   - A sender report that shares a datagram with an echo was written within that RTT. This is exact.
+//   - Browsers send the two apart. Then a steady path carried the frames around an echo no slower than the echo itself.
+//   - WHIP encoders echo nothing. They have to be believed: their quickest recent frame is taken to have met no queue.
+type Connection struct {
+	tracks [rtc.Kinds]track
+	early  [rtc.Kinds]earlyReport
+
+	minRTT     time.Duration // DefaultRTT before the first echo
+	echoed     bool
+	steady     int // how many frames in a row have had a steady delay
+	unanswered int // our reports since the last echo
+	echoDue    clock.Time
+}
+
+// An earlyReport came before any packet had shown which track its SSRC is.
+type earlyReport struct {
+	Report
+	sent interval
+	at   clock.Time
+}
+
+// NewConnection returns the state of a connection whose DTLS handshake has just ended, and took so long.
+func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Connection {
+	return Connection{
+		tracks:  [rtc.Kinds]track{rtc.Audio: {codec: audio}, rtc.Video: {codec: rtc.H264}},
+		minRTT:  DefaultRTT,
+		echoDue: now.Add(handshakeMultiple * (handshake + DefaultRTT)),
+	}
+}
+
+// SentReport notes that we have sent a sender report, for the speaker to echo.
+func (c *Connection) SentReport() { c.unanswered++ }
+
+// ExpectEchoes says that our reports so far do not count as ignored. A browser echoes only
+// once it receives media, so it has echoed nothing on a standby connection that it moves to.
+func (c *Connection) ExpectEchoes() { c.unanswered = 0 }
+
+// WantsEcho reports whether extra sender reports would help, because a running track is still Unbounded.
+func (c *Connection) WantsEcho(now clock.Time) bool {
+	for kind := range c.tracks {
+		if t := &c.tracks[kind]; !t.converged && now.Sub(t.heard) < MaxFrameGap {
+			return !c.believed(now)
+		}
+	}
+	return false
+}
+
+func (c *Connection) believed(now clock.Time) bool {
+	return c.unanswered >= unansweredReports && now > c.echoDue
+}
+
+// RTCP takes in what one datagram held: any sender reports, and an echo or nil.
+func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
+	sent := interval{-unknown, unknown}
+	if echo != nil {
+		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
+		if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
+			c.minRTT = rtt
+		}
+		c.echoed, c.unanswered, c.echoDue = true, 0, now.Add(echoTimeout)
+		sent = interval{now.Add(-rtt), now}
+		for kind := range c.tracks {
+			c.tracks[kind].window.echo(rtt)
+		}
+	}
+	for _, r := range reports {
+		if t := c.trackOf(r.SSRC); t != nil {
+			c.report(now, t, r, sent)
+			continue
+		}
+		if c.early[0].SSRC != r.SSRC {
+			c.early[1] = c.early[0]
+		}
+		c.early[0] = earlyReport{r, sent, now}
+	}
+}
+
+func (c *Connection) trackOf(ssrc uint32) *track {
+	for kind := range c.tracks {
+		if t := &c.tracks[kind]; t.started && t.ssrc == ssrc {
+			return t
+		}
+	}
+	return nil
+}
+
+// report takes in a sender report that was written within an interval of room time.
+func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
+	media := t.codec.Time(t.widen(r.Time))
+	exact := sent.hi != unknown
+	if exact {
+		t.drift(now)
+		t.bound(interval{sent.lo - media, sent.hi - media})
+		c.converge(now, t)
+	}
+	if t.toSender = r.NTP.Time() - media; !t.reported {
+		t.pairedToSender = t.toSender
+	}
+	t.reported, t.exact = r.NTP != 0, exact
+}
+
+// Packet returns an RTP packet's timestamp, widened so that it never wraps, and its stamp.
+func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Stamp) {
+	t := &c.tracks[kind]
+	first := !t.started
+	if first {
+		c.start(now, t, h)
+	}
+	ticks := t.widen(h.Time)
+	if h.Seq <= t.jumpedAfter {
+		return ticks, Stamp{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
+	}
+	media := t.codec.Time(ticks)
+	// Only a frame's first packet shows the path's delay. Later ones are paced, and a retransmission may be of any age.
+	if first || h.Seq > t.seq && ticks != t.ticks && !retransmitted {
+		t.seq = h.Seq - 1
+		c.frame(now, t, now-media)
+		t.seq, t.ticks = h.Seq, ticks
+	} else if now-media < t.offset.hi {
+		t.bound(interval{-unknown, now - media})
+	}
+	return ticks, c.stamp(now, t, media)
+}
+
+func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
+	t.started, t.ssrc, t.ticks, t.seq = true, h.SSRC, int64(h.Time), -unknown
+	t.restart()
+	t.updated, t.wideAt = now, now
+	for _, r := range c.early {
+		if r.SSRC == h.SSRC && r.at != 0 {
+			t.updated = r.at
+			c.report(r.at, t, r.Report, r.sent)
+		}
+	}
+}
+
+// frame takes in a new frame. Its transit is its arrival time less its media time.
+func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
+	t.drift(now)
+	// Behind a queue, timestamps that jump forward stay within the bounds. But a queue drains by degrees.
+	if t.run >= steadyFrames && t.level.Sub(transit) > maxJump && now.Sub(t.heard) < MaxFrameGap {
+		t.restart()
+	}
+	t.bound(interval{-unknown, transit})
+	if t.run > 0 && transit.Sub(t.level).Abs() > steadyJitter {
+		c.steady, t.run = 0, 0
+	}
+	w := &t.window
+	if t.run == 0 {
+		t.level, *w = transit, window{floor: transit}
+	}
+	c.steady, t.run, t.heard = c.steady+1, t.run+1, now
+	if w.floor, w.frames = min(w.floor, transit), w.frames+1; w.frames >= believedFrames && c.believed(now) {
+		w.echo(c.minRTT)
+	}
+	if w.echoed && !t.exact && c.steady >= steadyFrames {
+		c.pair(t, transit)
+	}
+	c.converge(now, t)
+}
+
+// pair bounds a track by its window: on a steady path, the quickest frame took no longer than the echo's RTT.
+// If it did, either the timestamps have slipped back or the frames were held up in the sender.
+func (c *Connection) pair(t *track, transit clock.Time) {
+	w := &t.window
+	b := interval{w.floor.Add(-w.rtt), w.floor}
+	switch {
+	case b.lo <= t.offset.hi:
+		t.pairedToSender = t.toSender
+	case t.reported && t.toSender.Sub(t.pairedToSender).Abs() <= steadyJitter:
+		// The sender reports show no slip. A browser's pacer holds up video, and lets RTCP pass.
+		b.lo = t.offset.hi.Add(-w.rtt)
+	case w.frames < steadyFrames:
+		return // so few may just have been slow to encode
+	}
+	t.bound(b)
+	*w = window{floor: transit, frames: 1}
+}
+
+// converge decides whether a track's bounds are fit to pass on.
+func (c *Connection) converge(now clock.Time, t *track) {
+	width, waited := t.offset.width(), now.Sub(t.wideAt)
+	unqueued, short := width <= c.minRTT+rttJitter, width <= longRTT+2*rttJitter
+	if width > maxWidth {
+		t.converged, t.wideAt = false, now
+	} else if unqueued && (short || waited >= settleTime) || waited >= 2*settleTime {
+		t.converged = true
+	}
+}
+
+func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
+	width, believed := t.offset.width(), c.believed(now)
+	if believed || !t.converged {
+		width = min(c.minRTT, longRTT)
+	} else if !t.exact {
+		width = max(width, c.minRTT) // the frames around an echo were not the quickest ever
+	}
+	if now.Sub(t.wideAt) < settleTime {
+		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
+	}
+	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged && !believed}
+	// After a discontinuity the sender's clock may have jumped too, so nothing may be placed by it.
+	if t.reported && (!s.Unbounded || t.jumpedAfter == -unknown) {
+		s.Sender = senderTimeAt(media + t.toSender)
+	}
+	return s
+}

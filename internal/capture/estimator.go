@@ -1,0 +1,86 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// An Estimator places one speaker's packets on the room clock. The zero value knows nothing yet.
+//
+// It keeps, for each track, the tightest stamp that ties the sender's clock to the room's. That
+// clock does not change when the speaker moves to another relay, so a new connection's packets
+// are placed at once and as precisely as before, even if its own bounds have met only queues.
+type Estimator struct {
+	best [rtc.Kinds]Stamp
+}
+
+// Observe takes in the stamp of a packet, from any of the speaker's connections.
+func (e *Estimator) Observe(kind rtc.Kind, s Stamp) {
+	if s.Sender == 0 || s.Unbounded {
+		return
+	}
+	known, consistent := e.predict(kind, s)
+	if consistent && s.Error > known.Error {
+		return
+	}
+	if known.Sender != 0 && known.Capture.Sub(s.Capture).Abs() > known.Error+s.Error {
+		*e = Estimator{} // one track's own bounds disagree, so the sender's clock has stepped, for both
+	}
+	e.best[kind] = s
+}
+
+// predict returns what a track's best stamp implies for the packet stamped s, unless the two contradict each other.
+func (e *Estimator) predict(kind rtc.Kind, s Stamp) (Stamp, bool) {
+	best := e.best[kind]
+	if best.Sender == 0 || s.Sender == 0 {
+		return Stamp{}, false
+	}
+	known := best.After(s.Sender.Sub(best.Sender))
+	return known, !contradict(s, known)
+}
+
+// Place returns the tightest bounds on a packet that its relay stamped own. They are Unbounded, and the
+// packet is to be left out, unless its Capture is within tolerance of the truth.
+//
+// Hindsight is what the newest packet of the same track implies for this one (see [Stamp.After]).
+// The relay had learned more by then, which matters most to a track's first packets.
+func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
+	placed := own
+	if !contradict(own, hindsight) {
+		placed = intersect(own, hindsight)
+	} else if hindsight.Capture < own.Capture {
+		// Either the timestamps have jumped since, or the relay was wrong and a quicker packet has shown it.
+		own.Unbounded = true
+		return own
+	}
+	for kind := range rtc.Kind(rtc.Kinds) {
+		if known, ok := e.predict(kind, placed); ok {
+			placed = intersect(placed, known)
+		}
+	}
+	// A sender's clock that stepped back at a move looks just like a queue on the new
+	// path. So the result must also be near the bound that the packet's own arrivals gave.
+	if placed.Error > tolerance || own.Latest().Sub(placed.Capture) > tolerance {
+		placed.Unbounded = true
+	}
+	return placed
+}
+
+// contradict reports whether two stamps of one packet show a discontinuity.
+func contradict(a, b Stamp) bool {
+	return !a.Unbounded && a.Earliest().Sub(b.Latest()) > maxJump || !b.Unbounded && b.Earliest().Sub(a.Latest()) > maxJump
+}
+
+// intersect combines two stamps of one packet. Upper bounds come from arrivals and are never wrong, so the earlier
+// one wins. The result keeps the width of the narrower stamp, since no bounds can be closer than the path's RTT.
+func intersect(a, b Stamp) Stamp {
+	latest := min(a.Latest(), b.Latest())
+	if !b.Unbounded && (a.Unbounded || b.Error < a.Error) {
+		a.Error, a.Unbounded = b.Error, false
+	}
+	if a.Capture = latest.Add(-a.Error); a.Sender == 0 {
+		a.Sender = b.Sender
+	}
+	return a
+}

@@ -1,0 +1,91 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// unknown stands for no bound at all. It is further from zero than any time of this century.
+const unknown = 1<<62 - 1<<58
+
+// An interval holds a true value that is not known exactly.
+type interval struct{ lo, hi clock.Time }
+
+func (i interval) width() time.Duration { return i.hi.Sub(i.lo) }
+
+// A track is the clock of one RTP stream. Its media time is its timestamp, in nanoseconds.
+type track struct {
+	codec   rtc.Codec
+	started bool
+	ssrc    uint32
+
+	// These are of the newest frame's first packet.
+	seq   rtc.Seq
+	ticks int64
+	heard clock.Time
+
+	offset      interval   // from media time to the room clock
+	updated     clock.Time // drift is allowed for up to here
+	wideAt      clock.Time // when offset was last too wide to be of any use
+	converged   bool
+	jumpedAfter rtc.Seq // the last packet before a discontinuity
+
+	reported       bool
+	exact          bool       // the last sender report came with an echo
+	toSender       clock.Time // from media time to the sender's clock
+	pairedToSender clock.Time // that, when the frames last agreed with an echo
+
+	run    int        // how many frames in a row have had a transit near level
+	level  clock.Time // the first one's
+	window window
+}
+
+// A window is the frames of a steady run that have not yet been paired with an echo.
+type window struct {
+	floor  clock.Time // their least transit
+	frames int
+	echoed bool
+	rtt    time.Duration // the least among the echoes that came between them
+}
+
+func (w *window) echo(rtt time.Duration) {
+	if !w.echoed || rtt < w.rtt {
+		w.echoed, w.rtt = true, rtt
+	}
+}
+
+func (t *track) widen(timestamp uint32) int64 {
+	return t.ticks + int64(int32(timestamp-uint32(t.ticks)))
+}
+
+// drift widens the offset by as much as the sender's clock may have drifted from ours.
+func (t *track) drift(now clock.Time) {
+	if by := now.Sub(t.updated) / driftDivisor; by > 0 {
+		t.offset, t.updated = interval{max(-unknown, t.offset.lo.Add(-by)), min(unknown, t.offset.hi.Add(by))}, now
+	}
+}
+
+// bound narrows the offset to b. If the two only just miss each other, the offset slides
+// until they meet. If they are further apart, that is a discontinuity, and only b is kept.
+func (t *track) bound(b interval) {
+	o := &t.offset
+	switch width := o.width(); {
+	case b.lo.Sub(o.hi) > maxJump || o.lo.Sub(b.hi) > maxJump:
+		t.restart()
+		t.offset = b
+	case b.lo > o.hi:
+		*o = interval{b.lo, min(b.hi, b.lo.Add(width))}
+	case b.hi < o.lo:
+		*o = interval{max(b.lo, b.hi.Add(-width)), b.hi}
+	default:
+		*o = interval{max(o.lo, b.lo), min(o.hi, b.hi)}
+	}
+}
+
+// restart forgets all that was known of the track's timestamps.
+func (t *track) restart() {
+	t.offset, t.jumpedAfter, t.wideAt = interval{-unknown, unknown}, t.seq, t.updated
+	t.converged, t.reported, t.exact, t.run = false, false, false, 0
+}

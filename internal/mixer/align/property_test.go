@@ -1,0 +1,277 @@
+package align
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// This file plays senders through the relay's real capture-time code into an aligner.
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed of the property tests")
+	seeds     = flag.Uint64("seeds", 100, "how many seeds the property tests run")
+)
+
+const showLength = 24 * second
+
+// A client is a kind of sender, by the RTCP that it sends.
+type client int
+
+const (
+	app      client = iota // sender reports with echoes: at once, then up to a second apart
+	browser                // echoes and video reports every second, audio reports every five, all apart
+	echoOnly               // no sender reports
+	whip                   // no RTCP at all
+)
+
+// An episode delays all that is sent during it: by its depth or, if that is 0, until it is over.
+type episode struct {
+	from, to, depth time.Duration
+	fifo            bool // what is sent after it does not overtake
+}
+
+type episodes []episode
+
+func drawEpisodes(random *rand.Rand, from time.Duration) (all episodes) {
+	for range random.IntN(4) {
+		start := from + upTo(random, showLength-8*second-from)
+		depth := []time.Duration{0, 300 * ms, 4 * second}[random.IntN(3)]
+		all = append(all, episode{start, start + upTo(random, 4*second), upTo(random, depth+1), false})
+	}
+	return all
+}
+
+// after returns when something that enters at a time comes out.
+func (all episodes) after(at time.Duration) time.Duration {
+	for _, e := range all {
+		if at >= e.from && at < e.to && e.depth == 0 {
+			at = e.to
+		} else if at >= e.from && at < e.to {
+			at += e.depth
+		} else if at >= e.to && e.fifo {
+			at = max(at, e.to+e.depth)
+		}
+	}
+	return at
+}
+
+// A sender has a good link, apart from its episodes, and moves to a new connection now and then.
+type sender struct {
+	guest
+	rig    *rig
+	client client
+
+	offset          time.Duration // of its clock
+	delay           time.Duration // each way, before 20 ms of jitter
+	stall, up, down episodes      // in the sender itself, and on each direction of the path
+	moves           []time.Duration
+}
+
+type connection struct {
+	capture.Connection
+	base  [rtc.Kinds]uint32
+	skew  time.Duration // of its relay's room clock
+	keyed bool
+}
+
+var codecs = [rtc.Kinds]rtc.Codec{rtc.Audio: rtc.PCMU, rtc.Video: rtc.H264}
+
+func (s *sender) clock(at time.Duration) clock.Time {
+	return origin.Add(s.offset + time.Duration(float64(at)*(1+s.ppm/1e6)))
+}
+
+func (s *sender) leg(queues episodes, at time.Duration) time.Duration {
+	return queues.after(at) - at + s.delay + upTo(s.rig.random, 20*ms)
+}
+
+// connect schedules the RTCP of a connection that is used for a span of time.
+func (s *sender) connect(from, to time.Duration) *connection {
+	random := s.rig.random
+	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
+	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay)
+	for range 30 {
+		if c.SentReport(); s.client == app {
+			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
+		}
+	}
+	if s.client != whip {
+		c.ExpectEchoes()
+	}
+	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
+		at = s.stall.after(at)
+		var reports []capture.Report
+		for _, kind := range kinds {
+			reading := rtc.Reading{NTP: rtc.NTPAt(s.clock(at)), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(at)))}
+			reports = append(reports, capture.Report{SSRC: uint32(kind), Reading: reading})
+		}
+		var echo *capture.Echo
+		up := s.leg(s.up, at)
+		if echoes {
+			echo = &capture.Echo{RTT: up + s.leg(s.down, at), Held: upTo(random, second)}
+		}
+		if random.Float64() >= 0.05 {
+			s.rig.onTheWay = append(s.rig.onTheWay, sending{arrives: at + up, relay: func(*sending) bool {
+				c.RTCP(origin.Add(at+up+c.skew), reports, echo)
+				return false
+			}})
+		}
+	}
+	every := func(mean time.Duration, echoes bool, kinds ...rtc.Kind) {
+		for at := from + upTo(random, mean); at < to; at += mean/2 + upTo(random, mean) {
+			send(at, echoes, kinds...)
+		}
+	}
+	switch s.client {
+	case app:
+		for at, gap := from, 60*ms; at < to; at, gap = at+gap, min(2*gap, second) {
+			send(at, true, rtc.Audio, rtc.Video)
+		}
+	case browser:
+		every(second, false, rtc.Video)
+		every(5*second, false, rtc.Audio)
+		every(second, true)
+	case echoOnly:
+		every(second, true)
+	case whip:
+	}
+	return c
+}
+
+// carry sends a packet over the connection that was in use when it was captured.
+func (s *sender) carry(p *sending, conns []*connection) {
+	n := 0
+	for n < len(s.moves) && p.truth.At >= s.moves[n] {
+		n++
+	}
+	c, kind := conns[n], rtc.Audio
+	if p.Video {
+		if kind = rtc.Video; !c.keyed {
+			p.truth.Key, p.Key, c.keyed = true, !p.Marker, p.Marker
+			p.Payload = p.truth.encode()
+		}
+	}
+	left := s.stall.after(p.truth.At)
+	p.stream, p.arrives = p.stream+trunk.Stream(n*room.MaxSeats), left+s.leg(s.up, left)
+	h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(p.truth.At)))}
+	p.relay = func(p *sending) bool {
+		p.Time, p.Stamp = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
+		return true
+	}
+}
+
+// playShow runs one sender of each client, with a new mixer now and then. The rig fails the
+// test if a frame repeats or runs backward. Unless calmFor is the whole show, there are queues after it.
+func playShow(t *testing.T, seed uint64, calmFor time.Duration, mostMoves int) []*sender {
+	random := rand.New(rand.NewPCG(seed, 7))
+	var senders []*sender
+	var guests []*guest
+	for client := range whip + 1 {
+		s := &sender{client: client, offset: upTo(random, 2*time.Hour) - time.Hour, delay: upTo(random, 40*ms)}
+		s.ppm, s.phase = 1000*random.Float64()-500, upTo(random, 200*ms)
+		senders, guests = append(senders, s), append(guests, &s.guest)
+	}
+	r := newRig(t, []feed.Profile{feed.Standard, feed.Thin}[seed%2], guests...)
+	r.random = random
+	for _, s := range senders {
+		if s.rig = r; calmFor < showLength {
+			s.stall, s.up, s.down = drawEpisodes(random, calmFor), drawEpisodes(random, calmFor), drawEpisodes(random, calmFor)
+		}
+		for at := 2 * second; s.client != whip && len(s.moves) < mostMoves; {
+			if at += 340*ms + upTo(random, []time.Duration{second, 8 * second}[random.IntN(2)]); at > showLength-8*second {
+				break
+			}
+			s.moves = append(s.moves, at)
+		}
+		s.excuse()
+		var conns []*connection
+		from := time.Duration(0)
+		for _, to := range append(s.moves, showLength+second) {
+			conns, from = append(conns, s.connect(from, to)), to
+		}
+		s.link = func(p *sending, _ *rand.Rand) { s.carry(p, conns) }
+	}
+	for end := 600 * ms; end < showLength; end += 500 * ms {
+		if r.runTo(end); random.IntN(6) == 0 {
+			r.takeOver()
+		}
+	}
+	return senders
+}
+
+// excuse takes away the troubles that docs/promises.md lists as beyond any observer.
+func (s *sender) excuse() {
+	steady := func(e episode) bool { return e.depth > 0 }
+	for i := range s.up {
+		s.up[i].fifo = s.client != app // an echo that comes apart from a report must not overtake all the media
+	}
+	switch s.client {
+	case app:
+	case browser: // before its first reports, it is like the next
+		s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
+	case echoOnly: // a steady delay in the sender looks like timestamps that have slipped
+		s.stall = slices.DeleteFunc(s.stall, steady)
+	case whip: // without echoes, so does one on the path, and the first packets have to be believed
+		hidden := func(e episode) bool { return steady(e) || e.from < second }
+		s.stall, s.up = slices.DeleteFunc(s.stall, hidden), slices.DeleteFunc(s.up, hidden)
+	}
+}
+
+func forSeeds(t *testing.T, test func(*testing.T, uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		for _, s := range playShow(t, seed, -second, 20) {
+			if s.worst > maxShift || s.lastMixed < showLength-second {
+				t.Errorf("client %d was mixed up to %v from capture, and last at %v", s.client, s.worst, s.lastMixed)
+			}
+		}
+	})
+}
+
+// A speaker whose clock was learned on a clear path stays in step through any queues and moves. Without
+// sender reports there is nothing to carry over a move.
+func TestQueuesAndMovesPutNobodyOutOfStep(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		s := playShow(t, seed, 2*second, 20)[app]
+		if s.earliest < -40*ms || s.latest > 40*ms {
+			t.Errorf("audio was mixed from %v to %v after its capture", s.earliest, s.latest)
+		}
+	})
+}
+
+func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		var earliest, latest time.Duration
+		for _, s := range playShow(t, seed, showLength, 1) {
+			earliest, latest = min(earliest, s.earliest), max(latest, s.latest)
+			audio, video := s.missed()
+			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
+			// Those who echo seldom wait for an echo on each connection, and one in twenty is lost.
+			if limit := [...]time.Duration{showLength / 100, 6 * second, 6 * second, showLength / 100}[s.client]; lost > limit {
+				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
+			}
+			t.Logf("LOST %d %d", s.client, lost/ms)
+		}
+		if latest-earliest > 80*ms {
+			t.Errorf("audio was mixed from %v to %v after its capture", earliest, latest)
+		}
+	})
+}
