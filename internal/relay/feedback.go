@@ -12,56 +12,56 @@ const (
 	// keepalive is the silence after which a listener is sent a report at the next
 	// tick. They move after 300 ms, so several in a row must be lost for that.
 	keepalive = 40 * time.Millisecond
-	// A receiver report lets the speaker choose how much parity to send, a sender
-	// report keeps a slot's sound and picture in step, and transport-cc feeds a
+	// A receiver report lets the speaker choose how much FEC to send, a sender
+	// report keeps a slot's audio and video in step, and transport-cc feeds a
 	// browser's rate control.
 	receiverReportEvery = 500 * time.Millisecond
 	senderReportEvery   = time.Second
 	arrivalsEvery       = 60 * time.Millisecond
 
 	// A new connection gets a sender report at every probeEvery, until it has echoed
-	// enough of them to show its round trip or has had probeTime to do so.
-	probeEvery = 40 * time.Millisecond
-	probeTrips = 5
-	probeTime  = 3 * time.Second
-	// One whose capture times are still unbounded gets them at doubtEvery, unless a queue shows that its path is choked.
-	doubtEvery = 150 * time.Millisecond
+	// enough of them to show its RTT or has had probeTime to do so.
+	probeEvery  = 40 * time.Millisecond
+	probeEchoes = 5
+	probeTime   = 3 * time.Second
+	// One whose capture times are still unbounded gets them at unboundedEvery, unless a queue shows that its path is choked.
+	unboundedEvery = 150 * time.Millisecond
 	// maxHeld is the longest that a sender may hold our report for its echo to count as an RTT.
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
 
-	// tripJitter is how far a good link's round trip may be above its least without a queue.
-	tripJitter = 50 * time.Millisecond
-	// tripCreep lets the least round trip follow a route that has become longer.
-	tripCreep = time.Millisecond
+	// rttJitter is how far a good link's RTT may be above its least without a queue.
+	rttJitter = 50 * time.Millisecond
+	// rttCreep lets the least RTT follow a route that has become longer.
+	rttCreep = time.Millisecond
 )
 
-// A path is what the echoes of our sender reports show of the way to a speaker and back.
+// A path is what the receiver reports that echo our sender reports show of the way to a speaker and back.
 type path struct {
-	trips                 int
+	samples               int
 	least, latest, smooth time.Duration
 }
 
-func (p *path) measure(trip time.Duration) {
-	if p.trips++; p.trips == 1 {
-		p.least, p.smooth = trip, trip
+func (p *path) measure(rtt time.Duration) {
+	if p.samples++; p.samples == 1 {
+		p.least, p.smooth = rtt, rtt
 	}
-	p.least, p.latest = min(trip, p.least+tripCreep), trip
-	p.smooth += (trip - p.smooth) / 4
+	p.least, p.latest = min(rtt, p.least+rttCreep), rtt
+	p.smooth += (rtt - p.smooth) / 4
 }
 
 // forget starts afresh, on a new network.
-func (p *path) forget() { p.trips = 0 }
+func (p *path) forget() { p.samples = 0 }
 
 func (p *path) roundTrip() time.Duration {
-	if p.trips == 0 {
+	if p.samples == 0 {
 		return capture.DefaultRTT
 	}
 	return p.smooth
 }
 
 // queue returns how long packets have lately waited along the way.
-func (p *path) queue() time.Duration { return max(0, max(p.latest, p.smooth)-p.least-tripJitter) }
+func (p *path) queue() time.Duration { return max(0, max(p.latest, p.smooth)-p.least-rttJitter) }
 
 // emptyReport is the keepalive: a receiver report with no blocks.
 var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
@@ -100,10 +100,10 @@ func (c *conn) depart(now clock.Time, feedback []byte) {
 
 func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
-	probing := c.path.trips < probeTrips && now.Sub(c.secured) < probeTime
+	probing := c.path.samples < probeEchoes && now.Sub(c.secured) < probeTime
 	since := now.Sub(r.sender)
-	doubting := since >= doubtEvery && c.path.queue() < doubtEvery && c.capture.WantsEcho(now)
-	if probing && since >= probeEvery || doubting || c.listening && since >= c.downlink.width.reportEvery() {
+	unbounded := since >= unboundedEvery && c.path.queue() < unboundedEvery && c.capture.WantsEcho(now)
+	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport()
 	}

@@ -4,7 +4,7 @@
 //
 // A subscription starts with a replay of what the relay holds, from each
 // stream's last keyframe at or before a given time, and then follows. Packets
-// come in the order in which the relay got them, so a resent one comes late. A
+// come in the order in which the relay got them, so a retransmitted one comes late. A
 // replay may repeat what an earlier connection, or the other relay, delivered.
 // Ticks say how far the relay has sent, which lets a subscriber tell a silent
 // room from its own lag.
@@ -22,7 +22,7 @@ import (
 )
 
 // A Stream names what a speaker sends over one connection, during one spell on
-// air. Its sound and its picture each have their own numbering, which means
+// air. Its audio and its video each have their own numbering, which means
 // nothing in another stream.
 type Stream uint64
 
@@ -42,8 +42,8 @@ func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(
 
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
-	Video  bool  // H.264 as in RFC 6184; otherwise sound
-	Opus   bool  // of sound, which is otherwise PCMU
+	Video  bool  // H.264 as in RFC 6184; otherwise audio
+	Opus   bool  // of audio, which is otherwise PCMU
 	Marker bool  // RTP's marker bit: in video, the last packet of a frame
 	Key    bool  // the first packet of a keyframe
 	Seq    int64 // the sequence number, widened so that it never wraps
@@ -52,7 +52,7 @@ type Packet struct {
 	Payload []byte // without padding; empty if the packet was only padding
 }
 
-// SoundRate returns the ticks in a second of the Time of a packet of sound.
+// SoundRate returns the ticks in a second of the Time of an audio packet.
 func (p *Packet) SoundRate() int {
 	if p.Opus {
 		return 48000
@@ -132,7 +132,7 @@ func Shift(records []byte, by time.Duration) {
 	}
 }
 
-// AppendSound appends to b those of some whole records that are sound.
+// AppendSound appends to b those of some whole records that are audio.
 func AppendSound(b, records []byte) []byte {
 	for len(records) > 0 {
 		size := RecordHeader + int(le.Uint16(records))

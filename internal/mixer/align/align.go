@@ -1,11 +1,11 @@
-// Package align decides what each part of a room's feed holds. It reassembles
-// the speakers' packets, has them decoded, and lays pictures and sound on the
-// feed's time by when they were captured.
+// Package align decides what each part of a room's feed holds. It reassembles the speakers'
+// packets, has them decoded, and lays video and audio on the feed's timeline by when they were
+// captured, as each speaker's [capture.Estimator] tells it.
 //
-// It waits for nobody: a part is composed of what has come. Whatever comes, and
-// in whatever order, no speaker's frames repeat or run backward, and none is
-// mixed far from its capture time. That holds across mixers too, since all that
-// it rests on is in the cursors, which are committed with each part.
+// It waits for nobody: a part is composed of what has come. Whatever comes, and in whatever order,
+// no speaker's frames repeat or run backward, and a frame that may be far from its capture time is
+// left out. That holds across mixers too, since all that it rests on is in the cursors, which are
+// committed with each part.
 //
 // An Aligner is a state machine with no clock, and is not safe for concurrent use.
 package align
@@ -34,7 +34,7 @@ const (
 
 // An Aligner aligns one room.
 type Aligner struct {
-	tray    tray
+	arena   arena
 	profile feed.Profile
 	engine  media.Engine
 
@@ -57,7 +57,7 @@ type spell struct {
 
 // A Report is what an Aligner has to say since it was last asked.
 type Report struct {
-	// Stuck are streams whose pictures cannot go on without a keyframe.
+	// Stuck are streams whose video frames cannot go on without a keyframe.
 	Stuck []trunk.Stream
 
 	Decoded     int // frames of video
@@ -98,9 +98,9 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 // Receive keeps a copy of a run. It does not ask for a seat, since
 // a relay may have learned of one before we have.
 func (a *Aligner) Receive(run trunk.Run) {
-	if a.tray.put(run) {
-		a.sortTray()
-		a.turnTray()
+	if a.arena.put(run) {
+		a.sortArena()
+		a.rotateArena()
 	}
 }
 
@@ -117,13 +117,13 @@ func (a *Aligner) speaker(id room.Speaker) *speaker {
 
 // Reach returns how long before a part's start its speakers' streams must be
 // decodable, for the part to go on seamlessly from the one before.
-func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + pictureWindow(a.profile) }
+func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoWindow(a.profile) }
 
 // Compose lays out the part that starts at a time on the room clock, and moves
 // the cursors past it. The result is valid until the next call.
 func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
-	a.sortTray()
-	defer a.turnTray()
+	a.sortArena()
+	defer a.rotateArena()
 	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
 	c := &a.composition
 	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
@@ -143,8 +143,8 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		s := a.speaker(spell.speaker)
 		if a.rewound {
 			// A relay's replay may not reach back to the last time that the speaker's clock was well known.
-			s.estimator.Observe(rtc.Video, cur.picture.Stamp)
-			s.estimator.Observe(rtc.Audio, cur.sound.Stamp)
+			s.estimator.Observe(rtc.Video, cur.video.Stamp)
+			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
 		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight, Usage: &s.usage}, cur, g)
@@ -164,7 +164,7 @@ func (a *Aligner) Forget(before clock.Time) {
 	})
 }
 
-// Late returns the speakers on air whose pictures have kept coming too late to be mixed.
+// Late returns the speakers on air whose video frames have kept coming too late to be mixed.
 func (a *Aligner) Late() (late []room.Speaker) {
 	for _, spell := range a.spells {
 		if spell.since != 0 && a.speaker(spell.speaker).late {
@@ -186,7 +186,7 @@ type grid struct {
 	at       clock.Time
 	frames   int
 	interval time.Duration
-	window   time.Duration // see pictureWindow
+	window   time.Duration // see videoWindow
 
 	sampleRate  int
 	firstSample int64 // counted from the feed's start
@@ -197,7 +197,7 @@ func newGrid(p feed.Profile, sampleRate int, part feed.Part, at clock.Time) *gri
 	first, end := p.FirstFrame(part), p.FirstFrame(part+1)
 	firstSample := media.FirstSample(p, sampleRate, first)
 	return &grid{
-		at: at, frames: int(end - first), interval: p.FrameTime(1), window: pictureWindow(p),
+		at: at, frames: int(end - first), interval: p.FrameTime(1), window: videoWindow(p),
 		sampleRate: sampleRate, firstSample: int64(firstSample),
 		samples: int(media.FirstSample(p, sampleRate, end) - firstSample),
 	}

@@ -285,7 +285,7 @@ func TestNothingRunsBackwardHoweverWrongTheRelaysAre(t *testing.T) {
 }
 
 // A clock that is 500 ppm fast makes 27 frames an hour more than the feed has
-// room for, and 1.8 s more sound. Those frames are all that may be lost.
+// room for, and 1.8 s more audio. Those frames are all that may be lost.
 func TestSoundAndPictureStayTogetherForAnHour(t *testing.T) {
 	fast, slow := &guest{ppm: 500, link: shaky}, &guest{ppm: -500, phase: 21 * ms, link: shaky}
 	newRig(t, feed.Standard, fast, slow).runTo(time.Hour)

@@ -28,11 +28,11 @@ type cursor struct {
 	since uint64     // which spell
 	from  clock.Time // see spell
 
-	picture, sound mark
+	video, audio mark
 	// showing says that the last feed frame had the speaker's video, so the next may hold it.
 	showing bool
 	// The last audio packet ends at this sample of the feed, and at this RTP time.
-	soundEnd, soundEndRTP int64
+	audioEnd, audioEndRTP int64
 }
 
 // A mark is the last frame or packet of a track that was mixed. It is zero until one is.
@@ -68,7 +68,7 @@ func (c *cursor) admits(last *mark, p place, s *speaker) bool {
 	if p.Capture <= last.Capture {
 		return last.Capture.Sub(p.Capture) > memory
 	}
-	return !s.runReaches(last.stream, p.Capture, p.Capture.Add(soundSlack)) &&
+	return !s.runReaches(last.stream, p.Capture, p.Capture.Add(audioSlack)) &&
 		s.runReaches(p.stream, p.Capture, last.runStart.Add(max(maxSkew, p.Error+last.Error)))
 }
 
@@ -87,11 +87,11 @@ func (s *speaker) runReaches(id trunk.Stream, from, to clock.Time) bool {
 				extend(id, in.packets[i].placed.Capture)
 			}
 		}
-		for i := range s.sounds {
-			extend(s.sounds[i].stream, s.sounds[i].Capture)
+		for i := range s.audio {
+			extend(s.audio[i].stream, s.audio[i].Capture)
 		}
-		for i := range s.pictures {
-			extend(s.pictures[i].stream, s.pictures[i].Capture)
+		for i := range s.frames {
+			extend(s.frames[i].stream, s.frames[i].Capture)
 		}
 		if next == from {
 			break
@@ -129,8 +129,8 @@ func (a *Aligner) Cursors() []byte {
 		if c.showing {
 			showing = 1
 		}
-		put(millis(c.from), showing, c.soundEnd, c.soundEndRTP, int64(c.picture.stream), int64(c.sound.stream^c.picture.stream))
-		for _, m := range [...]*mark{&c.picture, &c.sound} {
+		put(millis(c.from), showing, c.audioEnd, c.audioEndRTP, int64(c.video.stream), int64(c.audio.stream^c.video.stream))
+		for _, m := range [...]*mark{&c.video, &c.audio} {
 			put(m.seq, millis(m.Capture), (m.Error + time.Millisecond - 1).Milliseconds(), int64(m.Sender), millis(m.runStart))
 		}
 	}
@@ -161,10 +161,10 @@ func (a *Aligner) Rewind(cursors []byte) {
 		if c.since = uint64(next()); c.since == 0 {
 			continue
 		}
-		c.from, c.showing, c.soundEnd, c.soundEndRTP = moment(), next() == 1, next(), next()
-		c.picture.stream = trunk.Stream(next())
-		c.sound.stream = trunk.Stream(next()) ^ c.picture.stream
-		for _, m := range [...]*mark{&c.picture, &c.sound} {
+		c.from, c.showing, c.audioEnd, c.audioEndRTP = moment(), next() == 1, next(), next()
+		c.video.stream = trunk.Stream(next())
+		c.audio.stream = trunk.Stream(next()) ^ c.video.stream
+		for _, m := range [...]*mark{&c.video, &c.audio} {
 			m.seq, m.Capture, m.Error = next(), moment(), time.Duration(next())*time.Millisecond
 			m.Sender, m.runStart = capture.SenderTime(next()), moment()
 		}
@@ -175,6 +175,6 @@ func (a *Aligner) Rewind(cursors []byte) {
 // cursors keep their places: it may be only our own clock that was wrong.
 func (a *Aligner) Jump() {
 	for i := range a.cursors {
-		a.cursors[i].soundEnd = 0
+		a.cursors[i].audioEnd = 0
 	}
 }

@@ -61,7 +61,7 @@ func TestAMoveJustAfterTheStartLosesNothing(t *testing.T) {
 	}
 }
 
-// The rig fails on a packet out of order. Sound that comes in short words, and a speaker
+// The rig fails on a packet out of order. Audio that comes in short words, and a speaker
 // without a camera, make short stays that are no moves.
 func TestAClockThatStepsOnAShortTripRunsNothingBackward(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))

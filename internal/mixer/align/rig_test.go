@@ -40,7 +40,7 @@ var silence = make([]int16, packetSamples)
 func (*codec) Init() []byte                        { return nil }
 func (*codec) SampleRate() int                     { return 8000 }
 func (*codec) NewVideoDecoder() media.VideoDecoder { return new(codec) }
-func (*codec) NewAudioDecoder() media.AudioDecoder { return ear{} }
+func (*codec) NewAudioDecoder() media.AudioDecoder { return audioDecoder{} }
 func (*codec) NewEncoder() media.Encoder           { return nil }
 
 func (t truth) encode() []byte {
@@ -68,9 +68,9 @@ func (c *codec) Decode(payloads [][]byte) (media.Picture, error) {
 	return t, nil
 }
 
-type ear struct{}
+type audioDecoder struct{}
 
-func (ear) Decode(payload []byte, _ bool) (media.Sound, error) {
+func (audioDecoder) Decode(payload []byte, _ bool) (media.Sound, error) {
 	if len(payload) < 16 {
 		return media.Sound{}, errors.New("not a packet")
 	}

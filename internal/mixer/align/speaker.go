@@ -15,18 +15,18 @@ import (
 )
 
 const (
-	// pictureSlack is what keeps a camera in step with the feed. Were each picture
-	// shown in the nearest frame, a camera whose pictures fall halfway between two
-	// would have them land on either side by chance, and lose one in four.
-	pictureSlack = 15 * time.Millisecond
-	// soundSlack is how far sound may drift from its capture time before a gap or
+	// videoSlack widens the window in which a camera's frame may be shown. If each were shown in
+	// the nearest feed frame, a camera whose frames fall halfway between two would have them
+	// land on either side by chance, and lose one in four.
+	videoSlack = 15 * time.Millisecond
+	// audioSlack is how far audio may drift from its capture time before a gap or
 	// a cut puts it right. It is under a packet's length, so a cut loses none whole.
-	soundSlack = 10 * time.Millisecond
+	audioSlack = 10 * time.Millisecond
 
 	// maxShift is the furthest from its capture time that anything may be mixed.
 	maxShift = 300 * time.Millisecond
 
-	// maxHold is how long a speaker's last picture is repeated when no new one comes. After
+	// maxHold is how long a speaker's last video frame is repeated when no new one comes. After
 	// that their tile is removed until one does. No failover takes longer.
 	maxHold = 3 * time.Second
 
@@ -38,7 +38,7 @@ const (
 	// Their audio may be decoded at audioSpeed times real time, since two streams overlap while
 	// they move between relays. They may save up audioBurst parts' worth of that, for a replay.
 	audioSpeed, audioBurst = 2, 4
-	// maxDecoded bounds a speaker's decoded pictures, and sounds. The earliest make way.
+	// maxDecoded bounds a speaker's decoded video frames, and their audio packets. The earliest make way.
 	// It is a full backlog of 10 ms packets, any of which may have to be composed again.
 	maxDecoded = 4096
 	// lateParts is how many more parts must have missed most of a speaker's frames
@@ -46,16 +46,16 @@ const (
 	lateParts = 10
 )
 
-// pictureWindow is how far from its capture time a picture may be shown.
-func pictureWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + pictureSlack }
+// videoWindow is how far from its capture time a video frame may be shown.
+func videoWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + videoSlack }
 
-type picture struct {
+type videoFrame struct {
 	place
 	image media.Picture
 	shown bool
 }
 
-type sound struct {
+type audioFrame struct {
 	place
 	rtpTime int64
 	media.Sound
@@ -78,10 +78,10 @@ func insert[T interface{ captured() clock.Time }](list []T, item T) []T {
 // A speaker is all that has come from one person. What is decoded stays until its
 // part is committed, so a part that the ledger refuses is composed again at once.
 type speaker struct {
-	id       room.Speaker
-	streams  []*stream
-	pictures []picture
-	sounds   []sound
+	id      room.Speaker
+	streams []*stream
+	frames  []videoFrame
+	audio   []audioFrame
 
 	estimator capture.Estimator
 
@@ -128,14 +128,14 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 	return s.streams[len(s.streams)-1]
 }
 
-// decode brings pictures and sounds up to the end of a part.
+// decode brings video and audio up to the end of a part.
 func (s *speaker) decode(g *grid, report *Report) {
 	s.credit = min(maxCredit, s.credit+creditPerPart)
 	s.audioWork = max(0, s.audioWork-audioSpeed*g.samples)
 	decoded, late := report.Decoded, report.Late
 	for _, st := range s.streams {
-		st.decodeSound(s, g, report)
-		st.decodePictures(s, g, report)
+		st.decodeAudio(s, g, report)
+		st.decodeVideo(s, g, report)
 	}
 	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded {
 		s.lateness = min(lateParts, s.lateness+1)
@@ -145,24 +145,24 @@ func (s *speaker) decode(g *grid, report *Report) {
 	s.late = s.lateness == lateParts || s.late && s.lateness > 0
 }
 
-// show gives each frame the earliest picture within its window that the feed has
-// not had. The windows overlap, so a picture that just misses one frame takes the
-// next, and those behind it queue up after it rather than push it out.
+// show gives each feed frame the speaker's earliest frame within its window that the feed has
+// not had. The windows overlap, so a frame that just misses one takes the next, and those behind
+// it queue up after it rather than push it out.
 func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *grid) {
 	var image media.Picture
-	if i := slices.IndexFunc(s.pictures, func(p picture) bool { return p.is(cur.picture.place) }); cur.showing && i >= 0 {
-		image, s.pictures[i].shown = s.pictures[i].image, true
+	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing && i >= 0 {
+		image, s.frames[i].shown = s.frames[i].image, true
 	}
-	rest := s.pictures
+	rest := s.frames
 	for i := range c.Frames {
 		held := true
 		for at := g.frame(i); held && len(rest) > 0 && rest[0].Capture <= at.Add(g.window); rest = rest[1:] {
-			if p := &rest[0]; p.Capture >= at.Add(-g.window) && cur.admits(&cur.picture, p.place, s) {
-				cur.picture.advance(p.place)
+			if p := &rest[0]; p.Capture >= at.Add(-g.window) && cur.admits(&cur.video, p.place, s) {
+				cur.video.advance(p.place)
 				image, held, p.shown = p.image, false, true
 			}
 		}
-		if g.frame(i).Sub(cur.picture.Capture).Abs() > maxHold {
+		if g.frame(i).Sub(cur.video.Capture).Abs() > maxHold {
 			image = nil
 		}
 		if image != nil {
@@ -176,48 +176,48 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 // play lays the speaker's packets on the part. Each follows the last as its RTP
 // time says, which makes no click, for as long as that is near its capture time.
 func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
-	lay := func(snd *sound, start, notBefore int) {
+	lay := func(a *audioFrame, start, notBefore int) {
 		from := max(start, notBefore)
-		if n := min(start+len(snd.PCM), g.samples) - from; n > 0 {
-			c.Spans = append(c.Spans, media.Span{Seat: seat, Sound: snd.Sound, From: from - start, Len: n, Offset: from})
+		if n := min(start+len(a.PCM), g.samples) - from; n > 0 {
+			c.Spans = append(c.Spans, media.Span{Seat: seat, Sound: a.Sound, From: from - start, Len: n, Offset: from})
 		}
 	}
-	end := int(cur.soundEnd - g.firstSample) // within the part
-	if i := slices.IndexFunc(s.sounds, func(snd sound) bool { return snd.is(cur.sound.place) }); end > 0 && i >= 0 {
-		lay(&s.sounds[i], end-len(s.sounds[i].PCM), 0)
+	end := int(cur.audioEnd - g.firstSample) // within the part
+	if i := slices.IndexFunc(s.audio, func(a audioFrame) bool { return a.is(cur.audio.place) }); end > 0 && i >= 0 {
+		lay(&s.audio[i], end-len(s.audio[i].PCM), 0)
 	}
-	slack := g.samplesIn(soundSlack)
-	for i := range s.sounds {
-		snd := &s.sounds[i]
-		if !cur.admits(&cur.sound, snd.place, s) {
+	slack := g.samplesIn(audioSlack)
+	for i := range s.audio {
+		a := &s.audio[i]
+		if !cur.admits(&cur.audio, a.place, s) {
 			continue
 		}
-		start := g.samplesIn(snd.Capture.Sub(g.at))
-		if next := end + int(snd.rtpTime-cur.soundEndRTP); snd.stream == cur.sound.stream && max(next-start, start-next) <= slack {
+		start := g.samplesIn(a.Capture.Sub(g.at))
+		if next := end + int(a.rtpTime-cur.audioEndRTP); a.stream == cur.audio.stream && max(next-start, start-next) <= slack {
 			start = next
 		}
 		if max(start, end) >= g.samples {
 			break
 		}
-		if start+len(snd.PCM) > max(0, end) {
-			lay(snd, start, max(0, end))
-			end = start + len(snd.PCM)
-			cur.sound.advance(snd.place)
-			cur.soundEnd, cur.soundEndRTP = g.firstSample+int64(end), snd.rtpTime+int64(len(snd.PCM))
+		if start+len(a.PCM) > max(0, end) {
+			lay(a, start, max(0, end))
+			end = start + len(a.PCM)
+			cur.audio.advance(a.place)
+			cur.audioEnd, cur.audioEndRTP = g.firstSample+int64(end), a.rtpTime+int64(len(a.PCM))
 		}
 	}
 }
 
-// forget drops what was captured before a time, but for the last picture shown,
+// forget drops what was captured before a time, but for the last video frame shown,
 // which may still be held.
 func (s *speaker) forget(before clock.Time) {
 	var held place
-	for _, p := range s.pictures {
+	for _, p := range s.frames {
 		if p.shown && p.Capture < before {
 			held = p.place
 		}
 	}
-	s.pictures = slices.DeleteFunc(s.pictures, func(p picture) bool { return p.Capture < before && p.place != held })
-	s.sounds = slices.DeleteFunc(s.sounds, func(snd sound) bool { return snd.Capture < before })
+	s.frames = slices.DeleteFunc(s.frames, func(p videoFrame) bool { return p.Capture < before && p.place != held })
+	s.audio = slices.DeleteFunc(s.audio, func(a audioFrame) bool { return a.Capture < before })
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool { return st.latest < before.Add(-memory) })
 }

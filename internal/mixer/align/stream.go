@@ -21,7 +21,7 @@ const (
 	// skip it if we can, as after an outage.
 	stale = time.Second
 	// keyframeSpacing is the least time between two requests for one stream. The
-	// relay paces them too, and a keyframe takes a round trip to come.
+	// relay paces them too, and a keyframe takes an RTT to come.
 	keyframeSpacing = 1500 * time.Millisecond
 )
 
@@ -89,8 +89,8 @@ type stream struct {
 	latest clock.Time // the capture time of the last packet to come
 
 	audio, video inbox
-	ear          media.AudioDecoder
-	eye          media.VideoDecoder
+	audioDecoder media.AudioDecoder
+	videoDecoder media.VideoDecoder
 
 	// follows is the number of the packet that opens the next delta frame. It is
 	// noChain while only a keyframe will do.
@@ -104,7 +104,7 @@ const noChain = math.MinInt64
 
 func newStream(id trunk.Stream, engine media.Engine) *stream {
 	return &stream{
-		id: id, ear: engine.NewAudioDecoder(), eye: engine.NewVideoDecoder(),
+		id: id, audioDecoder: engine.NewAudioDecoder(), videoDecoder: engine.NewVideoDecoder(),
 		audio: inbox{next: math.MinInt64}, video: inbox{next: math.MinInt64}, follows: noChain,
 	}
 }
@@ -121,10 +121,10 @@ func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
 	return s.audio.add(p)
 }
 
-// decodeSound decodes the packets that begin within the part, or before it.
-func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
-	s.audio.place(&to.estimator, maxShift-2*soundSlack)
-	due := s.audio.due(g.at.Add(g.length() + soundSlack))
+// decodeAudio decodes the packets that begin within the part, or before it.
+func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
+	s.audio.place(&to.estimator, maxShift-2*audioSlack)
+	due := s.audio.due(g.at.Add(g.length() + audioSlack))
 	for _, p := range s.audio.packets[:due] {
 		if len(p.Payload) == 0 || p.placed.Unbounded || p.placed.Capture < g.at.Add(-stale) {
 			continue
@@ -133,21 +133,21 @@ func (s *stream) decodeSound(to *speaker, g *grid, report *Report) {
 			to.exceed(media.Audio, errAudioRate, report)
 			continue
 		}
-		decoded, err := s.ear.Decode(p.Payload, p.Opus)
+		decoded, err := s.audioDecoder.Decode(p.Payload, p.Opus)
 		if to.audioWork += len(decoded.PCM); err != nil {
 			report.Undecodable++
 		} else {
-			to.sounds = insert(to.sounds, sound{place{s.id, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
+			to.audio = insert(to.audio, audioFrame{place{s.id, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
 		}
 	}
 	s.audio.drop(due)
 }
 
-// decodePictures decodes the frames that the part could show, and all before
+// decodeVideo decodes the frames that the part could show, and all before
 // them: one that is too late to be shown is still needed by the next. Frames
-// behind a hole stay, until it is filled or a keyframe passes them.
-func (s *stream) decodePictures(to *speaker, g *grid, report *Report) {
-	s.video.place(&to.estimator, maxShift-soundSlack-g.window)
+// behind a gap stay, until it is filled or a keyframe passes them.
+func (s *stream) decodeVideo(to *speaker, g *grid, report *Report) {
+	s.video.place(&to.estimator, maxShift-audioSlack-g.window)
 	s.skipStale(g.at.Add(-stale))
 	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
@@ -215,7 +215,7 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 			s.payloads = append(s.payloads, p.Payload)
 		}
 	}
-	decoded, err := s.eye.Decode(s.payloads)
+	decoded, err := s.videoDecoder.Decode(s.payloads)
 	if errors.Is(err, media.ErrOverLimit) {
 		to.exceed(media.Video, err, report)
 		return false
@@ -229,13 +229,13 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 		report.Late++
 	}
 	if !first.placed.Unbounded {
-		to.pictures = insert(to.pictures, picture{place: place{s.id, first.Seq, first.placed, first.Capture}, image: decoded})
+		to.frames = insert(to.frames, videoFrame{place: place{s.id, first.Seq, first.placed, first.Capture}, image: decoded})
 	}
 	return true
 }
 
-// askForKeyframe asks once a hole has outlasted a whole part, which is longer
-// than any resend takes, while the speaker still sends and no keyframe is on its way.
+// askForKeyframe asks once a gap has outlasted a whole part, which is longer
+// than any retransmission takes, while the speaker still sends and no keyframe is on its way.
 func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := s.blocked && stood && waiting
 	s.blocked = waiting

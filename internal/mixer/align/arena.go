@@ -8,64 +8,64 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// maxSheets is what a tray takes before it is sorted, part or no part. It is
+// maxSlabs is what an arena takes before it is sorted, part or no part. It is
 // three seconds of a full room.
-const maxSheets = 16
+const maxSlabs = 16
 
-// A sheet holds runs of packets, end to end. All rooms share them, so a mixer that
+// A slab holds runs of packets, end to end. All rooms share them, so a mixer that
 // takes over a hundred at once has little fresh memory to fault in.
-type sheet = *[trunk.MaxRun]byte
+type slab = *[trunk.MaxRun]byte
 
-var sheets = sync.Pool{New: func() any { return new([trunk.MaxRun]byte) }}
+var slabs = sync.Pool{New: func() any { return new([trunk.MaxRun]byte) }}
 
-// A tray collects a room's packets as they came, and is sorted only when a part
+// An arena collects a room's packets as they came, and is sorted only when a part
 // is composed. A mixer's rooms are far larger than its caches, so putting each
 // packet in its place on arrival costs several misses of them, every time.
 //
-// Packets are decoded where they lie in the tray. Nearly all are done with by the
-// part after next, so two stacks of sheets take turns, and only stragglers are copied out.
-type tray struct {
+// Packets are decoded where they lie in the arena. Nearly all are done with by the
+// part after next, so two stacks of slabs take turns, and only stragglers are copied out.
+type arena struct {
 	runs         []trunk.Run // not sorted yet
-	fresh, older []sheet
-	space        []byte // on the last fresh sheet
+	fresh, older []slab
+	space        []byte // on the last fresh slab
 }
 
-// put reports whether the tray is full.
-func (t *tray) put(run trunk.Run) bool {
+// put reports whether the arena is full.
+func (t *arena) put(run trunk.Run) bool {
 	if len(t.space) < len(run.Records) {
-		s := sheets.Get().(sheet)
+		s := slabs.Get().(slab)
 		t.fresh, t.space = append(t.fresh, s), s[:]
 	}
 	n := copy(t.space, run.Records)
 	run.Records, t.space = t.space[:n], t.space[n:]
 	t.runs = append(t.runs, run)
-	return len(t.fresh) > maxSheets
+	return len(t.fresh) > maxSlabs
 }
 
-// sortTray puts each packet in its track's inbox.
-func (a *Aligner) sortTray() {
-	for _, run := range a.tray.runs {
+// sortArena puts each packet in its track's inbox.
+func (a *Aligner) sortArena() {
+	for _, run := range a.arena.runs {
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine)
 		for p := range run.Packets() {
 			a.report.Overflowed += s.receive(from, &p)
 		}
 	}
-	clear(a.tray.runs)
-	a.tray.runs = a.tray.runs[:0]
+	clear(a.arena.runs)
+	a.arena.runs = a.arena.runs[:0]
 }
 
-// turnTray gives back the older sheets of a sorted tray.
-func (a *Aligner) turnTray() {
+// rotateArena gives back the older slabs of a sorted arena.
+func (a *Aligner) rotateArena() {
 	for _, speaker := range a.speakers {
 		for _, s := range speaker.streams {
 			s.audio.age()
 			s.video.age()
 		}
 	}
-	t := &a.tray
+	t := &a.arena
 	for _, s := range t.older {
-		sheets.Put(s)
+		slabs.Put(s)
 	}
 	t.fresh, t.older, t.space = t.older[:0], t.fresh, nil
 }
@@ -85,7 +85,7 @@ type packet struct {
 	placed capture.Stamp // by the speaker's estimator, for the part that is being composed
 }
 
-// age follows a turn of the tray.
+// age follows a turn of the arena.
 func (in *inbox) age() {
 	for i := range in.packets {
 		switch p := &in.packets[i]; p.home {
