@@ -253,8 +253,8 @@ func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
 		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
 	}
 	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged && !believed}
-	// After a discontinuity the sender's clock may have jumped too, so nothing may be placed by it.
-	if t.reported && (!s.Unbounded || t.jumpedAfter == -unknown) {
+	// At a discontinuity the sender's clock may have jumped too, which only new bounds can show.
+	if t.reported && (!s.Unbounded || t.jumpedAfter == -unknown || t.offset.width() <= longRTT) {
 		s.Sender = senderTimeAt(media + t.toSender)
 	}
 	return s

@@ -198,7 +198,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 		p.Anchor = r.start(t.next)
 	}
 	r.aligner.Forget(t.committedTo)
-	p.composition = r.aligner.Compose(t.next, r.start(t.next))
+	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))
 	p.Cursors = r.aligner.Cursors()
 	t.next++
 	return p

@@ -121,7 +121,7 @@ func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoW
 
 // Compose lays out the part that starts at a time on the room clock, and moves
 // the cursors past it. The result is valid until the next call.
-func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
+func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.Composition {
 	a.sortArena()
 	defer a.rotateArena()
 	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
@@ -139,7 +139,7 @@ func (a *Aligner) Compose(part feed.Part, at clock.Time) *media.Composition {
 		if spell.since == 0 {
 			continue
 		}
-		cur.from = min(cur.from, at.Add(memory)) // a spell that begins later was timed by a clock that was wrong
+		cur.from = min(cur.from, now.Add(entryMargin)) // a spell that begins later was timed by a clock that was wrong
 		s := a.speaker(spell.speaker)
 		if a.rewound {
 			// A relay's replay may not reach back to the last time that the speaker's clock was well known.

@@ -365,7 +365,7 @@ func TestARefusedPartIsComposedAgainWithoutAReplay(t *testing.T) {
 	committed := r.aligner.Cursors()
 	r.advance(5 * second)
 	for part := r.next; part < r.next+3; part++ {
-		r.aligner.Compose(part, origin.Add(r.profile.Start(part)))
+		r.aligner.Compose(origin.Add(r.now), part, origin.Add(r.profile.Start(part)))
 	}
 	r.change(room.Kick, 1)
 	r.aligner.Rewind(committed)
@@ -462,7 +462,7 @@ func FuzzReceive(f *testing.F) {
 		r := newRig(t, feed.Standard, new(guest))
 		r.aligner.Rewind(cursors)
 		r.aligner.Receive(trunk.Run{Speaker: room.Host, Records: records})
-		for _, s := range r.aligner.Compose(0, origin).Spans {
+		for _, s := range r.aligner.Compose(origin.Add(r.now), 0, origin).Spans {
 			if s.From < 0 || s.From+s.Len > len(s.Sound.PCM) || s.Offset < 0 || s.Offset+s.Len > 4266 {
 				t.Errorf("a span out of bounds: %d samples from %d, at %d", s.Len, s.From, s.Offset)
 			}

@@ -151,7 +151,7 @@ func (r *rig) runTo(end time.Duration) {
 	r.t.Helper()
 	for ; r.profile.Start(r.next+1) <= end; r.next++ {
 		r.advance(r.profile.Start(r.next+1) + deadline)
-		r.check(r.aligner.Compose(r.next, origin.Add(r.profile.Start(r.next))))
+		r.check(r.aligner.Compose(origin.Add(r.now), r.next, origin.Add(r.profile.Start(r.next))))
 		r.aligner.Forget(origin.Add(r.profile.Start(r.next + 1)))
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
