@@ -79,10 +79,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.node }} cannot write to its disk. With a second like it, feeds hold. See 'A full disk' in docs/operating.md."}
       - alert: KitelineNodeIsDown
-        expr: max by (role) (kiteline_control_nodes{state="down"}) > 0
+        expr: max by (role) (kiteline_control_nodes{state=~"down|degraded"}) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A {{ $labels.role }} is down, and the cell is living on its reserve."}
+        annotations: {summary: "A {{ $labels.role }} is down or degraded, and the cell is living on its reserve."}
 
   - name: queues
     rules:

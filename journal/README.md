@@ -40,8 +40,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
-- [Verdicts](verdicts.md): silence is counted only while the ledger moves.
-- [Limping nodes](limping-nodes.md) give up their work, although they still beat, and one whose beats only lag is spared it.
+- [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
 - [Admission](admission.md) scales a list price by what the nodes measure.
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.

@@ -178,7 +178,7 @@ in mid-speech also gets three packets twice in each slot. The change has since b
 
 ### After the second that is left out
 
-We read the fixes of 22, 23 and `random-1406.yaml` twice, each time with the old code and the new in virtual time. [Newcomers](outages.md#a-viewer-who-arrives-in-a-pause) and [limping nodes](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) have the figures.
+We read the fixes of 22, 23 and `random-1406.yaml` twice, each time with the old code and the new in virtual time. [Newcomers](outages.md#a-viewer-who-arrives-in-a-pause) and [limping nodes](health.md#a-narrow-link) have the figures.
 
 | | at | the fix had made this worse | now |
 |---|---|---|---|

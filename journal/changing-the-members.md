@@ -51,4 +51,4 @@ It lost no write in any run. After these fixes, seeds 1 to 4 passed 40 rounds ea
   four runs hung. Only a leader answers that question now, and the joiner checks both IDs.
 
 Following the runbook found one more. `remove` waited for the node to be marked down, and in a cell of control nodes alone that took over 30 s,
-since [silence is counted in other nodes' heartbeats](verdicts.md). It now asks the node itself, and compares its heartbeat.
+since [silence is counted in other nodes' heartbeats](health.md#what-came-before). It now asks the node itself, and compares its heartbeat.

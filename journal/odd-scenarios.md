@@ -49,7 +49,7 @@ overlap. Their files are called `stretched-N`. 34 passed, and three failed.
 | 209, 212, 216, 231, 243, 271, 310; 1009 | One of two stores is down, and every feed stops. | As seed 7. Their files are not kept. |
 | 218 | After a pause of the only relay, sound was mixed 3.7 s late. | [Resends were taken for a stalled capture](capture-times.md#a-resend-is-no-witness). Fixed, and the file passes. |
 | 228 | With the leader on a link of 1 Mbit/s, new viewers waited 2.9 s. | [It noticed too slowly](the-ledgers-own-links.md). Fixed, and the file passes. |
-| 295 | A relay's links to other nodes get 30 ms and jitter for 5 s. A room of nine lacks 0.8 s in the feed, from 3.3 s after that. | Control took the room from the limping relay with that much still on the way. [Fixed](limping-nodes.md#what-more-runs-found), and the file passes. |
+| 295 | A relay's links to other nodes get 30 ms and jitter for 5 s. A room of nine lacks 0.8 s in the feed, from 3.3 s after that. | Control took the room from the limping relay with that much still on the way. [Fixed](health.md#what-came-before), and the file passes. |
 | 308 | One control node is cut from one relay. The host of a new room took 3.3 s to connect, where joins have 2. | That node held their offer while it waited for the relay. [Fixed](signaling.md#an-offer-that-meets-silence), and the file passes. |
 | 1030 | A control node is cut from the speakers just as one joins through it. The join took 6.4 s. | An offer was given 5 s at one node. Fixed with 308, and the file passes. |
 | 1018 | One picture of 98 is missing, taken 33 ms before the end of the last part announced ahead of an outage, in which the room ended. | It was in the next part, which was saved. The only edge was down, and the probe gave up 12 s after the room's end. [The probe now watches to the feed's end](corrections-to-the-lab.md), and the file passes. |
@@ -67,12 +67,12 @@ and every relay, mixer and control node paused.
 | 600 to 629 | 015afdf | 30 | |
 | 700 to 729 | 464c375 | 30 | |
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
-| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](verdicts.md#what-we-got-wrong). |
+| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](health.md#what-came-before). |
 | 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](first-picture.md), and has passed since. |
 | 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 | 1301 to 1306 | ebcb421 | 5 | 1301 has two stores. |
 | 1310 to 1358 | e1d8dda | 47 | 1312 has two stores. In 1334 [the checker charged a failover for a join](corrections-to-the-lab.md). |
-| 1400 to 1429 | 5d77e24 | 26 | 1407, 1408 and 1419 have two stores. In 1406 [a narrow link filled up](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full). |
+| 1400 to 1429 | 5d77e24 | 26 | 1407, 1408 and 1419 have two stores. In 1406 [a narrow link filled up](health.md#a-narrow-link). |
 | 1430 to 1549 | 9aa4a79 | 114 | 1482, 1504, 1512, 1516 and 1527 have two stores. 1543 lost [a first word](repair.md#wrong-guesses). That took two fixes, and the file has passed 17 runs since. |
 | 1550 to 1609 | 70385f7 | 55 | 1554, 1562, 1573, 1575 and 1605 have two stores. |
 | 1610 to 1639 | a1a48f6 | 29 | 1618 has two stores. |
@@ -88,7 +88,7 @@ and every relay, mixer and control node paused.
 listeners: a speaker's last before a planned move. It is in the feed, so a relay had it. By our reading it was repaired after the listeners' slots had gone over to the new stream, and they then had no number for it.
 Numbers kept free at each change would mend that, at the price of a hole that mostly never fills.
 
-**`narrow-relay.yaml`** does, in most runs. Its new rooms ask for a relay whose [link is about to fill](limping-nodes.md#a-link-that-is-narrow-and-not-yet-full).
+**`narrow-relay.yaml`** does, in most runs. Its new rooms ask for a relay whose [link is about to fill](health.md#a-narrow-link).
 
 **`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
 By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.

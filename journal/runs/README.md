@@ -99,7 +99,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 1. It admitted 297 rooms, which kept three relays 46% busy. When one died, the other two filled their cores, and five promises broke. To see whether the last changes were the cause, we then ran it three times
    beside a1a48f6, with the seeds above. The final code: **failed** with 330 rooms; **invalid** with 323 rooms; **invalid** with 264 rooms. a1a48f6: **failed** with 280 rooms; **invalid** with 323 rooms; **invalid** with 298 rooms. Then each ran alone, and both failed, with 322 and 332 rooms.
    So the last changes are not the cause: a1a48f6 had passed three runs of three on this machine three hours before. We infer that its host had become busier, as the baseline's packets too cost an eighth more. That is no excuse, for
-   admission is meant to find its own limit. In the first run control also took 119 rooms from a relay within 3 s of the death, with no verdict on it, which by our reading means that [a starved relay was taken to limp](../limping-nodes.md#what-remains).
+   admission is meant to find its own limit. In the first run control also took 119 rooms from a relay within 3 s of the death, with no verdict on it, which by our reading means that [a starved relay was taken to limp](../health.md#what-came-before).
 2. [As they must](../two-stores.md).
 3. [Not mended](../odd-scenarios.md#what-still-fails).
 4. Each broke only the floor of `speaker_delay`, in several rooms within the same 200 ms. A build had just begun on other cores, so we suspect a stall of the machine, and have not shown it. Neither was run again. Nothing grew in the soak.
@@ -110,7 +110,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 
 | commit | runs |
 |---|---|
-| 5e8782b | Of 62 small runs, 58 passed. `random-295` [failed](../limping-nodes.md#a-link-that-is-narrow-and-not-yet-full), as did the two with two stores, and one was invalid. Of four of `joins-and-drains`, one passed and three were invalid, two of those with breaches. |
+| 5e8782b | Of 62 small runs, 58 passed. `random-295` [failed](../health.md#a-narrow-link), as did the two with two stores, and one was invalid. Of four of `joins-and-drains`, one passed and three were invalid, two of those with breaches. |
 | 62fc3c4 | **`failover` [failed](../after-a-move.md#a-false-start).** `zombies`, `disks`, `lossy` and three of `capped` passed. Of 62 small runs, 50 passed and the two with two stores failed. Ten were invalid, since by mistake another load had their cores; `content` broke in one. Run again, nine of those passed, and in one the machine stopped for seconds. |
 | 1789423 | `failover`, `zombies`, `disks`, `lossy`, `moves` and two of `capped` passed. Of 59 small runs, 55 passed; `narrow-relay` and the two with two stores failed, and `flapping` was invalid and then passed. Four large runs met that same other load: three were invalid, and `overload-mixers` failed. |
 

@@ -102,7 +102,7 @@ All ten frozen scenarios that fit one machine passed, on a quiet Xeon.
 
 1. As they should. With admission the most rooms were 326 to 337, which is over 80% of what does not pass without it. The target is 70%.
 2. [As they must](../two-stores.md).
-3. [A narrow link fills up](../limping-nodes.md#a-link-that-is-narrow-and-not-yet-full) when its fault no longer excuses anything.
+3. [A narrow link fills up](../health.md#a-narrow-link) when its fault no longer excuses anything.
 
 `make bench` gave 2.46 µs a packet, which is 0.76 of the bare loop's, 0.36 MiB a speaker, and a mixer at 1.32 times its fixed work. A room among 400 cost 0.54 of one among 100.
 `random-1543` ran 16 more times, and passed.
@@ -112,7 +112,7 @@ All ten frozen scenarios that fit one machine passed, on a quiet Xeon.
 | commit | on | runs |
 |---|---|---|
 | 70385f7 | Xeon | `steady`, `failover`, `zombies`, `disks`, three of `capped` and the soak passed. Of 57 more files, 54 passed. `random-1543` [failed](../repair.md#wrong-guesses), and so did the two with two stores. |
-| 5d77e24 | Xeon | `main` and the soak passed. Of 54 more files, 51 passed. `random-921` [failed](../verdicts.md#what-we-got-wrong), and so did the two with two stores. |
+| 5d77e24 | Xeon | `main` and the soak passed. Of 54 more files, 51 passed. `random-921` [failed](../health.md#what-came-before), and so did the two with two stores. |
 | 5d77e24 | Zen 5 | `make bench` passed, and so did one more each of `main`, `storm` and `crowd`. **The storms stalled for 1 and 46 ms. `main` failed with 680 rooms**, while the host took up to 3.8 cores: admission refused from room 651 on, and all else held. The reports of later runs were lost with the machine. |
 | a7796a3 | Zen 5 | `storm` passed, and `main` with 400 and 680 rooms. |
 

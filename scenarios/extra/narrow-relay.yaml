@@ -1,4 +1,4 @@
-# random-1406.yaml, with new rooms that ask for the relay whose link is narrow. Its excuse counts from when the cap fills. See journal/limping-nodes.md.
+# random-1406.yaml, with new rooms that ask for the relay whose link is narrow. See journal/health.md.
 name: narrow-relay
 seed: 1406
 profile: thin

@@ -1,4 +1,4 @@
-# Viewers keep arriving while the mixer is cut off from the store, for which control gives no verdict. See journal/outages.md.
+# Viewers keep arriving while the mixer is cut off from the store, for which control marks no node down. See journal/outages.md.
 name: newcomers-cuts
 seed: 21
 ramp: 3s

@@ -1,4 +1,4 @@
-# Viewers keep arriving through outages that no verdict and no beat tells of, while an edge is dead. See journal/outages.md.
+# Viewers keep arriving through outages that no node state and no heartbeat tells of, while an edge is dead. See journal/outages.md.
 name: newcomers-unreported
 seed: 24
 ramp: 3s
