@@ -251,6 +251,20 @@ func TestAtMostAboutHalfOfARoleIsDegraded(t *testing.T) {
 	r.want(10 * time.Second)
 }
 
+func TestTroubleThatGoesRoundTheNodesDegradesNone(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	for turn := range 30 {
+		for i := range 3 {
+			var trouble time.Duration
+			if i == turn%3 || turn == 0 {
+				trouble = time.Second
+			}
+			r.reports[fmt.Sprint("relay-", i)].Lateness, r.reports[fmt.Sprint("mixer-", i)].LedgerLost = trouble, trouble
+		}
+		r.want(time.Second)
+	}
+}
+
 func TestAMixerThatIsUnwellTestifiesAgainstNoRelay(t *testing.T) {
 	r := newRig(t, 3, 1, 3)
 	*r.reports["mixer-0"] = heartbeat.Report{Lateness: time.Second, Unreachable: []string{"relay-0"}}

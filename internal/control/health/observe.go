@@ -20,8 +20,8 @@ const massSilence = 1500 * time.Millisecond
 const (
 	// maxDelay is how much longer than usual a heartbeat may take. More means a bad path, or a queue on a narrow link.
 	maxDelay = 10 * time.Millisecond
-	// maxRelayLateness is where a relay has to shed video to keep audio flowing.
-	maxRelayLateness = 50 * time.Millisecond
+	// maxRelayLateness is where a relay has shed the video of a tenth of its rooms to keep audio flowing.
+	maxRelayLateness = 100 * time.Millisecond
 	// maxFeedDelay bounds each wait that holds a feed up. It leaves half of a viewer's buffer for moving the room.
 	maxFeedDelay = 600 * time.Millisecond
 )
@@ -30,30 +30,25 @@ const (
 type signal struct {
 	role    ledger.Role
 	symptom string
-	cutOff  bool // Over the limit, the node cannot do its work at all.
 	// level returns the measure as a share of its limit, or false if the node has none.
 	level func(*survey, *track) (float64, bool)
+	// cutOff says that a node over the limit cannot do its work at all.
+	cutOff bool
+	// wavers says that a cause common to all nodes raises the signal now on one and now on another.
+	wavers bool
 }
 
 // signals lists the mixers' first, since only a mixer that is well may testify against a relay.
 var signals = []signal{
-	{ledger.Mixer, "it cannot reach the ledger", true, func(_ *survey, t *track) (float64, bool) {
-		return share(t.report.LedgerLost, maxFeedDelay/2), true // The client has taken as long again to notice.
-	}},
-	{ledger.Mixer, "it reaches too few stores", true, (*survey).storesLost},
-	{ledger.Mixer, "its trunks from the relays are silent or delayed", true, (*survey).trunksLost},
-	{ledger.Mixer, "its network delays its heartbeats", false, (*survey).delay},
-	{ledger.Mixer, "it cuts its parts late", false, func(_ *survey, t *track) (float64, bool) {
-		return share(t.report.Lateness, maxFeedDelay), true
-	}},
-	{ledger.Mixer, "its packs take long to save", false, func(_ *survey, t *track) (float64, bool) {
-		return share(t.report.SaveLatency, maxFeedDelay), t.report.SaveLatency > 0
-	}},
-	{ledger.Relay, "its network delays its heartbeats", false, (*survey).delay},
-	{ledger.Relay, "its loops run late", false, func(_ *survey, t *track) (float64, bool) {
-		return share(t.report.Lateness, maxRelayLateness), true
-	}},
-	{ledger.Relay, "its trunks to most mixers are silent or delayed", false, (*survey).trunksLate},
+	{role: ledger.Mixer, symptom: "it reaches too few stores", level: (*survey).storesLost, cutOff: true},
+	{role: ledger.Mixer, symptom: "its trunks from the relays are silent or delayed", level: (*survey).trunksLost, cutOff: true},
+	{role: ledger.Mixer, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
+	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true},
+	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
+	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true},
+	{role: ledger.Relay, symptom: "its trunks to most mixers are silent or delayed", level: (*survey).trunksLate, wavers: true},
 }
 
 func share(d, limit time.Duration) float64 { return float64(d) / float64(limit) }
@@ -91,8 +86,8 @@ func observe(now time.Duration, self string, roles map[ledger.Role][]*track) {
 	for _, tracks := range roles {
 		s.observeSilence(self, tracks)
 	}
-	for _, sig := range signals {
-		s.observeSignal(sig)
+	for i, sig := range signals {
+		s.observeSignal(i, sig)
 	}
 }
 
@@ -159,26 +154,47 @@ func timeout(role ledger.Role) time.Duration {
 // observeSignal holds a signal against a node only if it is under half its limit on at least half
 // of the others. What most nodes of a role share is the fault of something that they all depend on,
 // or of too much work, and no move would cure it. So at most about half of a role is degraded.
-func (s *survey) observeSignal(sig signal) {
+// A signal that wavers leaves a doubt until it has been low on those others for the time of a recovery.
+func (s *survey) observeSignal(i int, sig signal) {
 	var high []*track
-	var measured, low int
+	var measured, low, steady int
 	for _, t := range s.current[sig.role] {
 		level, ok := sig.level(s, t)
-		switch {
-		case !ok:
+		if !ok {
 			continue
-		case level > 1:
-			high = append(high, t)
-		case level < 0.5:
-			low++
 		}
-		measured++
+		if level >= 0.5 && sig.wavers {
+			t.lowFrom[i] = s.now + Recovery
+		}
+		if measured++; level > 1 {
+			high = append(high, t)
+		} else if level < 0.5 {
+			if low++; s.now >= t.lowFrom[i] {
+				steady++
+			}
+		}
 	}
 	for _, t := range high {
 		if t.observed.strained = true; t.observed.symptom == "" && 2*low >= max(1, measured-1) {
-			t.observed.symptom, t.observed.cutOff = sig.symptom, sig.cutOff
+			t.observed.symptom, t.observed.cutOff, t.observed.doubtful = sig.symptom, sig.cutOff, 2*steady < measured-1
 		}
 	}
+}
+
+func (*survey) lateness(t *track) (float64, bool) {
+	if t.Role == ledger.Relay {
+		return share(t.report.Lateness, maxRelayLateness), true
+	}
+	return share(t.report.Lateness, maxFeedDelay), true
+}
+
+func (*survey) saveLatency(mixer *track) (float64, bool) {
+	return share(mixer.report.SaveLatency, maxFeedDelay), mixer.report.SaveLatency > 0
+}
+
+// ledgerLost has half the limit of the other waits, since the ledger's client takes as long again to notice.
+func (*survey) ledgerLost(mixer *track) (float64, bool) {
+	return share(mixer.report.LedgerLost, maxFeedDelay/2), true
 }
 
 func (s *survey) delay(t *track) (float64, bool) {

@@ -43,6 +43,8 @@ type observation struct {
 	// says that the node cannot do its work at all.
 	symptom string
 	cutOff  bool
+	// doubtful says that the others had the same symptom a moment ago.
+	doubtful bool
 	// backlog says that it is a mixer with the only copy of some parts.
 	backlog bool
 }
@@ -106,6 +108,8 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		patience = BacklogGrace
 	case o.backlog:
 		patience = feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
+	case o.doubtful && !o.silent:
+		patience = Recovery
 	}
 	if s.trend != last.trend || recorded != last.recorded {
 		s.since = now
@@ -113,7 +117,7 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	if now-s.since >= patience {
 		s.State = looks
 	}
-	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
+	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != "" && !o.doubtful
 	return s
 }
 

@@ -33,11 +33,11 @@ func TestADegradedNodeLosesItsRoomsUntilItHeals(t *testing.T) {
 		{"a mixer with a slow network", "mixer-0", slowNetwork, true},
 		{"a relay with a slow network", "relay-0", slowNetwork, true},
 		{"a starved mixer", "mixer-0", late(time.Second), true},
-		{"a starved relay", "relay-0", late(100 * ms), true},
+		{"a starved relay", "relay-0", late(200 * ms), true},
 		{"a mixer that saves slowly", "mixer-0", slowSaves, true},
 		{"a mixer that is cut off from the ledger", "mixer-0", noLedger, true},
 		{"not mixers with equally slow networks", "mixer-0 mixer-1", slowNetwork, false},
-		{"not relays that are all starved", "relay-0 relay-1", late(100 * ms), false},
+		{"not relays that are all starved", "relay-0 relay-1", late(200 * ms), false},
 		{"not mixers whose stores are slow", "mixer-0 mixer-1", slowSaves, false},
 		{"not mixers in an outage of the ledger", "mixer-0 mixer-1", noLedger, false},
 	} {
@@ -79,7 +79,7 @@ func TestAnOverloadedRelayShedsOnlyWhatItMust(t *testing.T) {
 	w.Open(400, api.NewRoom{Speakers: 1, Relay: "relay-0"})
 	for range 100 {
 		if w.Node("relay-0").Report.Lateness = 0; w.Tally(ByRelay)["relay-0"] > 340 {
-			w.Node("relay-0").Report.Lateness = 100 * ms
+			w.Node("relay-0").Report.Lateness = 200 * ms
 		}
 		w.Pass(100 * ms)
 	}
