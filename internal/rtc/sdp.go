@@ -104,7 +104,10 @@ const sectionSize = 400
 // A writer builds an offer or an answer.
 type writer struct{ strings.Builder }
 
-func (w *writer) line(format string, args ...any) { _, _ = fmt.Fprintf(w, format+"\r\n", args...) }
+func (w *writer) line(format string, args ...any) {
+	_, _ = fmt.Fprintf(w, format, args...)
+	w.WriteString("\r\n")
+}
 
 func beginSession(mids []string, id *Identity) *writer {
 	w := new(writer)

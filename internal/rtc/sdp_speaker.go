@@ -59,6 +59,12 @@ type Answer struct {
 
 // ParseAnswer reads the relay's reply to a SpeakerOffer.
 func ParseAnswer(text string) (Answer, error) {
+	// The sections are bundled, so the first has the whole transport. The other 17 need not be parsed.
+	if first := strings.Index(text, "\nm="); first >= 0 {
+		if length := strings.Index(text[first+1:], "\nm="); length >= 0 {
+			text = text[:first+length+2]
+		}
+	}
 	d, err := parseSession(text)
 	if err != nil {
 		return Answer{}, err

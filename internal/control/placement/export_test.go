@@ -26,6 +26,6 @@ func (p *Planner) CarryOut(ctx context.Context, kv ledger.KV, actions []Action) 
 func (p *Planner) LookAgain() { p.events = 0 }
 
 // MostConnects is how many connections a second one core of a relay is sent at most.
-var MostConnects = mostDuty / connectCost.Seconds()
+var MostConnects = 1 / connectCost.Seconds()
 
 var NewestRelay = newestRelay

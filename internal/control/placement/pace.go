@@ -17,8 +17,8 @@ import (
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
 	connectCost = time.Millisecond
-	// A relay spends this share of its cores on connecting speakers who have no other relay. For
-	// standbys it spends as much while it is empty, and down to leastDuty as it fills with rooms.
+	// A relay spends mostDuty of its cores on standbys' connections while it is empty, and down to
+	// leastDuty as it fills with rooms.
 	mostDuty, leastDuty = 0.6, 0.1
 
 	never = clock.Time(math.MaxInt64)
@@ -38,13 +38,15 @@ func (s *sweep) coreShare(n *cell.Node) float64 {
 	return min(n.Cores()/max(1, s.sharers[n.CoreSet()]), pacedCores)
 }
 
-// connectRate returns how many connections a second a relay should be sent, as a primary or as a standby.
+// connectRate returns how many connections a second a relay should be sent. Speakers who have no other
+// relay may have all of its cores, as its handshake queue protects the rooms that it already carries.
 func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
-	duty := mostDuty
-	if free := max(0, 1-relay.Fill(0)); !primary {
-		duty = max(leastDuty, mostDuty*free*free)
+	cores := s.coreShare(relay)
+	if primary {
+		return max(1, cores) / connectCost.Seconds()
 	}
-	return duty * s.coreShare(relay) / connectCost.Seconds()
+	free := max(0, 1-relay.Fill(0))
+	return max(leastDuty, mostDuty*free*free) * cores / connectCost.Seconds()
 }
 
 // fillStandby gives a room the standby that it lacks. In one sweep a relay is given as many rooms as it

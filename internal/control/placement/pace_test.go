@@ -47,7 +47,7 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
 	w.Pass(5 * time.Second)
 	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
-	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate < placement.MostConnects) {
+	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate < 0.6*placement.MostConnects) {
 		t.Errorf("a relay that carries rooms was sent %.0f standby connections a second", rate)
 	}
 }
