@@ -17,9 +17,10 @@ import (
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
 	connectCost = time.Millisecond
-	// A relay spends mostDuty of its cores on standbys' connections while it is empty, and down to
-	// leastDuty as it fills with rooms.
-	mostDuty, leastDuty = 0.6, 0.1
+	// emptyDuty is the share of its cores that a relay with no rooms of its own spends on standbys' connections.
+	emptyDuty = 0.6
+	// roomSpeakers is the size of room that the pace of handovers assumes.
+	roomSpeakers = 6
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -38,15 +39,27 @@ func (s *sweep) coreShare(n *cell.Node) float64 {
 	return min(n.Cores()/max(1, s.sharers[n.CoreSet()]), pacedCores)
 }
 
+// handoverRate returns how many rooms a second a node may be handed by moves that can wait.
+func (s *sweep) handoverRate(n *cell.Node) float64 {
+	ease := min(1, (busiest-n.Report.Busy/n.Cores())/(busiest-0.5))
+	return max(fewestHandovers, ease*handovers) * max(1, s.coreShare(n))
+}
+
 // connectRate returns how many connections a second a relay should be sent. Speakers who have no other
 // relay may have all of its cores, as its handshake queue protects the rooms that it already carries.
+// Standbys can wait, and go faster than other handovers only as far as the relay carries less than the
+// average. So a relay that has just restarted is warm within seconds, and a survivor is left in peace.
 func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
 	cores := s.coreShare(relay)
 	if primary {
-		return max(1, cores) / connectCost.Seconds()
+		return cores / connectCost.Seconds()
 	}
-	free := max(0, 1-relay.Fill(0))
-	return max(leastDuty, mostDuty*free*free) * cores / connectCost.Seconds()
+	relays, total := s.cell.Available(ledger.Relay), int64(1)
+	for _, other := range relays {
+		total += other.Load
+	}
+	empty := max(0, 1-float64(relay.Load)*float64(len(relays))/float64(total))
+	return max(roomSpeakers*s.handoverRate(relay), empty*emptyDuty*cores/connectCost.Seconds())
 }
 
 // fillStandby gives a room the standby that it lacks. In one sweep a relay is given as many rooms as it

@@ -47,7 +47,7 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
 	w.Pass(5 * time.Second)
 	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
-	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate < 0.6*placement.MostConnects) {
+	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate <= 1.05*6*placement.Handovers) {
 		t.Errorf("a relay that carries rooms was sent %.0f standby connections a second", rate)
 	}
 }
@@ -76,5 +76,20 @@ func TestRoomsWithNoRelayAllMoveAtOnceAndConnectAtAPace(t *testing.T) {
 	w.Want(ByPair, Counts{"relay-0 ": 100})
 	if rate := connectRate(w, ids, "relay-0"); !(rate > 0.9*placement.MostConnects && rate < 1.01*placement.MostConnects) {
 		t.Errorf("the relay was sent %.0f connections a second, want %.0f", rate, placement.MostConnects)
+	}
+}
+
+func TestRelaysThatHaveRestartedAreWarmWithinSeconds(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	w.Node("relay-1").Dead, w.Node("relay-2").Dead = true, true
+	w.Pass(2 * time.Second)
+	ids := openSeated(w, 200)
+	w.Pass(time.Second)
+	w.Start(ledger.Relay, 1, "z1")
+	w.Start(ledger.Relay, 2, "z2")
+	w.Pass(2 * placement.SweepInterval)
+	w.Want(ByPair, Counts{"relay-0 relay-1": 100, "relay-0 relay-2": 100})
+	if rate := connectRate(w, ids, "relay-1"); !(rate > 0.4*placement.MostConnects && rate < 0.7*placement.MostConnects) {
+		t.Errorf("an empty relay was sent %.0f standby connections a second", rate)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	// handshakes do not come on top of the keyframes.
 	mourning = time.Second
 	// A node is handed up to handovers rooms a second for each of its cores, or of its share of
-	// them, up to pacedCores. One costs a relay about 12 ms of handshakes, so a node that is over
+	// them, up to pacedCores. One costs a relay about 6 ms of handshakes, so a node that is over
 	// half busy is handed fewer, down to fewestHandovers when it is full.
 	handovers       = 15
 	fewestHandovers = 2
@@ -72,8 +72,7 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 func (s *sweep) allow() {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, m := range s.cell.Nodes(role) {
-			ease := min(1, (busiest-m.Report.Busy/m.Cores())/(busiest-0.5))
-			allowance := max(fewestHandovers, ease*handovers) * max(1, s.coreShare(m)) * sweepInterval.Seconds()
+			allowance := s.handoverRate(m) * sweepInterval.Seconds()
 			s.credit[m.Name] = min(s.credit[m.Name]+allowance, max(allowance, rebalanceCost))
 		}
 	}
