@@ -44,8 +44,6 @@ type conn struct {
 	seat  int
 
 	offerKey    string
-	theirUfrag  string
-	generation  rtc.Generation
 	credentials rtc.Credentials
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats
@@ -79,7 +77,7 @@ type conn struct {
 }
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
-	c := &conn{stage: s, seat: seat, credentials: ours, theirUfrag: offer.Credentials.Ufrag, generation: offer.Generation, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
+	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
 	c.downlink = &downlink{slots: offer.Slots, width: width{pictures: room.Slots}}
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)

@@ -118,7 +118,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat := &s.seats[i]
 	for _, conn := range [...]*conn{seat.pending, seat.conn} {
-		if conn != nil && (o.Key != "" && conn.offerKey == o.Key || conn.theirUfrag != "" && conn.theirUfrag == offer.Credentials.Ufrag) {
+		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
 			return conn.credentials, nil
 		}
 	}

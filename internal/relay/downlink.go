@@ -85,7 +85,7 @@ func (c *conn) deliverPicture(now clock.Time, slot, quota int) (sent int) {
 }
 
 func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
-	h.SSRC = c.generation.Of(rtc.SlotSSRC(slot, kindOf(p)))
+	h.SSRC = rtc.SlotSSRC(slot, kindOf(p))
 	h.Type, _ = c.formats.SlotType(codecOf(p))
 	return h
 }
@@ -109,13 +109,13 @@ func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {
 
 // appendReports appends a sender report for each slot in use. The first always
 // has one, whose echo gives us the round trip.
-func (d *downlink) appendReports(now clock.Time, g rtc.Generation, b []byte) []byte {
+func (d *downlink) appendReports(now clock.Time, b []byte) []byte {
 	for slot := range room.Slots {
 		if s := &d.sounds[slot]; s.from != nil || slot == 0 {
-			b = rtc.AppendSenderReport(b, g.Of(rtc.SlotSSRC(slot, rtc.Audio)), s.reading(now, s.codec))
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Audio), s.reading(now, s.codec))
 		}
 		if s := &d.pictures[slot]; s.from != nil {
-			b = rtc.AppendSenderReport(b, g.Of(rtc.SlotSSRC(slot, rtc.Video)), s.reading(now, rtc.H264))
+			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Video), s.reading(now, rtc.H264))
 		}
 	}
 	return b

@@ -104,7 +104,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	since := now.Sub(r.sender)
 	unbounded := since >= unboundedEvery && c.path.queue() < unboundedEvery && c.capture.WantsEcho(now)
 	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
-		b, r.sender = c.downlink.appendReports(now, c.generation, b), now
+		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport()
 	}
 	if !c.listening {
@@ -114,11 +114,11 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if now.Sub(r.receiver) >= receiverReportEvery {
 		b, r.receiver = c.appendReceptions(now, b), now
 	} else if silent {
-		b = rtc.AppendReceiverReport(b, c.generation.Of(rtc.RelaySSRC))
+		b = append(b, emptyReport...)
 	}
 	video := c.receivers[rtc.Video].SSRC()
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
-		b, r.arrivals = c.arrivals.AppendFeedback(b, c.generation.Of(rtc.RelaySSRC), max(video, c.receivers[rtc.Audio].SSRC())), now
+		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
 	}
 	return b
 }
@@ -130,7 +130,7 @@ func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 			receptions = append(receptions, receiver.Report(now))
 		}
 	}
-	return rtc.AppendReceiverReport(b, c.generation.Of(rtc.RelaySSRC), receptions...)
+	return rtc.AppendReceiverReport(b, rtc.RelaySSRC, receptions...)
 }
 
 // askForRepairs asks the speaker for missing packets, without waiting for the
@@ -144,7 +144,7 @@ func (c *conn) askForRepairs(now clock.Time) {
 			core.missing = core.missing[:0] // Most of these are packets that we had dropped.
 		}
 		core.counts[countRepairAsked] += uint64(len(core.missing))
-		b = rtc.AppendNack(b, c.generation.Of(rtc.RelaySSRC), receiver.SSRC(), core.missing)
+		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
 		c.stage.planRepair(c.seat, rtc.Kind(kind), receiver.Due())
 	}
 	c.depart(now, b)

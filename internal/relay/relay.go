@@ -61,7 +61,6 @@ type relay struct {
 	ctx      context.Context
 	node     *node.Node
 	identity *rtc.Identity
-	tickets  rtc.Tickets
 	counters *counters
 	loops    []*loop
 	peers    peers
@@ -140,7 +139,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
-	r.tickets = rtc.NewTickets(n.Secret.Key("session tickets"))
 	r.offers = map[seated]allowance{}
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
@@ -348,25 +346,10 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if l == nil {
 		return "", trunk.ErrNotHere
 	}
-	holder, identity := fmt.Sprint(o.Room, "/", o.Speaker), r.identity
-	var resumed *rtc.Cipher
-	if offer.Ticket != "" {
-		session, err := r.tickets.Open(offer.Ticket, holder)
-		if err != nil {
-			return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
-		}
-		_, resumed = rtc.NewCiphers(session.Secret)
-		identity = &rtc.Identity{Fingerprint: session.Fingerprint}
-	}
-	var keys *rtc.Cipher // of a connection whose offer has come again, to fetch its ticket
 	credentials, admitted := l.newCredentials(who), make(chan error, 1)
 	l.post(func(now clock.Time) {
 		var err error
-		if resumed != nil {
-			credentials, err = l.core.resume(now, o, offer, credentials, resumed)
-		} else if credentials, err = l.core.admit(now, o, offer, credentials); err == nil {
-			keys = l.core.byUfrag[credentials.Ufrag].cipher
-		}
+		credentials, err = l.core.admit(now, o, offer, credentials)
 		admitted <- err
 	})
 	select {
@@ -377,11 +360,5 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	answer := offer.Answer(credentials, identity, l.public, r.publicTCP)
-	if keys != nil {
-		if secret, ok := keys.Secret(); ok {
-			answer = rtc.WithTicket(answer, r.tickets.Seal(rtc.Session{Secret: secret, Fingerprint: identity.Fingerprint}, holder))
-		}
-	}
-	return answer, nil
+	return offer.Answer(credentials, r.identity, l.public, r.publicTCP), nil
 }

@@ -58,7 +58,6 @@ type stage struct {
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
-	resumed       [room.MaxSeats]uint64 // the epoch in which each seat last resumed a session
 	presence      roomPresence
 
 	link       link

@@ -28,7 +28,7 @@ func SlotSSRC(slot int, kind Kind) uint32 { return firstSlotSSRC + uint32(slot)*
 
 // SlotOf is the inverse of SlotSSRC.
 func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
-	n := Generation(0).Of(ssrc) - firstSlotSSRC
+	n := ssrc - firstSlotSSRC
 	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
 }
 
@@ -40,10 +40,6 @@ type Offer struct {
 	Formats     Formats
 	// Slots is how many slots the speaker has for each kind.
 	Slots [Kinds]int
-
-	// Ticket is set if the speaker resumes a session, whose Generation the relay then sets.
-	Ticket     string
-	Generation Generation
 
 	sections []section
 	h264     string // the chosen format's parameters
@@ -69,7 +65,7 @@ func ParseOffer(text string, sound Codec) (*Offer, error) {
 	if d.attribute("setup") == "passive" {
 		return nil, errors.New("the offer must let the speaker start DTLS: use a=setup:actpass")
 	}
-	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, Ticket: d.attribute(ticketAttribute)}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint}
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, sound); err != nil {
 			return nil, err
@@ -270,5 +266,5 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	// A slot's sound and picture share a stream, so that a browser keeps them in step.
 	w.line("a=sendonly")
 	w.line("a=msid:slot%d slot%[1]d-%s", s.slot, s.kind)
-	w.line("a=ssrc:%d cname:slot%d", o.Generation.Of(SlotSSRC(s.slot, s.kind)), s.slot)
+	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
 }

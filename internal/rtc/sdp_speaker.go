@@ -55,7 +55,6 @@ type Answer struct {
 	Credentials Credentials
 	Fingerprint Fingerprint
 	Addr        netip.AddrPort
-	Ticket      string
 }
 
 // ParseAnswer reads the relay's reply to a SpeakerOffer.
@@ -75,7 +74,7 @@ func ParseAnswer(text string) (Answer, error) {
 		ip, badIP := netip.ParseAddr(fields[4])
 		port, badPort := strconv.ParseUint(fields[5], 10, 16)
 		if badIP == nil && badPort == nil {
-			return Answer{Credentials: d.credentials, Ticket: strings.Clone(d.attribute(ticketAttribute)), Fingerprint: d.fingerprint, Addr: netip.AddrPortFrom(ip, uint16(port))}, nil
+			return Answer{Credentials: d.credentials, Fingerprint: d.fingerprint, Addr: netip.AddrPortFrom(ip, uint16(port))}, nil
 		}
 	}
 	return Answer{}, fmt.Errorf("the answer's candidate %q has no IP address and port", candidate)

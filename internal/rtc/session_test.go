@@ -25,7 +25,7 @@ func TestOurOfferAndAnswerAgree(t *testing.T) {
 	if offer.Credentials != speakers || offer.Fingerprint != speaker.Fingerprint || offer.Formats != SpeakerFormats || offer.Slots != [Kinds]int{8, 8} {
 		t.Errorf("the offer was read as %+v", offer)
 	}
-	want := Answer{relays, relay.Fingerprint, netip.MustParseAddrPort("[2001:db8::1]:7000"), ""}
+	want := Answer{relays, relay.Fingerprint, netip.MustParseAddrPort("[2001:db8::1]:7000")}
 	if got, err := ParseAnswer(offer.Answer(relays, relay, want.Addr, netip.MustParseAddrPort("192.0.2.1:1"))); err != nil || got != want {
 		t.Errorf("the answer was read as %+v, %v; want %+v", got, err, want)
 	}

@@ -33,7 +33,6 @@ type Cipher struct {
 	sealRTP, openRTP, sealRTCP, openRTCP key
 	sha1                                 *sha1Cipher // stands in for those keys if the peer has no GCM
 
-	secret    Secret
 	sources   []source
 	rtcpIndex uint32
 	// The nonce and associated data live here because the AEAD would otherwise
@@ -74,7 +73,6 @@ func NewCiphers(secret Secret) (client, server *Cipher) {
 		sealRTP: client.openRTP, sealRTCP: client.openRTCP,
 		openRTP: client.sealRTP, openRTCP: client.sealRTCP,
 	}
-	client.secret, server.secret = secret, secret
 	return client, server
 }
 

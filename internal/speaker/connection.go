@@ -43,8 +43,6 @@ type connection struct {
 	ours      rtc.Credentials
 	relay     rtc.Answer
 	handshake *rtc.Handshake
-	ticket    string      // with which another relay can take over its keys
-	resumes   *connection // the one whose keys it takes over, if any
 }
 
 // ends is the part of a connection that every datagram needs.
@@ -148,17 +146,9 @@ func (c *connection) offer() {
 	if s.seats.Find(s.Speaker) < 0 && s.dismissed(s.Speaker) {
 		return
 	}
-	var ticket string
-	if old := s.active; old != nil && old.ticket != "" && !s.placed(old) && c.post == s.relays.Primary {
-		c.resumes, ticket, old.ticket = old, old.ticket, ""
-	}
 	go func() {
 		ours := rtc.NewCredentials()
-		offer := rtc.SpeakerOffer(ours, s.loop.identity)
-		if ticket != "" {
-			offer = rtc.WithTicket(offer, ticket)
-		}
-		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, offer)
+		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, rtc.SpeakerOffer(ours, s.loop.identity))
 		var relay rtc.Answer
 		if err == nil && answer.Relay != c.post {
 			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another post than signaling names"}
@@ -208,14 +198,7 @@ func (c *connection) check(now clock.Time) {
 
 func (c *connection) checked(now, asked clock.Time) {
 	s, trip := c.speaker, now.Sub(asked)
-	if old := c.resumes; old != nil {
-		// The keys go on, and so must the numbering under them.
-		c.cipher, c.uplink, c.roundTrip, c.resumes = old.cipher, old.uplink, trip, nil
-		c.cipher.ForgetSources()
-		old.close()
-		s.move(now, c)
-	}
-	if c.handshake == nil && c.cipher == nil {
+	if c.handshake == nil {
 		c.roundTrip = trip
 		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
 	}
@@ -240,19 +223,7 @@ func (c *connection) secured(cipher *rtc.Cipher, err error) {
 			return
 		}
 		c.cipher, c.heard, c.backoff = cipher, now, minBackoff
-		if c.post == c.speaker.relays.Primary {
-			go c.fetchTicket(c.ours)
-		}
 	})
-}
-
-// fetchTicket repeats the offer, whose answer has a ticket once the handshake is done.
-func (c *connection) fetchTicket(ours rtc.Credentials) {
-	s := c.speaker
-	answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, rtc.SpeakerOffer(ours, s.loop.identity))
-	if relay, bad := rtc.ParseAnswer(answer.SDP); err == nil && bad == nil {
-		c.later(func(clock.Time) { c.ticket = relay.Ticket })
-	}
 }
 
 func (c *connection) send(datagram []byte) { c.speaker.loop.send(c, datagram) }

@@ -114,7 +114,7 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	if d.echoes == 0 {
 		d.began = now
 	}
-	if rtc.Generation(0).Of(m.SSRC) == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
+	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
 		d.echoes++
 		l.plain = rtc.AppendReceiverReport(l.plain[:0], rtc.AudioSSRC, receiver.Report(now))
 		c.sendRTCP(l.plain)

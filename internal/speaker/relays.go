@@ -102,7 +102,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	}
 	// We have nowhere to send, and control may never know. The standby's turns were meant for
 	// speakers who do, so we take shorter ones.
-	if standby != nil && !standby.hurried && (s.active == nil || s.active.ticket == "") {
+	if standby != nil && !standby.hurried {
 		standby.hurried = true
 		standby.offerBy(now.Add(s.turn(silence)))
 		if s.active == nil {

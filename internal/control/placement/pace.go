@@ -51,11 +51,15 @@ func (s *sweep) handoverRate(n *cell.Node) float64 {
 // average. So a relay that has just restarted is warm within seconds, and a survivor is left in peace.
 func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
 	cores := s.coreShare(relay)
-	// A resumption costs half as much as a handshake, and leaves no hurry for standbys.
 	if primary {
-		return 1.2 * cores / connectCost.Seconds()
+		return cores / connectCost.Seconds()
 	}
-	return 0.1 * cores / connectCost.Seconds()
+	relays, total := s.cell.Available(ledger.Relay), int64(1)
+	for _, other := range relays {
+		total += other.Load
+	}
+	empty := max(0, 1-float64(relay.Load)*float64(len(relays))/float64(total))
+	return max(roomSpeakers*s.handoverRate(relay), empty*emptyDuty*cores/connectCost.Seconds())
 }
 
 // fillStandby gives a room the standby that it lacks. In one sweep a relay is given as many rooms as it
