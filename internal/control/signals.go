@@ -220,7 +220,9 @@ func (st *stream) news(now clock.Time, r *ledger.Room, late, disconnected []room
 	}
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
 		st.relays = api.Relays{Version: p.Version, Primary: p.Relay, Standby: p.Standby}
-		st.relays.TurnMS = max(0, p.ConnectBy.Sub(now).Milliseconds()) / int64(max(1, r.Seats.Taken()))
+		if p.ConnectBy > now {
+			st.relays.TurnMS = p.Turn.Milliseconds()
+		}
 		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
 	}
 	for _, who := range slices.Concat(st.late, late) {

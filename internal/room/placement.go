@@ -1,6 +1,8 @@
 package room
 
 import (
+	"time"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 )
@@ -41,9 +43,11 @@ type Placement struct {
 	Mixer   Post         `json:"mixer,omitzero"`
 	// Since is when this version was made. A room is left to settle between moves.
 	Since clock.Time `json:"since,omitempty"`
-	// ConnectBy is when the last speaker should have connected to the relay that was named last.
-	ConnectBy clock.Time `json:"connect_by,omitempty"`
-	Booking   Booking    `json:"booking,omitzero"`
+	// The speakers connect to the relay that was named last in turns of this length, one speaker to a
+	// turn. ConnectBy is when the last turn ends.
+	Turn      time.Duration `json:"turn,omitempty"`
+	ConnectBy clock.Time    `json:"connect_by,omitempty"`
+	Booking   Booking       `json:"booking,omitzero"`
 }
 
 // A Booking is the terms on which a room was admitted. It never changes.

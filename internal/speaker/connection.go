@@ -65,8 +65,8 @@ type lane struct {
 // standing is the part that the choice of relay needs.
 type standing struct {
 	post                            room.Post
-	offerAt                         clock.Time // never, once the offer has gone
-	hurried                         bool       // offerAt has been brought forward because the speaker was stranded
+	offerAt                         clock.Time    // never, once the offer has gone
+	turn                            time.Duration // the length of the turns by which offerAt was set, if it was
 	checkAt                         clock.Time
 	roundTrip                       time.Duration
 	steadySince, promotedAt, leftAt clock.Time
@@ -105,7 +105,7 @@ func (c *connection) fail(now clock.Time, err error) {
 	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.post.Node, "err", err)
 	c.close()
 	retry := newConnection(s, c.post, now.Add(c.backoff/2+s.within(c.backoff/2)))
-	retry.backoff, retry.hurried = min(2*c.backoff, maxBackoff), true
+	retry.backoff = min(2*c.backoff, maxBackoff)
 	for i := range s.conns {
 		if s.conns[i] == c {
 			s.conns[i] = retry
@@ -138,6 +138,14 @@ func (c *connection) step(now clock.Time) (next clock.Time) {
 func (c *connection) offerBy(at clock.Time) {
 	if c.offerAt != never {
 		c.offerAt = min(c.offerAt, at)
+	}
+}
+
+// shortenTurns scales what is left of the wait for our turn. Every speaker does the same, so they keep their order.
+func (c *connection) shortenTurns(now clock.Time, turn time.Duration) {
+	if turn < c.turn && c.offerAt != never {
+		c.offerBy(now.Add(time.Duration(float64(c.offerAt.Sub(now)) * float64(turn) / float64(c.turn))))
+		c.turn = turn
 	}
 }
 

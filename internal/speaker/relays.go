@@ -29,34 +29,34 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 		c.promoted(now)
 	}
 	s.relays = relays
+	turn := time.Duration(relays.TurnMS) * time.Millisecond
 	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
-		wait := s.turn(time.Duration(relays.TurnMS) * time.Millisecond)
-		switch {
+		switch c := s.connection(post); {
 		case post.Vacant():
-			continue
+		case c != nil && post == relays.Primary:
+			c.shortenTurns(now, turn)
+		case c != nil:
 		case joining && post == relays.Primary:
-			s.firstChoice, wait = post, 0
+			s.firstChoice, s.conns = post, append(s.conns, newConnection(s, post, now))
 		case joining:
-			wait = s.within(joinSpread)
-		}
-		if c := s.connection(post); c == nil {
-			s.conns = append(s.conns, newConnection(s, post, now.Add(wait)))
-		} else if post == relays.Primary {
-			c.offerBy(now.Add(wait)) // a standby that has been promoted has shorter turns
+			s.conns = append(s.conns, newConnection(s, post, now.Add(s.within(joinSpread))))
+		default:
+			c = newConnection(s, post, now.Add(time.Duration(s.rank())*turn+s.within(turn)))
+			c.turn, s.conns = turn, append(s.conns, c)
 		}
 	}
 }
 
-// turn returns the wait until a random moment of our turn. A room's speakers go in the order of
+// rank returns how many of the room's speakers have their turn before ours. They go in the order of
 // their seats, and the muted last, so the first turn brings the picture of every room back.
-func (s *speaker) turn(length time.Duration) time.Duration {
-	own, ahead := s.seats.Find(s.Speaker), 0
+func (s *speaker) rank() (ahead int) {
+	own := s.seats.Find(s.Speaker)
 	for i, seat := range s.seats.Seat {
 		if own >= 0 && seat.Speaker != room.Nobody && (seat.Live() && !s.live() || seat.Live() == s.live() && i < own) {
 			ahead++
 		}
 	}
-	return time.Duration(ahead)*length + s.within(length)
+	return ahead
 }
 
 func (s *speaker) connection(post room.Post) *connection {
@@ -100,14 +100,13 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	if s.active == nil && giveUpAt > now {
 		return min(next, giveUpAt)
 	}
-	// We have nowhere to send, and control may never know. The standby's turns were meant for
-	// speakers who do, so we take shorter ones.
-	if standby != nil && !standby.hurried {
-		standby.hurried = true
-		standby.offerBy(now.Add(s.turn(silence)))
-		if s.active == nil {
-			standby.offerBy(now)
-		}
+	switch {
+	case standby == nil:
+	case s.active == nil && standby.backoff == minBackoff: // a join, whose first offer there has not failed
+		standby.offerBy(now)
+	default:
+		// We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
+		standby.shortenTurns(now, 2*silence)
 	}
 	return next
 }

@@ -155,17 +155,14 @@ func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
 		s.place(epoch, api.Relays{Primary: a})
 		s.active = s.conns[0]
 		expect := func(when string, length time.Duration) {
-			if wait := s.connection(b).offerAt.Sub(epoch); wait > (turn+1)*length {
+			if wait := s.connection(b).offerAt.Sub(epoch); wait < turn*length || wait > (turn+1)*length {
 				t.Errorf("%s, speaker %d offers after %v; want turn %d, of %v each", when, who, wait, turn, length)
 			}
 		}
 		s.place(epoch, api.Relays{Primary: a, Standby: b, TurnMS: 4000})
-		if wait := s.connection(b).offerAt.Sub(epoch); wait < turn*4*time.Second {
-			t.Errorf("speaker %d offers after %v, before its turn", who, wait)
-		}
 		expect("to a new standby", 4*time.Second)
 		s.chooseRelay(epoch)
-		expect("with the primary silent", silence)
+		expect("with the primary silent", 2*silence)
 		s.place(epoch, api.Relays{Primary: b, TurnMS: 10})
 		expect("with the standby promoted", 10*ms)
 	}

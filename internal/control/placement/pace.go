@@ -1,10 +1,8 @@
 package placement
 
 import (
-	"math"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -12,7 +10,7 @@ import (
 
 // Naming a new relay is one write, but each of the room's speakers must then connect to it, which
 // costs control, the relay and the speaker far more. So what is paced is the connections. A placement
-// says by when they should be made, and the speakers take turns until then, one from each room at a time.
+// gives the length of a turn, and in each turn one speaker of every room connects.
 
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
@@ -21,8 +19,6 @@ const (
 	emptyDuty = 0.6
 	// roomSpeakers is the size of room that the pace of handovers assumes.
 	roomSpeakers = 6
-
-	never = clock.Time(math.MaxInt64)
 )
 
 // coreShare returns the cores that a node can count on: its own, or an even share of those
@@ -81,8 +77,8 @@ func (s *sweep) fillStandby(r *cell.Room) bool {
 	return true
 }
 
-// schedule sets the time by which the speakers of the rooms just moved should have connected. One turn
-// is as long as the relay needs for one speaker of every room that is connecting to it, or soon will be.
+// schedule sets the turns of the rooms just moved. A turn is as long as the relay needs for one speaker
+// of every room that is connecting to it, or soon will be.
 func (s *sweep) schedule(moved []*cell.Room) {
 	if len(moved) == 0 {
 		return
@@ -91,23 +87,24 @@ func (s *sweep) schedule(moved []*cell.Room) {
 	for name := range s.filled {
 		rooms[name] = s.unfilled / len(s.filled)
 	}
-	for _, r := range moved {
-		if p := &r.Placement; newestRelay(p).Epoch == p.Version {
-			p.ConnectBy = never
-		}
-	}
 	for _, r := range s.cell.Rooms() {
-		if r.Placement.ConnectBy > s.now {
-			rooms[newestRelay(&r.Placement).Node]++
+		if p := &r.Placement; p.ConnectBy > s.now || p.Since == s.now && newestRelay(p).Epoch == p.Version {
+			rooms[newestRelay(p).Node]++
 		}
 	}
 	for _, r := range moved {
 		p := &r.Placement
 		post := newestRelay(p)
-		// A standby that is promoted while its speakers still connect gets a primary's pace.
-		if relay := s.cell.Node(post.Node); relay != nil {
-			turn := float64(rooms[post.Node]) / s.connectRate(relay, post == p.Relay)
-			p.ConnectBy = min(p.ConnectBy, s.now.Add(time.Duration(turn*float64(r.Seated)*float64(time.Second))))
+		relay := s.cell.Node(post.Node)
+		if relay == nil {
+			continue
+		}
+		turn := time.Duration(float64(rooms[post.Node]) / s.connectRate(relay, post == p.Relay) * float64(time.Second))
+		switch left := p.ConnectBy.Sub(s.now); {
+		case post.Epoch == p.Version:
+			p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
+		case left > 0 && turn < p.Turn: // A standby has been promoted while its speakers still connect.
+			p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
 		}
 	}
 }

@@ -93,3 +93,30 @@ func TestRelaysThatHaveRestartedAreWarmWithinSeconds(t *testing.T) {
 		t.Errorf("an empty relay was sent %.0f standby connections a second", rate)
 	}
 }
+
+func TestAPromotionShortensTheTurnsOfThoseWhoStillConnect(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	ids := openSeated(w, 240)
+	w.Node("relay-0").Dead = true
+	w.Pass(3 * time.Second)
+	before := map[room.ID]room.Placement{}
+	for _, id := range ids {
+		if r, _ := w.Mirror.Room(id); r.Placement.Relay.Node == "relay-1" && r.Placement.Turn > 0 {
+			before[id] = r.Placement
+		}
+	}
+	w.Start(ledger.Relay, 1, "z1")
+	w.Pass(PlanInterval)
+	shortened := 0
+	for id, was := range before {
+		r, _ := w.Mirror.Room(id)
+		if p := r.Placement; was.ConnectBy > p.Since {
+			if shortened++; p.Relay != was.Standby || p.Turn > was.Turn/2 || p.ConnectBy >= was.ConnectBy {
+				t.Fatalf("the placement went from %+v to %+v", was, p)
+			}
+		}
+	}
+	if shortened == 0 {
+		t.Error("no room was still connecting")
+	}
+}

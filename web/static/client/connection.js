@@ -19,8 +19,6 @@ export class Connection {
   /** When we last left it. */
   leftAt = 0;
   roundTripMs = 100;
-  /** Whether its offer has been brought forward because we had nowhere to send. */
-  hurried = false;
   /** What each slot plays. @type {MediaStream[]} */
   slots = [];
 
@@ -32,6 +30,7 @@ export class Connection {
   #answeredAt = Infinity;
   /** When the first offer is due, and what makes it. */
   #offerAt = Infinity;
+  #turnMs = 0;
   #endWait = () => {};
   /** @type {Promise<unknown>} */
   #configuring = Promise.resolve();
@@ -55,6 +54,19 @@ export class Connection {
     if (performance.now() + ms >= this.#offerAt) return;
     this.#offerAt = performance.now() + ms;
     setTimeout(() => this.#endWait(), ms);
+  }
+
+  /** Makes the first offer at a random moment of a turn, counted from 0. @param {number} rank @param {number} turnMs */
+  offerInTurn(rank, turnMs) {
+    this.#turnMs = turnMs;
+    this.offerWithin((rank + Math.random()) * turnMs);
+  }
+
+  /** Scales what is left of the wait for our turn. Every speaker does the same, so they keep their order. @param {number} turnMs */
+  shortenTurns(turnMs) {
+    if (turnMs >= this.#turnMs) return;
+    this.offerWithin(((this.#offerAt - performance.now()) * turnMs) / this.#turnMs);
+    this.#turnMs = turnMs;
   }
 
   /**

@@ -198,8 +198,8 @@ export class Speaker extends EventTarget {
       const connection = known ?? this.#connect(post);
       if (joining && primary) this.#firstChoice = connection;
       if (joining) connection.offerWithin(primary ? 0 : Math.random() * JOIN_SPREAD_MS);
-      // A standby that has been promoted has shorter turns.
-      else if (!known || primary) connection.offerWithin(this.#turn(relays.turn_ms ?? 0));
+      else if (!known) connection.offerInTurn(this.#rank(), relays.turn_ms ?? 0);
+      else if (primary) connection.shortenTurns(relays.turn_ms ?? 0);
     }
   }
 
@@ -212,13 +212,12 @@ export class Speaker extends EventTarget {
   }
 
   /**
-   * Returns the wait until a random moment of our turn. A room's speakers go in the order of their
+   * Returns how many of the room's speakers have their turn before ours. They go in the order of their
    * seats, and the muted last, so the first turn brings the picture of every room back.
-   * @param {number} lengthMs
    */
-  #turn(lengthMs) {
+  #rank() {
     const order = this.seats.sort((a, b) => Number(a.mutedBy > 0) - Number(b.mutedBy > 0));
-    return (Math.max(0, order.findIndex(({ self }) => self)) + Math.random()) * lengthMs;
+    return Math.max(0, order.findIndex(({ self }) => self));
   }
 
   /** @param {import("./control.js").Post} [post] */
@@ -254,10 +253,7 @@ export class Speaker extends EventTarget {
     const unreachedMs = primary?.unreachedMs(now) ?? 0;
     if (!active && unreachedMs > SILENCE_MS) standby?.offerWithin(0);
     // We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-    if (this.#movedAt && stranded && standby && !standby.hurried) {
-      standby.hurried = true;
-      standby.offerWithin(this.#turn(SILENCE_MS));
-    }
+    if (stranded) standby?.shortenTurns(2 * SILENCE_MS);
     // At the start, the standby may merely have won the race to connect, unless it had a head start or the primary is out of reach.
     const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
