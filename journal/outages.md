@@ -60,6 +60,14 @@ each role's CPU showed the machine's nine cores full, and the relays getting 0.6
 Taking turns spreads the viewers' jumps too, and the average room is live sooner than if all shared the same 5 s. The price is that the last room's viewers
 wait up to 5 s after the outage, of the 10 s that are allowed. In the last two runs the recordings lacked no video frame of 1.1 million, and 60 and 31 audio packets of 930,000.
 
+## Other runs
+
+| | |
+|---|---|
+| `outages.yaml`: cuts, kills, pauses and slow disks of up to 20 s, while rooms end and open | Passed, with no video frame missing from a recording. |
+| 700 thin rooms on one mixer; control down for 20 s, then the stores for 32 s | No feed skipped time, and the mixer took 1.06 GB. The run was invalid, as other programs used its cores. Three speakers were late, and one lacked 8% of their audio in the feed, 1.7 s after control's restart, so the burst at that size is not settled. |
+| `outage.yaml` on a machine with a load average of 400 | The ledger stalled for 20 s with no fault, five feeds skipped, and we stopped the run. The backlog does not cure overload. |
+
 ## The watch page
 
 After outages of 5 to 11 s, hls.js in Chromium stayed 6.8 to 12.2 s behind for good: it plays faster only when it is near the live end. The page now jumps when it is over 3 s
