@@ -72,8 +72,13 @@ func keptTimeless(r report.Report) bool {
 }
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
+	// Without a network namespace each, two runs would want the same ports.
+	namespaces := exec.Command("unshare", "--map-root-user", "--net", "true").Run() == nil
 	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy", "outage"} {
 		t.Run(name, func(t *testing.T) {
+			if namespaces {
+				t.Parallel()
+			}
 			dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 			code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
 			if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {

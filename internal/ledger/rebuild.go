@@ -63,21 +63,29 @@ func CloseWriter(ctx context.Context, kv KV, w Writer) error {
 	return nil
 }
 
+// ErrChanged is the refusal of [Rebuild].
+var ErrChanged = errors.New("it has changed since it was read")
+
 // Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
 // in one transaction. The catalog's packs must be durable, and their writer closed.
 // Rebuild changes nothing if, since from was read, a room was opened or deleted or another
 // recovery has finished. The first control node may give an empty ledger an identity meanwhile.
+// It may be called again after an error.
 func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity) error {
 	t := Txn{
 		If:   append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
 		Then: []Op{PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil)},
+		Else: []Op{Get(catalogKey)},
 	}
 	for _, prefix := range roomPrefixes {
 		t.Then = append(t.Then, DeleteRange(prefix, PrefixEnd(prefix)))
 	}
 	res, err := kv.Do(ctx, t)
 	if err == nil && !res.OK {
-		err = errors.New("it has changed since it was read")
+		// Only an earlier try can have written this catalog.
+		if found, _ := decodeCatalog(res.Ops[0].Entry()); found.Root != catalog || found.Rev <= from.rev {
+			err = ErrChanged
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("rewrite the ledger: %w", err)

@@ -55,7 +55,7 @@ func (c *Command) Run(ctx context.Context) error {
 	defer kv.Close()
 
 	peers := mesh.New(identity)
-	r := &recovery{kv: kv, inS3: c.S3 != "", force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r := &recovery{kv: kv, inS3: c.S3 != "", wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
 	}
@@ -156,12 +156,12 @@ func (c *Command) unnamed(known []ledger.Node) (addrs []string) {
 
 const pollInterval = 100 * time.Millisecond
 
-// await calls ask until it succeeds, or until the time is up.
+// await calls ask until it succeeds or the ledger refuses it, or until the time is up.
 func await[T any](ctx context.Context, patience time.Duration, ask func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		if v, err := ask(ctx); err == nil || !clock.Sleep(ctx, pollInterval) {
+		if v, err := ask(ctx); err == nil || errors.Is(err, ledger.ErrChanged) || !clock.Sleep(ctx, pollInterval) {
 			return v, err
 		}
 	}

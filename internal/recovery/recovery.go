@@ -52,6 +52,8 @@ type recovery struct {
 	// inS3 says that packs may be absent by the million, because those with nothing left in them are deleted.
 	inS3 bool
 
+	// wait is how long the ledger may fail to answer.
+	wait          time.Duration
 	force, dryRun bool
 	out           io.Writer
 
@@ -93,7 +95,7 @@ func (r *recovery) run(ctx context.Context) error {
 		err = r.closeWriters(ctx, inv)
 	}
 	if err == nil {
-		err = ledger.Rebuild(ctx, r.kv, r.remains, root, identity)
+		err = r.write(ctx, func(ctx context.Context) error { return ledger.Rebuild(ctx, r.kv, r.remains, root, identity) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
@@ -101,6 +103,12 @@ func (r *recovery) run(ctx context.Context) error {
 	r.rebuilt = identity
 	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as lineage %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.Lineage)
 	return nil
+}
+
+// write repeats an idempotent write to the ledger, so that an election does not waste a long scan.
+func (r *recovery) write(ctx context.Context, do func(context.Context) error) error {
+	_, err := await(ctx, r.wait, func(ctx context.Context) (struct{}, error) { return struct{}{}, do(ctx) })
+	return err
 }
 
 // accept returns nil if the operator has agreed to a risk.
@@ -247,7 +255,7 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 		if r.inS3 {
 			w.Missing = nil // Only stores with disks look for missing packs.
 		}
-		if err := ledger.CloseWriter(ctx, r.kv, *w); err != nil {
+		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.kv, *w) }); err != nil {
 			return err
 		}
 	}

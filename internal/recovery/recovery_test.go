@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -160,7 +161,8 @@ func (c *cell) replaceLedger(by *memory.Ledger) {
 
 func (c *cell) recovery() *recovery {
 	return &recovery{
-		kv: c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
+		wait: time.Minute,
+		kv:   c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
 		sources: slices.Clone(c.sources), stamps: []ledger.Stamp{c.stamp},
 	}
 }
@@ -296,7 +298,7 @@ func TestARecoveryThatIsInterruptedAtAnyWriteCanBeRunAgain(t *testing.T) {
 	for writes := 0; ; writes++ {
 		c, cut := eventful(t), &interruption{writes}
 		r := c.recovery()
-		r.kv = interruptedLedger{r.kv, cut}
+		r.kv, r.wait = interruptedLedger{r.kv, cut}, 100*time.Millisecond
 		for i, s := range r.sources {
 			r.sources[i] = interruptedSource{s, cut}
 		}
@@ -309,6 +311,30 @@ func TestARecoveryThatIsInterruptedAtAnyWriteCanBeRunAgain(t *testing.T) {
 		check(c.recovery().run(t.Context()))
 		c.wantEventful()
 	}
+}
+
+// A forgetfulLedger applies every write, and loses the answer to every other one.
+type forgetfulLedger struct {
+	ledger.KV
+	writes int
+}
+
+func (l *forgetfulLedger) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
+	res, err := l.KV.Do(ctx, t)
+	if t.Writes() {
+		if l.writes++; l.writes%2 == 1 {
+			return ledger.Result{}, context.DeadlineExceeded
+		}
+	}
+	return res, err
+}
+
+func TestARecoveryOutlastsLostAnswersFromTheLedger(t *testing.T) {
+	c := eventful(t)
+	r := c.recovery()
+	r.kv, r.wait = &forgetfulLedger{KV: r.kv}, 10*time.Second
+	check(r.run(t.Context()))
+	c.wantEventful()
 }
 
 func TestRecordingsOfFormat1AreRecoveredWhereAHeadIsKnownAndNeverDeleted(t *testing.T) {
