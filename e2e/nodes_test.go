@@ -185,6 +185,7 @@ func (n *manualNode) start() {
 	defer log.Close()
 	cmd, exited := exec.Command(args[0], args[1:]...), make(chan struct{})
 	cmd.Stdout, cmd.Stderr, n.logStart = log, log, int(must(log.Stat()).Size())
+	cmd.SysProcAttr = up.ChildAttributes() // A test that panics must leave no node running.
 	if err := cmd.Start(); err != nil {
 		c.t.Fatalf("run `make build` first: %v", err)
 	}

@@ -60,7 +60,7 @@ func (p *process) run(ctx context.Context, started func(pid int)) error {
 	defer log.Close()
 
 	cmd := exec.CommandContext(ctx, self, p.args...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, ChildAttributes()
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, killAfter
 	if err := cmd.Start(); err != nil {
 		return err

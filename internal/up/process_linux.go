@@ -2,8 +2,8 @@ package up
 
 import "syscall"
 
-// childAttributes keeps Ctrl-C from the nodes, which must outlive the demo rooms,
+// ChildAttributes keeps Ctrl-C from the nodes, which must outlive the demo rooms,
 // and has the kernel end them if we are killed.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }

@@ -4,5 +4,5 @@ package up
 
 import "syscall"
 
-// childAttributes keeps Ctrl-C from the nodes, which must outlive the demo rooms.
-func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// ChildAttributes keeps Ctrl-C from the nodes, which must outlive the demo rooms.
+func ChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
