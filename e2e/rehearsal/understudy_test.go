@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -37,10 +38,10 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	u := &understudy{stage: s, client: must(ledger.Dial(s.ledger)), stop: stop, index: index, peers: peers}
 	s.Cleanup(u.client.Close)
 	for err := context.Canceled; err != nil; {
-		u.Node, err = ledger.Register(ctx, u.client, ledger.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Zone: fmt.Sprint(index % 10)})
+		u.Node, err = ledger.Register(ctx, u.client, ledger.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Zone: fmt.Sprint(index % 10), Resources: machine.Resources{Cores: 8}})
 	}
 	go heartbeat.Send(ctx, s.keys, u.Node, s.controlNodes, func() heartbeat.Report {
-		return heartbeat.Report{Cores: 8, CoreSet: u.Name, DiskFree: 1 << 42, DiskSize: 1 << 42}
+		return heartbeat.Report{DiskFree: 1 << 42, DiskSize: 1 << 42}
 	})
 	switch role {
 	case ledger.Relay:

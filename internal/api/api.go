@@ -123,15 +123,19 @@ type Answer struct {
 
 // Node is one process of the cell.
 type Node struct {
-	Name     string  `json:"name"`
-	Role     string  `json:"role" enum:"control,relay,mixer,store,edge"`
-	Zone     string  `json:"zone"`
-	State    string  `json:"state" enum:"up,degraded,down,draining"`
-	URL      string  `json:"url,omitempty"`
-	Rooms    int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
-	Standbys int     `json:"standbys" doc:"The rooms for which a relay stands by."`
-	Fill     float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
-	Disk     *Disk   `json:"disk,omitempty" doc:"Of a store, or of a control node that holds the ledger."`
+	Name         string  `json:"name"`
+	Role         string  `json:"role" enum:"control,relay,mixer,store,edge"`
+	Zone         string  `json:"zone"`
+	State        string  `json:"state" enum:"up,degraded,down,draining"`
+	URL          string  `json:"url,omitempty"`
+	Rooms        int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
+	Standbys     int     `json:"standbys" doc:"The rooms for which a relay stands by."`
+	Fill         float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
+	Machine      string  `json:"machine,omitempty" doc:"The same for all nodes that share a machine."`
+	Cores        float64 `json:"cores" doc:"The most cores that the node can keep busy."`
+	LinkMbps     float64 `json:"link_mbps,omitempty" doc:"What its machine's link carries in each direction. Absent if that is unknown, and then it limits nothing."`
+	RoomsPerCore float64 `json:"rooms_per_core,omitempty" doc:"A relay's or a mixer's benchmark: the standard rooms of six that keep one core completely busy."`
+	Disk         *Disk   `json:"disk,omitempty" doc:"Of a store, or of a control node that holds the ledger."`
 }
 
 // Disk is the space that a node has left.
@@ -189,10 +193,10 @@ type Capacity struct {
 
 // Resource is one thing that a cell can run out of.
 type Resource struct {
-	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,edge,cores,engine"`
+	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,edge,cores,network,engine"`
 	Fill     float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve  string  `json:"reserve" doc:"The loss that the reserve covers."`
-	Shortage string  `json:"shortage,omitempty" doc:"For disks that keep new rooms out: which they are, and what to do."`
+	Shortage string  `json:"shortage,omitempty" doc:"If this resource keeps new rooms out: why, and what to do."`
 }
 
 // Recording is what has been saved of a room's feed.

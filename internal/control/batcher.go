@@ -138,7 +138,7 @@ func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement
 	}
 	if p := u.Placement; p.Version > 0 {
 		asked := terms(ask)
-		asked.Booking.At, asked.Booking.Fill = p.Booking.At, p.Booking.Fill
+		asked.Booking.At = p.Booking.At
 		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking {
 			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", u.ID)
 		}

@@ -10,10 +10,12 @@ package edge
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -38,11 +40,21 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.register(n.Metrics)
 
 	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
-	if err := n.Announce(ctx, func() heartbeat.Report { return heartbeat.Report{} }); err != nil {
+	if err := n.Announce(ctx, feeds.reporter()); err != nil {
 		return err
 	}
 	n.ServePublic(ctx, feeds.routes())
 	return nil
+}
+
+// reporter returns the source of the edge's heartbeats. Their egress is the mean since the heartbeat before.
+func (s *hls) reporter() func() heartbeat.Report {
+	since, sent := time.Now(), int64(0)
+	return func() heartbeat.Report {
+		elapsed, bytes := time.Since(since), s.servedBytes.Load()-sent
+		since, sent = since.Add(elapsed), sent+bytes
+		return heartbeat.Report{Egress: int64(float64(bytes) / max(elapsed, heartbeat.Interval(ledger.Edge)).Seconds())}
+	}
 }
 
 func (s *hls) routes() http.Handler {
@@ -67,6 +79,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 	metrics.MustRegister(
 		s.heads.delays,
 		counter("kiteline_edge_served_total", "Playlists, parts and segments served.", s.served.Load),
+		counter("kiteline_edge_served_bytes_total", "Bytes of playlists, parts and segments served.", s.servedBytes.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
 		counter("kiteline_edge_downloads_evicted_total", "Downloads that were ended to make room for a new one.", s.downloads.active.Evicted),

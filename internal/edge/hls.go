@@ -99,6 +99,7 @@ type hls struct {
 	cell      *ledger.Mirror // of its nodes
 	// served and refused count answers. blocked counts the requests that wait.
 	served, refused, blocked atomic.Int64
+	servedBytes              atomic.Int64
 }
 
 func (s *hls) answer(ctx context.Context, r request) answer {
@@ -110,6 +111,7 @@ func (s *hls) answer(ctx context.Context, r request) answer {
 		return s.refusal(err)
 	}
 	s.served.Add(1)
+	s.servedBytes.Add(int64(len(a.body[0]) + len(a.body[1])))
 	return a
 }
 

@@ -52,14 +52,14 @@ func TestAHeartbeatIsTimedByItsArrival(t *testing.T) {
 	reported := make(chan struct{}, 1000)
 	go Send(ctx, keys, ledger.Node{Name: "mixer-0", Role: ledger.Mixer}, func() []ledger.Node { return controls }, func() Report {
 		reported <- struct{}{}
-		return Report{Cores: 7}
+		return Report{Busy: 7}
 	})
 	for range 8 {
 		<-reported
 	}
 	heard, longest := 0, time.Duration(0)
 	r.Serve(ctx, func(h Heartbeat, waited time.Duration) {
-		if longest = max(longest, waited); h.Node == "mixer-0" && h.Cores == 7 {
+		if longest = max(longest, waited); h.Node == "mixer-0" && h.Busy == 7 {
 			heard++
 		}
 		if heard == 4 {

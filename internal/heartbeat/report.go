@@ -16,13 +16,10 @@ type Report struct {
 	LedgerLost time.Duration `json:"ledger_lost,omitempty"`
 	// View is a control node's. It is nil while that node cannot vouch for what it hears.
 	View *View `json:"view,omitempty"`
-	// Cores is how many cores the node may use, and Busy how many it has kept
-	// busy lately. Nodes with the same CoreSet have those cores between them.
-	Cores   float64 `json:"cores,omitempty"`
-	Busy    float64 `json:"busy,omitempty"`
-	CoreSet string  `json:"core_set,omitempty"`
-	// Luxury is the part of Busy that a full node would do without.
-	Luxury float64 `json:"luxury,omitempty"`
+	// Busy is how many cores the node has kept busy lately.
+	Busy float64 `json:"busy,omitempty"`
+	// Egress is how many bytes a second an edge has lately sent to viewers.
+	Egress int64 `json:"egress,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
 	// its slowest loop, 5 to 20 ms when all is well. On a mixer it is parts that are ready to be cut, and on a
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"fmt"
+
+	"kiteline.dev/kiteline/internal/machine"
 )
 
 // Role is the job that a node does.
@@ -39,6 +41,8 @@ type Node struct {
 	Addr string `json:"addr"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
+	// Resources is what the process has to work with.
+	Resources machine.Resources `json:"resources,omitzero"`
 	// Run names this life of the process. It grows with every restart, whatever
 	// became of the node's disk, and no two nodes of a cell ever share one.
 	Run   uint64 `json:"run"`

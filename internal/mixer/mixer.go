@@ -110,6 +110,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
 		engines: openEngines(n.Log, config),
 	}
+	n.Benchmark(measureRoomsPerCore)
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 
@@ -11,10 +10,9 @@ import (
 // cpuWindow spans a feed's whole cycle of parts and keyframes.
 const cpuWindow = time.Second
 
-// withCPU adds to each of a role's reports how many cores the process may use, how many
-// it has kept busy lately, and whether it reaches the ledger.
+// withCPU adds to each of a role's reports how many cores the process has kept busy
+// lately, and whether it reaches the ledger.
 func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
-	set := coreSet()
 	since, used, busy := time.Now(), n.cpuTime(), 0.0
 	return func() heartbeat.Report {
 		if elapsed := time.Since(since); elapsed >= cpuWindow {
@@ -23,9 +21,7 @@ func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 		}
 		beat := report()
 		beat.LedgerLost = n.Ledger.Lost()
-		// GOMAXPROCS follows a cgroup's quota, but may also be set above the cores that there are.
-		beat.Cores = float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
-		beat.Busy, beat.CoreSet = busy, set
+		beat.Busy = busy
 		return beat
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/url"
 	"strconv"
@@ -27,6 +28,10 @@ type Flags struct {
 	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
 	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
 
+	Machine      string  `group:"Capacity" placeholder:"NAME" help:"The machine that the node runs on. Nodes on one machine share its CPUs and its link, and fail together. By default, the kernel's boot ID."`
+	LinkMbps     float64 `group:"Capacity" placeholder:"N" help:"What the machine's network link carries in each direction, in Mbit/s. By default, the speed of the physical interface that the node listens on, or no limit if the kernel does not know it."`
+	RoomsPerCore float64 `group:"Capacity" placeholder:"N" help:"How many standard rooms of six keep one core of this relay or mixer completely busy. By default, it measures that at its first start."`
+
 	S3       string `name:"s3" env:"KITELINE_S3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every node but the relays, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
 	S3Region string `name:"s3-region" env:"KITELINE_S3_REGION" group:"S3 in place of disks" default:"us-east-1" help:"The bucket's region (${default})."`
 
@@ -43,6 +48,9 @@ const maxPort = 65535 - 256
 func (f *Flags) Validate() error {
 	if f.Port < 1 || f.Port > maxPort {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", maxPort, f.Port)
+	}
+	if !(f.LinkMbps >= 0 && f.RoomsPerCore >= 0) || math.IsInf(f.LinkMbps+f.RoomsPerCore, 0) {
+		return fmt.Errorf("--link-mbps and --rooms-per-core must be positive numbers, not %v and %v", f.LinkMbps, f.RoomsPerCore)
 	}
 	if ip := net.ParseIP(f.Listen); f.Advertise == "" && ip != nil && ip.IsUnspecified() {
 		return errors.New("--listen names every address, so --advertise must say at which one others reach this node")

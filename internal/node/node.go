@@ -232,7 +232,7 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
-	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr()}
+	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr(), Resources: n.resources()}
 	if n.public != nil {
 		record.URL = n.url()
 	}
@@ -245,7 +245,8 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
 			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(report))
 			go n.watchForDrain(ctx)
-			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run)
+			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run,
+				"cores", record.Resources.Cores, "link_mbps", record.Resources.LinkMbps, "rooms_per_core", n.RoomsPerCore)
 			return nil
 		}
 		if !clock.Sleep(ctx, 100*time.Millisecond) {

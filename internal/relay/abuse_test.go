@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -164,12 +165,12 @@ func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.D
 				datagrams = append(datagrams, rtc.Datagram{Addr: a.addr, Data: next(a)})
 			}
 		}
-		began := threadTime()
+		began := machine.ThreadTime()
 		for _, d := range datagrams {
 			n.core.receive(epoch.Add(age), d)
 		}
 		n.core.step(epoch.Add(age))
-		spent += threadTime() - began
+		spent += machine.ThreadTime() - began
 	}
 	return spent.Seconds() / length.Seconds()
 }

@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -143,23 +142,15 @@ func (n *bench) run() {
 			spent, n.trips, n.bytes, n.core.counts = 0, 0, 0, [counts]uint64{}
 		}
 		n.speak(step, sink)
-		began := threadTime()
+		began := machine.ThreadTime()
 		n.step(epoch.Add(age), batch)
-		spent += threadTime() - began
+		spent += machine.ThreadTime() - began
 	}
 	packets := float64(n.core.counts[countForwarded])
 	n.ReportMetric(0, "ns/op")
 	n.ReportMetric(float64(spent)/packets, "ns/packet")
 	n.ReportMetric(float64(n.trips)/packets, "trips/packet")
 	n.ReportMetric(float64(n.bytes)/packets, "bytes/packet")
-}
-
-// threadTime returns the CPU time of this thread, so that two builds can be run at
-// once on one core, and suffer the same neighbours.
-func threadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // every Unix has it
-	return time.Duration(t.Nano())
 }
 
 func (n *bench) step(now clock.Time, batch *rtc.Batch) {

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -63,8 +62,7 @@ type loop struct {
 
 	// For the heartbeat: the mean lateness, and the time at which the next step is due.
 	meanLateness, videoLateness, nextStep atomic.Int64
-	luxury                                atomic.Uint64 // the bits of its load's
-	shelters                              atomic.Bool   // see stage.shelters
+	shelters                              atomic.Bool // see stage.shelters
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -109,7 +107,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		l.step(began)
 		if began.Sub(counted) >= countEvery {
-			l.report(busy)
+			l.report()
 			counted = began
 		}
 		if began.Sub(trimmed) >= trimEvery {
@@ -154,14 +152,10 @@ func (l *loop) reportLateness() time.Duration {
 }
 
 // report shows the rest of the node how the loop is doing.
-func (l *loop) report(busy load) {
+func (l *loop) report() {
 	l.videoLateness.Store(int64(l.core.videoLateness(l.clock.Now())))
 	l.relay.counters.absorb(&l.core.counts)
 	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
-	if slices.ContainsFunc(l.core.stages, (*stage).thin) {
-		busy = 0 // thin rooms never have the short tick
-	}
-	l.luxury.Store(math.Float64bits(busy.luxury()))
 }
 
 func (l *loop) step(began clock.Time) {

@@ -17,8 +17,6 @@ const (
 	hardLoad = 0.55
 	// loadMemory is short enough to meet a failover's load within a second.
 	loadMemory = 500 * time.Millisecond
-	// shortTickShare is the part of a loop's work at the short tick that the long one would save.
-	shortTickShare = 0.35
 )
 
 // A load is the share of its time that a loop has lately spent working.
@@ -32,11 +30,4 @@ func (l load) strain() load { return max(0, min(1, (l-easyLoad)/(hardLoad-easyLo
 
 func (l load) tick() time.Duration {
 	return shortTick + time.Duration(l.strain()*load(longTick-shortTick))
-}
-
-// luxury returns the part of the load that a fuller loop would not have. The
-// first milliseconds of a longer tick save the most.
-func (l load) luxury() float64 {
-	ease := 1 - l.strain()
-	return float64(l * shortTickShare * ease * ease)
 }

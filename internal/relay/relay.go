@@ -21,7 +21,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"net/netip"
 	"runtime"
@@ -136,6 +135,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 			n.Log.Info("running at the inherited priority; if this relay shares its cores, grant it CAP_SYS_NICE or raise RLIMIT_NICE", "err", err)
 		}
 	}
+	n.Benchmark(measureRoomsPerCore)
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
@@ -173,7 +173,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 func (r *relay) report() (beat heartbeat.Report) {
 	for _, l := range r.loops {
-		beat.Luxury += math.Float64frombits(l.luxury.Load())
 		beat.Lateness = max(beat.Lateness, l.reportLateness())
 		beat.Shelters = beat.Shelters || l.shelters.Load()
 	}

@@ -55,8 +55,6 @@ type Booking struct {
 	At clock.Time `json:"at"`
 	// Speakers is how many were expected.
 	Speakers int `json:"speakers"`
-	// Fill is how full the cell was, from 0 to 1.
-	Fill float64 `json:"fill,omitempty"`
 	// Relay and Mixer are the nodes that were wished for, if any.
 	Relay string `json:"relay,omitempty"`
 	Mixer string `json:"mixer,omitempty"`

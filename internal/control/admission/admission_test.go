@@ -3,6 +3,7 @@ package admission_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,14 +14,20 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 var (
 	sixes = api.NewRoom{Speakers: 6}
-	// sixesPerCore is how many such rooms fill a relay's core, at the list price.
-	sixesPerCore = admission.FullRelayLoad * 1e6 / float64(admission.SixRelayTime)
+	// sixesPerCore is how many such rooms fill a relay's core, at typical speed.
+	sixesPerCore = 1 / admission.SixOnRelay
 )
+
+// on returns the resources of a node that is confined to some CPUs of a machine.
+func on(name string, cpus ...int) machine.Resources {
+	return machine.Resources{Machine: name, CPUs: machine.NewCPUSet(cpus...), Cores: float64(len(cpus))}
+}
 
 func TestWhatLimitsAdmission(t *testing.T) {
 	stores := func(change func(*heartbeat.Report)) func(*World) {
@@ -67,10 +74,53 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"not one low control disk of three", Config{}, 2, controlDisks(1e9, 1e9, 1e6), sixesPerCore},
 		{"two low control disks of three", Config{}, 2, controlDisks(1e9, 1e6, 1e6), 0},
 		{"cores that the nodes share", Config{}, 2, func(w *World) {
-			for _, f := range w.Nodes {
-				f.Report.CoreSet = "one"
+			w.Equip(on("m", 0), "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
+		}, 1 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
+		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 61},
+		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 61},
+		{"the best benchmark on a machine", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
+			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
+		}, 61},
+		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30}, "mixer-0", "mixer-1", "mixer-2") }, 52},
+		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
+			w.Equip(on("m", 0), "relay-0")
+			w.Equip(on("m", 1), "relay-1")
+		}, sixesPerCore},
+		{"unless it has them all", Config{}, 3, func(w *World) {
+			for i := range 3 {
+				w.Equip(on("m", i), fmt.Sprint("relay-", i))
 			}
-		}, admission.FullLoad * 1e6 / float64(admission.SixRelayTime+admission.SixMixerTime+admission.SixStoreTime)},
+		}, 2 * sixesPerCore},
+		{"a relay and a mixer on each machine must take over together", Config{}, 3, func(w *World) {
+			for i := range 3 {
+				w.Equip(on(fmt.Sprint(i), 0), fmt.Sprint("relay-", i), fmt.Sprint("mixer-", i))
+			}
+		}, 2 / (admission.SixOnRelay + admission.SixOnMixer)},
+		{"CPU sets that overlap", Config{}, 2, func(w *World) {
+			w.Equip(on("m", 0, 1), "relay-0", "relay-1")
+			w.Equip(on("m", 1, 2), "mixer-0", "mixer-1", "mixer-2")
+		}, 3 / (admission.SixOnRelay + admission.SixOnMixer)},
+		{"a CPU set inside another", Config{}, 2, func(w *World) {
+			w.Equip(on("m", 0, 1), "relay-0", "relay-1")
+			w.Equip(on("m", 1), "mixer-0", "mixer-1", "mixer-2")
+		}, 2 / (admission.SixOnRelay + admission.SixOnMixer)},
+		{"a quota that the nodes share", Config{}, 2, func(w *World) {
+			limited := on("m", 0, 1, 2, 3)
+			limited.Cores, limited.Quota, limited.Cgroup = 1.5, 1.5, 7
+			w.Equip(limited, "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2")
+		}, 1.5 / (admission.SixOnRelay + admission.SixOnMixer)},
+		// A link of 1 Gbit/s can be booked for 100 MB/s. A room of six sends 36 streams of 43 kB/s, and its feed has 102 kB/s.
+		{"the relays' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1") }, 100e6 / (36 * 43e3)},
+		{"the mixers' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 100}, "mixer-0", "mixer-1", "mixer-2") }, 2 * 10e6 / (3 * 102e3)},
+		{"a link that a relay and a store share", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{Machine: "m", LinkMbps: 1000}, "relay-0", "store-0")
+		}, 100e6 / (36*43e3 + 1.5*102e3)},
+		{"an edge's link, with its viewers", Config{}, 2, func(w *World) {
+			w.Start(ledger.Edge, 0, "z0")
+			w.Equip(machine.Resources{LinkMbps: 100}, "edge-0")
+			w.Node("edge-0").Report.Egress = 6e6
+		}, 4e6 / 102e3},
 		{"busy edges", Config{}, 2, func(w *World) {
 			w.Start(ledger.Edge, 0, "z0")
 			w.Node("edge-0").Report.Busy = 1
@@ -101,20 +151,61 @@ func TestRoomsOpenNoFasterThanTheirSpeakersCanConnect(t *testing.T) {
 		if got := len(w.Mirror.Rooms()) - before; got < want || got > want+want/2 {
 			t.Errorf("%d rooms were opened at once, want about %d", got, want)
 		}
-		w.Now = w.Now.Add(admission.RushMemory)
+		w.Now = w.Now.Add(admission.ConnectTime)
 	}
 }
 
-func TestMeasurementCorrectsTheListPrice(t *testing.T) {
-	for _, markup := range []float64{0.6, 2} {
-		w := NewWorld(t, Config{}, 2, 3)
-		w.Markup = markup
-		w.Open(60, sixes)
-		w.Pass(20 * time.Second)
-		got := w.Admission.Capacity()
-		if ratio := float64(got.Rooms+got.RoomsLeft) / (sixesPerCore / markup); ratio < 0.85 || ratio > 1.15 {
-			t.Errorf("where rooms cost %v times the list price, %.2f of what fits would be admitted", markup, ratio)
+func TestNoRoomOpensWhileMostNodesOfARoleAreLate(t *testing.T) {
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		w := NewWorld(t, Config{}, 3, 3)
+		live := w.Open(30, sixes)
+		before := w.Admission.Capacity()
+		setLateness := func(node int, lateness time.Duration) {
+			w.Node(fmt.Sprint(role, "-", node)).Report.Lateness = lateness
+			w.Pass(500 * time.Millisecond)
 		}
+		if setLateness(0, time.Second); len(w.Open(1, sixes)) == 0 {
+			t.Errorf("one late %s of three closed admission", role)
+		}
+		setLateness(1, time.Second)
+		setLateness(2, time.Second)
+		if r := w.Rush(1, sixes)[0]; r.Refusal == nil || !strings.Contains(r.Refusal.Reason, "running late") || w.Admission.Capacity().RoomsLeft != 0 {
+			t.Errorf("with all %ss late, a new room got %v", role, r.Refusal)
+		}
+		if code := w.Seat(live[0]); code != "" {
+			t.Errorf("with all %ss late, a guest got %s", role, code)
+		}
+		setLateness(0, 0)
+		setLateness(1, 0)
+		setLateness(2, 0)
+		w.Pass(10 * time.Second)
+		if after := w.Admission.Capacity(); after.RoomsLeft < before.RoomsLeft-4 {
+			t.Errorf("%d more rooms fitted before the %ss were late, and %d afterwards", before.RoomsLeft, role, after.RoomsLeft)
+		}
+	}
+}
+
+func TestAControlNodeThatHasHeardNoHeartbeatKnowsTheCapacity(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Equip(machine.Resources{Cores: 8, RoomsPerCore: 300}, "relay-0", "relay-1", "mixer-0", "mixer-1")
+	w.Pass(time.Second)
+	w.Open(300, sixes)
+	mirror := ledger.NewMirror()
+	fresh, opening := w.OtherBatcher(mirror), w.Opening(sixes)
+	mirror.Apply(w.KV.Since(ledger.StatePrefix, 0))
+	if err := fresh.Decide(t.Context(), w.KV, w.Now.Add(time.Second), []*control.Request{opening}); err != nil || !opening.Answered || opening.Refusal != nil {
+		t.Errorf("it answered %v (%v)", opening.Refusal, err)
+	}
+}
+
+func TestAStandbyIsOnAnotherMachine(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	w.Equip(on("m", 0), "relay-0")
+	w.Equip(on("m", 1), "relay-1")
+	w.Pass(time.Second)
+	w.Open(60, sixes)
+	if pairs := w.Tally(ByPair); pairs["relay-0 relay-2"] == 0 || pairs["relay-0 relay-1"]+pairs["relay-1 relay-0"] > 0 {
+		t.Errorf("the primaries and standbys are %v", pairs)
 	}
 }
 
@@ -187,7 +278,7 @@ func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
 		flood, speakers         int
 		most                    float64
 	}{
-		{2, 3, 60, 5 * time.Second, 300, 4, 1 + admission.ChurnMargin + admission.EarlyMargin},
+		{2, 3, 60, 5 * time.Second, 300, 4, 1.06},
 		{3, 4, 100, 15 * time.Second, 400, 6, 1.07}, // This flood takes 5.5 s to open, so its first rooms have some seniority.
 	} {
 		w := NewWorld(t, Config{}, c.relays, c.mixers)
@@ -214,7 +305,7 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 	for _, id := range ids {
 		w.Seat(id)
 	}
-	if m := w.Cell.Node("relay-0"); m.Rooms != len(ids) || m.Fill(0) > 1+admission.ChurnMargin+admission.EarlyMargin {
+	if m := w.Cell.Node("relay-0"); m.Rooms != len(ids) || m.Fill(0) > 1.06 {
 		t.Errorf("the relay has %d of %d rooms and is filled to %.2f", m.Rooms, len(ids), m.Fill(0))
 	}
 }
@@ -232,21 +323,4 @@ func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
 	w.Node("mixer-1").Dead = true
 	w.Pass(time.Second)
 	w.Want(ByMixer, Counts{"mixer-2": 3})
-}
-
-// Rooms that are opening cost more than they will, by an amount that no node can report.
-func TestTheWorkOfOpeningIsNotTakenForTheCostOfRooms(t *testing.T) {
-	for _, markup := range []float64{1, 2} {
-		w := NewWorld(t, Config{}, 3, 4)
-		for range 40 {
-			rooms := len(w.Mirror.Rooms()) + 3
-			// Each opening costs what the room will in 3 s, and six open in a second.
-			w.Markup = markup * (1 + 3*6/float64(rooms))
-			w.Open(3, sixes)
-			w.Pass(500 * time.Millisecond)
-		}
-		if got := w.Admission.Markup(ledger.Relay) / markup; got < 0.9 || got > 1.1 {
-			t.Errorf("where rooms cost %v times the list price, the meter reads %.2f of that", markup, got)
-		}
-	}
 }

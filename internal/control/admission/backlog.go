@@ -10,44 +10,46 @@ import (
 )
 
 const (
-	// handshake is a relay's CPU time for one connection, from the offer to the keys.
-	handshake = 1700 * time.Microsecond
-	// RushMemory is about how long a new room's speakers take to connect.
-	RushMemory = time.Second
-	// longestRush is how much of the relays' spare time the handshakes of new rooms
-	// may queue up for. A join takes a second without it, and must show within two.
-	longestRush = 400 * time.Millisecond
+	// handshakeCPU is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
+	handshakeCPU = 1700 * time.Microsecond
+	// ConnectTime is about how long a new room's speakers take to connect.
+	ConnectTime = time.Second
+	// handshakeShare is the share of the relays' spare CPU that the handshakes of new rooms may take.
+	// They then add at most 0.4 s to a join, which takes 1 s without them and must show within 2 s.
+	handshakeShare = 0.4
 )
 
-// A rush is the relays' work of connecting the rooms that have just opened. Each
-// room's share fades with its age, so the sum follows from the ledger alone, and
-// is the same at every batcher.
-type rush struct {
+// A backlog is the relays' work of connecting the rooms that have just opened. Each room's part
+// decays with its age, so the sum follows from the ledger alone and is the same on every control node.
+type backlog struct {
 	at   clock.Time
 	work float64 // In core-seconds, as of at.
 }
 
-func fade(age time.Duration) float64 { return math.Exp(-float64(age.Abs()) / float64(RushMemory)) }
+func decay(age time.Duration) float64 { return math.Exp(-float64(age.Abs()) / float64(ConnectTime)) }
 
+// handshakes returns the core-seconds that it takes to connect a room's speakers to its relay and its standby.
 func handshakes(p *room.Placement) float64 {
 	if p.Standby.Vacant() {
-		return handshake.Seconds() * float64(p.Booking.Speakers)
+		return handshakeCPU.Seconds() * float64(p.Booking.Speakers)
 	}
-	return 2 * handshake.Seconds() * float64(p.Booking.Speakers)
+	return 2 * handshakeCPU.Seconds() * float64(p.Booking.Speakers)
 }
 
-// count adds a room's share, or with a sign of -1 takes it out again.
-func (r *rush) count(p *room.Placement, sign int) {
-	if opened := p.Booking.At; opened > r.at {
-		r.at, r.work = opened, r.work*fade(opened.Sub(r.at))
+// count adds a room's part, or with a sign of -1 takes it out again.
+func (b *backlog) count(p *room.Placement, sign int) {
+	if opened := p.Booking.At; opened > b.at {
+		b.at, b.work = opened, b.work*decay(opened.Sub(b.at))
 	}
-	r.work += float64(sign) * handshakes(p) * fade(r.at.Sub(p.Booking.At))
+	b.work += float64(sign) * handshakes(p) * decay(b.at.Sub(p.Booking.At))
 }
 
-// rushed reports whether one more room's speakers would have to wait too long to
-// be connected, even if the cell could carry them afterwards.
-func (c *Controller) rushed(now clock.Time, p *room.Placement) bool {
-	cores, _, _ := survivors(c.cell.Available(ledger.Relay))
-	spare := cores - c.coresPer(ledger.Relay)*float64(c.booked[relayTime])
-	return c.rush.work*fade(now.Sub(c.rush.at))+handshakes(p) > spare*longestRush.Seconds()
+// opensTooFast reports whether one more room's speakers would wait too long to be
+// connected, even if the cell could carry them afterwards.
+func (c *Controller) opensTooFast(now clock.Time, p *room.Placement) bool {
+	spare := -float64(c.booked[relayCPU])
+	for _, n := range c.cell.Available(ledger.Relay) {
+		spare += n.Size / fullCPU[ledger.Relay]
+	}
+	return c.backlog.work*decay(now.Sub(c.backlog.at))+handshakes(p) > handshakeShare*ConnectTime.Seconds()*spare/1e6
 }

@@ -1,7 +1,13 @@
 // Package admission decides whether the cell can take another room or another speaker.
 //
-// It reads the nodes, their latest reports and their rooms from a [cell.Cell], and tells
-// placement each node's size and each room's weight through [cell.Capacity].
+// Each room has a price in CPU time and bytes (price.go). Each node's record in the ledger says what it
+// has to work with, including the speed that it benchmarked at its start. A room is admitted if, after the
+// worst loss of a node, machine or zone, the prices still fit every set of cores and every link (pools.go)
+// and the disks (disks.go). Two checks guard against what prices cannot foresee: rooms that open faster
+// than their speakers can connect (backlog.go), and nodes that are running late (brake.go).
+//
+// The package learns nothing over time, so every control node gives the same answer to the same ledger
+// and heartbeats, and a fault that is over leaves no trace.
 package admission
 
 import (
@@ -26,19 +32,15 @@ type Controller struct {
 	config Config
 	cell   *cell.Cell
 
-	booked  price // What the rooms may use, with the speakers still expected.
-	seated  price // What they should be using now.
-	vouched price // What was booked when the newest room had been admitted.
-
-	busy   map[string]float64 // The cores that each node keeps busy, smoothed.
-	rush   rush
-	meter  meter
-	gauges []gauge
+	booked  usage // The price of the live rooms, with the speakers who are still expected.
+	backlog backlog
+	// The limits on CPU and links, for new rooms and for the guests of existing ones.
+	roomLimits, guestLimits []limit
 }
 
 // New returns the controller of a cell, and makes it the cell's [cell.Capacity].
 func New(of *cell.Cell, config Config) *Controller {
-	c := &Controller{config: config, cell: of, busy: map[string]float64{}}
+	c := &Controller{config: config, cell: of}
 	of.Capacity = c
 	return c
 }
@@ -46,37 +48,25 @@ func New(of *cell.Cell, config Config) *Controller {
 // Enforced implements [cell.Capacity].
 func (c *Controller) Enforced() bool { return !c.config.Off }
 
+// forecasts reports whether prices decide how many rooms a relay or a mixer takes, and not the operator.
+func (c *Controller) forecasts() bool { return c.config == Config{} }
+
 // Weight implements [cell.Capacity]. Under the operator's cap, all rooms count alike.
 func (c *Controller) Weight(r *cell.Room, role ledger.Role) int64 {
 	if c.config.NodeRooms > 0 {
 		return booked(r)[roomCount]
 	}
-	return booked(r)[timeOf[role]]
+	return booked(r)[cpuOf[role]]
 }
 
 // Count implements [cell.Capacity].
 func (c *Controller) Count(r *cell.Room, sign int) {
 	c.booked = c.booked.plus(booked(r), int64(sign))
-	c.seated = c.seated.plus(priceOf(&r.Placement, r.Seated), int64(sign))
-	c.rush.count(&r.Placement, sign)
+	c.backlog.count(&r.Placement, sign)
 }
 
-// RoomsOpened implements [cell.Capacity].
-func (c *Controller) RoomsOpened() { c.vouched = c.booked }
-
-// NodesChanged implements [cell.Capacity].
-func (c *Controller) NodesChanged() {
-	c.meter.rest = meterRest
-	c.Resize()
-}
-
-// booked returns the price of what a room holds capacity for.
-func booked(r *cell.Room) price {
-	if r.Ended {
-		return price{}
-	}
-	return priceOf(&r.Placement, r.Booked)
-}
+// usage returns the cell's whole usage: what is booked, and what is only measured.
+func (c *Controller) usage() usage { return c.booked.plus(c.measured(), 1) }
 
 func atCapacity(format string, args ...any) *api.Error {
 	return &api.Error{Status: api.AtCapacity.Status(), Code: api.AtCapacity, Reason: fmt.Sprintf(format, args...), RetryAfter: RetryAfter}

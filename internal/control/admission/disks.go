@@ -64,26 +64,26 @@ func withDisks(nodes []*cell.Node, unit diskUnit) []*cell.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(m *cell.Node) bool { return unit(diskSize(m)) == 0 })
 }
 
-// diskGauges returns the gauges of the stores' bytes, of their inodes, and of the control nodes' disks.
-func (c *Controller) diskGauges() []gauge {
-	bytes, inodes := c.storeGauge("disk", "bytes", inBytes), c.storeGauge("inodes", "inodes", inInodes)
+// diskLimits returns the limits of the stores' bytes, of their inodes, and of the control nodes' disks.
+func (c *Controller) diskLimits() []limit {
+	bytes, inodes := c.storeLimit("disk", "bytes", inBytes), c.storeLimit("inodes", "inodes", inInodes)
 	bytes.rates[feedBytes] = diskHorizon.Seconds()
 	// The rate of packs is the lower of two lines. Either is an upper bound, so we take the one that admits more.
-	if saturated := packsPerMixer * diskHorizon.Seconds() * float64(len(c.cell.Available(ledger.Mixer))); inodes.limit > 2*saturated {
+	if saturated := packsPerMixer * diskHorizon.Seconds() * float64(len(c.cell.Available(ledger.Mixer))); inodes.size > 2*saturated {
 		inodes.base, inodes.rates[roomCount] = saturated, packsPerRoom*diskHorizon.Seconds()/ledger.HeadsPerTxn
 	} else {
 		inodes.rates[roomCount] = packsPerRoom * diskHorizon.Seconds()
 	}
 	// A cell on S3, or on an etcd of the operator's, has no such disks.
-	return slices.DeleteFunc([]gauge{bytes, inodes, c.ledgerGauge()}, func(g gauge) bool { return g.limit == unknown })
+	return slices.DeleteFunc([]limit{bytes, inodes, c.ledgerLimit()}, func(l limit) bool { return l.size == unknown })
 }
 
-// storeGauge returns a gauge whose limit is how much of the feeds the stores have space for.
+// storeLimit returns a limit whose size is how much of the feeds the stores have space for.
 //
 // A pack is saved if any two stores take it. So admission needs three stores with space, of
 // which any one may fail, or all that are up if those are fewer. Fuller stores do not count.
-func (c *Controller) storeGauge(name, unitName string, unit diskUnit) gauge {
-	g := gauge{name: name, limit: unknown, reserve: "up to a twentieth of each store's " + unitName}
+func (c *Controller) storeLimit(name, unitName string, unit diskUnit) limit {
+	l := limit{name: name, size: unknown, reserve: "up to a twentieth of each store's " + unitName}
 	stores := withDisks(c.cell.Available(ledger.Store), unit)
 	spare := func(m *cell.Node) float64 { return unit(c.diskSpare(m)) }
 	slices.SortStableFunc(stores, func(a, b *cell.Node) int { return cmp.Compare(spare(b), spare(a)) })
@@ -91,30 +91,30 @@ func (c *Controller) storeGauge(name, unitName string, unit diskUnit) gauge {
 	for i, m := range stores {
 		n := i + 1
 		spread := max(1, float64(n)/copies)
-		if limit := spread * spare(m); n == min(copies, len(stores)) || n > copies && limit > g.limit {
-			g.limit, g.taken = limit, spread*unit(diskSize(m).Minus(diskFree(m)))
-			g.shortage = fmt.Sprintf("the stores are short of %s (%s); delete recordings ('kiteline room recordings' lists them), or add a store",
+		if size := spread * spare(m); n == min(copies, len(stores)) || n > copies && size > l.size {
+			l.size, l.taken = size, spread*unit(diskSize(m).Minus(diskFree(m)))
+			l.shortage = fmt.Sprintf("the stores are short of %s (%s); delete recordings ('kiteline room recordings' lists them), or add a store",
 				unitName, describeDisks(stores[i:]))
 		}
 	}
-	return g
+	return l
 }
 
-// ledgerGauge is full unless a majority of the ledger's members are up and above their floors.
+// ledgerLimit is full unless a majority of the ledger's members are up and above their floors.
 // Rooms have no price in it, because a member already sets aside twice the ledger's size.
-func (c *Controller) ledgerGauge() gauge {
-	g := gauge{name: "ledger", limit: unknown, reserve: "the disks of a minority of the control nodes"}
+func (c *Controller) ledgerLimit() limit {
+	l := limit{name: "ledger", size: unknown, reserve: "the disks of a minority of the control nodes"}
 	members := withDisks(c.cell.Available(ledger.Control), inBytes)
 	if len(members) == 0 {
-		return g
+		return l
 	}
 	slices.SortStableFunc(members, func(a, b *cell.Node) int { return cmp.Compare(c.diskFill(a), c.diskFill(b)) })
 	last := min(len(withDisks(c.cell.Nodes(ledger.Control), inBytes))/2, len(members)-1)
-	// The gauge counts in shares of a disk. Its tiny base makes it overflow when nothing is spare.
+	// The limit counts in shares of a disk. Its tiny base makes it overflow when nothing is spare.
 	fill := c.diskFill(members[last])
-	g.limit, g.taken, g.base = 1-fill, fill, 1e-8
-	g.shortage = fmt.Sprintf("the control nodes' disks are nearly full (%s); free space on them", describeDisks(members[last:]))
-	return g
+	l.size, l.taken, l.base = 1-fill, fill, 1e-8
+	l.shortage = fmt.Sprintf("the control nodes' disks are nearly full (%s); free space on them", describeDisks(members[last:]))
+	return l
 }
 
 // diskFill returns how far a disk is on its way to its floor, from 0 to 1, in bytes or in inodes.

@@ -1,21 +1,15 @@
 package admission
 
-import (
-	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/room"
-)
+import "kiteline.dev/kiteline/internal/ledger"
 
-const FullRelayLoad, FullLoad, ChurnMargin, EarlyMargin = fullRelayLoad, fullLoad, churnMargin, earlyMargin
-
+// These are what a room of six takes of one core of typical speed, with the slack that admission leaves.
 var (
-	six = priceOf(&room.Placement{}, 6)
-
-	SixRelayTime, SixMixerTime, SixStoreTime = six[relayTime], six[mixerTime], six[storeTime]
+	SixOnRelay = float64(roomOfSix[relayCPU]) / 1e6 / fullCPU[ledger.Relay]
+	SixOnMixer = float64(roomOfSix[mixerCPU]) / 1e6 / fullCPU[ledger.Mixer]
+	SixOnStore = float64(roomOfSix[storeCPU]) / 1e6 / fullCPU[ledger.Store]
 )
 
 func (c *Controller) Fill() float64 {
-	_, fill := c.fullest(c.booked)
+	_, fill := fullest(c.limits(), c.usage())
 	return fill
 }
-
-func (c *Controller) Markup(role ledger.Role) float64 { return c.coresPer(role) / microsecond }

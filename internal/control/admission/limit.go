@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/control/cell"
@@ -11,196 +10,148 @@ import (
 )
 
 const (
-	// fullLoad is the share of its cores that a node can keep busy and still be on time.
-	fullLoad = 0.85
-	// A relay has nothing to hide its lag behind. It is late from about 90%, the guests
-	// may add a tenth, and what a room costs wanders by as much again.
-	fullRelayLoad = 0.7
-	// A mixer can be fuller, since a viewer's buffer hides its lag. One at 95% has taken
-	// over a dead one's rooms with no stall, and its fixed work does not wander.
-	fullMixerLoad = 0.88
-	// controlCores is the most of a control node's work that is taken to last. The
-	// rest is the opening of rooms, which must not be a reason to refuse them.
+	// controlCores is the most of a control node's CPU use that is expected to last. The
+	// rest is the work of opening rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
-	copies       = 3
-	// unknown is the limit of a gauge for which no node has reported one yet.
+	// unknown is the size of a limit that no node has reported yet.
 	unknown = 1 << 62
 )
 
-// A gauge predicts the use of one resource from the price of the rooms.
-type gauge struct {
+// A limit predicts the use of one resource as a linear function of the cell's usage.
+type limit struct {
 	name  string
 	base  float64
-	rates [goods]float64
-	// limit leaves the reserve free. So does guestLimit, until a node is down and
-	// the reserve is there to be used.
-	limit, guestLimit float64
-	reserve           string
-	// taken is what a disk already holds. It is outside the limit, and only shown to the operator.
+	rates [terms]float64
+	size  float64
+	// taken is what a disk already holds. It is outside the size, and only shown to the operator.
 	taken float64
-	// shortage tells the operator what is wrong when the gauge is full, and what to do.
-	shortage string
+	// reserve names the loss that the limit allows for. shortage says what is wrong when it is reached, and what to do.
+	reserve, shortage string
 }
 
-func (g *gauge) use(p price) float64 {
-	use := g.base
-	for i, rate := range g.rates {
-		use += rate * float64(p[i])
+func (l *limit) use(u usage) float64 {
+	use := l.base
+	for t, rate := range l.rates {
+		use += rate * float64(u[t])
 	}
 	return use
 }
 
-// fill returns the share of the limit that p would use. It is finite.
-func (g *gauge) fill(p price) float64 { return g.use(p) / max(g.limit, 1e-9) }
+// fill returns the share of the limit that u would use. It is finite.
+func (l *limit) fill(u usage) float64 { return l.use(u) / max(l.size, 1e-9) }
 
 // shownFill is fill for the operator. Both reach 1 together.
-func (g *gauge) shownFill(p price) float64 { return (g.taken + g.use(p)) / max(g.taken+g.limit, 1e-9) }
+func (l *limit) shownFill(u usage) float64 { return (l.taken + l.use(u)) / max(l.taken+l.size, 1e-9) }
 
-// Resize implements [cell.Capacity]. It sets the gauges, and each relay's and mixer's size, from the roster
-// and the meter.
-func (c *Controller) Resize() {
-	c.gauges = []gauge{c.carrierGauge(ledger.Relay), c.carrierGauge(ledger.Mixer)}
-	synthetic := func(m *cell.Node) bool { return !m.Report.Real }
-	if able := slices.DeleteFunc(slices.Clone(c.cell.Nodes(ledger.Mixer)), synthetic); len(able) > 0 && len(able) < len(c.cell.Nodes(ledger.Mixer)) {
-		g := reserved(ledger.Mixer, able)
-		g.name, g.guestLimit, g.rates[realTime] = "engine", 0, c.coresPer(ledger.Mixer)
-		c.gauges = append(c.gauges, g)
-	}
-	if stores := c.cell.Available(ledger.Store); len(stores) > 0 {
-		c.gauges = append(c.gauges, syncGauge(stores))
-	}
-	c.gauges = append(c.gauges, c.diskGauges()...)
-	if edges := c.cell.Available(ledger.Edge); len(edges) > 0 {
-		// An edge's work follows its viewers, who are not booked.
-		g := reserved(ledger.Edge, c.cell.Nodes(ledger.Edge))
-		for _, m := range edges {
-			g.base += c.busy[m.Name]
-		}
-		c.gauges = append(c.gauges, g)
-	}
-	c.gauges = append(c.gauges, c.coreGauges()...)
-}
-
-// carrierGauge is the gauge of the relays, or of the mixers.
-func (c *Controller) carrierGauge(role ledger.Role) gauge {
-	if limit := c.config.NodeRooms; limit > 0 {
-		for _, m := range c.cell.Nodes(role) {
-			m.Size = float64(limit)
-		}
-		g, nodes := gauge{name: string(role), reserve: noReserve(role)}, len(c.cell.Available(role))
-		if nodes > 1 {
-			g.reserve, nodes = "any one "+string(role), nodes-1
-		}
-		g.rates[roomCount], g.limit = 1, float64(nodes*limit)
-		return g
-	}
-	g, rate := reserved(role, c.cell.Nodes(role)), c.coresPer(role)
-	g.rates[timeOf[role]] = rate
-	for _, m := range c.cell.Nodes(role) {
-		m.Size = fullLoadOf(role) * m.Cores() / rate
-	}
-	return g
-}
-
-func fullLoadOf(role ledger.Role) float64 {
-	switch role {
-	case ledger.Relay:
-		return fullRelayLoad
-	case ledger.Mixer:
-		return fullMixerLoad
-	default:
-		return fullLoad
-	}
-}
-
-func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
-
-// reserved returns a gauge of the nodes' cores, less those of their largest zone.
-func reserved(role ledger.Role, nodes []*cell.Node) gauge {
-	up, spare, loss := survivors(cell.Available(nodes))
-	_, planned, _ := survivors(nodes)
-	g := gauge{name: string(role), limit: fullLoadOf(role) * spare, guestLimit: fullLoadOf(role) * min(up, planned), reserve: noReserve(role)}
-	if loss != "" {
-		g.reserve = "any one " + loss
-	}
-	return g
-}
-
-// survivors returns the cores of all nodes, and of those that outlive the worst
-// loss: that of a zone, or of one node if they are all in the same zone.
-func survivors(nodes []*cell.Node) (all, left float64, loss string) {
-	zones := map[string]float64{}
-	var largestNode, largestZone float64
-	for _, m := range nodes {
-		all += m.Cores()
-		zones[m.Zone] += m.Cores()
-		largestNode, largestZone = max(largestNode, m.Cores()), max(largestZone, zones[m.Zone])
-	}
-	switch {
-	case len(nodes) < 2:
-		return all, all, ""
-	case len(zones) == 1 || len(zones) == len(nodes):
-		return all, all - largestNode, string(nodes[0].Role)
-	}
-	return all, all - largestZone, "zone"
-}
-
-// syncGauge goes by the median store. A pack waits for two stores of three, so
-// one slow disk delays nothing.
-func syncGauge(stores []*cell.Node) gauge {
-	slices.SortFunc(stores, func(a, b *cell.Node) int { return cmp.Compare(a.Report.Throughput, b.Report.Throughput) })
-	g := gauge{name: "store", limit: cmp.Or(stores[len(stores)/2].Report.Throughput, unknown), reserve: noReserve(ledger.Store)}
-	if len(stores) > 1 {
-		g.reserve = "any one store"
-	}
-	g.rates[feedBytes] = min(1, copies/max(1, float64(len(stores)-1)))
-	return g
-}
-
-// coreGauges has a gauge for each set of cores that is not one relay's, mixer's or
-// edge's own: a store's, or one that several nodes share and each counts in full.
-// It needs no reserve, because a node that dies leaves its cores to the others.
-func (c *Controller) coreGauges() []gauge {
-	sets := map[string][]*cell.Node{}
-	perCore := map[ledger.Role]float64{} // The cores used for a unit of time, by each core of the role.
+// NodesChanged implements [cell.Capacity]. It works out the limits on CPU and links, and the size of
+// each relay and mixer. These follow from the nodes' records in the ledger, and from no heartbeat.
+func (c *Controller) NodesChanged() {
+	var registered, present []*cell.Node
 	for _, role := range cell.Roles {
-		up := c.cell.Available(role)
-		for _, m := range up {
-			sets[m.CoreSet()] = append(sets[m.CoreSet()], m)
-		}
-		if _, priced := timeOf[role]; priced && len(up) > 0 {
-			cores, _, _ := survivors(up)
-			perCore[role] = c.coresPer(role) / cores
-		}
+		registered, present = append(registered, c.cell.Nodes(role)...), append(present, c.present(role)...)
 	}
-	var gauges []gauge
-	for _, set := range slices.Sorted(maps.Keys(sets)) {
-		nodes := sets[set]
-		capped := c.config.NodeRooms > 0 && slices.ContainsFunc(nodes, (*cell.Node).CarriesRooms)
-		if !capped && (len(nodes) > 1 || nodes[0].Role == ledger.Store) {
-			gauges = append(gauges, c.coreGauge(nodes, perCore))
+	pools, speed := poolsOf(present), speedsOf(registered)
+	size, plannedSize := sizesIn(pools, speed), sizesIn(poolsOf(registered), speed)
+
+	// forRooms and forGuests are the total size of the nodes that must be able to carry each role's work. For new
+	// rooms that is what one more loss would leave, which may be that of the degraded nodes. Guests may use the
+	// reserve while it is needed, so for them a node that is down counts as that loss too.
+	forRooms, forGuests, reserve := map[ledger.Role]float64{}, map[ledger.Role]float64{}, map[ledger.Role]string{}
+	for _, role := range cell.Roles {
+		available := size.total(c.cell.Available(role))
+		left, loss := size.survivors(role, c.present(role))
+		planned, _ := plannedSize.survivors(role, c.cell.Nodes(role))
+		if role == ledger.Control { // Every member of the ledger does all of its work, so a loss adds none.
+			left = available
 		}
+		forRooms[role], forGuests[role], reserve[role] = min(available, left), min(available, max(left, planned)), loss
 	}
-	return gauges
+
+	c.roomLimits, c.guestLimits = c.capLimits(), nil
+	for _, p := range pools {
+		if c.config.NodeRooms > 0 && !p.link && slices.ContainsFunc(p.nodes, (*cell.Node).CarriesRooms) {
+			continue
+		}
+		rooms := p.limit(speed, func(n *cell.Node) float64 { return size[n] / forRooms[n.Role] })
+		guests := p.limit(speed, func(n *cell.Node) float64 { return size[n] / forGuests[n.Role] })
+		rooms.name, rooms.shortage = p.describe()
+		rooms.reserve, guests.name = reserve[p.nodes[0].Role], rooms.name
+		if carriers := where(p.nodes, (*cell.Node).CarriesRooms); len(carriers) > 0 { // Guests add work only to these.
+			rooms.reserve, c.guestLimits = reserve[carriers[0].Role], append(c.guestLimits, guests)
+		}
+		c.roomLimits = append(c.roomLimits, rooms)
+	}
+	for _, n := range where(registered, (*cell.Node).CarriesRooms) {
+		n.Size = cmp.Or(float64(c.config.NodeRooms), size[n], plannedSize[n])
+	}
 }
 
-func (c *Controller) coreGauge(nodes []*cell.Node, perCore map[ledger.Role]float64) gauge {
-	g := gauge{name: "cores", reserve: "none: these are the cores of " + nodes[0].Name + " and any that share them"}
-	for _, m := range nodes {
-		switch m.Role {
-		case ledger.Control:
-			g.base += min(c.busy[m.Name], controlCores)
-		case ledger.Edge:
-			g.base += c.busy[m.Name]
-		default:
-			g.rates[timeOf[m.Role]] += perCore[m.Role] * m.Cores()
+// present returns the nodes of a role that have capacity: those that may be given work, and those that are degraded.
+func (c *Controller) present(role ledger.Role) []*cell.Node {
+	available := c.cell.Available(role)
+	return where(c.cell.Nodes(role), func(n *cell.Node) bool { return n.State == ledger.Degraded || slices.Contains(available, n) })
+}
+
+// capLimits returns the limits of the relays and of the mixers under the operator's cap, if there is one.
+func (c *Controller) capLimits() (limits []limit) {
+	if c.config.NodeRooms == 0 {
+		return nil
+	}
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		l, nodes := limit{name: string(role), reserve: noReserve(role)}, len(c.present(role))
+		if nodes > 1 {
+			l.reserve, nodes = "any one "+string(role), nodes-1
 		}
-		g.limit = max(g.limit, m.Cores())
+		l.rates[roomCount], l.size = 1, float64(nodes*c.config.NodeRooms)
+		l.shortage = fmt.Sprintf("the %ss have all the rooms that --node-rooms allows; try again later, or add %[1]ss", role)
+		limits = append(limits, l)
 	}
-	// The other roles have a viewer's buffer to spend, and their batches grow under load.
-	if slices.ContainsFunc(nodes, (*cell.Node).CarriesRooms) {
-		g.limit *= fullLoad
+	return limits
+}
+
+// limits returns everything that limits new rooms, with the limits that follow from the latest heartbeats.
+func (c *Controller) limits() []limit {
+	return slices.Concat(c.roomLimits, c.engineLimit(), c.syncLimit(), c.diskLimits())
+}
+
+// engineLimit limits the real rooms, if only some mixers have the real engine.
+func (c *Controller) engineLimit() []limit {
+	mixers := c.cell.Available(ledger.Mixer)
+	able := where(mixers, func(n *cell.Node) bool { return n.Report.Real })
+	if len(able) == 0 || len(able) == len(mixers) {
+		return nil
 	}
-	g.guestLimit = g.limit
-	return g
+	l := limit{name: "engine", shortage: "the mixers that have the real engine are booked up; try again later, or add one"}
+	l.size, l.reserve = sizesIn(poolsOf(able), speedsOf(able)).survivors(ledger.Mixer, able)
+	l.rates[realCPU] = 1
+	return []limit{l}
+}
+
+// syncLimit limits the feeds to what the median store can sync. A pack waits for two
+// stores of three, so one slow disk delays nothing.
+func (c *Controller) syncLimit() []limit {
+	stores := c.cell.Available(ledger.Store)
+	if len(stores) == 0 {
+		return nil
+	}
+	slices.SortFunc(stores, func(a, b *cell.Node) int { return cmp.Compare(a.Report.Throughput, b.Report.Throughput) })
+	l := limit{name: "store", size: cmp.Or(stores[len(stores)/2].Report.Throughput, unknown), reserve: noReserve(ledger.Store)}
+	if len(stores) > 1 {
+		l.reserve = "any one store"
+	}
+	l.shortage = "the stores' disks cannot sync more feeds; add stores, or use faster disks"
+	l.rates[feedBytes] = min(1, copies/max(1, float64(len(stores)-1)))
+	return []limit{l}
+}
+
+// measured returns the usage that no room books, from the latest heartbeats: the viewers' and control's.
+func (c *Controller) measured() (u usage) {
+	for _, n := range c.cell.Available(ledger.Edge) {
+		u[edgeCPU] += int64(1e6 * n.Report.Busy)
+		u[edgeBytes] += n.Report.Egress
+	}
+	for _, n := range c.cell.Available(ledger.Control) {
+		u[controlCPU] += int64(1e6 * min(n.Report.Busy, controlCores))
+	}
+	return u
 }

@@ -1,48 +1,91 @@
 package admission
 
 import (
+	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A price is what rooms use of each thing that can run out.
-type price [goods]int64
+// A usage is an amount of each thing that can run out.
+type usage [terms]int64
 
-// A good is one term of a price.
-type good int
+// A term is one entry of a usage.
+type term int
 
 const (
-	relayTime good = iota // Microseconds of CPU a second.
-	mixerTime
-	storeTime
-	realTime  // The part of mixerTime that needs the real engine.
-	feedBytes // Bytes a second, of one copy.
+	// The CPU time of all of a role's nodes, in microseconds a second on a core of typical speed.
+	relayCPU term = iota
+	mixerCPU
+	storeCPU
+	edgeCPU
+	controlCPU
+	realCPU // The part of mixerCPU that needs the real engine.
+
+	// The traffic of all of a role's nodes in their busier direction, in bytes a second.
+	relayBytes
+	mixerBytes
+	storeBytes
+	edgeBytes
+
+	feedBytes // Bytes a second, of one copy of the feeds.
 	roomCount
-	goods
+	terms
 )
 
-// timeOf names the good that is each priced role's CPU.
-var timeOf = map[ledger.Role]good{ledger.Relay: relayTime, ledger.Mixer: mixerTime, ledger.Store: storeTime}
+// copies is how many stores keep each pack.
+const copies = 3
 
-// priceOf is the list price of a room. Only its shape has to be right, since the
-// meter scales it to the machines at hand: a relay receives each speaker once and
-// sends them to each other speaker, and a mixer decodes each and encodes once.
-func priceOf(p *room.Placement, speakers int) price {
-	n := int64(speakers)
-	switch {
-	case p.Engine == room.Real:
-		const codec = 250_000
-		return price{relayTime: 800*n + 250*n*(n-1), mixerTime: codec, realTime: codec, storeTime: 1200, feedBytes: 200_000, roomCount: 1}
-	case p.Profile == feed.Thin:
-		return price{relayTime: 150*n + 30*n*(n-1), mixerTime: 800 + 100*n, storeTime: 150, feedBytes: 13_000, roomCount: 1}
-	}
-	return price{relayTime: 350*n + 90*n*(n-1), mixerTime: 2000 + 250*n, storeTime: 600, feedBytes: 102_000, roomCount: 1}
+var (
+	cpuOf   = map[ledger.Role]term{ledger.Relay: relayCPU, ledger.Mixer: mixerCPU, ledger.Store: storeCPU, ledger.Edge: edgeCPU, ledger.Control: controlCPU}
+	bytesOf = map[ledger.Role]term{ledger.Relay: relayBytes, ledger.Mixer: mixerBytes, ledger.Store: storeBytes, ledger.Edge: edgeBytes}
+)
+
+// A tariff is what rooms of one kind cost. CPU is in microseconds a second, and traffic in bytes a second.
+type tariff struct {
+	receive, forward int64 // A relay's CPU for each speaker, and for each pair of a speaker and a listener.
+	encode, decode   int64 // A mixer's CPU for the feed, and for each speaker.
+	store            int64 // The stores' CPU for all copies.
+	stream, feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
 }
 
-func (p price) plus(q price, times int64) price {
-	for g := range p {
-		p[g] += times * q[g]
+var (
+	standardTariff = tariff{receive: 350, forward: 90, encode: 2000, decode: 250, store: 900, stream: 43_000, feed: 102_000}
+	thinTariff     = tariff{receive: 150, forward: 30, encode: 800, decode: 100, store: 150, stream: 8_000, feed: 13_000}
+	realTariff     = tariff{receive: 800, forward: 250, encode: 250_000, store: 1800, stream: 95_000, feed: 200_000}
+
+	// roomOfSix is the room that the nodes' benchmarks measure. Prices only have to be right in proportion to it.
+	roomOfSix = price(&room.Placement{}, 6)
+)
+
+// price returns what a room uses with that many speakers. A relay sends each speaker to every other
+// speaker and to the mixer. The edges send at least one copy of the feed, as they do to a CDN.
+func price(p *room.Placement, speakers int) (u usage) {
+	t, n := standardTariff, int64(speakers)
+	switch {
+	case p.Engine == room.Real:
+		t, u[realCPU] = realTariff, realTariff.encode
+	case p.Profile == feed.Thin:
+		t = thinTariff
 	}
-	return p
+	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*n*(n-1), t.stream*n*n
+	u[mixerCPU], u[mixerBytes] = t.encode+t.decode*n, max(t.stream*n, copies*t.feed)
+	u[storeCPU], u[storeBytes] = t.store, copies*t.feed
+	u[edgeBytes], u[feedBytes], u[roomCount] = t.feed, t.feed, 1
+	return u
+}
+
+// booked returns the price of what a room holds capacity for.
+func booked(r *cell.Room) usage {
+	if r.Ended {
+		return usage{}
+	}
+	return price(&r.Placement, r.Booked)
+}
+
+func (u usage) plus(v usage, times int64) usage {
+	for t := range u {
+		u[t] += times * v[t]
+	}
+	return u
 }

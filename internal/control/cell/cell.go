@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/health"
@@ -27,18 +26,9 @@ type Capacity interface {
 	Enforced() bool
 	// Count adds a live room to the cell's totals. A sign of -1 takes it out again.
 	Count(r *Room, sign int)
-	// RoomsOpened is called once new rooms have been counted.
-	RoomsOpened()
-	// NodesChanged is called when a node has registered, left or changed its state.
+	// NodesChanged is called when a node has registered, left or changed its state. It sets each [Node.Size].
 	NodesChanged()
-	// Resize sets each relay's and mixer's [Node.Size] from the latest reports.
-	Resize()
-	// Measure is called every [MeasureInterval].
-	Measure()
 }
-
-// MeasureInterval is the time between two calls of [Capacity.Measure].
-const MeasureInterval = 250 * time.Millisecond
 
 // A Cell follows a mirror of the ledger change by change, so no question to it costs
 // more than a walk over the nodes.
@@ -74,34 +64,22 @@ func (c *Cell) Open() {
 	c.mu.Lock()
 	c.rev = c.mirror.Rev() // Read first, so that the changes cover it.
 	changes := c.changes.Take()
-	opened := false
 	for _, id := range append(c.assumed, changes.Rooms...) {
 		r, _ := c.mirror.Room(id)
 		c.put(id, NewRoom(r))
-		// Control nodes' clocks differ a little, and a room's opening may merge with its first change.
-		at := r.Placement.Booking.At
-		opened = opened || at > c.newest || r.Placement.Version == 1 && r.Seats.Version == 0
-		c.newest = max(c.newest, at)
+		c.newest = max(c.newest, r.Placement.Booking.At)
 	}
 	c.assumed = nil
-	if opened {
-		c.Capacity.RoomsOpened()
-	}
 	if changes.Nodes {
 		c.setNodes(c.mirror.Nodes())
 	}
-	resized := false
 	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
 		n := c.nodes[name]
 		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue {
 			c.events++
 		}
-		resized = resized || report.Cores != n.Report.Cores || report.Real != n.Report.Real
 		n.Health, n.Report = status, *report
 	})
-	if resized {
-		c.Capacity.Resize()
-	}
 }
 
 // Close unlocks the cell.

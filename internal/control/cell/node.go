@@ -31,11 +31,25 @@ type Node struct {
 // Fill returns the share of the node that its load and extra would take.
 func (n *Node) Fill(extra int64) float64 { return float64(n.Load+extra) / n.Size }
 
-// Cores returns how many cores the node has. Until its first heartbeat, that is taken to be one.
-func (n *Node) Cores() float64 { return cmp.Or(n.Report.Cores, 1) }
+// Cores returns the most cores that the node can keep busy.
+func (n *Node) Cores() float64 { return cmp.Or(n.Resources.Cores, 1) }
+
+// Machine is the same for all nodes on one machine.
+func (n *Node) Machine() string { return cmp.Or(n.Resources.Machine, n.Name) }
 
 // CoreSet is the same for all nodes that run on the same cores.
-func (n *Node) CoreSet() string { return cmp.Or(n.Report.CoreSet, n.Name) }
+func (n *Node) CoreSet() string { return n.Machine() + "/" + string(n.Resources.CPUs) }
+
+// SharedDomains counts the failure domains that two nodes have in common, of zone and machine.
+func (n *Node) SharedDomains(other *Node) (count float64) {
+	if n.Zone == other.Zone {
+		count++
+	}
+	if n.Machine() == other.Machine() {
+		count++
+	}
+	return count
+}
 
 // CarriesRooms reports whether rooms are placed on nodes of this role.
 func (n *Node) CarriesRooms() bool { return n.Role == ledger.Relay || n.Role == ledger.Mixer }

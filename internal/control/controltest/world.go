@@ -19,6 +19,7 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -44,7 +45,6 @@ type World struct {
 	Batcher    *control.Batcher
 	Planner    *placement.Planner
 	Nodes      []*Node
-	Markup     float64 // What rooms really cost, over their list price.
 	Actions    map[placement.ActionKind]int
 	LastAction placement.Action
 	serial     int
@@ -61,7 +61,7 @@ type Node struct {
 
 // NewWorld starts a control node, three stores, and relays and mixers of one core.
 func NewWorld(t testing.TB, config Config, relays, mixers int) *World {
-	w := &World{TB: t, Config: config, Now: clock.Time(time.Hour), KV: memory.New(), Mirror: ledger.NewMirror(), Markup: 1, Actions: map[placement.ActionKind]int{}}
+	w := &World{TB: t, Config: config, Now: clock.Time(time.Hour), KV: memory.New(), Mirror: ledger.NewMirror(), Actions: map[placement.ActionKind]int{}}
 	w.Health = health.NewMonitor("control-0")
 	w.Cell, w.Admission = w.model(w.Mirror, w.Health)
 	w.Batcher, w.Planner = control.NewBatcher(w.Cell, w.Admission), placement.NewPlanner(w.Cell, "control-0", config.Webhook)
@@ -86,12 +86,25 @@ func (w *World) OtherBatcher(mirror *ledger.Mirror) *control.Batcher {
 
 // Start registers a node, or a new incarnation of one.
 func (w *World) Start(role ledger.Role, n int, zone string) {
-	node, err := ledger.Register(w.Context(), w.KV, ledger.Node{Name: fmt.Sprint(role, "-", n), Role: role, Zone: zone})
+	w.register(ledger.Node{Name: fmt.Sprint(role, "-", n), Role: role, Zone: zone})
+}
+
+// Equip restarts the named nodes with other resources.
+func (w *World) Equip(resources machine.Resources, names ...string) {
+	for _, name := range names {
+		node := w.Node(name).Node
+		node.Resources = resources
+		w.register(node)
+	}
+}
+
+func (w *World) register(node ledger.Node) {
+	node, err := ledger.Register(w.Context(), w.KV, node)
 	if err != nil {
 		w.Fatal(err)
 	}
 	w.Nodes = slices.DeleteFunc(w.Nodes, func(f *Node) bool { return f.Name == node.Name })
-	w.Nodes = append(w.Nodes, &Node{Node: node, Report: heartbeat.Report{Cores: 1}})
+	w.Nodes = append(w.Nodes, &Node{Node: node})
 }
 
 // Node returns the node of that name.
@@ -126,7 +139,7 @@ func (w *World) Pass(d time.Duration) {
 // Beat sends one heartbeat of a node.
 func (w *World) Beat(f *Node) {
 	if m := w.Cell.Node(f.Name); m != nil && m.CarriesRooms() && w.Config.NodeRooms == 0 {
-		f.Report.Busy = 0.02 + w.Markup*float64(m.Load)/1e6
+		f.Report.Busy = 0.02 + float64(m.Load)/1e6
 	}
 	w.Health.Hear(w.Now, 0, heartbeat.Heartbeat{Node: f.Name, Run: f.Run, Sent: time.Duration(w.Now) - f.Delay, Report: f.Report})
 }
@@ -169,9 +182,11 @@ func (w *World) Rush(n int, ask api.NewRoom) (requests []*control.Request) {
 	for range n {
 		requests = append(requests, w.Opening(ask))
 	}
-	for again := requests; ; w.Now = w.Now.Add(admission.RushMemory / 2) {
+	for again := requests; ; w.Now = w.Now.Add(admission.ConnectTime / 2) {
 		w.Ask(again...)
-		again = slices.DeleteFunc(slices.Clone(again), func(r *control.Request) bool { return r.Refusal == nil || r.Refusal.RetryAfter != admission.RushMemory })
+		again = slices.DeleteFunc(slices.Clone(again), func(r *control.Request) bool {
+			return r.Refusal == nil || r.Refusal.RetryAfter != admission.ConnectTime
+		})
 		if len(again) == 0 {
 			return requests
 		}

@@ -26,6 +26,14 @@ const (
 	maxFeedDelay = 600 * time.Millisecond
 )
 
+// Late reports whether a relay or a mixer says that its own work waits too long.
+func Late(role ledger.Role, report *heartbeat.Report) bool {
+	if role == ledger.Relay {
+		return report.Lateness > maxRelayLateness
+	}
+	return max(report.Lateness, report.SaveLatency) > maxFeedDelay
+}
+
 // A signal is one direct measure of a relay or a mixer.
 type signal struct {
 	role    ledger.Role

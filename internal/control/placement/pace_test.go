@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -55,9 +57,10 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 func TestNodesThatShareTheirCoresShareTheirPace(t *testing.T) {
 	rate := func(coreSet string) float64 {
 		w := NewWorld(t, Config{}, 3, 3)
-		for _, f := range w.Nodes {
-			f.Report.Cores, f.Report.CoreSet = placement.PacedCores, coreSet
+		for _, f := range slices.Clone(w.Nodes) {
+			w.Equip(machine.Resources{Machine: coreSet, Cores: placement.PacedCores}, f.Name)
 		}
+		w.Pass(time.Second)
 		ids := openSeated(w, 240)
 		w.Node("relay-0").Dead = true
 		w.Pass(3100 * time.Millisecond)

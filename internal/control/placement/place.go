@@ -72,20 +72,16 @@ func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 	})
 }
 
-// bestStandby returns the relay, in another zone if there is one, that would be
-// least full after the primary's death. That spreads the standbys of one relay's
+// bestStandby returns the relay, in another zone and on another machine if there is one, that
+// would be least full after the primary's death. That spreads the standbys of one relay's
 // rooms over all the others, so that the reserve is where it will be needed.
 func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 	primary, weight := c.Node(t.Placement.Relay.Node), c.Capacity.Weight(t, ledger.Relay)
 	return best(c, ledger.Relay, func(m *cell.Node) float64 {
-		switch inherited := m.Fill(m.Inherits[primary.Name] + weight); {
-		case m == primary:
+		if m == primary {
 			return math.Inf(1)
-		case m.Zone == primary.Zone:
-			return sameZonePenalty + inherited
-		default:
-			return inherited
 		}
+		return sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Inherits[primary.Name]+weight)
 	})
 }
 

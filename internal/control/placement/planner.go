@@ -16,8 +16,7 @@ import (
 
 const (
 	// sweepInterval is how often every room is looked at when nothing has happened.
-	// The meter is read on the same beat.
-	sweepInterval = cell.MeasureInterval
+	sweepInterval = 250 * time.Millisecond
 	// Afterlife is how long an ended room keeps its state, so that every speaker
 	// and every node hears of its end.
 	Afterlife = 30 * time.Second
@@ -145,7 +144,6 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return s.actions, nil
 	}
 	p.swept = now
-	c.Capacity.Measure()
 	if len(s.actions) == 0 {
 		s.pass(Evacuated, c.Rooms(), s.evacuate())
 	}

@@ -1,0 +1,228 @@
+package admission
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
+)
+
+// fullCPU is the share of its cores that a role may use in a full cell that has lost a node.
+var fullCPU = map[ledger.Role]float64{
+	// A relay is late from about 90% of the CPU that it gets, and it must stay on time with a quarter
+	// of its CPU taken away, which leaves 67%. Guests may add a tenth to what rooms were admitted with.
+	ledger.Relay: 0.61,
+	// A viewer's buffer hides the delays of the other roles.
+	ledger.Mixer: 0.88,
+	ledger.Store: 0.85,
+	ledger.Edge:  0.85,
+	// Control's use is already capped at controlCores.
+	ledger.Control: 1,
+}
+
+// fullLink is the share of a link that may be booked. The rest is for guests, keyframes, and replays after a failover.
+const fullLink = 0.8
+
+// A pool is some cores or a network link, and the nodes that cannot use anything else.
+// A node is in several pools: its own cores, its CPU set, its cgroup's quota, and its machine's link.
+type pool struct {
+	link bool
+	size float64 // In cores, or in bytes a second.
+	// nodes is never empty.
+	nodes []*cell.Node
+}
+
+// speeds gives the benchmark that counts for each relay and mixer, in rooms of six for each core.
+type speeds map[*cell.Node]float64
+
+// speedsOf gives all nodes of one role on one machine the best of their benchmarks. They measured the same
+// hardware, and noise only ever makes a benchmark slower.
+func speedsOf(nodes []*cell.Node) speeds {
+	s := speeds{}
+	for _, alike := range groupBy(nodes, func(n *cell.Node) string { return n.Machine() + "/" + string(n.Role) }) {
+		best := slices.MaxFunc(alike, func(a, b *cell.Node) int { return cmp.Compare(a.Resources.RoomsPerCore, b.Resources.RoomsPerCore) })
+		for _, n := range alike {
+			s[n] = best.Resources.RoomsPerCore
+		}
+	}
+	return s
+}
+
+// cost returns the term that a node draws on this pool for, and how much of the pool one unit of it takes.
+func (p *pool) cost(n *cell.Node, speed speeds) (term, float64) {
+	if p.link {
+		return bytesOf[n.Role], 1 / fullLink
+	}
+	t, cores := cpuOf[n.Role], 1e-6
+	if perCore := speed[n]; perCore > 0 && n.CarriesRooms() {
+		cores = 1 / perCore / float64(roomOfSix[t])
+	}
+	return t, cores / fullCPU[n.Role]
+}
+
+// poolsOf returns every pool that the nodes draw on.
+func poolsOf(nodes []*cell.Node) (pools []pool) {
+	for _, n := range nodes {
+		pools = append(pools, pool{size: n.Cores(), nodes: []*cell.Node{n}})
+	}
+	for _, neighbours := range groupBy(nodes, (*cell.Node).Machine) {
+		for _, set := range cpuSets(neighbours) {
+			confined := where(neighbours, func(n *cell.Node) bool { return n.Resources.CPUs != "" && set.Contains(n.Resources.CPUs) })
+			if len(confined) > 1 {
+				pools = append(pools, pool{size: float64(set.Count()), nodes: confined})
+			}
+		}
+		limited := where(neighbours, func(n *cell.Node) bool { return n.Resources.Quota > 0 })
+		for _, group := range groupBy(limited, func(n *cell.Node) uint64 { return n.Resources.Cgroup }) {
+			if len(group) > 1 {
+				pools = append(pools, pool{size: group[0].Resources.Quota, nodes: group})
+			}
+		}
+		linked := where(neighbours, func(n *cell.Node) bool { return n.Resources.LinkMbps > 0 && n.Role != ledger.Control })
+		for _, group := range groupBy(linked, func(n *cell.Node) string { return n.Resources.Interface }) {
+			pools = append(pools, linkPools(group)...)
+		}
+	}
+	return pools
+}
+
+// linkPools returns the pool of the nodes on one interface. If the operator gave them different
+// figures, the largest is the link's, and each smaller one limits its own node too.
+func linkPools(nodes []*cell.Node) (pools []pool) {
+	const bytesPerMbit = 1e6 / 8
+	var whole float64
+	for _, n := range nodes {
+		whole = max(whole, n.Resources.LinkMbps)
+	}
+	for _, n := range nodes {
+		if n.Resources.LinkMbps < whole {
+			pools = append(pools, pool{link: true, size: n.Resources.LinkMbps * bytesPerMbit, nodes: []*cell.Node{n}})
+		}
+	}
+	return append(pools, pool{link: true, size: whole * bytesPerMbit, nodes: nodes})
+}
+
+// cpuSets returns the CPU sets of one machine's nodes, and the union of each group of sets that overlap.
+func cpuSets(nodes []*cell.Node) []machine.CPUSet {
+	var sets, unions []machine.CPUSet
+	for _, n := range nodes {
+		union := n.Resources.CPUs
+		unions = slices.DeleteFunc(unions, func(other machine.CPUSet) bool {
+			overlaps := other.Overlaps(union)
+			if overlaps {
+				union = union.Union(other)
+			}
+			return overlaps
+		})
+		sets, unions = append(sets, n.Resources.CPUs), append(unions, union)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(sets, unions...))))
+}
+
+// sizes gives each node's size, relative to the others of its role. A role's work is spread in proportion to it.
+type sizes map[*cell.Node]float64
+
+// sizesIn returns the sizes of the pools' nodes. A relay's or a mixer's is the CPU price of the rooms that its tightest
+// pool holds, when nodes of one role split a pool evenly. Work is spread evenly over the nodes of the other roles.
+func sizesIn(pools []pool, speed speeds) sizes {
+	s := sizes{}
+	for _, p := range pools {
+		for _, peers := range groupBy(p.nodes, roleOf) {
+			for _, n := range peers {
+				size := 1.0
+				if t, cost := p.cost(n, speed); n.CarriesRooms() {
+					rooms := p.size / float64(len(peers)) / (cost * float64(roomOfSix[t]))
+					size = rooms * float64(roomOfSix[cpuOf[n.Role]])
+				}
+				s[n] = min(cmp.Or(s[n], math.Inf(1)), size)
+			}
+		}
+	}
+	return s
+}
+
+func (s sizes) total(nodes []*cell.Node) (sum float64) {
+	for _, n := range nodes {
+		sum += s[n]
+	}
+	return sum
+}
+
+// survivors returns the total size of one role's nodes after the worst loss of a node, a machine or a zone, and
+// describes that loss. No reserve can cover a loss that takes all the nodes, so those are left out.
+func (s sizes) survivors(role ledger.Role, nodes []*cell.Node) (left float64, reserve string) {
+	all := s.total(nodes)
+	left, reserve = all, noReserve(role)
+	for _, domain := range []struct {
+		name string
+		of   func(*cell.Node) string
+	}{
+		{string(role), func(n *cell.Node) string { return n.Name }},
+		{"machine", (*cell.Node).Machine},
+		{"zone", func(n *cell.Node) string { return n.Zone }},
+	} {
+		for _, lost := range groupBy(nodes, domain.of) {
+			if rest := all - s.total(lost); len(lost) < len(nodes) && rest < left {
+				left, reserve = rest, "any one "+domain.name
+			}
+		}
+	}
+	return left, reserve
+}
+
+func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
+
+// limit returns the pool's limit, given the share of its role's work that each node has after the worst loss.
+func (p *pool) limit(speed speeds, share func(*cell.Node) float64) limit {
+	l := limit{size: p.size}
+	for _, peers := range groupBy(p.nodes, roleOf) {
+		var shares float64
+		for _, n := range peers {
+			shares += share(n)
+		}
+		// If the worst loss is inside the pool, the shares add up to more than all of the role's work.
+		for _, n := range peers {
+			t, cost := p.cost(n, speed)
+			l.rates[t] += cost * share(n) / max(1, shares)
+		}
+	}
+	return l
+}
+
+// describe names the pool for the operator, and says what to do when it is full.
+func (p *pool) describe() (name, shortage string) {
+	first, users := p.nodes[0], p.nodes[0].Name
+	if len(p.nodes) > 1 {
+		users = fmt.Sprintf("%s and %d more on its machine", first.Name, len(p.nodes)-1)
+	}
+	switch {
+	case p.link:
+		return "network", fmt.Sprintf("the link of %s is booked up (%.0f Mbit/s); add machines, or correct --link-mbps", users, p.size*8/1e6)
+	case len(p.nodes) > 1 || first.Role == ledger.Store || first.Role == ledger.Control:
+		return "cores", fmt.Sprintf("the cores of %s are booked up; try again later, or add cores or machines", users)
+	}
+	return string(first.Role), fmt.Sprintf("the %ss' cores are booked up; try again later, or add %[1]ss", first.Role)
+}
+
+func roleOf(n *cell.Node) ledger.Role { return n.Role }
+
+func where(nodes []*cell.Node, keep func(*cell.Node) bool) []*cell.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *cell.Node) bool { return !keep(n) })
+}
+
+// groupBy returns the nodes that have each key. The order depends only on that of nodes.
+func groupBy[K comparable](nodes []*cell.Node, key func(*cell.Node) K) (groups [][]*cell.Node) {
+	index := map[K]int{}
+	for _, n := range nodes {
+		i, seen := index[key(n)]
+		if !seen {
+			i, index[key(n)], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[i] = append(groups[i], n)
+	}
+	return groups
+}
