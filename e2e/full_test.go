@@ -199,7 +199,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			c.awaitProgress(held, 3)
 			c.awaitDisks("ok", stores...)
 			awaitReady(stores...)
-			for _, url := range c.API { // Each control node keeps gauges of its own.
+			for _, url := range c.API { // Each control node hears heartbeats on its own.
 				c.awaitOutput("capacity --api "+url, ` [1-9]\d* more would be admitted`)
 			}
 			c.openQuietRoom()
