@@ -82,7 +82,7 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
 		}, 61},
-		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30}, "mixer-0", "mixer-1", "mixer-2") }, 52},
+		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30}, "mixer-0", "mixer-1", "mixer-2") }, 55},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")
 			w.Equip(on("m", 1), "relay-1")
@@ -99,8 +99,8 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		}, 2 / (admission.SixOnRelay + admission.SixOnMixer)},
 		{"CPU sets that overlap", Config{}, 2, func(w *World) {
 			w.Equip(on("m", 0, 1), "relay-0", "relay-1")
-			w.Equip(on("m", 1, 2), "mixer-0", "mixer-1", "mixer-2")
-		}, 3 / (admission.SixOnRelay + admission.SixOnMixer)},
+			w.Equip(on("m", 1, 2), "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
+		}, 3 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
 		{"a CPU set inside another", Config{}, 2, func(w *World) {
 			w.Equip(on("m", 0, 1), "relay-0", "relay-1")
 			w.Equip(on("m", 1), "mixer-0", "mixer-1", "mixer-2")

@@ -16,8 +16,8 @@ var fullCPU = map[ledger.Role]float64{
 	// A relay is late from about 90% of the CPU that it gets, and it must stay on time with a quarter
 	// of its CPU taken away, which leaves 67%. Guests may add a tenth to what rooms were admitted with.
 	ledger.Relay: 0.61,
-	// A viewer's buffer hides the delays of the other roles.
-	ledger.Mixer: 0.88,
+	// A viewer's buffer hides the delays of the other roles. A mixer at 95% has taken over rooms with no stall.
+	ledger.Mixer: 0.92,
 	ledger.Store: 0.85,
 	ledger.Edge:  0.85,
 	// Control's use is already capped at controlCores.

@@ -88,7 +88,9 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 }
 
 // isRefuge reports whether a node is well, and could carry one more room. It may be nil.
-func (s *sweep) isRefuge(n *cell.Node) bool { return canTake(s.cell, n) && !s.cell.Suspect(n) }
+func (s *sweep) isRefuge(n *cell.Node) bool {
+	return n != nil && !s.cell.Suspect(n) && (n.Fill(0) < refugeFill || !s.cell.Capacity.Enforced())
+}
 
 // hears reports whether a mixer, which may be nil, has no complaint of a relay.
 func hears(mixer, relay *cell.Node) bool {

@@ -218,3 +218,16 @@ func TestEachMoveHasItsReason(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEvacuationDoesNotOverloadTheLastGoodRelay(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 3)
+	w.Open(240, api.NewRoom{Speakers: 6})
+	w.Node("relay-0").Dead = true
+	w.Pass(10 * time.Second)
+	before := w.Cell.Node("relay-2").Rooms
+	w.Node("relay-1").Report.Lateness = 200 * time.Millisecond
+	w.Pass(10 * time.Second)
+	if good := w.Cell.Node("relay-2"); good.Rooms <= before || good.Fill(0) > 1.2 {
+		t.Errorf("relay-2 had %d rooms; it now has %d, and is filled to %.2f", before, good.Rooms, good.Fill(0))
+	}
+}
