@@ -265,6 +265,18 @@ func TestTroubleThatGoesRoundTheNodesDegradesNone(t *testing.T) {
 	}
 }
 
+func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	for i := range r.records {
+		r.records[i].Resources.Machine, r.records[i].Rev = "one", 2
+	}
+	for _, o := range r.observers {
+		o.SetNodes(r.records)
+	}
+	r.reports["relay-0"].Lateness = time.Second
+	r.want(10 * time.Second)
+}
+
 func TestAMixerThatIsUnwellTestifiesAgainstNoRelay(t *testing.T) {
 	r := newRig(t, 3, 1, 3)
 	*r.reports["mixer-0"] = heartbeat.Report{Lateness: time.Second, Unreachable: []string{"relay-0"}}

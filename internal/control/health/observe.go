@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 )
 
 // A node is silent after this many of its intervals without a heartbeat: 450 ms for a mixer.
@@ -44,6 +45,8 @@ type signal struct {
 	cutOff bool
 	// wavers says that a cause common to all nodes raises the signal now on one and now on another.
 	wavers bool
+	// ofCPU says that it measures a lack of CPU.
+	ofCPU bool
 }
 
 // signals lists the mixers' first, since only a mixer that is well may testify against a relay.
@@ -52,10 +55,10 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "its trunks from the relays are silent or delayed", level: (*survey).trunksLost, cutOff: true},
 	{role: ledger.Mixer, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
-	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true},
+	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
 	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
-	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true},
+	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Relay, symptom: "its trunks to most mixers are silent or delayed", level: (*survey).trunksLate, wavers: true},
 }
 
@@ -164,29 +167,43 @@ func timeout(role ledger.Role) time.Duration {
 // or of too much work, and no move would cure it. So at most about half of a role is degraded.
 // A signal that wavers leaves a doubt until it has been low on those others for the time of a recovery.
 func (s *survey) observeSignal(i int, sig signal) {
-	var high []*track
-	var measured, low, steady int
+	var high, low []*track
+	others := -1
 	for _, t := range s.current[sig.role] {
 		level, ok := sig.level(s, t)
 		if !ok {
 			continue
 		}
-		if level >= 0.5 && sig.wavers {
+		if others++; level < 0.5 {
+			low = append(low, t)
+			continue
+		}
+		if sig.wavers {
 			t.lowFrom[i] = s.now + Recovery
 		}
-		if measured++; level > 1 {
+		if level > 1 {
 			high = append(high, t)
-		} else if level < 0.5 {
-			if low++; s.now >= t.lowFrom[i] {
-				steady++
-			}
 		}
 	}
 	for _, t := range high {
-		if t.observed.strained = true; t.observed.symptom == "" && 2*low >= max(1, measured-1) {
-			t.observed.symptom, t.observed.cutOff, t.observed.doubtful = sig.symptom, sig.cutOff, 2*steady < measured-1
+		var better, steadily int
+		for _, other := range low {
+			if sig.ofCPU && sameCores(t.Resources, other.Resources) {
+				continue // Moving rooms there would free no CPU.
+			}
+			if better++; s.now >= other.lowFrom[i] {
+				steadily++
+			}
+		}
+		o := &t.observed
+		if o.strained = true; o.symptom == "" && 2*better >= max(1, others) {
+			o.symptom, o.cutOff, o.doubtful = sig.symptom, sig.cutOff, 2*steadily < others
 		}
 	}
+}
+
+func sameCores(a, b machine.Resources) bool {
+	return a.Machine != "" && a.Machine == b.Machine && a.CPUs == b.CPUs && a.Cgroup == b.Cgroup
 }
 
 func (*survey) lateness(t *track) (float64, bool) {
