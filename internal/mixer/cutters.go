@@ -54,7 +54,7 @@ func (c *cutters) assign(orders []order) {
 func (c *cutters) work() {
 	for o, ok := c.take(); ok; o, ok = c.take() {
 		c.carryOut(o)
-		runtime.Gosched() // On one core, rounds, beats and commits would otherwise wait to preempt us.
+		runtime.Gosched() // On one core, rounds, heartbeats and commits would otherwise wait to preempt us.
 	}
 }
 

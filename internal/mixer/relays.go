@@ -15,9 +15,9 @@ const (
 	// silence is how long a trunk may bring nothing before we stop counting on it.
 	// It ticks every 50 ms, and speakers give a relay up after as long.
 	silence = 300 * time.Millisecond
-	// verdictTime is by when control has taken a dead relay out of a placement. One
+	// failoverTime is by when control has taken a dead relay out of a placement. One
 	// that is silent and still there is alive, and only cut off from us.
-	verdictTime = 1500 * time.Millisecond
+	failoverTime = 1500 * time.Millisecond
 	// longestWait is how long a room's feed waits for a relay that we hear, and that delivers nothing
 	// new. With no relay heard it waits twice silence, which is about when control would move the room to
 	// a mixer that hears one. After that the feed goes on with held pictures, so that no player stalls.
@@ -126,7 +126,7 @@ func (t *taps) reroute(now, since clock.Time) {
 	}
 	for _, pair := range [...][2]*tap{{t.primary, t.standby}, {t.standby, t.primary}} {
 		tp, other := pair[0], pair[1]
-		matters := other == t.primary || other.used.Load() || other.relay.quiet > verdictTime
+		matters := other == t.primary || other.used.Load() || other.relay.quiet > failoverTime
 		switch {
 		case !matters || tp.relay.silent():
 		case tp.scope == trunk.Local && other.relay.silent():

@@ -19,10 +19,10 @@ func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 			now := n.cpuTime()
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
-		beat := report()
-		beat.LedgerLost = n.Ledger.Lost()
-		beat.Busy = busy
-		return beat
+		r := report()
+		r.LedgerLost = n.Ledger.Lost()
+		r.Busy = busy
+		return r
 	}
 }
 

@@ -23,10 +23,10 @@ func (n *Node) AwaitSpace(ctx context.Context, step func() error) error {
 }
 
 // ReportLedgerDisk adds to a heartbeat the state of the disk of this node's member of the ledger, if it has one.
-func (n *Node) ReportLedgerDisk(beat heartbeat.Report) heartbeat.Report {
+func (n *Node) ReportLedgerDisk(r heartbeat.Report) heartbeat.Report {
 	if _, listed := n.members(); listed && n.member != nil {
 		free, size := n.member.Space()
-		beat.SetDisk(free, size, n.member.DiskFull() != nil)
+		r.SetDisk(free, size, n.member.DiskFull() != nil)
 	}
-	return beat
+	return r
 }

@@ -171,12 +171,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	return r.followLedger()
 }
 
-func (r *relay) report() (beat heartbeat.Report) {
+func (r *relay) report() (report heartbeat.Report) {
 	for _, l := range r.loops {
-		beat.Lateness = max(beat.Lateness, l.reportLateness())
-		beat.Shelters = beat.Shelters || l.shelters.Load()
+		report.Lateness = max(report.Lateness, l.reportLateness())
+		report.Shelters = report.Shelters || l.shelters.Load()
 	}
-	return beat
+	return report
 }
 
 func (r *relay) listen(loops int) error {

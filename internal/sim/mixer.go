@@ -48,16 +48,16 @@ func (c *cell) bootMixer(p *process) {
 	})
 }
 
-func (m *mixerNode) report() (beat heartbeat.Report) {
+func (m *mixerNode) report() (report heartbeat.Report) {
 	for _, h := range m.cell.hosts {
 		if (h.role == ledger.Relay || h.role == ledger.Store) && (h.process.dead || !h.reaches(m.host) || !m.host.reaches(h)) {
-			beat.Unreachable = append(beat.Unreachable, h.name)
+			report.Unreachable = append(report.Unreachable, h.name)
 		}
 	}
 	now := m.clock()
-	beat.SaveLatency = m.publisher.SaveLatency(now)
-	beat.Backlog = slices.ContainsFunc(m.posts, func(p *post) bool { return p.claimed && !p.over && p.HasBacklog(now) })
-	return beat
+	report.SaveLatency = m.publisher.SaveLatency(now)
+	report.Backlog = slices.ContainsFunc(m.posts, func(p *post) bool { return p.claimed && !p.over && p.HasBacklog(now) })
+	return report
 }
 
 func (m *mixerNode) round() {

@@ -22,7 +22,7 @@ const (
 	headroom = 1.5
 	// A disk that takes hardLag, after which viewers run dry, is at its limit.
 	hardLag = time.Second
-	// smoothing is the weight of one beat's figures, which makes them about two
+	// smoothing is the weight of one heartbeat's figures, which makes them about two
 	// seconds' average.
 	smoothing = 0.25
 )
@@ -80,16 +80,16 @@ func (s *store) tendDisk(context.Context) error {
 
 // report returns the store's heartbeat.
 func (s *store) report() heartbeat.Report {
-	beat := s.gauge.read(time.Now())
+	r := s.gauge.read(time.Now())
 	free, size := s.disk.Space()
-	beat.SetDisk(free, size, s.disk.Full() != nil)
-	beat.Unreachable = s.peers.Unreachable()
+	r.SetDisk(free, size, s.disk.Full() != nil)
+	r.Unreachable = s.peers.Unreachable()
 	if covers := s.covers.Load(); covers != nil {
-		beat.Covers = *covers
+		r.Covers = *covers
 	}
 	s.metrics.free.Set(float64(free.Bytes))
 	s.metrics.freeInodes.Set(float64(free.Inodes))
-	return beat
+	return r
 }
 
 // unready returns why the store cannot take packs, or nil.

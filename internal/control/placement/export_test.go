@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	Handovers     = handovers
-	RebalanceCost = rebalanceCost
-	PacedCores    = pacedCores
-	Settling      = settling
-	Outliving     = outliving
-	SweepInterval = sweepInterval
-	FullGrace     = fullGrace
+	Handovers         = handovers
+	RebalanceCost     = rebalanceCost
+	PacedCores        = pacedCores
+	SettleTime        = settleTime
+	FormerPrimaryTime = formerPrimaryTime
+	SweepInterval     = sweepInterval
+	FullGrace         = fullGrace
 )
 
 func (p *Planner) Plan(now clock.Time) (plan, retirements []Action) { return p.plan(now) }

@@ -174,7 +174,7 @@ func TestARelayWhoseTrunksStallLosesItsRooms(t *testing.T) {
 	w.Open(1, api.NewRoom{Relay: "relay-0"})
 	w.Pass(time.Second)
 	w.Node("mixer-0").Report.Unreachable = []string{"relay-0"}
-	for _, wait := range []time.Duration{time.Second, 2 * placement.Settling} {
+	for _, wait := range []time.Duration{time.Second, 2 * placement.SettleTime} {
 		w.Pass(wait)
 		w.Want(ByPair, Counts{"relay-1 relay-0": 1}) // There is no better standby.
 	}
@@ -186,7 +186,7 @@ func TestADegradedRelayStaysOnAsTheStandbyForAMoment(t *testing.T) {
 	w.Pass(5 * time.Second)
 	slowNetwork(w.Node("relay-0"))
 	for _, want := range []string{"relay-1 relay-0", "relay-1 relay-2"} {
-		w.Pass(placement.Settling * 9 / 10)
+		w.Pass(placement.SettleTime * 9 / 10)
 		w.Want(ByPair, Counts{want: 1})
 	}
 }
@@ -196,7 +196,7 @@ func TestARoomWhosePrimaryDiesDoesNotWaitForADegradedStandby(t *testing.T) {
 	w.Open(1, api.NewRoom{Relay: "relay-0"})
 	slowNetwork(w.Node("relay-1"))
 	w.Node("relay-1").Report.Shelters = true
-	w.Pass(2 * placement.Settling)
+	w.Pass(2 * placement.SettleTime)
 	w.Node("relay-0").Dead = true
 	w.Pass(time.Second)
 	w.Want(ByPair, Counts{"relay-2 relay-1": 1})

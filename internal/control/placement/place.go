@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Penalties rank the nodes for a post before their fill does. Each outweighs any
+// Penalties rank the nodes for an assignment before their fill does. Each outweighs any
 // fill, and all the penalties below it.
 const (
 	sameZonePenalty = 1e3
@@ -90,10 +90,10 @@ func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 	})
 }
 
-// Assign fills a new room's posts, or returns the role that has no node for it.
+// Assign fills a new room's assignments, or returns the role that has no node for it.
 func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 	p := &t.Placement
-	relay := wished(c, t, p.Booking.Relay, bestRelay)
+	relay := requested(c, t, p.Booking.Relay, bestRelay)
 	if relay == nil {
 		return ledger.Relay
 	}
@@ -101,7 +101,7 @@ func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 	if standby := bestStandby(c, t); standby != nil {
 		p.Standby = assignment(standby, p.Version)
 	}
-	mixer := wished(c, t, p.Booking.Mixer, bestMixer)
+	mixer := requested(c, t, p.Booking.Mixer, bestMixer)
 	if mixer == nil {
 		return ledger.Mixer
 	}
@@ -109,10 +109,10 @@ func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 	return ""
 }
 
-// wished returns the node that was wished for if it is up and has room, and
+// requested returns the node that the room's creator asked for if it is up and has room, and
 // otherwise the best.
-func wished(c *cell.Cell, t *cell.Room, wish string, best func(*cell.Cell, *cell.Room) *cell.Node) *cell.Node {
-	m := c.Node(wish)
+func requested(c *cell.Cell, t *cell.Room, name string, best func(*cell.Cell, *cell.Room) *cell.Node) *cell.Node {
+	m := c.Node(name)
 	if m != nil && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t)) && (m.Fill(c.Capacity.Weight(t, m.Role)) <= 1 || !c.Capacity.Enforced()) {
 		return m
 	}

@@ -17,11 +17,11 @@ import (
 const (
 	// sweepInterval is how often every room is looked at when nothing has happened.
 	sweepInterval = 250 * time.Millisecond
-	// Afterlife is how long an ended room keeps its state, so that every speaker
+	// EndedRetention is how long an ended room keeps its state, so that every speaker
 	// and every node hears of its end.
-	Afterlife = 30 * time.Second
-	// limbo is how long it keeps it for a webhook that has not accepted its end.
-	limbo = time.Hour
+	EndedRetention = 30 * time.Second
+	// webhookTimeout is how long it keeps that while the webhook has not accepted its end.
+	webhookTimeout = time.Hour
 	// fullGrace is how long the mixer of an ended room may wait for space in the stores.
 	// After that the feed is closed without its unsaved parts.
 	fullGrace = 10 * time.Second
@@ -37,7 +37,7 @@ type Planner struct {
 	self    string
 	webhook bool
 
-	credit map[string]float64 // How many rooms each node may be handed in moves that can wait.
+	tokens map[string]float64 // Each node's token bucket for moves that can wait.
 	swept  clock.Time
 	events uint64 // The cell's count at the last sweep.
 	wrote  int64  // Nothing is planned until the cell shows this revision.
@@ -73,7 +73,7 @@ const (
 // NewPlanner returns the planner of the control node called self. With a webhook, an ended
 // room is kept until that has been told of its end.
 func NewPlanner(c *cell.Cell, self string, webhook bool) *Planner {
-	return &Planner{cell: c, self: self, webhook: webhook, credit: map[string]float64{}}
+	return &Planner{cell: c, self: self, webhook: webhook, tokens: map[string]float64{}}
 }
 
 // Step does whatever is due, and returns what took effect. A call with nothing
@@ -126,9 +126,9 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return nil, nil
 	}
 	for _, role := range cell.Roles {
-		for _, m := range c.Nodes(role) {
-			if state := m.Health.State; state != m.State {
-				plan = append(plan, Action{ActionKind(state), m.Name, m.Health.Reason, ledger.SetState(m.Node, state)})
+		for _, n := range c.Nodes(role) {
+			if state := n.Health.State; state != n.State {
+				plan = append(plan, Action{ActionKind(state), n.Name, n.Health.Reason, ledger.SetState(n.Node, state)})
 			}
 		}
 	}
@@ -137,7 +137,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return plan, nil
 	}
 	p.events = c.Events()
-	s := sweep{cell: c, now: now, credit: p.credit}
+	s := sweep{cell: c, now: now, tokens: p.tokens}
 	s.pass(FailedOver, c.Rooms(), s.failOver)
 	s.actions = p.fromOwnShare(s.actions)
 	if !due {
@@ -150,7 +150,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	if !c.IsFirst(p.self) || len(s.actions) > 0 {
 		return s.actions, nil
 	}
-	s.allow()
+	s.refill()
 	s.pass(Reconciled, c.Rooms(), s.reconcile)
 	if len(s.actions) == 0 {
 		s.pass(Rebalanced, p.window(), s.rebalance)
@@ -162,7 +162,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 // different part of it.
 func (p *Planner) fromOwnShare(actions []Action) []Action {
 	up := p.cell.Available(ledger.Control)
-	rank := slices.IndexFunc(up, func(m *cell.Node) bool { return m.Name == p.self })
+	rank := slices.IndexFunc(up, func(n *cell.Node) bool { return n.Name == p.self })
 	start := max(0, rank) * len(actions) / max(1, len(up))
 	return slices.Concat(actions[start:], actions[:start])
 }
@@ -178,29 +178,29 @@ func (p *Planner) window() []*cell.Room {
 	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
 }
 
-// retirements returns a batch of the rooms that ended at least Afterlife ago, and
+// retirements returns a batch of the rooms that ended at least EndedRetention ago, and
 // of those whose feeds full stores may be keeping open.
 func (p *Planner) retirements(now clock.Time) (actions []Action) {
 	ended, full := map[room.ID]ending{}, storesAreFull(p.cell)
-	for _, t := range p.cell.Rooms() {
-		if !t.Ended {
+	for _, r := range p.cell.Rooms() {
+		if !r.Ended {
 			continue
 		}
-		e, seen := p.ended[t.ID]
+		e, seen := p.ended[r.ID]
 		if !seen {
-			e = ending{now, now.Add(Afterlife), now.Add(fullGrace)}
+			e = ending{now, now.Add(EndedRetention), now.Add(fullGrace)}
 		}
 		if full && now >= e.closeDue && len(actions) < ledger.RoomsPerTxn {
-			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(t.ID), Reason: "the stores are full"}), now.Add(fullGrace)
+			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(r.ID), Reason: "the stores are full"}), now.Add(fullGrace)
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
-			if p.webhook && now.Sub(e.seen) < limbo {
-				only = append(only, ledger.IsTold(t.ID, t.SeatsVersion))
+			if p.webhook && now.Sub(e.seen) < webhookTimeout {
+				only = append(only, ledger.IsTold(r.ID, r.SeatsVersion))
 			}
-			actions, e.due = append(actions, Action{Retired, string(t.ID), "it has ended", ledger.Retire(t.ID, only...)}), now.Add(Afterlife)
+			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)
 		}
-		ended[t.ID] = e
+		ended[r.ID] = e
 	}
 	p.ended = ended
 	return actions
@@ -234,6 +234,6 @@ func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action)
 // that is down counts by its last heartbeat, so an outage alone never makes this true.
 func storesAreFull(c *cell.Cell) bool {
 	stores := c.Nodes(ledger.Store)
-	withSpace := slices.DeleteFunc(slices.Clone(stores), func(m *cell.Node) bool { return m.Report.DiskFull })
+	withSpace := slices.DeleteFunc(slices.Clone(stores), func(n *cell.Node) bool { return n.Report.DiskFull })
 	return len(withSpace) < min(2, len(stores))
 }

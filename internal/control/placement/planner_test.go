@@ -45,7 +45,7 @@ func TestADeadMixersRoomsMoveAtOnceUnderNewEpochs(t *testing.T) {
 }
 
 // The second planner's mirror is too old to show what the first has done.
-func TestPlannersBeginARescueAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.T) {
+func TestPlannersBeginAFailoverAtDifferentRoomsAndDoNotRepeatEachOther(t *testing.T) {
 	w := NewWorld(t, Config{Off: true}, 3, 3)
 	w.Start(ledger.Control, 1, "z1")
 	w.Open(720, Pairs)
@@ -143,7 +143,7 @@ func TestAMixerKeepsItsRoomsWhileItFindsARelayAgain(t *testing.T) {
 	for _, away := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 1500 * time.Millisecond} {
 		for _, restarts := range []bool{true, false} {
 			if !restarts && away < 600*time.Millisecond {
-				continue // It has missed no beat.
+				continue // It has missed no heartbeat.
 			}
 			w := NewWorld(t, Config{}, 1, 2)
 			w.Open(10, Pairs)
@@ -178,7 +178,7 @@ func TestNoMixerLosesItsRoomsToAnotherThatIsStillLookingToo(t *testing.T) {
 func TestNoRoomChangesMixerForBalanceWhileItsRelayIsAway(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	w.Open(10, Pairs)
-	w.Pass(placement.Settling)
+	w.Pass(placement.SettleTime)
 	w.Node("relay-0").Dead = true
 	w.Pass(500 * time.Millisecond)
 	w.Start(ledger.Mixer, 1, "z1")
@@ -254,7 +254,7 @@ func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
 	}
 }
 
-func TestStoresThatOnlyControlMissesHoldUpNoRescue(t *testing.T) {
+func TestStoresThatOnlyControlMissesHoldUpNoFailover(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(10, Pairs)
 	w.Node("store-0").Dead, w.Node("store-1").Dead = true, true
@@ -289,7 +289,7 @@ func TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast(t *testing.T) {
 func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 2)
 	id := w.Open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
-	w.Pass(placement.Settling)
+	w.Pass(placement.SettleTime)
 	w.Drain("relay-0")
 	w.Drain("mixer-0")
 	for _, want := range []string{"relay-1 relay-0 mixer-1", "relay-1 relay-0 mixer-1", "relay-1 relay-2 mixer-1"} {
@@ -306,7 +306,7 @@ func TestOneOfTwoRelaysCanBeDrainedButNotTheLast(t *testing.T) {
 	w.Open(4, Pairs)
 	for _, name := range []string{"relay-0", "relay-1"} {
 		w.Drain(name)
-		w.Pass(3 * placement.Settling)
+		w.Pass(3 * placement.SettleTime)
 		w.Want(ByPair, Counts{"relay-1 ": 4})
 	}
 }
@@ -337,13 +337,13 @@ func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
 	w.Start(ledger.Relay, 2, "z2")
 	for _, shelters := range []bool{true, false} {
 		w.Node("relay-0").Report.Shelters, w.Node("relay-1").Report.Shelters = shelters, shelters
-		if w.Pass(2 * placement.Outliving); (w.Actions[placement.Rebalanced] == 0) != shelters {
+		if w.Pass(2 * placement.FormerPrimaryTime); (w.Actions[placement.Rebalanced] == 0) != shelters {
 			t.Errorf("with shelter %v, the planner did %v", shelters, w.Actions)
 		}
 	}
 }
 
-func TestAWishOutweighsBalanceButNotDeath(t *testing.T) {
+func TestARequestedNodeOutweighsBalanceButNotDeath(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(30, api.NewRoom{Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})
 	w.Pass(10 * time.Second)
@@ -362,7 +362,7 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 	w.Ask(end, w.Changing(ids[1], room.End, 0))
 	ended := feed.Head{Profile: feed.Standard, Ended: true}
 	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(ids[0]), ended.Encode())}})
-	w.Pass(placement.Afterlife + time.Second)
+	w.Pass(placement.EndedRetention + time.Second)
 
 	if rooms := w.Mirror.Rooms(); len(rooms) != 1 || rooms[0].ID != ids[1] {
 		t.Fatalf("%d rooms are left, want only the one whose mixer has not finished", len(rooms))
@@ -380,7 +380,7 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 func BenchmarkTheTarget(b *testing.B) {
 	w := NewWorld(b, Config{Off: true}, 30, 10)
 	w.Rush(20_000, api.NewRoom{Speakers: 6})
-	w.Pass(placement.Settling)
+	w.Pass(placement.SettleTime)
 	b.Run("a heartbeat", func(b *testing.B) {
 		for b.Loop() {
 			w.Now = w.Now.Add(4 * time.Millisecond)

@@ -29,7 +29,7 @@ func TestOnlyFullStoresCutAnEndedRoomsFeedShort(t *testing.T) {
 	want("with one store full and one down", false)
 	w.Node("store-2").Report.DiskFull = true
 	want("with two stores full", true)
-	if w.Pass(placement.Afterlife); len(w.Mirror.Rooms()) != 1 {
+	if w.Pass(placement.EndedRetention); len(w.Mirror.Rooms()) != 1 {
 		t.Error("the room was not retired after its feed had been cut short")
 	}
 }
@@ -40,11 +40,11 @@ func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
 	end, ended := w.Changing(id, room.End, 0), feed.Head{Profile: feed.Standard, Ended: true}
 	w.Ask(end)
 	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), ended.Encode())}})
-	if w.Pass(placement.Afterlife + time.Second); len(w.Mirror.Rooms()) == 0 {
+	if w.Pass(placement.EndedRetention + time.Second); len(w.Mirror.Rooms()) == 0 {
 		t.Fatal("the room was retired untold")
 	}
 	w.Do(ledger.Tell(id, ledger.Told{}, end.Event.Version))
-	if w.Pass(placement.Afterlife); len(w.Mirror.Rooms()) != 0 {
+	if w.Pass(placement.EndedRetention); len(w.Mirror.Rooms()) != 0 {
 		t.Error("the room was never retired")
 	}
 }
