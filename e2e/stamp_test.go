@@ -114,6 +114,42 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 	}
 }
 
+// One store's folder is restored together with the control disks, and the other two stores
+// start late. Until they do, no node can know better. Then every node must stop obeying.
+func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
+	t.Parallel()
+	s := startManualCell(t).openAuditedShow(2)
+	stores := s.ofRole(ledger.Store)
+	restored := append(s.ofRole(ledger.Control), stores[0])
+	killNodes(restored...)
+	var backups []string
+	for _, n := range restored {
+		backups = append(backups, copyDir(t, n.dir))
+	}
+	startNodes(restored...)
+	awaitReady(s.nodes...)
+	s.kickNext()
+
+	killNodes(s.nodes...)
+	own := coldStartOn(restored, backups...)
+	awaitReady(restored...)
+	startNodes(stores[1:]...)
+	for _, n := range restored {
+		n.awaitLog("has gone backward")
+	}
+
+	t.Log("the control disks are put right, and the store is left on the copy")
+	coldStartOn(s.ofRole(ledger.Control), own...)
+	startNodes(s.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)...)
+	awaitReady(slices.DeleteFunc(slices.Clone(s.nodes), func(n *manualNode) bool { return n == stores[0] })...)
+	if out, err := s.recover(); err == nil || !strings.Contains(out, "most of the stores obey") {
+		t.Fatal("one store on a wrong disk is no reason to end every room")
+	}
+	stores[0].restartOn(own[3])
+	awaitReady(s.nodes...)
+	s.auditPacks()
+}
+
 func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	t.Parallel()
 	c := startManualCell(t)

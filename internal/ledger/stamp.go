@@ -132,7 +132,11 @@ type Mismatch struct {
 
 // Error says what is wrong, and what the operator can do about it.
 func (m *Mismatch) Error() string {
-	const lost = "if they are lost, run `kiteline recover`"
+	const (
+		lost = "if they are lost, run `kiteline recover`"
+		// A node cannot tell by its own stamp whether the ledger or its disk is the wrong one.
+		alone = "; but if most of the stores are ready, the disk is the wrong one, so restart its node on its own disk or on an empty folder"
+	)
 	switch own, ledger := m.Stamp, m.Ledger; {
 	case ledger.Format > format.Version:
 		return format.Check("the ledger", ledger.Format).Error()
@@ -140,11 +144,11 @@ func (m *Mismatch) Error() string {
 		return fmt.Sprintf("the ledger is empty, but the disk belongs to cell %s; restart the control nodes on their real disks, or, %s", own.Cell, lost)
 	case ledger.Cell != own.Cell:
 		return fmt.Sprintf("the ledger is of cell %s, but the disk belongs to cell %s; check --dir and --join, and that the control nodes have their real disks, or, %s",
-			ledger.Cell, own.Cell, lost)
+			ledger.Cell, own.Cell, lost+alone)
 	case ledger.Lineage > own.Lineage:
 		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; restart this node on an empty folder", own.Cell)
 	default:
 		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, which the disk has seen; restart the control nodes on their newest disks, or, %s",
-			own.Cell, own.Mark.Rev, lost)
+			own.Cell, own.Mark.Rev, lost+alone)
 	}
 }

@@ -234,6 +234,22 @@ func TestAnOutageWithinTheBacklogLeavesNothingOut(t *testing.T) {
 	}
 }
 
+func TestATakeoverWithinTheRelaysReplayLeavesNothingOut(t *testing.T) {
+	for lapse := 5 * time.Second; lapse < 6800*time.Millisecond; lapse += 100 * time.Millisecond {
+		for extraParts := range time.Duration(feed.PartsPerSegment) {
+			s := started(t)
+			s.wait(extraParts * 500 * time.Millisecond)
+			s.cut()
+			s.commit()
+			s.standStill(lapse)
+			s.takeOver()
+			if got := s.catchUp(); got != 0 {
+				t.Errorf("after a takeover at %v behind, the feed left out %v", lapse, got)
+			}
+		}
+	}
+}
+
 func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
 	s := started(t)
 	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))

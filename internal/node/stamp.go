@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,8 +82,8 @@ func (n *Node) bind(ctx context.Context, stores *witnesses) error {
 // keepStamp renews the node's mark and saves it, until ctx ends. The ledger is written
 // first, so a folder is never ahead of the ledger that it belongs to.
 //
-// The stores may have been down when the node started. While none is up, it asks them
-// again, and restarts if they turn out to refuse the ledger.
+// Most of the stores may have been down when the node started. Until a majority is up, it
+// asks them again, and restarts if they turn out to refuse the ledger.
 func (n *Node) keepStamp(ctx context.Context, stores *witnesses) {
 	log := newStampLog(n)
 	for clock.Sleep(ctx, stampInterval) {
@@ -95,11 +94,20 @@ func (n *Node) keepStamp(ctx context.Context, stores *witnesses) {
 		if err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
 		}
-		isUp := func(store ledger.Node) bool { return store.State != ledger.Down }
-		if err == nil && !slices.ContainsFunc(n.Mirror.Nodes(ledger.Store), isUp) && isMismatch(stores.check(ctx)) {
+		if err == nil && !majorityUp(n.Mirror.Nodes(ledger.Store)) && isMismatch(stores.check(ctx)) {
 			n.restart(ErrRestart)
 		}
 	}
+}
+
+func majorityUp(nodes []ledger.Node) bool {
+	up := 0
+	for _, n := range nodes {
+		if n.State != ledger.Down {
+			up++
+		}
+	}
+	return 2*up > len(nodes)
 }
 
 func isMismatch(err error) bool {

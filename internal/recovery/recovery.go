@@ -40,6 +40,9 @@ const (
 
 var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
 
+var errOutvoted = errors.New("most of the stores obey this ledger, so nothing was changed. Restart those that refuse it on their own disks " +
+	"or on empty folders. If instead the ledger and most of the stores were all restored from copies, pass --force")
+
 // A recovery is one run of the command.
 type recovery struct {
 	kv      ledger.KV
@@ -128,6 +131,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	}
 	// A store that obeys the ledger may be a wiped one that has joined a new cell. Those that refuse it say whose the packs are.
 	var refusing []string
+	obeying := 0
 	for _, stamp := range r.stamps {
 		if err := format.Check("a store", stamp.Format); err != nil {
 			return ledger.Identity{}, err
@@ -137,7 +141,13 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 			refusing = append(refusing, stamp.Cell)
 		} else if err != nil {
 			return ledger.Identity{}, err
+		} else if stamp.Cell != "" {
+			obeying++
 		}
+	}
+	// One store on a wrong disk is no reason to end the rooms of a cell that works.
+	if len(refusing) > 0 && obeying > len(refusing) && r.remains.HasRooms() && (!r.force || !slices.Contains(refusing, current.Cell)) {
+		return ledger.Identity{}, errOutvoted
 	}
 	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
 	next := ledger.Identity{Format: format.Version}

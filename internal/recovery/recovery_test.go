@@ -114,14 +114,18 @@ func (c *cell) publish(id room.ID, letters string) {
 	}
 }
 
+func (c *cell) step() {
+	c.now = c.now.Add(feed.SegmentDuration)
+	jobs, _ := c.publisher.Poll(c.now)
+	for _, job := range jobs {
+		check(job.Run(c.Context(), c.kv, c))
+		c.publisher.Finish(c.now, job)
+	}
+}
+
 func (c *cell) settle() {
 	for range 6 {
-		c.now = c.now.Add(feed.SegmentDuration)
-		jobs, _ := c.publisher.Poll(c.now)
-		for _, job := range jobs {
-			check(job.Run(c.Context(), c.kv, c))
-			c.publisher.Finish(c.now, job)
-		}
+		c.step()
 	}
 	for _, o := range c.publisher.Outcomes() {
 		c.next[o.Room] = publish.Part{Room: o.Room, Turn: o.Turn, SeatsRev: max(o.SeatsRev, c.next[o.Room].SeatsRev), Number: o.Head.Next}
@@ -385,6 +389,33 @@ func TestNoPackFromBeforeARecoveryIsOrBecomesVoid(t *testing.T) {
 	}
 }
 
+// A backlog's checkpoint follows its commit, so there is a moment in which a recovery loses it: see docs/known-issues.md.
+func TestABacklogIsRecoveredOnceItsCheckpointIsSaved(t *testing.T) {
+	const backlog = 20
+	for _, checkpointed := range []bool{false, true} {
+		c := newCell(t)
+		c.publish("live", "ab")
+		for i := range feed.Part(backlog) {
+			part := c.next["live"]
+			part.Number, part.Data = part.Number+i, []byte("x")
+			c.publisher.Add(part)
+		}
+		committed := func() feed.Part { return must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].Next }
+		for committed() < 2+backlog {
+			c.step()
+		}
+		if checkpointed {
+			c.settle()
+		}
+		c.replaceLedger(memory.New())
+		check(c.recovery().run(t.Context()))
+		recovered := strings.Count(c.feeds("live"), "x")
+		if t.Logf("checkpoint saved: %v; %d of %d committed parts are recovered", checkpointed, recovered, backlog); checkpointed && recovered != backlog {
+			t.Fail()
+		}
+	}
+}
+
 func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 	everywhere := func(c *cell, id feed.PackID, do func(path string) error) {
 		for _, d := range c.disks {
@@ -403,6 +434,19 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 		{"different cells", false, func(c *cell) *recovery {
 			r := c.recovery()
 			r.stamps = append(r.stamps, ledger.Stamp{Identity: ledger.NewIdentity(), Mark: c.stamp.Mark})
+			return r
+		}},
+		{"most of the stores obey", true, func(c *cell) *recovery {
+			c.do(ledger.PutIdentity(c.stamp.Identity), ledger.NewFeed("live", feed.Standard))
+			r, obeying := c.recovery(), ledger.Stamp{Identity: c.stamp.Identity}
+			r.stamps = append(r.stamps, obeying, obeying)
+			return r
+		}},
+		{"most of the stores obey", false, func(c *cell) *recovery {
+			obeying := ledger.Stamp{Identity: ledger.NewIdentity()}
+			c.do(ledger.PutIdentity(obeying.Identity), ledger.NewFeed("live", feed.Standard))
+			r := c.recovery()
+			r.stamps = append(r.stamps, obeying, obeying)
 			return r
 		}},
 		{"newer kiteline", false, func(c *cell) *recovery {
