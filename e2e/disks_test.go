@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"maps"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -111,8 +112,17 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	s.kickNext()
 
 	t.Log("the volumes are not mounted, and the real disks then come back one by one")
+	guest := must(s.operator.Invite(t.Context(), s.id))
 	own := coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())
 	a.awaitLog("this is a new cell")
+	eventually(t, "the empty cell to tell a speaker to try again, since a 404 would end their call", func() bool {
+		awaitReady(a)
+		status, body := request(t, http.MethodGet, a.url()+"/v1/rooms/"+string(s.id), guest.Token, "")
+		if status != http.StatusServiceUnavailable {
+			t.Fatalf("a speaker gets %d: %s", status, body)
+		}
+		return bytes.Contains(body, []byte("never held"))
+	})
 	for range 2 { // Each cold start raises the term, so these logs end up ahead of the real ones.
 		awaitReady(controls...)
 		coldStartOn(controls, a.dir, b.dir, c.dir)

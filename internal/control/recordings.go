@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 // The ledger forgets a room soon after its end, and only the catalog knows of it then.
@@ -31,32 +32,41 @@ func (s *server) open(ctx context.Context, r *Request) *api.Error {
 }
 
 // recall corrects a refusal that says that there is no such room, if it has only ended.
+//
+// A speaker's token proves that the room was opened. If the ledger has never held it, the control
+// nodes are on the wrong disks. Clients hang up on not_found, so they are told to try again instead.
 func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *api.Error {
 	if refusal.Code != api.NotFound {
 		return refusal
 	}
-	recorded, err := s.recorded(ctx, id)
-	switch {
+	status, err := s.statusOf(ctx, id)
+	switch role := holder(ctx).Role; {
 	case err != nil:
 		return refusalOf(id, err)
-	case recorded:
+	case status == catalog.Recorded:
 		return refusalOf(id, room.ErrEnded)
+	case status == catalog.Unknown && (role == token.Host || role == token.Guest):
+		return refuse(api.Unavailable, "this ledger has never held room %q, so the control nodes may be on the wrong disks; try again later", id)
 	}
 	return refusal
 }
 
-func (s *server) recorded(ctx context.Context, id room.ID) (bool, error) {
+func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
 	statuses, err := s.catalog.Statuses(ctx, s.ledger, []room.ID{id})
-	return err == nil && statuses[0] == catalog.Recorded, err
+	if err != nil {
+		return catalog.Unknown, err
+	}
+	return statuses[0], nil
 }
 
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
 func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
-	recorded, err := s.recorded(ctx, in.Room)
+	status, err := s.statusOf(ctx, in.Room)
+	recorded := status == catalog.Recorded
 	if recorded {
 		err = s.deleter.Delete(ctx, in.Room)
 	}
