@@ -350,6 +350,26 @@ the old tests was wrong, so the system was changed to meet them.
 Two checkers' tests became stricter with the definitions: an audio packet with half of its samples no longer counts as mixed, whether or not the
 last announced part cuts it.
 
+## From 108a10a: a second reading
+
+A reader who wrote none of these held each changed test to its old form, and the lab to `docs/scenarios.md`.
+
+| what changed | second reading |
+|---|---|
+| The edge's sweep of pauses ends at 2 s, not 2.2 s. | **Laxer, and the test was not wrong.** At 2.2 s it fails. The longer wait that passed it was to be deleted, so this is an [open defect](../docs/known-issues.md#a-pause-of-over-2-s-leaves-a-new-viewer-behind). |
+| The tests of the dropped second, of the edge's waits and of a part's timings are gone. | **Stands.** Their mechanisms are gone. A new viewer's wait is bounded lower, at 900 ms, except beside a dead edge, where the sweep still bounds the first picture. |
+| The mixer's and the publisher's outage tests want nothing left out, up to 40 s. | **Stricter, but one case was lost.** The old sweep also had a takeover by another mixer. It is back, with all its lapses, and wants nothing left out. |
+| The aligner's rig has a deadline of 340 ms. Admission's floods. | **Stand.** That is the mixer's own deadline, and every bound is the old one or lower. |
+| The cut packet needs all its due samples, not half. | **Stands.** It is stricter, as the text now is. |
+| The lab's outages, jumps, caps and steal. | **Stand.** They follow the text. The recording is judged through 20.25 s, which is stricter. A second of steal counts if any of it is in the 5 s. |
+| The simulation checks `absent` against the seats when a part is composed, not when it is committed. | **Stands.** The old rule was stricter than the promise, and forbade a backlog from before a kick. Whatever is captured after a kick is composed after it. |
+| `awaitProgress` in `e2e/full_test.go` waits through an edge's 503. | **Stands.** It needs new segments. So those tests show that a feed goes on, and not that it never paused. |
+| `poll_test.go` replaces `survey_test.go`. | **Stands.** Every old case is there with its old answer, and a refusal must now give its reason. |
+| `guard_test.go` takes a 400 from `/members` as passing the guard. | **Stands.** Anyone but the operator who gets one fails the test. `/asks` admits fewer tokens. |
+| `server_test.go` skips a presence signal. | **Stands.** It skips only one that lists nobody, and any other must be expected. |
+| The store's `holders` reads through the disk. | **Stands.** It still verifies a file's bytes. An emptied pack is now a mark, and another test checks that it has no file. |
+| `power_loss`, `wipe` and `rewind` hold a store's writes for 500 ms before the kill. | **Stands, though it is not the text word for word.** It is a slow disk or a cut on that one store, and then the fault, so the store is dead for 500 ms less than `for`. A system that keeps two synced copies survives both. With three stores the fault excuses nothing, so it can hide nothing. With one or two, a wipe's outage is counted from 500 ms before the store stops taking writes. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

@@ -45,7 +45,12 @@ one that only reads, so the fence is added to a transaction's own compares where
 
 The first version asked the stores afresh at each try. In its first test the restored control nodes refused the ledger, as they
 should, until the test killed the stores: with no witness left, they started to serve. A node now keeps each store's last stamp.
-The same gap was open for stores that start late, so a node that sees no store up goes on asking them.
+The same gap was open for stores that start late, so a node goes on asking them until most are up. At first it asked only while none was, and one
+store that had been restored with the control disks kept the old ledger in service, with a kick undone, after the other two had refused it.
+
+Empty control disks lost no data, but they ended every call: the new cell answered the speakers' signaling with `not_found`, which clients take
+as final. Twenty seconds after the real disks were back, all three speakers of a room were still gone. The test had counted a disconnected speaker as seated. A speaker's token
+proves that the room was opened, so a ledger that has never held it now answers `unavailable`.
 
 ## Where it ends
 
