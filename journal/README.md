@@ -49,10 +49,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
-- [Capture times](capture-times.md) rest on arrivals, not on what senders report.
-- [After a move](after-a-move.md), the mixer places a speaker by what their last relay knew.
-- [Unmuting](unmuting.md): a keyframe that came too soon, and a request that was lost.
-- [The third keyframe request](the-third-request.md) goes to whichever relay knows that there is room for it.
+- [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
+- [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.

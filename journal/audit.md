@@ -47,7 +47,7 @@ two promises. Both come from repeating a keyframe request early (a0879ae).
 |---|---|---|
 | 11 | A mixer's death holds a feed for 3 s at most. | Since 28b3d04, control moves no room while it thinks that no mixer can save. With two stores cut from control alone, the mixers save as ever, and control thinks that they cannot. A mixer that was killed then kept its rooms, whose viewers stalled for 14.7 s. At 511cfa1 the same scenario passed with no stall. |
 
-All three are fixed in f737c81: [9 and 10](unmuting.md#what-the-repeat-broke) at the relay, and 11 by going by the mixers' own word on which stores they reach (`blind.yaml`).
+All three are fixed in f737c81: [9 and 10](keyframe-requests.md) at the relay, and 11 by going by the mixers' own word on which stores they reach (`blind.yaml`).
 
 ### With scenarios of our own
 
@@ -227,7 +227,7 @@ We read 62fc3c4, and ran it beside 05ed85a in virtual time, and its control besi
 
 We read 5e8782b, and ran its aligner beside that of 438a2a1 on 8,304 moves in virtual time, half of them with a takeover after every part. Nothing ran backward, and the furthest that anything was mixed
 from its capture was 133 ms in both. Moves after a long stay, short trips from a relay that was sure, moves just after an unmute, and senders without reports lose no more than they did.
-[A false start](after-a-move.md#a-false-start) of 30 to 260 ms now costs only itself, where it cost 400 to 600 ms. All these figures are the rig's.
+[A false start](capture-times.md) of 30 to 260 ms now costs only itself, where it cost 400 to 600 ms. All these figures are the rig's.
 
 | | at 5e8782b |
 |---|---|

@@ -94,7 +94,7 @@ This reading took every change to a test or a checker in that range. Where it sa
 
 | commit | what changed | second reading |
 |---|---|---|
-| 7ec5d59 | `TestAQueueAfterAMoveMisplacesNothing` had been loosened twice before its first commit (5e2ba01), so no diff shows it: a track that had waited 4 s was allowed the wide bound, and a move played 13 s, not 10. That let through 4 packets in 392,712, up to 203 ms late. [The relay was fixed](capture-times.md#time-proves-nothing), and both were undone. | **Restored, and stricter.** It plays 10 s with the same draws, and holds every packet to 45 ms, those of a sender without reports too. That bound fails the relay of 511cfa1 at the first seed. |
+| 7ec5d59 | `TestAQueueAfterAMoveMisplacesNothing` had been loosened twice before its first commit (5e2ba01), so no diff shows it: a track that had waited 4 s was allowed the wide bound, and a move played 13 s, not 10. That let through 4 packets in 392,712, up to 203 ms late. [The relay was fixed](capture-times.md), and both were undone. | **Restored, and stricter.** It plays 10 s with the same draws, and holds every packet to 45 ms, those of a sender without reports too. That bound fails the relay of 511cfa1 at the first seed. |
 | a79b2aa, c4c710c | The checkers and the simulation were restructured. | **Stand.** Read hunk by hunk, every limit, condition and excuse is as before. |
 | ea5fb47 | A guest with no clear answer breaks `capacity`. The simulation checks the answer to an opening. | **Stands.** Both only add checks, and can fail. A correct system meets them: a request that the speakers' events show to have happened is not counted. |
 | a0879ae | The check of `TestKeyframeRequestsAreMergedAndPaced` moved into `expectCalm`. | **Stands**, unchanged. It looks at one relay, so it missed [a burst that spans two](audit.md#with-pictures). |
@@ -232,7 +232,7 @@ These are the author's notes, for a second reader. No limit, timing or checker c
 - The relay's rig gives each post an epoch, as control does. `TestANewStandbyCannotSpeakForADeadPrimarysRequests` gives its new relay a later one, without which it would pass for a founder of the room.
 - `insist` takes several relays, `join` is split so that a guest can connect again, and a guest may obey a mute. The old tests take the same steps.
 - Four sweeps are new, in `relay/keyframes_test.go` and `align/stay_test.go`. The old rules break each one's bound, that of the unmutes in a run of 1,500 seeds. The files run fewer seeds than the journal's figures had.
-- The sweep of order keeps a relay's error to 190 ms. A first form went to 290, which both the old rule and the drafts failed, and [no rule that loses nothing can pass](after-a-move.md#stays).
+- The sweep of order keeps a relay's error to 190 ms. A first form went to 290, which both the old rule and the drafts failed, and [no rule that loses nothing can pass](capture-times.md).
 
 A second reading of the relay's older tests, these and those of the timeline, found every limit, duration and seed as it was. The later epoch is what control would give that relay. The four new sweeps were not read.
 

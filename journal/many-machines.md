@@ -40,7 +40,7 @@ Not all of it was the network's fault:
 - **Frames ran backward** in the collapse, 639 times. With seconds of queue on both relays' paths, estimates of capture time could not
   order a speaker's two streams. No overload may cause that. The sender's own clock now has a veto.
 - **Frames were mixed up to 600 ms from their capture**, 65 times at 8,000, just after speakers had moved to a standby whose path was
-  queueing. That breaks `content`, which nothing excuses. It is [reproduced and fixed](capture-times.md#a-round-trip-speaks-only-for-what-came-with-it)
+  queueing. That breaks `content`, which nothing excuses. It is [reproduced and fixed](capture-times.md)
   in virtual time; 8,000 have not been run since.
 - **Four answers to the opening of a room took just over a second** at 8,000, at 133 openings a second through six control nodes. They all
   compared one key, which is the likely cause. There are now [eight](fences.md), tried at this rate only in a unit test.
@@ -85,7 +85,7 @@ Small cells, each node on its own machine, with packets of 1,500 bytes. Each was
 | [Two sites](runs/peak-two-sites-failed.json), 60 thin rooms | 80 ms between the sites, with two members and two stores in one, and the clients near both. A relay, a mixer, a store and twice the leader die. | **Failed** `live`: three of the first 16 rooms took 5.6 to 6.8 s to start their feed, where 5 s are allowed. [Any change of seats refused a commit](fences.md). All else held, with no hold and no needless election. A seat change took 167 ms at the median and 910 ms at p99. |
 | [Two sites again](runs/peak-two-sites-failed-b.json), before the fix | The same. | **Failed** `live`, with 8 late starts, and `hold`: announcements stopped for 4.2 s when the first leader came back. That happened in one run of three, and we do not know why. |
 | [Two sites, after the fix](runs/peak-two-sites.json) | The same, at the same time as the last. | **Passed**, with a longest hold of 60 ms. |
-| [A rehearsal](runs/peak-rehearsal-failed.json) of two cells, 160 thin rooms | `peak.yaml`'s groups and faults, shortened, with 800 viewers of one room on four load machines. By our mistake all three control nodes died, and not only the leader. | **Failed** `mix_complete` for four speakers, by [a flaw in a fix](capture-times.md#a-round-trip-speaks-only-for-what-came-with-it) that is since mended. |
+| [A rehearsal](runs/peak-rehearsal-failed.json) of two cells, 160 thin rooms | `peak.yaml`'s groups and faults, shortened, with 800 viewers of one room on four load machines. By our mistake all three control nodes died, and not only the leader. | **Failed** `mix_complete` for four speakers, by [a flaw in a fix](capture-times.md) that is since mended. |
 | [`main.yaml`'s workload](runs/peak-main-1500.json), standard profile | A quarter of its size: 100 rooms and 750 viewers on 6 relays and 3 mixers, of which one each dies. The whole has not been run across machines. | **Passed**, with video at 251 ms at p99 and no hold. |
 
 ## What grows faster than the rooms?

@@ -35,7 +35,7 @@ On the final code we drew 36 more, seeds 100 to 135, and ran them six at a time.
 
 | seed | what broke | what we know |
 |---|---|---|
-| 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. [A keyframe came too soon, and the request for another was lost](unmuting.md). Fixed, and the file passes. |
+| 100 | One join or unmute of 80 took 2.12 s to show, where 2 are promised. | It failed three runs of three, always for the same speaker and by 2.12 to 2.15 s, but not always at the same moment. They had connected in 0.3 s, so it is an unmute. [A keyframe came too soon, and the request for another was lost](keyframe-requests.md). Fixed, and the file passes. |
 | 119 | The only store is killed for 7 s. One room's feed lacks 9 pictures from 0.5 to 0.8 s before that, which is 1.2% of a small group's. | It passed a second run. [The parts in hand could be lost in two ways](parts-in-hand.md), and the record of that run was not kept to tell which. Both are fixed. It then failed two runs of four by one packet, of which [the checker asked too much](corrections-to-the-lab.md#a-packet-cut-in-two). |
 
 ## Seeds 200 to 313, and longer faults
@@ -47,7 +47,7 @@ overlap. Their files are called `stretched-N`. 34 passed, and three failed.
 | seed | what broke | since |
 |---|---|---|
 | 209, 212, 216, 231, 243, 271, 310; 1009 | One of two stores is down, and every feed stops. | As seed 7. Their files are not kept. |
-| 218 | After a pause of the only relay, sound was mixed 3.7 s late. | [Resends were taken for a stalled capture](capture-times.md#a-resend-is-no-witness). Fixed, and the file passes. |
+| 218 | After a pause of the only relay, sound was mixed 3.7 s late. | [Resends were taken for a stalled capture](capture-times.md). Fixed, and the file passes. |
 | 228 | With the leader on a link of 1 Mbit/s, new viewers waited 2.9 s. | [It noticed too slowly](the-ledgers-own-links.md). Fixed, and the file passes. |
 | 295 | A relay's links to other nodes get 30 ms and jitter for 5 s. A room of nine lacks 0.8 s in the feed, from 3.3 s after that. | Control took the room from the limping relay with that much still on the way. [Fixed](health.md#what-came-before), and the file passes. |
 | 308 | One control node is cut from one relay. The host of a new room took 3.3 s to connect, where joins have 2. | That node held their offer while it waited for the relay. [Fixed](signaling.md#an-offer-that-meets-silence), and the file passes. |
@@ -67,7 +67,7 @@ and every relay, mixer and control node paused.
 | 600 to 629 | 015afdf | 30 | |
 | 700 to 729 | 464c375 | 30 | |
 | 800 to 829 | 177099a | 29 | 824 has two stores. |
-| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](after-a-move.md#a-first-word-and-a-short-stretch). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](health.md#what-came-before). |
+| 900 to 959 | e8aa60b | 58 | 914 lost [a first word](capture-times.md). In 921 one picture of a group's 76 was late: a stream's second, which was not asked for until the third showed the gap. Both are fixed, and the files pass. 921 also lacked 5 pictures in the feed, once in nine runs, through [a complaint that was out of date](health.md#what-came-before). |
 | 1100 to 1129 | c559b5a | 26 | 1102, 1111 and 1119 have two stores. 1113 had [a first picture of 2.008 s](first-picture.md), and has passed since. |
 | 1200 to 1229 | 47da469 | 27 | 1215 has two stores. In 1203 a guest [could not reach the primary](signaling.md#a-primary-that-only-the-speakers-cannot-reach), and took 3.1 s to join; that is fixed, and the file passes. 1206 lacked one packet of 95 while the host was taking cores, and passed at 65ce940 with no fix. |
 | 1301 to 1306 | ebcb421 | 5 | 1301 has two stores. |

@@ -92,4 +92,4 @@ Hours after its three passes, the same Zen 5 needed 25 to 29 cores for the storm
   only to wait its turn. With 4 s, none of three runs broke a promise there. A review found that the longer wait was not given to a standby's replay, and was given
   to a relay that does not know the room. Both are mended.
 - **The rest came after the relay's death.** In four of the last seven runs, a speaker or two were missing from the feed for about a second, or were
-  mixed out of step. Those were [two bugs](after-a-move.md) that a stalling core brings out.
+  mixed out of step. Those were [two bugs](capture-times.md) that a stalling core brings out.

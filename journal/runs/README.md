@@ -111,7 +111,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | commit | runs |
 |---|---|
 | 5e8782b | Of 62 small runs, 58 passed. `random-295` [failed](../health.md#a-narrow-link), as did the two with two stores, and one was invalid. Of four of `joins-and-drains`, one passed and three were invalid, two of those with breaches. |
-| 62fc3c4 | **`failover` [failed](../after-a-move.md#a-false-start).** `zombies`, `disks`, `lossy` and three of `capped` passed. Of 62 small runs, 50 passed and the two with two stores failed. Ten were invalid, since by mistake another load had their cores; `content` broke in one. Run again, nine of those passed, and in one the machine stopped for seconds. |
+| 62fc3c4 | **`failover` [failed](../capture-times.md).** `zombies`, `disks`, `lossy` and three of `capped` passed. Of 62 small runs, 50 passed and the two with two stores failed. Ten were invalid, since by mistake another load had their cores; `content` broke in one. Run again, nine of those passed, and in one the machine stopped for seconds. |
 | 1789423 | `failover`, `zombies`, `disks`, `lossy`, `moves` and two of `capped` passed. Of 59 small runs, 55 passed; `narrow-relay` and the two with two stores failed, and `flapping` was invalid and then passed. Four large runs met that same other load: three were invalid, and `overload-mixers` failed. |
 
 ## How many rooms, and what stops it

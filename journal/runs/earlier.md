@@ -150,7 +150,7 @@ All ten frozen scenarios that fit one machine passed, on a quiet Xeon.
 
 1. Six promises broke, nearly all in the 9 s after the relay's death. **`content` broke 38 times**, in one room whose sound was mixed 153 ms early. The lab lagged 19 ms, where it had lagged 3 and
    20 is invalid. The mixers cost a quarter more for each room, and the bare loop had just taken 7.9 µs. Minutes later we saw the host take up to 3.8 cores, but we did not measure that during the run. We
-   take the early sound for [a connection whose every probe met a queue](../after-a-move.md). ebcb421 has since [addressed that](../capture-times.md#a-round-trip-that-is-long-from-the-start).
+   take the early sound for [a connection whose every probe met a queue](../capture-times.md). ebcb421 has since [addressed that](../capture-times.md).
 2. The lab lagged 30 ms, while the host took up to 3.8 cores. So we ran the seed again.
 3. As they should. With admission the most rooms were 225 to 273, which is over 80% of what does not pass without it. The target is 70%.
 
@@ -217,7 +217,7 @@ other work: 1004 and 1005 beside each other, as when 1004 had failed.
 3. Admission refused from room 565 on, and nothing else broke. We chose 500 after 640 had failed, so its passes do not undo that. We blame the host, since the
    relay's cost on `forward.yaml` is unchanged, but d4db803 was not run at 640 beside it.
 
-The first two were [two bugs](../after-a-move.md), since fixed.
+The first two were [two bugs](../capture-times.md), since fixed.
 
 ### The commits just before
 

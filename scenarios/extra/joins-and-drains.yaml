@@ -1,4 +1,4 @@
-# Guests join all the time, while relays are drained. See journal/after-a-move.md.
+# Guests join all the time, while relays are drained. See journal/capture-times.md.
 name: joins-and-drains
 seed: 4
 profile: standard

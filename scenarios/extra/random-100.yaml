@@ -1,4 +1,4 @@
-# Drawn by `kitelab random --seed 100`. An unmute once took 2.1 s in it: see journal/unmuting.md.
+# Drawn by `kitelab random --seed 100`. An unmute once took 2.1 s in it: see journal/keyframe-requests.md.
 name: random-100
 seed: 100
 profile: standard

@@ -1,4 +1,4 @@
-# Many unmutes on short, lossy links that often change their port. See journal/unmuting.md.
+# Many unmutes on short, lossy links that often change their port. See journal/keyframe-requests.md.
 name: unmutes
 seed: 1
 profile: standard

@@ -1,0 +1,41 @@
+# How do two relays keep a speaker to three keyframe requests in 3 s?
+
+**The rule.** Each relay has a local limit, and they exchange nothing (`internal/relay/keyframes.go`). A relay may ask once in 3.1 s. It may ask
+sooner only if the speaker has stayed with it for 1.55 s since its last request. Time off air does not end a stay. Four requests would be two
+from each relay, and two stays cannot overlap. A request is a FIR, sent three times within one RTT under one sequence number, or
+a single PLI if the sender did not offer FIR.
+
+## The problem
+
+An unmute must show within 2 s, and a stock encoder makes a keyframe only when asked. In `scenarios/extra/unmutes.yaml`, 10 of 650 unmutes took over 2 s:
+the first request was lost, and the next came 1.55 s later. We repeated an unanswered request after 300 ms and two RTTs, which brought p99 from 2,107 ms to 696 ms.
+(Our own clients also open an unmute with a keyframe, 50 ms after it, which made that 438 ms.)
+
+But a repeated PLI is a second request. A pair from a dying relay and a pair from its successor made four in 2.2 s, and every later rule came from
+deciding which relay may have the spare one. The [audit](audit.md) found a corner in each of three patches (findings 9, 13, 15 and 16).
+
+## The options
+
+Two sweeps in virtual time judge them. One has 30 random moves, mutes, restarts and placements for each seed, while both relays want keyframes.
+The other has one unmute, or the last of five in a flurry, close to a drain, with 1,500 seeds of each kind.
+
+| | seeds with four requests in 3 s | unmutes over 2 s: one | with 5% loss | a flurry | with 5% loss |
+|---|---|---|---|---|---|
+| The primary may repeat (999335a) | 172 of 500 | 0 | 0 | 6 | 14 |
+| A request is paid for with the speaker's stay, with PLI (22bd54d) | 0 of 120 | 0 | 8 | 0 | 18 |
+| A relay may repeat if the other has told it, over the trunk, that it has not (7097231) | 0 of 6,000 | 0 | 0 | 0 | 5 |
+| **Paid for with the stay, with three FIRs** | 0 of 1,500 | 0 | 0 | 0 | 0 |
+
+We had built the local rule before and rejected it, because it cannot repeat a lost request. Our wrong guess was that loss must be met with
+another *request*. RFC 5104 lets a FIR be repeated under its sequence number, and the sender makes one keyframe.
+
+| | at 108a10a | now |
+|---|---|---|
+| lines of `keyframes.go` | 131, and a message on the trunk | 137 |
+| fields of state | 15, on both relays and the trunk | 11, all local |
+| named durations | 8 | 6 |
+
+## What is left
+
+- A lost PLI waits 1.55 s to be repeated, where it waited about 0.5 s. So does a FIR if a burst of loss takes all three copies.
+- On a path with an RTT under 50 ms, the copies leave together.
