@@ -24,13 +24,14 @@ const (
 	// A path is steady once the delays of steadyFrames frames in a row have stayed within steadyJitter.
 	steadyFrames = 10
 	steadyJitter = 80 * time.Millisecond
-	// For a sender that does not echo, believedFrames steady frames stand in for an echo.
+	// For a sender that does not echo, every believedFrames steady frames stand in for an echo.
 	believedFrames = 50
 
-	// A sender is taken for one that does not echo when it has ignored unansweredReports of ours, over
-	// echoTimeout. A new connection's timeout is handshakeMultiple times its handshake instead.
-	unansweredReports = 20
-	echoTimeout       = 20 * time.Second
+	// A sender is taken for one that does not echo when it has ignored ignoredReports of ours, and the connection is
+	// handshakeMultiple times as old as its handshake was long. If it receives media, it should echo, and a queue is
+	// the likelier cause. Then it takes ignoredByReceiver reports, which is about 20 s of probing.
+	ignoredReports    = 20
+	ignoredByReceiver = 200
 	handshakeMultiple = 10
 )
 
@@ -54,16 +55,17 @@ type Report struct {
 // Where its lower bounds come from depends on the sender:
 //   - A sender report that shares a datagram with an echo was written within that RTT. This is exact.
 //   - Browsers send the two apart. Then a steady path carried the frames around an echo no slower than the echo itself.
-//   - WHIP encoders echo nothing. They have to be believed: their quickest recent frame is taken to have met no queue.
+//   - WHIP encoders echo nothing. They have to be believed: the quickest of a steady run of frames is taken to have met no queue.
 type Connection struct {
 	tracks [rtc.Kinds]track
 	early  [rtc.Kinds]earlyReport
 
-	minRTT     time.Duration // DefaultRTT before the first echo
-	echoed     bool
-	steady     int // how many frames in a row have had a steady delay
-	unanswered int // our reports since the last echo
-	echoDue    clock.Time
+	minRTT   time.Duration // DefaultRTT before the first echo
+	echoed   bool
+	steady   int        // how many frames in a row have had a steady delay
+	ignored  int        // our reports since the last echo
+	receives bool       // the sender has media to receive
+	echoDue  clock.Time // no first echo is overdue before this
 }
 
 // An earlyReport came before any packet had shown which track its SSRC is.
@@ -82,12 +84,9 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 	}
 }
 
-// SentReport notes that we have sent a sender report, for the speaker to echo.
-func (c *Connection) SentReport() { c.unanswered++ }
-
-// ExpectEchoes says that our reports so far do not count as ignored. A browser echoes only
-// once it receives media, so it has echoed nothing on a standby connection that it moves to.
-func (c *Connection) ExpectEchoes() { c.unanswered = 0 }
+// SentReport notes that we have sent a sender report, and whether the speaker has media to
+// receive. A browser echoes only then, so one that is alone in a room has to be believed.
+func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
 
 // WantsEcho reports whether extra sender reports would help, because a running track is still Unbounded.
 func (c *Connection) WantsEcho(now clock.Time) bool {
@@ -100,7 +99,7 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 }
 
 func (c *Connection) believed(now clock.Time) bool {
-	return c.unanswered >= unansweredReports && now > c.echoDue
+	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.receives)
 }
 
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
@@ -111,7 +110,7 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 		if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
 			c.minRTT = rtt
 		}
-		c.echoed, c.unanswered, c.echoDue = true, 0, now.Add(echoTimeout)
+		c.echoed, c.ignored = true, 0
 		sent = interval{now.Add(-rtt), now}
 		for kind := range c.tracks {
 			c.tracks[kind].window.echo(rtt)
@@ -204,7 +203,8 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 		t.level, *w = transit, window{floor: transit}
 	}
 	c.steady, t.run, t.heard = c.steady+1, t.run+1, now
-	if w.floor, w.frames = min(w.floor, transit), w.frames+1; w.frames >= believedFrames && c.believed(now) {
+	w.floor, w.frames = min(w.floor, transit), w.frames+1
+	if (w.frames >= believedFrames || t.offset.width() > longRTT) && c.believed(now) {
 		w.echo(c.minRTT)
 	}
 	if w.echoed && !t.exact && c.steady >= steadyFrames {
@@ -243,8 +243,8 @@ func (c *Connection) converge(now clock.Time, t *track) {
 }
 
 func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
-	width, believed := t.offset.width(), c.believed(now)
-	if believed || !t.converged {
+	width := t.offset.width()
+	if !t.converged {
 		width = min(c.minRTT, longRTT)
 	} else if !t.exact {
 		width = max(width, c.minRTT) // the frames around an echo were not the quickest ever
@@ -252,7 +252,7 @@ func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
 	if now.Sub(t.wideAt) < settleTime {
 		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
 	}
-	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged && !believed}
+	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged}
 	// At a discontinuity the sender's clock may have jumped too, which only new bounds can show.
 	if t.reported && (!s.Unbounded || t.jumpedAfter == -unknown || t.offset.width() <= longRTT) {
 		s.Sender = senderTimeAt(media + t.toSender)

@@ -127,9 +127,6 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	if !ok {
 		return countGarbage
 	}
-	if !c.listening && c.willReceiveMedia() {
-		c.capture.ExpectEchoes()
-	}
 	receiver := c.receivers[kind]
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
@@ -142,16 +139,6 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		c.stage.hurry()
 	}
 	return countReceived
-}
-
-// willReceiveMedia reports whether the speaker has receive slots, and someone on air to fill one.
-func (c *conn) willReceiveMedia() bool {
-	for i := range c.stage.seats {
-		if i != c.seat && c.stage.seats[i].Live() {
-			return c.downlink.slots != [rtc.Kinds]int{}
-		}
-	}
-	return false
 }
 
 // receiveMedia takes each of the speaker's packets once. Those of a muted seat

@@ -865,3 +865,13 @@ func TestATakeoversReplaysLeaveInSmallBatchesTheMostUrgentFirst(t *testing.T) {
 		t.Errorf("the replays ended in the order %v, in %d batches", order, len(pipe.batches))
 	}
 }
+
+// The handshake was quick, so the relay expects a prompt echo, and has sent dozens of reports before any can come.
+func TestAQueueThatBeginsJustAfterTheHandshakeMisplacesNothing(t *testing.T) {
+	c, _ := start(t, clean)
+	tap, since := c.relays[primary].tap(trunk.Local, c.now), c.now
+	g := c.join(clean)
+	g.up.delay, g.down.delay = 4*time.Second, 4*time.Second
+	c.run(10 * time.Second)
+	expectTapped(c, tap.got, since.Add(100*ms), since.Add(5*time.Second), 10*ms, g)
+}

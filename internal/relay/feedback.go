@@ -105,7 +105,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	unbounded := since >= unboundedEvery && c.path.queue() < unboundedEvery && c.capture.WantsEcho(now)
 	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
-		c.capture.SentReport()
+		c.capture.SentReport(c.receivesMedia())
 	}
 	if !c.listening {
 		return b
@@ -121,6 +121,16 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
 	}
 	return b
+}
+
+// receivesMedia reports whether the speaker has receive slots, and someone on air to fill one.
+func (c *conn) receivesMedia() bool {
+	for i := range c.stage.seats {
+		if i != c.seat && c.stage.seats[i].Live() {
+			return c.downlink.slots != [rtc.Kinds]int{}
+		}
+	}
+	return false
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {

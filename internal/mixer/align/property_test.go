@@ -101,13 +101,11 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
 	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay)
 	for range 30 {
-		if c.SentReport(); s.client == app {
+		if c.SentReport(false); s.client == app {
 			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
 		}
 	}
-	if s.client != whip {
-		c.ExpectEchoes()
-	}
+	c.SentReport(s.client != whip)
 	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
 		at = s.stall.after(at)
 		var reports []capture.Report
@@ -265,7 +263,7 @@ func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
 			audio, video := s.missed()
 			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
 			// Those who echo seldom wait for an echo on each connection, and one in twenty is lost.
-			if limit := [...]time.Duration{showLength / 100, 6 * second, 6 * second, showLength / 100}[s.client]; lost > limit {
+			if limit := [...]time.Duration{showLength / 100, 6 * second, 6 * second, 400 * ms}[s.client]; lost > limit {
 				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
 			}
 			t.Logf("LOST %d %d", s.client, lost/ms)
