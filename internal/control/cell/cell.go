@@ -75,7 +75,7 @@ func (c *Cell) Open() {
 	}
 	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
 		n := c.nodes[name]
-		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue {
+		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue || !n.Health.Impaired && status.Impaired {
 			c.events++
 		}
 		n.Health, n.Report = status, *report
@@ -88,7 +88,7 @@ func (c *Cell) Close() { c.mu.Unlock() }
 // Rev returns the revision of the ledger up to which the cell holds every change.
 func (c *Cell) Rev() int64 { return c.rev }
 
-// Events counts the events after which some room may have to fail over.
+// Events counts the events after which some room may have to move at once.
 func (c *Cell) Events() uint64 { return c.events }
 
 // Newest returns when the latest room was admitted.

@@ -140,13 +140,13 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	s := sweep{cell: c, now: now, tokens: p.tokens}
 	s.pass(FailedOver, c.Rooms(), s.failOver)
 	s.actions = p.fromOwnShare(s.actions)
+	if len(s.actions) == 0 {
+		s.pass(Evacuated, c.Rooms(), s.evacuate())
+	}
 	if !due {
 		return s.actions, nil
 	}
 	p.swept = now
-	if len(s.actions) == 0 {
-		s.pass(Evacuated, c.Rooms(), s.evacuate())
-	}
 	if !c.IsFirst(p.self) || len(s.actions) > 0 {
 		return s.actions, nil
 	}
