@@ -45,7 +45,7 @@ func (s *server) passOnHealth(ctx context.Context) {
 		// In an outage of the ledger no other node could tell the speakers more, and their
 		// search for one would meet control just as it comes back.
 		s.signals.cutOff.Store(!s.hasLedger() && s.health.Isolated(now))
-		s.signals.behind.Store(s.health.Behind(now, s.mirror.Rev()))
+		s.signals.setBehind(s.health.Behind(now, s.mirror.Rev()))
 		for mixer, late := range s.health.LateGuests() {
 			s.signals.setLate(mixer, late)
 		}

@@ -79,6 +79,18 @@ func (s *signals) follow(ctx context.Context) {
 	}
 }
 
+// setBehind wakes every stream when the node falls behind, so that each closes at once.
+func (s *signals) setBehind(behind bool) {
+	if s.behind.Swap(behind) || !behind {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.streams {
+		s.wake(id)
+	}
+}
+
 // setLate takes note of the speakers whom a mixer finds late.
 func (s *signals) setLate(node string, late []heartbeat.Guest) {
 	s.mu.Lock()
