@@ -265,6 +265,20 @@ func TestTroubleThatGoesRoundTheNodesDegradesNone(t *testing.T) {
 	}
 }
 
+func TestTheWorkOfATakeoverDegradesNoOtherNode(t *testing.T) {
+	for want, fault := range map[string]func(*rig){
+		"mixer-0 down":     func(r *rig) { r.delay(lost, "mixer-0", "") },
+		"mixer-0 degraded": func(r *rig) { r.reports["mixer-0"].Lateness = time.Second },
+	} {
+		r := newRig(t, 3, 4, 3)
+		fault(r)
+		r.want(700*ms, want)
+		r.reports["mixer-1"].Lateness = time.Second
+		r.want(2 * time.Second)
+		r.want(1200*ms, "mixer-1 degraded") // No takeover lasts that long.
+	}
+}
+
 func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	for i := range r.records {

@@ -52,9 +52,9 @@ type track struct {
 	// offset between the two clocks plus the usual one-way delay. delay is the last one's excess over that.
 	transit, delay time.Duration
 
-	lowFrom  map[int]time.Duration // by signal, from when it has been low for long enough
-	observed observation
-	status   Status
+	troubledUntil map[int]time.Duration // by signal; see observeSignal
+	observed      observation
+	status        Status
 }
 
 // silence is counted from a record's change too, since whoever wrote that may have heard more than we did.
@@ -111,7 +111,7 @@ func (m *Monitor) Hear(now clock.Time, waited time.Duration, h heartbeat.Heartbe
 func (m *Monitor) track(id incarnation) *track {
 	t := m.tracks[id]
 	if t == nil {
-		t = &track{at: m.now, lowFrom: map[int]time.Duration{}}
+		t = &track{at: m.now, troubledUntil: map[int]time.Duration{}}
 		m.tracks[id] = t
 	}
 	return t

@@ -165,39 +165,34 @@ func timeout(role ledger.Role) time.Duration {
 // observeSignal holds a signal against a node only if it is under half its limit on at least half
 // of the others. What most nodes of a role share is the fault of something that they all depend on,
 // or of too much work, and no move would cure it. So at most about half of a role is degraded.
-// A signal that wavers leaves a doubt until it has been low on those others for the time of a recovery.
+//
+// A signal that wavers is in doubt while another node of the role has lately had it raised too, or has
+// fallen silent. That covers a cause that goes round the nodes, and the work of taking over another's rooms.
 func (s *survey) observeSignal(i int, sig signal) {
 	var high, low []*track
 	others := -1
-	for _, t := range s.current[sig.role] {
+	for _, t := range s.roles[sig.role] {
 		level, ok := sig.level(s, t)
-		if !ok {
+		fresh := t.fresh(s.now)
+		if sig.wavers && (fresh && level >= 0.5 || t.observed.overdue && t.State != ledger.Down) {
+			t.troubledUntil[i] = s.now + Recovery
+		}
+		if !ok || !fresh {
 			continue
 		}
 		if others++; level < 0.5 {
 			low = append(low, t)
-			continue
-		}
-		if sig.wavers {
-			t.lowFrom[i] = s.now + Recovery
-		}
-		if level > 1 {
+		} else if level > 1 {
 			high = append(high, t)
 		}
 	}
 	for _, t := range high {
-		var better, steadily int
-		for _, other := range low {
-			if sig.ofCPU && sameCores(t.Resources, other.Resources) {
-				continue // Moving rooms there would free no CPU.
-			}
-			if better++; s.now >= other.lowFrom[i] {
-				steadily++
-			}
-		}
+		// Moving rooms between nodes on the same cores would free no CPU.
+		better := slices.DeleteFunc(slices.Clone(low), func(other *track) bool { return sig.ofCPU && sameCores(t.Resources, other.Resources) })
 		o := &t.observed
-		if o.strained = true; o.symptom == "" && 2*better >= max(1, others) {
-			o.symptom, o.cutOff, o.doubtful = sig.symptom, sig.cutOff, 2*steadily < others
+		if o.strained = true; o.symptom == "" && 2*len(better) >= max(1, others) {
+			o.symptom, o.cutOff = sig.symptom, sig.cutOff
+			o.doubtful = slices.ContainsFunc(s.roles[sig.role], func(other *track) bool { return other != t && s.now < other.troubledUntil[i] })
 		}
 	}
 }

@@ -43,7 +43,7 @@ type observation struct {
 	// says that the node cannot do its work at all.
 	symptom string
 	cutOff  bool
-	// doubtful says that the others had the same symptom a moment ago.
+	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
 	// backlog says that it is a mixer with the only copy of some parts.
 	backlog bool
@@ -117,7 +117,7 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	if now-s.since >= patience {
 		s.State = looks
 	}
-	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != "" && !o.doubtful
+	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
 	return s
 }
 
