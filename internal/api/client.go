@@ -15,22 +15,25 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
-	// patience is how long a node may be silent before the next is asked too. It
-	// lets a change that met a dead node still succeed within a second.
-	patience = 400 * time.Millisecond
-	// maxPatience keeps a client from sleeping through the end of an outage.
-	maxPatience = 2 * time.Second
-	// offerPatience is longer, since offers come by the thousand when a relay dies. It
+	// offerPatience is longer than HedgeAfter, since offers come by the thousand when a relay dies. It
 	// lets a join that met a dead node still show within two seconds.
 	offerPatience = 600 * time.Millisecond
 	// offerLimit allows for a bad mobile link, which takes seconds for one offer.
 	offerLimit = 5 * time.Second
 	// callLimit ends a call well within the time for which its key is remembered.
 	callLimit = 30 * time.Second
+)
+
+const (
+	// TimeoutHeader says for how many milliseconds the client will wait. Control does no work on the request after that.
+	TimeoutHeader = "Request-Timeout-Ms"
+	// RelayParam repeats an offer's relay in its URL, so that an overloaded node can rank the offer without reading it.
+	RelayParam = "relay"
 )
 
 // A Client speaks to a cell's control nodes with one token. It stays with the
@@ -40,6 +43,8 @@ type Client struct {
 	token string
 	http  *http.Client
 	node  *atomic.Int32 // the index in urls to try first
+	// budget limits the hedges and prompt retries.
+	budget *retry.Budget
 }
 
 // NewClient returns a client of the control nodes at urls, of which there must
@@ -50,7 +55,7 @@ func NewClient(urls []string, token string, hc *http.Client) *Client {
 	return c.Via(rand.IntN(len(urls)))
 }
 
-// As returns a client with another token, which shares c's choice of node.
+// As returns a client with another token, which shares c's choice of node and its retry budget.
 func (c *Client) As(token string) *Client {
 	as := *c
 	as.token = token
@@ -60,7 +65,7 @@ func (c *Client) As(token string) *Client {
 // Via returns a client that tries urls[node mod len(urls)] first.
 func (c *Client) Via(node int) *Client {
 	via := *c
-	via.node = new(atomic.Int32)
+	via.node, via.budget = new(atomic.Int32), retry.NewBudget(hedgeReserve)
 	via.node.Store(int32(node % len(c.urls)))
 	return &via
 }
@@ -168,7 +173,8 @@ func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
 func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, offerLimit)
 	defer cancel()
-	return hedge[Answer](ctx, c, request{method: http.MethodPost, path: roomPath(id) + "/offers", body: Offer{relay, sdp}}, true)
+	path := roomPath(id) + "/offers?" + url.Values{RelayParam: {relay}}.Encode()
+	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: Offer{relay, sdp}}, race[Answer]{hedgeAfter: offerPatience, once: true})
 }
 
 func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(id)) }
@@ -184,56 +190,18 @@ type request struct {
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	return hedge[T](ctx, c, request{method: method, path: path, body: body}, false)
+	return hedge(ctx, c, request{method: method, path: path, body: body}, race[T]{hedgeAfter: HedgeAfter})
 }
 
-// hedge asks one node after another, under one idempotency key, until one gives a definite
-// answer. A silent node is not hung up on: it may only be far away. If sparing, each
-// is asked at most once, and only while another is silent. The caller must end ctx.
-func hedge[T any](ctx context.Context, c *Client, req request, sparing bool) (answer T, err error) {
+// hedge makes all the tries of a request under one idempotency key.
+func hedge[T any](ctx context.Context, c *Client, req request, k race[T]) (T, error) {
 	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
-
-	type reply struct {
-		node   int32
-		answer T
-		err    error
+	k.try = func(ctx context.Context, node int32) (T, error) { return ask[T](ctx, c, node, req) }
+	r := k.run(ctx, c)
+	if r.err != nil && ctx.Err() != nil {
+		r.err = fmt.Errorf("%s %s: %w", req.method, req.path, r.err)
 	}
-	replies := make(chan reply)
-	try := func(node int32) {
-		answer, err := ask[T](ctx, c, node, req)
-		select {
-		case replies <- reply{node, answer, err}:
-		case <-ctx.Done():
-		}
-	}
-	next := time.NewTimer(0)
-	defer next.Stop()
-	for node, tries, failed := c.node.Load(), 0, 0; ; {
-		select {
-		case <-next.C:
-			go try(node)
-			if !sparing {
-				next.Reset(min(patience*time.Duration(1+tries/len(c.urls)), maxPatience))
-			} else if tries+1 < len(c.urls) {
-				next.Reset(offerPatience)
-			}
-			node, tries = c.after(node), tries+1
-		case r := <-replies:
-			if err = r.err; !passing(err) {
-				c.node.Store(r.node)
-				return r.answer, err
-			}
-			switch failed++; {
-			case sparing && failed == tries:
-				c.node.CompareAndSwap(r.node, c.after(r.node))
-				return answer, err
-			case !sparing && tries < len(c.urls):
-				next.Reset(0)
-			}
-		case <-ctx.Done():
-			return answer, fmt.Errorf("%s %s: no control node answered: %w", req.method, req.path, cmp.Or(err, ctx.Err()))
-		}
-	}
+	return r.answer, r.err
 }
 
 // ask makes one request of one node.
@@ -265,6 +233,9 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 	}
 	if req.header != nil {
 		r.Header = req.header.Clone()
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		r.Header.Set(TimeoutHeader, strconv.FormatInt(max(0, time.Until(deadline).Milliseconds()), 10))
 	}
 	r.Header.Set("Authorization", "Bearer "+c.token)
 	r.Header.Set("Content-Type", "application/json")

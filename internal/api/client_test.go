@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,7 +133,7 @@ func TestASilentStreamIsResumedElsewhere(t *testing.T) {
 		if err := client.Follow(t.Context(), "r", func(Signal) { heard++ }); err != nil || heard != 3 {
 			t.Errorf("heard %d signals and %v, want the seats, the newer relays and the end", heard, err)
 		}
-		if took := time.Since(n.start); len(n.log) != 2 || !strings.HasSuffix(n.log[1], " b 7") || took > silence+minBackoff {
+		if took := time.Since(n.start); len(n.log) != 2 || !strings.HasSuffix(n.log[1], " b 7") || took > silence+400*time.Millisecond {
 			t.Errorf("the requests were %q", n.log)
 		}
 	})
@@ -157,6 +158,48 @@ func FuzzSignals(f *testing.F) {
 	f.Add(string(AppendSignal(nil, Signal{Notice: &Notice{Speaker: 2, Late: true}})))
 	f.Fuzz(func(t *testing.T, stream string) {
 		_, client := play(func(*http.Request) (int, io.Reader) { return 200, strings.NewReader(stream) })
-		_, _, _ = (&follower{client: client, hear: func(Signal) {}}).listen(t.Context())
+		_, _ = (&follower{client: client, hear: func(Signal) {}}).listen(t.Context())
+	})
+}
+
+func TestARefusedChangeWaitsAsItIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int32
+		overloaded := race[int]{hedgeAfter: HedgeAfter, try: func(context.Context, int32) (int, error) {
+			tries.Add(1)
+			return 0, &Error{Code: Unavailable, RetryAfter: 5 * time.Second}
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second-time.Millisecond)
+		defer cancel()
+		_, client := play(nil)
+		if r := overloaded.run(ctx, client); CodeOf(r.err) != Unavailable || tries.Load() != 3 {
+			t.Errorf("got %v after %d tries, want one at each node", r.err, tries.Load())
+		}
+	})
+}
+
+func TestHedgesStopWhenNothingSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offers = 100
+		n, client := play(func(*http.Request) (int, io.Reader) { return 0, nil })
+		var calls sync.WaitGroup
+		for range offers {
+			calls.Go(func() { _, _ = client.Offer(t.Context(), "r", "relay-0", "v=0") })
+		}
+		calls.Wait()
+		if synctest.Wait(); len(n.log) > offers+2*hedgeReserve {
+			t.Errorf("%d offers to silent nodes took %d requests", offers, len(n.log))
+		}
+	})
+}
+
+func TestABusyNodeMayPingLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, client := play(func(r *http.Request) (int, io.Reader) {
+			return 200, io.MultiReader(strings.NewReader(BusyPing+"\n\n"), silentAfter{r.Context()})
+		})
+		if _, _ = (&follower{client: client}).listen(t.Context()); time.Since(n.start) != silence+PingInterval {
+			t.Errorf("the stream was given up after %v", time.Since(n.start))
+		}
 	})
 }

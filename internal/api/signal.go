@@ -7,13 +7,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -23,11 +23,10 @@ const (
 	// silence allows for a ping that TCP has to send again, and still finds a dead
 	// node soon enough to hear of a kick within 5 s.
 	silence = 2500 * time.Millisecond
-	// A first retry is spread over minBackoff, so that a dead node's speakers do
-	// not reach the next as one. Further ones spread out up to maxBackoff.
-	minBackoff = 400 * time.Millisecond
-	maxBackoff = 3 * time.Second
 )
+
+// BusyPing is the ping of a node that is short of CPU. Its next may take one PingInterval longer.
+const BusyPing = ":busy"
 
 // A Signal is one message of a room's signaling. Exactly one field is set.
 type Signal struct {
@@ -81,16 +80,19 @@ func AppendSignal(b []byte, s Signal) []byte {
 // Otherwise it returns ctx's error, or a refusal that no other node would undo.
 func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) error {
 	f := follower{client: c, room: id, hear: hear}
-	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		node, heard, err := f.listen(ctx)
+	for failures := 0; ; failures++ {
+		heard, err := f.listen(ctx)
 		if !passing(err) {
 			return err
 		}
 		if heard {
-			backoff = minBackoff
+			failures = 0
 		}
-		c.node.CompareAndSwap(node, c.after(node))
-		if !clock.Sleep(ctx, rand.N(backoff)) {
+		wait := retry.Backoff(failures)
+		if failures+1 >= len(c.urls) { // The next node has been asked before.
+			wait += RetryAfter(err)
+		}
+		if !clock.Sleep(ctx, wait) {
 			return ctx.Err()
 		}
 	}
@@ -106,80 +108,49 @@ type follower struct {
 	late   []room.Speaker
 }
 
-// An opening is one node's answer to the request for a stream.
-type opening struct {
-	node int32
-	body io.ReadCloser
-	err  error
-}
-
-// open asks for the stream, and asks the next node too whenever patience runs
-// out, so that a dead node does not hold up a join. The first stream wins, and
-// lasts until ctx ends.
-func (f *follower) open(ctx context.Context) opening {
-	c, req := f.client, request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
-	openings := make(chan opening, len(c.urls))
-	abandon := map[int32]context.CancelFunc{}
-	defer func() {
-		for _, cancel := range abandon {
-			cancel()
-		}
-	}()
-	next := time.NewTimer(0)
-	defer next.Stop()
-	for node, asked, failed := c.node.Load(), 0, 0; ; {
-		select {
-		case <-next.C:
-			attempt, cancel := context.WithCancel(ctx)
-			abandon[node] = cancel
-			go func(node int32) {
-				body, err := c.open(attempt, node, req)
-				openings <- opening{node, body, err}
-			}(node)
-			if node, asked = c.after(node), asked+1; asked < len(c.urls) {
-				next.Reset(patience)
-			}
-		case o := <-openings:
-			if failed++; o.err == nil || !passing(o.err) || failed == asked {
-				delete(abandon, o.node)
-				c.node.Store(o.node)
-				return o
-			}
-		}
-	}
-}
-
-// listen follows one stream to its end, and reports whose it was and whether it ever spoke.
-func (f *follower) listen(ctx context.Context) (node int32, heard bool, err error) {
+// listen follows one stream to its end, and reports whether it ever spoke. After a failure, the client turns to the next node.
+func (f *follower) listen(ctx context.Context) (heard bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// The first wait includes the handshakes, which a bad link makes long.
 	watchdog := time.AfterFunc(2*silence, cancel)
 	defer watchdog.Stop()
-	stream := f.open(ctx)
+	c, req := f.client, request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
+	open := func(ctx context.Context, node int32) (io.ReadCloser, error) { return c.open(ctx, node, req) }
+	stream := race[io.ReadCloser]{try: open, hedgeAfter: HedgeAfter, once: true}.run(ctx, c)
+	defer func() {
+		if passing(err) {
+			c.node.CompareAndSwap(stream.node, c.after(stream.node))
+		}
+	}()
 	if stream.err != nil {
-		return stream.node, false, stream.err
+		return false, stream.err
 	}
-	defer stream.body.Close()
+	defer stream.answer.Close()
 	for _, who := range f.late {
 		f.hear(Signal{Notice: &Notice{Speaker: who}})
 	}
 	f.late = nil
 
-	for lines := bufio.NewScanner(stream.body); lines.Scan(); {
-		heard = true
+	for lines := bufio.NewScanner(stream.answer); lines.Scan(); {
+		line, limit := lines.Bytes(), silence
+		if heard = true; len(line) == 0 {
+			continue
+		}
 		watchdog.Stop()
-		if string(lines.Bytes()) == Farewell {
-			return stream.node, true, nil
-		}
-		if data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: ")); ok {
+		switch data, isSignal := bytes.CutPrefix(line, []byte("data: ")); {
+		case isSignal:
 			if err := f.receive(data); err != nil {
-				return stream.node, true, err
+				return true, err
 			}
+		case string(line) == Farewell:
+			return true, nil
+		case string(line) == BusyPing:
+			limit += PingInterval
 		}
-		watchdog.Reset(silence)
+		watchdog.Reset(limit)
 	}
-	return stream.node, heard, io.ErrUnexpectedEOF
+	return heard, io.ErrUnexpectedEOF
 }
 
 // Farewell is the line with which a node closes a stream that has nothing more

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,9 +17,6 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/trunk"
 )
-
-// relayPatience is how long a relay may take to answer an offer. A dead one is silent.
-const relayPatience = 3 * time.Second
 
 // offersInFlight bounds the offers that one control node has at one relay. It is below the number of
 // connections that the mesh keeps open, so a storm of offers causes no storm of TLS handshakes, and a
@@ -88,8 +84,6 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	case post.Vacant():
 		return api.Answer{}, refusalOf(id, trunk.ErrNotHere)
 	}
-	ctx, cancel := context.WithTimeout(ctx, relayPatience)
-	defer cancel()
 	slots := s.relaySlots.of(post)
 	if slots.Acquire(ctx, 1) != nil {
 		return api.Answer{}, refusalOf(id, trunk.ErrBusy)
@@ -129,7 +123,9 @@ func (s *server) whip(ctx context.Context, in *struct {
 	if refusal != nil {
 		if joined {
 			// With no session, the encoder would never give the seat back. If this fails too, the host can.
-			_, _ = s.change(context.WithoutCancel(ctx), in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: who})
+			undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+			defer cancel()
+			_, _ = s.change(undo, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: who})
 		}
 		return nil, reply(refusal)
 	}

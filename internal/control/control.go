@@ -37,6 +37,7 @@ import (
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/shed"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/token"
@@ -135,6 +136,7 @@ type server struct {
 	health    *health.Monitor
 	cell      *cell.Cell
 	admission *admission.Controller
+	turns     *shed.Queue
 	queue     *queue
 	signals   *signals
 	limiters  *otter.Cache[any, *rate.Limiter]
@@ -150,7 +152,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
 		tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
-		cell: model, admission: admitter, queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
+		cell: model, admission: admitter, turns: shed.NewQueue(), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	return s

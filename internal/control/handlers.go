@@ -88,8 +88,6 @@ func (s *server) roomIDSalt(ctx context.Context) ([]byte, error) {
 	if salt := s.salt.Load(); salt != nil {
 		return *salt, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	salt, err := ledger.RoomIDSalt(ctx, s.ledger, s.secret.Key("room ids"))
 	if err == nil {
 		s.salt.Store(&salt)
@@ -112,8 +110,6 @@ func describe(r ledger.Room) api.Room {
 }
 
 func (s *server) listRooms(ctx context.Context, _ *struct{}) (*output[api.RoomList], error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	rev, err := ledger.LastAdmission(ctx, s.ledger)
 	if err == nil {
 		err = s.mirror.WaitFor(ctx, rev)
@@ -138,8 +134,6 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 	if r, ok := s.mirror.Room(id); ok && !r.Seats.Ended && r.Seats.Knows(who) && enough(&r) {
 		return r, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{id})
 	if err != nil {
 		return ledger.Room{}, refusalOf(id, err)
@@ -251,6 +245,8 @@ func (s *server) follow(ctx context.Context, in *struct {
 	if s.signals.cutOff.Load() {
 		return nil, reply(refuse(api.Unavailable, "this node is out of touch with its cell; try another"))
 	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
+	defer cancel()
 	if _, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After }); refusal != nil {
 		return nil, reply(refusal)
 	}

@@ -17,8 +17,6 @@ const (
 	// queueLength is about a second of the batcher's work. A request that finds the
 	// queue full is refused at once, and its client turns to another node.
 	queueLength = 4096
-	// ledgerPatience is how long a request waits for the ledger. It outlasts an election.
-	ledgerPatience = 4 * time.Second
 	// roundInterval is the least time between the starts of two rounds. A round costs
 	// the cell about as much for one change as for twenty: a sync on each member, and
 	// a message to every mirror.
@@ -45,10 +43,8 @@ type ticket struct {
 
 func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength), m} }
 
-// submit waits for r's answer. Unless it returns nil, r must not be read.
+// submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	defer prometheus.NewTimer(q.metrics.waits).ObserveDuration()
 	t := ticket{r, ctx.Done(), make(chan struct{})}
 	select {

@@ -15,8 +15,6 @@ import (
 
 // open has the batcher open a room, unless the catalog shows that it was opened long ago.
 func (s *server) open(ctx context.Context, r *Request) *api.Error {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	for r.Catalog = *s.lastCatalog.Load(); ; s.lastCatalog.Store(new(r.Catalog)) {
 		switch listed, err := s.catalog.Knows(ctx, r.Catalog.Root, r.Room); {
 		case err != nil:
@@ -52,8 +50,6 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 }
 
 func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	statuses, err := s.catalog.Statuses(ctx, s.ledger, []room.ID{id})
 	if err != nil {
 		return catalog.Unknown, err
@@ -63,8 +59,6 @@ func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, erro
 
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
 func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	status, err := s.statusOf(ctx, in.Room)
 	recorded := status == catalog.Recorded
 	if recorded {
@@ -77,8 +71,6 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 },
 ) (*output[api.RecordingList], error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
-	defer cancel()
 	feeds, err := s.catalog.Oldest(ctx, s.ledger, in.Limit)
 	if err != nil {
 		return nil, reply(refuse(api.Unavailable, "list the recordings: %v", err))

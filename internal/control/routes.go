@@ -23,7 +23,10 @@ const maxJSON = 4 << 10
 const description = `Rooms, seats and signaling. Any control node serves any request.
 
 A change may carry an Idempotency-Key. Asked again by the same caller under the same key, of any node, it gets the
-same answer and happens once. Every refusal has a code for programs and a reason for people.`
+same answer and happens once. Every refusal has a code for programs and a reason for people.
+
+A request may carry Request-Timeout-Ms, after which no more work is done on it. The default and the most is 4000.
+An offer should repeat its relay in the URL, as ?relay=NAME, so that an overloaded node can put standbys last.`
 
 // routes returns the API. All but its description and the pages takes a token.
 func (s *server) routes() http.Handler {
@@ -55,7 +58,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("GET /v1/members", token.Operator, "List the members of the ledger"), s.listMembers)
 	huma.Register(a, s.route("POST /v1/members", token.Operator, "Change the members of the ledger"), s.changeMembers)
 	huma.Register(a, s.route("GET /v1/capacity", token.Operator, "Show the room that is left"), s.capacity)
-	return welcome(mux)
+	return s.underPressure(welcome(mux))
 }
 
 // route describes an operation that is meant for the role least.
@@ -89,7 +92,7 @@ func created(op huma.Operation) huma.Operation {
 func streamed(a huma.API, op huma.Operation) huma.Operation {
 	signal := a.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Signal](), true, "")
 	op.Responses = map[string]*huma.Response{"200": {
-		Description: "Server-sent events, each holding one Signal, and a comment at least every second. An event called farewell is the last.",
+		Description: "Server-sent events, each holding one Signal, and a comment at least every second, or within two after the comment :busy. An event called farewell is the last.",
 		Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: signal}},
 	}}
 	return op
@@ -99,11 +102,10 @@ func streamed(a huma.API, op huma.Operation) huma.Operation {
 // no cookies, and lets curl send JSON without saying so.
 func welcome(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Expose-Headers", "Retry-After, Location")
+		allowAnyOrigin(w.Header())
 		if r.Method == http.MethodOptions {
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, "+api.KeyHeader)
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
 			w.Header().Set("Access-Control-Max-Age", "7200")
 			w.WriteHeader(http.StatusNoContent)
 			return
@@ -111,4 +113,9 @@ func welcome(next http.Handler) http.Handler {
 		r.Header.Set("Content-Type", "application/json")
 		next.ServeHTTP(w, r)
 	})
+}
+
+func allowAnyOrigin(h http.Header) {
+	h.Set("Access-Control-Allow-Origin", "*")
+	h.Set("Access-Control-Expose-Headers", "Retry-After, Location")
 }

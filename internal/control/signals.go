@@ -162,6 +162,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	for !s.behind.Load() {
 		var text []byte
 		var last bool
+		interval := api.PingInterval
 		select {
 		case <-ctx.Done():
 			return
@@ -173,12 +174,15 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				trust = connlimit.Authenticated
 			}
 			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.disconnectedIn(&r))
-		case <-ping.C:
+		case due := <-ping.C:
 			if s.cutOff.Load() {
 				ping.Reset(4 * pingGrid)
 				continue
 			}
-			text = []byte(":\n\n")
+			// Pings are a quarter of a control node's work, so a node that is late with them sends half as many.
+			if text = []byte(":\n\n"); time.Since(due) > pingGrid/4 {
+				text, interval = []byte(api.BusyPing+"\n\n"), 2*api.PingInterval
+			}
 		}
 		if len(text) == 0 {
 			continue
@@ -190,7 +194,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			return
 		}
 		slot.Progress(trust)
-		ping.Reset(api.PingInterval - time.Duration(s.clock.Now())%pingGrid)
+		ping.Reset(interval - time.Duration(s.clock.Now())%pingGrid)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/shed"
 )
 
 const (
@@ -162,6 +163,9 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 }
 
 func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) error {
+	if err := w.turns.Wait(ctx, shed.Background); err != nil {
+		return fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
+	}
 	d := api.Delivery{Room: describe(r), Opened: told.Rev == 0}
 	var remembered bool
 	if d.Events, remembered = r.Seats.EventsAfter(told.Version); !remembered {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -26,6 +27,9 @@ const (
 	pollTick = 40 * time.Millisecond
 	// pollGap keeps a crowd that arrives at once from making a read each.
 	pollGap = 5 * time.Millisecond
+	// After a read that found nothing new, a feed waits missCost times as long as that read took, but no
+	// longer than it has been late. With a healthy ledger that is less than a pollTick.
+	missCost = 4
 	// parallelReads is how many requests may be under way. One at a time, a ledger that
 	// takes 30 ms could tell us of only a thousand feeds.
 	parallelReads = 8
@@ -96,7 +100,8 @@ type watched struct {
 	waiters  int
 	wanted   bool // someone waits for the next read, due or not
 	lag      time.Duration
-	missed   bool // the next part was looked for too early
+	missed   clock.Time // when the next part was first looked for too early, or 0
+	retryAt  clock.Time // it is not looked for again before this
 	used     clock.Time
 	read     clock.Time
 	advanced clock.Time
@@ -241,30 +246,47 @@ func (h *heads) follow(ctx context.Context) {
 
 func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	ids, done := h.choose(alsoDue)
-	defer close(done)
+	release := sync.OnceFunc(func() { close(done) })
+	defer release()
 	if len(ids) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, blockLimit)
 	defer cancel()
-	unread := h.read(ctx, ids)
+	result := make(chan []room.ID, 1)
+	go func() { result <- h.read(ctx, ids) }()
+	var unread []room.ID
+	select {
+	case unread = <-result:
+	case <-time.After(readTimeout):
+		// Viewers should try another edge now. The read goes on, as a new one would only queue behind it.
+		h.settle(ids)
+		release()
+		unread = <-result
+	}
+	h.settle(unread)
+}
 
+// settle records which rooms a poll could not read. If there are any, the ledger is lost, and all waiters are told.
+func (h *heads) settle(unread []room.ID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.lost {
 		h.lostAt = h.now()
 	}
-	h.lost = len(unread) > 0
-	if h.lost {
-		for _, id := range unread {
-			h.rooms[id].wanted = true // so that we notice its return with nobody waiting
-		}
-		for _, w := range h.rooms {
-			w.wake()
-		}
-		close(h.next) // nor should anyone sit through another read
-		h.next = make(chan struct{})
+	if h.lost = len(unread) > 0; !h.lost {
+		return
 	}
+	for _, id := range unread {
+		if w := h.rooms[id]; w != nil {
+			w.wanted = true // so that we notice its return with nobody waiting
+		}
+	}
+	for _, w := range h.rooms {
+		w.wake()
+	}
+	close(h.next) // nor should anyone sit through another read
+	h.next = make(chan struct{})
 }
 
 // read returns the rooms that it could not. A dead mixer makes thousands due at once,
@@ -274,6 +296,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 	requests.SetLimit(parallelReads)
 	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
 		requests.Go(func() error {
+			asked := h.now()
 			found, current, err := ledger.FindHeads(ctx, h.kv, batch)
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -282,7 +305,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 				return err
 			}
 			for i, id := range batch {
-				h.take(id, found[i], current.Root)
+				h.take(id, found[i], current.Root, asked)
 			}
 			return nil
 		})
@@ -292,7 +315,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 }
 
 // take gives a room what the ledger has just said of it.
-func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
+func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.Time) {
 	w := h.rooms[id]
 	w.read = h.now()
 	switch {
@@ -304,7 +327,7 @@ func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
 		if w.waiters > 0 && w.view != nil && found.Next > w.view.Next {
 			h.delays.Observe(w.read.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
 		}
-		w.advance(found.Head, w.read)
+		w.advance(found.Head, asked, w.read)
 	}
 	if w.view == nil && !w.wanted {
 		delete(h.rooms, id)
@@ -319,7 +342,7 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 	now := h.now()
 	for id, w := range h.rooms {
 		switch {
-		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
+		case w.wanted, alsoDue && w.waiters > 0 && w.due(now) && !w.backingOff(now):
 			ids, w.wanted = append(ids, id), false
 		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
 			delete(h.rooms, id)
@@ -339,22 +362,31 @@ func (w *watched) due(now clock.Time) bool {
 	return since >= w.lag || since < -feed.SegmentDuration
 }
 
+// backingOff reports whether the last read found nothing new too recently to try again. When the ledger is slow
+// every feed is late, and reading them all at each tick would take the time that it needs for their commits.
+func (w *watched) backingOff(now clock.Time) bool {
+	return now < w.retryAt && w.retryAt.Sub(now) < stalledAfter // A longer wait means that the clock has stepped back.
+}
+
 // advance takes a head that was just read. The guess at the room's lag settles
 // where the first look finds the part two times in three.
-func (w *watched) advance(head feed.Head, now clock.Time) {
+func (w *watched) advance(head feed.Head, asked, now clock.Time) {
 	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
-		w.missed = w.missed || w.due(now)
+		if w.due(now) {
+			w.missed = cmp.Or(w.missed, now)
+			w.retryAt = now.Add(min(missCost*now.Sub(asked), now.Sub(w.missed)+now.Sub(asked)))
+		}
 		if now.Sub(w.advanced).Abs() > stalledAfter {
 			w.wake()
 		}
 		return
 	}
-	if w.missed {
+	if w.missed != 0 {
 		w.lag = min(w.lag+2*lagStep, maxLag)
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	w.view, w.missed, w.advanced = newView(head), false, now
+	w.view, w.missed, w.retryAt, w.advanced = newView(head), 0, 0, now
 	w.wake()
 }
 

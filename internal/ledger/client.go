@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// patience bounds one call of Do. It outlasts an election, even one that
-	// takes a few rounds. A call never waits this long for a dead member: it ends
+	// patience is how long a call goes on without a live leader. It outlasts an election, even one
+	// that takes a few rounds. A call never waits this long for a dead member: it ends
 	// as soon as the client turns to another.
 	patience = 2 * time.Second
 	// breather follows each failure, so that a caller who tries again at once
@@ -105,10 +105,10 @@ func (c *Client) SetEndpoints(addrs []string) error {
 // answered, for up to two seconds. The error wraps a [*Mismatch] if the only
 // members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	trying, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
-		via, err := c.router.await(ctx)
+		via, err := c.router.await(trying)
 		if err != nil {
 			return Result{}, err
 		}
@@ -119,15 +119,23 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 		c.router.probeAll()
 		clock.Sleep(ctx, breather)
 		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
-		if mayHaveApplied || ctx.Err() != nil || status.Code(err) == codes.InvalidArgument {
+		if mayHaveApplied || trying.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
 		}
 	}
 }
 
+// attempt sends t once. It does not give up on a leader that is only slow: the leader would run t all
+// the same, and the caller's next try after it. etcd itself fails a request that it has held for 5 s.
 func (c *Client) attempt(ctx context.Context, via *route, t Txn) (Result, error) {
 	ctx, release := via.bind(ctx)
 	defer release()
+	defer time.AfterFunc(patience, func() {
+		for c.router.serves(via) && clock.Sleep(ctx, probeInUse) {
+			continue
+		}
+		release()
+	}).Stop()
 	defer c.router.expectAnswer()()
 	res, err := c.fence.do(ctx, connection{c.keys, via.endpoint}, t)
 	if errors.Is(err, errFenced) {

@@ -31,8 +31,8 @@ const (
 	// overdue is how long an answer may take before it raises a doubt, which
 	// costs only probes. It is less than the shortest election.
 	overdue = 100 * time.Millisecond
-	// probeTimeout is the silence after which a member is passed over. It leaves
-	// room for the round trip between two distant sites.
+	// probeTimeout is the silence after which an idle member is passed over. It leaves
+	// room for the RTT between two distant sites. A busy one gets longer: see queueing.
 	probeTimeout = 200 * time.Millisecond
 	// knockAfter is how many probes in a row must fail before we ask whether the member's
 	// machine answers at all. Until then TCP tries again soon enough by itself.
@@ -107,8 +107,8 @@ func (e *endpoint) redial() error {
 	return nil
 }
 
-func (e *endpoint) probe(ctx context.Context) (view, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func (e *endpoint) probe(timeout time.Duration) (view, error) {
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
 	defer cancel()
 	s, err := pb.NewMaintenanceClient(e.conn.Load()).Status(ctx, &pb.StatusRequest{})
 	return view{term: s.GetRaftTerm(), self: s.GetHeader().GetMemberId(), leader: s.GetLeader()}, err
@@ -233,6 +233,13 @@ func (r *router) leader() string {
 	return r.route.endpoint.addr
 }
 
+// serves reports whether via is still the route, and goes to a leader that answers its probes.
+func (r *router) serves(via *route) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.found == nil && r.route == via && via.view.leads()
+}
+
 // expectAnswer raises a doubt unless the function that it returns is called in time.
 func (r *router) expectAnswer() (answered func()) {
 	timer := time.AfterFunc(overdue, func() {
@@ -259,13 +266,16 @@ func (r *router) keepProbing(e *endpoint) {
 		r.update(e, view{})
 		_ = e.conn.Load().Close() // It fails only if it was closed before.
 	}()
+	var queue queueing
 	heard, failures, inUse := time.Now(), 0, false
 	for e.ctx.Err() == nil {
 		answered := func() {}
 		if inUse {
 			answered = r.expectAnswer()
 		}
-		v, err := e.probe(e.ctx)
+		asked := time.Now()
+		v, err := e.probe(queue.timeout())
+		rtt := time.Since(asked)
 		answered()
 		if e.refused.Load() {
 			r.reconsider(e, v)
@@ -275,9 +285,16 @@ func (r *router) keepProbing(e *endpoint) {
 
 		if failures++; err == nil {
 			heard, failures = time.Now(), 0
+			queue.answered(rtt)
 		} else if failures >= knockAfter {
 			r.trouble.Store(&err)
-			if failures == knockAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
+			wasAway := failures == knockAfter && e.awaitMachine(e.ctx)
+			if wasAway {
+				queue = queueing{}
+			} else if rtt >= queue.timeout() {
+				queue.timedOut()
+			}
+			if wasAway || time.Since(heard) > redialAfter+queue.timeout() {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue
@@ -293,7 +310,7 @@ func (r *router) keepProbing(e *endpoint) {
 			pause = probeInUse
 		}
 		select {
-		case <-time.After(pause):
+		case <-time.After(queue.stretch(pause)):
 		case <-e.wake:
 		case <-e.ctx.Done():
 		}

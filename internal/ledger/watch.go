@@ -60,9 +60,7 @@ func (w *watch) follow(ctx context.Context, c *Client, via *route) error {
 	}
 	// A stream cannot be fenced, but it ends with the server that it was opened to.
 	// So one fenced read, made after the stream was opened, vouches for all its events.
-	check, cancel := context.WithTimeout(ctx, patience)
-	_, err = c.attempt(check, via, Txn{Then: []Op{Get(IdentityKey)}})
-	if cancel(); err != nil {
+	if _, err := c.attempt(ctx, via, Txn{Then: []Op{Get(IdentityKey)}}); err != nil {
 		return err
 	}
 	for {

@@ -21,6 +21,7 @@ import (
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/shed"
 )
 
 const (
@@ -51,6 +52,9 @@ func (n *Node) listen(ctx context.Context) error {
 		public, err := n.open("the public", hostPort(n.Listen, n.Port+publicPort))
 		if err != nil {
 			return err
+		}
+		if n.Role == ledger.Control { // Its clients share the process with the ledger.
+			public = shed.Listener(public)
 		}
 		if n.TLSCert != "" {
 			config, err := publicTLS(ctx, n.TLSCert, n.TLSKey)
@@ -85,7 +89,7 @@ func (n *Node) open(purpose, addr string) (net.Listener, error) {
 func (n *Node) serve(ctx context.Context, l net.Listener, handler http.Handler) *http.Server {
 	server := &http.Server{
 		Handler:        recordProgress(handler),
-		ConnContext:    connlimit.ConnContext,
+		ConnContext:    connContext,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
@@ -99,6 +103,10 @@ func (n *Node) serve(ctx context.Context, l net.Listener, handler http.Handler) 
 	go server.Serve(l) //nolint:errcheck // it ends only by Close
 	context.AfterFunc(ctx, func() { server.Close() })
 	return server
+}
+
+func connContext(ctx context.Context, conn net.Conn) context.Context {
+	return shed.WithConn(connlimit.ConnContext(ctx, conn), conn)
 }
 
 // recordProgress tells the connection limiter of each complete request. A request with a body

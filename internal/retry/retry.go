@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,12 +26,12 @@ const (
 // A Budget limits extra tries to a fifth of the recent successes, plus a reserve. With no successes at
 // all, it allows the reserve at once and then as many again every 10 s. It is safe for concurrent use.
 type Budget struct {
-	reserve float64
+	reserve       float64
+	spent, denied atomic.Uint64
 
-	mu            sync.Mutex
-	balance       float64
-	updated       time.Time
-	spent, denied uint64
+	mu      sync.Mutex
+	balance float64
+	updated time.Time
 }
 
 // NewBudget returns a budget whose reserve should cover the calls that are in flight when one server dies.
@@ -51,20 +52,19 @@ func (b *Budget) Spend() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.decay(); b.balance < 1 {
-		b.denied++
+		b.denied.Add(1)
 		return false
 	}
 	b.balance--
-	b.spent++
+	b.spent.Add(1)
 	return true
 }
 
-// Counts returns how many extra tries have been allowed, and how many denied.
-func (b *Budget) Counts() (spent, denied uint64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.spent, b.denied
-}
+// Spent returns how many extra tries have been allowed.
+func (b *Budget) Spent() uint64 { return b.spent.Load() }
+
+// Denied returns how many extra tries have been denied.
+func (b *Budget) Denied() uint64 { return b.denied.Load() }
 
 // decay moves the balance towards the reserve, from above or from below.
 func (b *Budget) decay() {

@@ -35,7 +35,7 @@ func TestExtraTriesAreAShareOfRecentSuccesses(t *testing.T) {
 				t.Errorf("%s: %d extra tries, want %d", step.name, got, step.want)
 			}
 		}
-		if spent, denied := b.Counts(); spent != 109 || denied != 4 {
+		if spent, denied := b.Spent(), b.Denied(); spent != 109 || denied != 4 {
 			t.Errorf("counted %d allowed and %d denied", spent, denied)
 		}
 	})

@@ -1,6 +1,7 @@
 package shed
 
 import (
+	"context"
 	"net"
 )
 
@@ -30,4 +31,17 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 		conn.Close()
 	}
+}
+
+type connKey struct{}
+
+// WithConn is for an http.Server's ConnContext. It makes [ConnOf] work.
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// ConnOf returns the connection on which a request came, or nil.
+func ConnOf(ctx context.Context) net.Conn {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return conn
 }

@@ -104,7 +104,11 @@ func (c *connection) fail(now clock.Time, err error) {
 	s := c.speaker
 	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.post.Node, "err", err)
 	c.close()
-	retry := newConnection(s, c.post, now.Add(c.backoff/2+s.within(c.backoff/2)))
+	wait := c.backoff/2 + s.within(c.backoff/2)
+	if c.backoff > minBackoff { // The first retry goes to another control node, which may have time for it.
+		wait = max(wait, api.RetryAfter(err)+s.within(c.backoff/2))
+	}
+	retry := newConnection(s, c.post, now.Add(wait))
 	retry.backoff = min(2*c.backoff, maxBackoff)
 	for i := range s.conns {
 		if s.conns[i] == c {

@@ -30,6 +30,9 @@ const (
 	// maxWrites bounds those that are not durable yet, so that stores that come back
 	// from an outage are met by a few large packs and not by a stampede.
 	maxWrites = 8
+	// maxCommits is how many commits may be at the ledger before packs leave only when they are full.
+	// That takes a ledger that needs 300 ms for one, and it then gets fewer and larger transactions.
+	maxCommits = 3
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -88,7 +91,10 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if p.gather(now); len(p.gathering)+len(p.backlogged) > 0 {
 		due(now.Add(packInterval))
 	}
-	for len(p.waiting)+len(p.checkpoints) > 0 && p.maySeal() && (len(p.waiting) >= ledger.HeadsPerTxn || due(p.sealAt)) {
+	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
+		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) >= maxCommits || !due(p.sealAt)) {
+			break
+		}
 		p.seal(now)
 	}
 	for _, fl := range p.flights {
@@ -125,10 +131,11 @@ func (p *Publisher) enqueue(f *feedState) {
 	}
 }
 
-// gather moves the rooms that need wait no longer to those that await a pack.
+// gather moves the rooms that need wait no longer to those that await a pack. A room waits for as long as its last
+// commit is at the ledger. So a slow ledger gets several parts in one write of the head, and less work for each.
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
-		if f.packed > 0 && now.Sub(f.packedAt).Abs() < gatherTime {
+		if f.packed > 0 && (f.committing || now.Sub(f.packedAt).Abs() < gatherTime) {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
@@ -136,14 +143,14 @@ func (p *Publisher) gather(now clock.Time) {
 	})
 }
 
-func (p *Publisher) maySeal() bool {
-	writes := 0
+// flightsAt counts the flights whose next job is a J.
+func flightsAt[J Job](p *Publisher) (n int) {
 	for _, fl := range p.flights {
-		if _, writing := fl.job.(*writeJob); writing {
-			writes++
+		if _, ok := fl.job.(J); ok {
+			n++
 		}
 	}
-	return writes < maxWrites && len(p.flights) < maxFlights
+	return n
 }
 
 // seal makes a pack of the rooms that have waited longest.

@@ -145,10 +145,10 @@ func (d *Disks) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 		return nil, fmt.Errorf("read from pack %s: %w", ref.Pack, errNoStores)
 	}
 	var found atomic.Pointer[[]byte]
-	// A late answer is cheaper to let in than a new stream is to open.
-	unhurried := context.WithoutCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err := d.reads.hedge(ctx, len(line), new(sync.WaitGroup), func(i int) { line[i].doubt() }, func(i int) (bool, error) {
-		data, err := line[i].ask(unhurried, request{Verb: verbRead, Ref: ref})
+		data, err := line[i].read(ctx, ref)
 		if err != nil {
 			return false, err
 		}

@@ -9,25 +9,37 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kiteline.dev/kiteline/internal/retry"
 )
 
-// patience says how long to wait for one try before starting the next. It follows
-// the usual time of a call, so that when every store is slow, hedging does not
-// double their load.
+// hedgeReserve covers the calls that a busy node has in flight at a store that dies.
+const hedgeReserve = 128
+
+// patience says how long to wait for one try before starting the next. It follows the usual
+// time of a call, and its budget keeps hedges from multiplying the load when every store is slow.
 type patience struct {
 	least, most time.Duration
 	usual       atomic.Int64
-	hedges      prometheus.Counter
+	budget      *retry.Budget
 }
 
 // newPatience returns waits that fit with ease in the 1.4 s that a viewer's buffer
 // hides. A write has two syncs in it, and is dear to repeat.
 func newPatience(metrics prometheus.Registerer) (writes, reads *patience) {
-	hedges := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
-		Name: "kiteline_bucket_hedges_total", Help: "Calls that were sent again because the first try was late.",
-	}, []string{"call"})
-	return &patience{least: 150 * time.Millisecond, most: time.Second, hedges: hedges.WithLabelValues("write")},
-		&patience{least: 50 * time.Millisecond, most: 400 * time.Millisecond, hedges: hedges.WithLabelValues("read")}
+	return &patience{least: 150 * time.Millisecond, most: time.Second, budget: newBudget(metrics, "write")},
+		&patience{least: 50 * time.Millisecond, most: 400 * time.Millisecond, budget: newBudget(metrics, "read")}
+}
+
+func newBudget(metrics prometheus.Registerer, call string) *retry.Budget {
+	budget := retry.NewBudget(hedgeReserve)
+	count := func(name, help string, total func() uint64) {
+		opts := prometheus.CounterOpts{Name: "kiteline_bucket_" + name, Help: help, ConstLabels: prometheus.Labels{"call": call}}
+		promauto.With(metrics).NewCounterFunc(opts, func() float64 { return float64(total()) })
+	}
+	count("hedges_total", "Calls that were sent again because the first try was late.", budget.Spent)
+	count("hedges_denied_total", "Hedges that were put off, because too few calls have lately succeeded.", budget.Denied)
+	return budget
 }
 
 func (p *patience) limit() time.Duration {
@@ -36,9 +48,8 @@ func (p *patience) limit() time.Duration {
 
 func (p *patience) note(took time.Duration) { p.usual.Add((int64(took) - p.usual.Load()) / 8) }
 
-// hedge makes up to n tries, each as soon as the one before has failed or is late,
-// and returns nil when one reports that the work is done. Others may then still
-// be running.
+// hedge makes up to n tries, each as soon as the one before has failed, or is late and the budget
+// allows it. It returns nil when one reports that the work is done. Others may then still be running.
 func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, late func(i int), try func(i int) (done bool, err error)) error {
 	type result struct {
 		done bool
@@ -48,8 +59,8 @@ func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, la
 	overdue := time.NewTimer(p.limit())
 	defer overdue.Stop()
 	var failures error
-	for started, ended := 0, 0; ended < n; {
-		if i := started; i < n {
+	for started, ended, due := 0, 0, true; ended < n; {
+		if i := started; due && i < n {
 			started++
 			overdue.Reset(p.limit())
 			running.Go(func() {
@@ -64,12 +75,15 @@ func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, la
 		select {
 		case r := <-results:
 			if r.done {
+				p.budget.Earn()
 				return nil
 			}
-			ended, failures = ended+1, errors.Join(failures, r.err)
+			ended, failures, due = ended+1, errors.Join(failures, r.err), true
 		case <-overdue.C:
 			late(started - 1)
-			p.hedges.Inc()
+			if due = started < n && p.budget.Spend(); !due && started < n {
+				overdue.Reset(p.limit())
+			}
 		case <-ctx.Done():
 			return errors.Join(failures, ctx.Err())
 		}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -176,13 +177,30 @@ func (p *peer) ping() {
 // ask makes a request that has one answer.
 func (p *peer) ask(ctx context.Context, req request) (body []byte, err error) {
 	err = p.call(ctx, func(conn net.Conn) error {
-		if _, err := conn.Write(req.append(nil)); err != nil {
-			return err
-		}
-		body, err = readAnswer(conn)
+		body, err = roundTrip(conn, req)
 		return err
 	})
 	return body, err
+}
+
+// read asks for some bytes of a pack, unless ctx has ended by the time that a stream is free. A request
+// that has been sent outlives ctx, because a late answer is cheaper to let in than a new stream is to open.
+func (p *peer) read(ctx context.Context, ref feed.Ref) (body []byte, err error) {
+	err = p.call(context.WithoutCancel(ctx), func(conn net.Conn) error {
+		if ctx.Err() != nil {
+			return refusal("the read is no longer wanted")
+		}
+		body, err = roundTrip(conn, request{Verb: verbRead, Ref: ref})
+		return err
+	})
+	return body, err
+}
+
+func roundTrip(conn net.Conn, req request) ([]byte, error) {
+	if _, err := conn.Write(req.append(nil)); err != nil {
+		return nil, err
+	}
+	return readAnswer(conn)
 }
 
 // write sends a pack to be saved and passed on. It calls saved with the name of

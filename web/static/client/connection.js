@@ -76,7 +76,7 @@ export class Connection {
    */
   async keep(control, configuration, lost) {
     const turn = new Promise((done) => (this.#endWait = () => done(null)));
-    for (let failures = 0; !this.#closed; await backOff(failures++)) {
+    for (let failures = 0, failure; !this.#closed; await backOff(failures++, failure)) {
       const peer = this.#open(configuration);
       try {
         // Without this, a keyframe whose first packet is late passes for whole, and cannot be decoded.
@@ -89,6 +89,7 @@ export class Connection {
         this.#answeredAt = performance.now();
         if (await lifetime(peer)) failures = 0;
       } catch (error) {
+        failure = error;
         if (!this.#closed) console.warn(`kiteline: connecting to ${this.post.node}:`, error);
       }
       peer.close();

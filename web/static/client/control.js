@@ -17,24 +17,34 @@ export const HOST = 1;
 const PATIENCE_MS = 3000;
 // Signaling is pinged every second, so this allows for one that TCP must send again.
 const SILENCE_MS = 2500;
+// A node that is short of CPU pings with this line, and may then take this much longer.
+const BUSY_PING = ":busy";
+const BUSY_EXTRA_MS = 1000;
 const MIN_BACKOFF_MS = 400;
 const MAX_BACKOFF_MS = 3000;
 
 /** A request that the cell refused. Its message is fit to show to a person. */
 export class Refusal extends Error {
   /** @param {string} code One of the codes in the API's description. @param {string} reason */
-  constructor(code, reason) {
+  constructor(code, reason, retryAfterMs = 0) {
     super(reason);
     this.code = code;
+    this.retryAfterMs = retryAfterMs;
   }
 }
 
 /** @param {unknown} error */
 export const isFinal = (error) => error instanceof Refusal && !["unavailable", "rate_limited"].includes(error.code);
 
-/** Waits a random while, longer with each failure, so that a crowd does not return as one. @param {number} failures */
-export const backOff = (failures) =>
-  new Promise((done) => setTimeout(done, Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS)));
+/**
+ * Waits a random while, longer with each failure, so that a crowd does not return as one. The first retry
+ * goes to another node. Each later one also waits for as long as the last refusal asked.
+ * @param {number} failures @param {unknown} [error] The last failure.
+ */
+export function backOff(failures, error) {
+  const asked = failures > 0 && error instanceof Refusal ? error.retryAfterMs : 0;
+  return new Promise((done) => setTimeout(done, asked + Math.random() * Math.min(MIN_BACKOFF_MS * 2 ** failures, MAX_BACKOFF_MS)));
+}
 
 /** @param {string} token */
 function claimsOf(token) {
@@ -112,7 +122,7 @@ export class Control {
    * @returns {Promise<{relay: Post, sdp: string}>}
    */
   offer(relay, sdp) {
-    return this.request("POST", `/v1/rooms/${this.room}/offers`, { relay, sdp }, 1);
+    return this.request("POST", `/v1/rooms/${this.room}/offers?relay=${encodeURIComponent(relay)}`, { relay, sdp }, 1);
   }
 
   /**
@@ -121,7 +131,7 @@ export class Control {
    * @returns {Promise<any>}
    */
   async request(method, path, body, tries = 2 * this.#urls.length) {
-    const headers = { "Content-Type": "application/json", "Idempotency-Key": randomText() };
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": randomText(), "Request-Timeout-Ms": String(PATIENCE_MS) };
     for (let failures = 0; ; failures++) {
       const node = this.#node;
       try {
@@ -131,7 +141,7 @@ export class Control {
         if (isFinal(error)) throw error;
         this.#passOver(node);
         if (failures + 1 >= tries) throw error instanceof Refusal ? error : new Refusal("unavailable", "the service cannot be reached; check your connection");
-        await backOff(failures);
+        await backOff(failures, error);
       }
     }
   }
@@ -145,7 +155,7 @@ export class Control {
   async follow(hear, stop) {
     /** @type {Record<string, string>} */
     const resume = {};
-    for (let failures = 0; !stop.aborted; await backOff(failures++)) {
+    for (let failures = 0, failure; !stop.aborted; await backOff(failures++, failure)) {
       const node = this.#node;
       try {
         for await (const line of this.#lines(`/v1/rooms/${this.room}/signals`, resume, stop)) {
@@ -160,6 +170,7 @@ export class Control {
         }
       } catch (error) {
         if (isFinal(error)) throw error;
+        failure = error;
       }
       this.#passOver(node);
     }
@@ -177,8 +188,8 @@ export class Control {
       const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
         clearTimeout(watchdog);
-        watchdog = setTimeout(() => silent.abort(), SILENCE_MS);
         const lines = (rest + chunk.value).split("\n");
+        watchdog = setTimeout(() => silent.abort(), SILENCE_MS + (lines.includes(BUSY_PING) ? BUSY_EXTRA_MS : 0));
         rest = lines.pop() ?? "";
         yield* lines;
       }
@@ -193,7 +204,7 @@ export class Control {
     const response = await fetch(this.#urls[this.#node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
     if (response.ok) return response;
     const { code, reason } = await response.json();
-    throw new Refusal(code, reason);
+    throw new Refusal(code, reason, 1000 * (Number(response.headers.get("Retry-After")) || 0));
   }
 
   /** @param {number} node */

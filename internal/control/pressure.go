@@ -1,0 +1,77 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/shed"
+)
+
+// requestTimeout is the deadline of a request that names no shorter one. It outlasts an election.
+const requestTimeout = 4 * time.Second
+
+// errOverloaded is the answer to a request that was shed. overloadedBody is the same, encoded once.
+var (
+	errOverloaded     = refuse(api.Unavailable, "this node is overloaded, and did not start on the request; try another, or this one after Retry-After")
+	overloadedBody, _ = json.Marshal(errOverloaded)
+)
+
+// underPressure makes each request wait for its turn before any of it is checked or parsed, and gives it a deadline.
+//
+// A request that has not started when its client would ask another node is refused. Refusing it sooner would save
+// nothing, and a client that ignores Retry-After would only come back sooner.
+func (s *server) underPressure(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/signals") { // A stream has no deadline.
+			ctx, cancel := context.WithTimeout(r.Context(), timeoutOf(r))
+			defer cancel()
+			r = r.WithContext(ctx)
+		}
+		class := s.classOf(r)
+		wait, cancel := context.WithTimeout(r.Context(), api.HedgeAfter)
+		err := s.turns.Wait(wait, class)
+		cancel()
+		if err == nil && r.Context().Err() == nil && !shed.HungUp(shed.ConnOf(r.Context())) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		s.metrics.shed.WithLabelValues(class.String()).Inc()
+		allowAnyOrigin(w.Header())
+		w.Header().Set("Retry-After", headersOf(errOverloaded).Get("Retry-After"))
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(errOverloaded.Status)
+		_, _ = w.Write(overloadedBody) // The client may have gone.
+	})
+}
+
+// timeoutOf returns how long the request's client will wait.
+func timeoutOf(r *http.Request) time.Duration {
+	if ms, err := strconv.ParseUint(r.Header.Get(api.TimeoutHeader), 10, 31); err == nil {
+		return min(time.Duration(ms)*time.Millisecond, requestTimeout)
+	}
+	return requestTimeout
+}
+
+// classOf ranks a request by its method and URL alone.
+func (s *server) classOf(r *http.Request) shed.Class {
+	rest, inRoom := strings.CutPrefix(r.URL.Path, "/v1/rooms/")
+	id, action, _ := strings.Cut(rest, "/")
+	switch {
+	case !inRoom && r.Method != http.MethodGet && r.URL.Path != "/v1/rooms":
+		return shed.Speaker // An operator who drains or replaces a node may be ending the overload.
+	case !inRoom, action == "recording":
+		return shed.Background
+	case action == "offers":
+		placed, _ := s.mirror.Room(room.ID(id))
+		if standby := placed.Placement.Standby.Node; standby != "" && standby == r.URL.Query().Get(api.RelayParam) {
+			return shed.Standby
+		}
+	}
+	return shed.Speaker
+}

@@ -1,0 +1,46 @@
+package control
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/shed"
+)
+
+func TestRequestsAreRankedByTheirURLs(t *testing.T) {
+	s := &server{mirror: ledger.NewMirror()}
+	placed := ledger.PutJSON(ledger.PlaceKey("r"), room.Placement{Relay: room.Post{Node: "a"}, Standby: room.Post{Node: "b"}})
+	s.mirror.Apply(ledger.Update{Rev: 1, Events: []ledger.Event{{Entry: ledger.Entry{Key: placed.Key, Value: placed.Value, Rev: 1}}}})
+	for request, want := range map[string]shed.Class{
+		"POST /v1/rooms/r/changes":        shed.Speaker,
+		"GET /v1/rooms/r/signals":         shed.Speaker,
+		"POST /v1/rooms/r/offers":         shed.Speaker,
+		"POST /v1/rooms/r/offers?relay=a": shed.Speaker,
+		"POST /v1/nodes/a/drain":          shed.Speaker,
+		"POST /v1/rooms/r/offers?relay=b": shed.Standby,
+		"POST /v1/rooms":                  shed.Background,
+		"GET /v1/rooms":                   shed.Background,
+		"DELETE /v1/rooms/r/recording":    shed.Background,
+	} {
+		method, url, _ := strings.Cut(request, " ")
+		if got := s.classOf(httptest.NewRequest(method, url, nil)); got != want {
+			t.Errorf("%s is %v work, want %v", request, got, want)
+		}
+	}
+}
+
+func TestAClientCanOnlyShortenItsDeadline(t *testing.T) {
+	for header, want := range map[string]time.Duration{
+		"250": 250 * time.Millisecond, "": requestTimeout, "-1": requestTimeout, "60000": requestTimeout, "99999999999999999": requestTimeout,
+	} {
+		r := httptest.NewRequest("GET", "/v1/rooms", nil)
+		if r.Header.Set(api.TimeoutHeader, header); timeoutOf(r) != want {
+			t.Errorf("%q gives %v, want %v", header, timeoutOf(r), want)
+		}
+	}
+}
