@@ -17,6 +17,8 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -71,8 +73,15 @@ func (c *Config) Validate() error {
 // planInterval is the most that the planner adds to the time that a failover takes.
 const planInterval = 20 * time.Millisecond
 
+// gcPercent trades memory for CPU. Each collection scans the stacks of all signaling streams, and makes
+// every goroutine that allocates help it, Raft's included. At Go's default that is a sixth of a control node's work.
+const gcPercent = 300
+
 // Run plays the control role until ctx ends or the node is drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	saved, err := bucket.Open(n)
 	if err != nil {
 		return err

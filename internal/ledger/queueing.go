@@ -22,9 +22,6 @@ func (q *queueing) answered(rtt time.Duration) {
 	q.peak = max(q.last, q.peak*3/4)
 }
 
-// timedOut records a probe that a live machine did not answer in time. It doubles the timeout.
-func (q *queueing) timedOut() { q.peak = (2*q.timeout() - probeTimeout) / 4 }
-
 // timeout returns the silence after which the member is passed over.
 func (q *queueing) timeout() time.Duration { return min(probeTimeout+4*q.peak, redialAfter) }
 

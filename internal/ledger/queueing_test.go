@@ -10,22 +10,16 @@ func TestOnlyABusyMemberGetsMoreTimeAndFewerProbes(t *testing.T) {
 	var q queueing
 	for _, step := range []struct {
 		name           string
-		rtt            time.Duration // 0 is a timeout
+		rtt            time.Duration
 		times          int
 		timeout, pause time.Duration
 	}{
 		{"far away", 80 * ms, 5, probeTimeout, probeInDoubt},
 		{"busy", 180 * ms, 1, 600 * ms, 400 * ms},
 		{"idle again", 80 * ms, 30, probeTimeout, probeInDoubt},
-		{"too busy to answer", 0, 1, 2 * probeTimeout, probeInDoubt},
-		{"paused", 0, 50, redialAfter, probeInDoubt},
 	} {
 		for range step.times {
-			if step.rtt == 0 {
-				q.timedOut()
-			} else {
-				q.answered(step.rtt)
-			}
+			q.answered(step.rtt)
 		}
 		if timeout, pause := q.timeout().Round(ms), q.stretch(probeInDoubt); timeout != step.timeout || pause != step.pause {
 			t.Errorf("%s: the timeout is %v and the pause %v, want %v and %v", step.name, timeout, pause, step.timeout, step.pause)

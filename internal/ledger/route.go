@@ -107,21 +107,38 @@ func (e *endpoint) redial() error {
 	return nil
 }
 
+// probe asks the member for its view. It gives up after timeout, unless the member's machine has taken
+// a connection meanwhile: the kernel does that at once, so the member is then in reach and only slow.
+// If it is too slow to lead, the other members will say so.
 func (e *endpoint) probe(timeout time.Duration) (view, error) {
-	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+	ctx, cancel := context.WithTimeout(e.ctx, redialAfter)
 	defer cancel()
+	giveUp := time.AfterFunc(timeout, cancel)
+	defer giveUp.Stop()
+	defer time.AfterFunc(timeout/2, func() {
+		if e.acceptsConnection(ctx) {
+			giveUp.Stop()
+		}
+	}).Stop()
 	s, err := pb.NewMaintenanceClient(e.conn.Load()).Status(ctx, &pb.StatusRequest{})
 	return view{term: s.GetRaftTerm(), self: s.GetHeader().GetMemberId(), leader: s.GetLeader()}, err
+}
+
+func (e *endpoint) acceptsConnection(ctx context.Context) bool {
+	conn, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", e.addr)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }
 
 // awaitMachine returns once the member's port takes a connection, and reports
 // whether it did not at first. TCP waits a second to try again, and then ever
 // longer, so each knock is a new connection.
 func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
-	for dialer := (net.Dialer{Timeout: probeTimeout}); ctx.Err() == nil; wasAway = true {
+	for ; ctx.Err() == nil; wasAway = true {
 		began := time.Now()
-		if conn, err := dialer.DialContext(ctx, "tcp", e.addr); err == nil {
-			conn.Close()
+		if e.acceptsConnection(ctx) {
 			break
 		}
 		clock.Sleep(ctx, probeInUse-time.Since(began))
@@ -288,13 +305,7 @@ func (r *router) keepProbing(e *endpoint) {
 			queue.answered(rtt)
 		} else if failures >= knockAfter {
 			r.trouble.Store(&err)
-			wasAway := failures == knockAfter && e.awaitMachine(e.ctx)
-			if wasAway {
-				queue = queueing{}
-			} else if rtt >= queue.timeout() {
-				queue.timedOut()
-			}
-			if wasAway || time.Since(heard) > redialAfter+queue.timeout() {
+			if failures == knockAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue

@@ -23,8 +23,10 @@ func (n *Node) AwaitSpace(ctx context.Context, step func() error) error {
 }
 
 // ReportLedgerDisk adds to a heartbeat the state of the disk of this node's member of the ledger, if it has one.
+// It also passes the heartbeat's lateness on to the member.
 func (n *Node) ReportLedgerDisk(r heartbeat.Report) heartbeat.Report {
 	if _, listed := n.members(); listed && n.member != nil {
+		n.member.SetLateness(r.Lateness)
 		free, size := n.member.Space()
 		r.SetDisk(free, size, n.member.DiskFull() != nil)
 	}

@@ -121,14 +121,17 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 		QuotaBackendBytes: -1,
 		MaxTxnOps:         ledger.MaxOps,
 
+		// etcd formats the whole of each slow request, even for a log that discards it. When all
+		// requests are slow, that takes a tenth of the CPU. Its metrics have their latencies.
+		WarningApplyDuration:        math.MaxInt64,
+		WarningUnaryRequestDuration: math.MaxInt64,
+
 		// The rest are etcd's defaults.
-		BackendFreelistType:         bolt.FreelistMapType,
-		MaxRequestBytes:             1536 << 10,
-		MaxConcurrentStreams:        math.MaxUint32,
-		WarningApplyDuration:        100 * time.Millisecond,
-		WarningUnaryRequestDuration: 300 * time.Millisecond,
-		BcryptCost:                  10,
-		ServerFeatureGate:           features.NewDefaultServerFeatureGate("ledger", log),
+		BackendFreelistType:  bolt.FreelistMapType,
+		MaxRequestBytes:      1536 << 10,
+		MaxConcurrentStreams: math.MaxUint32,
+		BcryptCost:           10,
+		ServerFeatureGate:    features.NewDefaultServerFeatureGate("ledger", log),
 	}
 }
 

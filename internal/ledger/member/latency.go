@@ -18,6 +18,8 @@ const (
 	sampleInterval = 200 * time.Millisecond
 	// A commit waits for about this many of the leader's fsyncs, and for one RTT to a majority.
 	syncsPerCommit = 3
+	// It also waits for the leader's scheduler about this many times.
+	wakeupsPerCommit = 8
 	// slowCommit is the commit latency at which a leader starts to show in the feed's delay.
 	slowCommit = 75 * time.Millisecond
 	// Members of one kind, in one place and under one load, differ by less than this factor.
@@ -28,13 +30,24 @@ const (
 // It is zero until one has been taken.
 type latency struct{ Fastest, Slowest time.Duration }
 
+// estimate returns a member's latency, given its samples and how long its process waits for a CPU.
+//
+// Leading doubles a member's work, and the wait of one that is short of CPU would grow by more than that. Without the
+// allowance for it, starved members would pass the lead round and round, as each follower looks quicker than its leader.
+func estimate(took []time.Duration, lateness time.Duration) latency {
+	return latency{slices.Min(took) + wakeupsPerCommit*lateness, slices.Max(took) + slowerBy*wakeupsPerCommit*lateness}
+}
+
+// SetLateness tells the member how long ready work has lately waited for a CPU in its process.
+func (m *Member) SetLateness(d time.Duration) { m.lateness.Store(int64(d)) }
+
 // farBelow reports whether another member is slow, and this one far quicker.
 func (l latency) farBelow(other latency) bool {
 	return l != (latency{}) && other.Fastest >= slowCommit && l.Slowest*slowerBy < other.Fastest
 }
 
 // successor returns a voter to which the leader, self, should hand over because
-// its own disk or network is far slower, or "". Raft replaces a leader that has
+// its own disk, network or CPU is far slower, or "". Raft replaces a leader that has
 // stopped, but keeps one that only delays every commit.
 func (p poll) successor(self string) string {
 	own := p.of[self]
@@ -83,7 +96,7 @@ func (m *Member) measureLatency(ctx context.Context) {
 		for i, s := range samples {
 			took[i] = s.took()
 		}
-		m.latency.Store(&latency{slices.Min(took[:]), slices.Max(took[:])})
+		m.latency.Store(new(estimate(took[:], time.Duration(m.lateness.Load()))))
 		if in := m.current.Load(); in.leads() && m.stepAside(ctx, in) {
 			samples = nil
 		}
@@ -110,7 +123,7 @@ func (m *Member) stepAside(ctx context.Context, in *incarnation) bool {
 	if to == "" {
 		return false
 	}
-	m.cfg.Log.Warn("the ledger's leader hands over because its disk or its network is slow", "commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
+	m.cfg.Log.Warn("the ledger's leader hands over because its disk, its network or its CPU is slow", "commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
 	if in.etcd.passLead(p.of[to].ID); in.leads() {
 		// The handover is stuck behind all that the link has not yet carried. We drop
 		// that, and fall silent until the others have held an election.

@@ -105,11 +105,12 @@ type Member struct {
 	streams    *streams
 	contacts   contacts
 
-	current atomic.Pointer[incarnation]    // It is nil until the disk has been read.
-	forced  atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
-	latency atomic.Pointer[latency]
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	current  atomic.Pointer[incarnation]    // It is nil until the disk has been read.
+	forced   atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
+	latency  atomic.Pointer[latency]
+	lateness atomic.Int64 // A time.Duration.
+	stop     context.CancelFunc
+	running  sync.WaitGroup
 }
 
 // Start opens the member's ports and returns. The member joins the others in

@@ -227,3 +227,14 @@ func TestSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedLeaderHandsOverOnlyToAMemberWithCPUToSpare(t *testing.T) {
+	const ms = time.Millisecond
+	leader := estimate([]time.Duration{120 * ms, 160 * ms}, 25*ms)
+	if starved := estimate([]time.Duration{5 * ms, 25 * ms}, 7*ms); starved.farBelow(leader) {
+		t.Errorf("a starved follower, at %v, would take over from %v", starved, leader)
+	}
+	if idle := estimate([]time.Duration{2 * ms, 8 * ms}, ms/4); !idle.farBelow(leader) {
+		t.Errorf("an idle follower, at %v, would not take over from %v", idle, leader)
+	}
+}
