@@ -29,6 +29,10 @@ const (
 	maxStreams = 8
 )
 
+// A ping must not allocate. During a garbage collection, each goroutine that allocates first does
+// a minimum share of the marking, and thousands of streams would then hold up the ledger's goroutines.
+var pingText, busyPingText = []byte(":\n\n"), []byte(api.BusyPing + "\n\n")
+
 // signals tells speakers what happens in their rooms.
 //
 // Nothing is queued. A stream knows how far its client has been told, and when
@@ -179,9 +183,9 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				ping.Reset(4 * pingGrid)
 				continue
 			}
-			// Pings are a quarter of a control node's work, so a node that is late with them sends half as many.
-			if text = []byte(":\n\n"); time.Since(due) > pingGrid/4 {
-				text, interval = []byte(api.BusyPing+"\n\n"), 2*api.PingInterval
+			// Pings are a sixth of a control node's work, so a node that is late with them sends half as many.
+			if text = pingText; time.Since(due) > pingGrid/4 {
+				text, interval = busyPingText, 2*api.PingInterval
 			}
 		}
 		if len(text) == 0 {
