@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -28,6 +30,8 @@ func newSettler(kv ledger.KV, reachOf func(writer uint64) uint64) *settler {
 }
 
 func (s *settler) settle(ctx context.Context) error {
+	// Settling can wait, so it keeps a request at the ledger for a quarter of the time at most.
+	defer func(began time.Time) { clock.Sleep(ctx, 3*time.Since(began)) }(time.Now())
 	writers, err := ledger.Writers(ctx, s.kv)
 	for _, w := range writers {
 		reach := max(w.Reach(), s.reachOf(w.ID))

@@ -52,6 +52,7 @@ func newPeerClient(config *tls.Config) *http.Client {
 		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: askTimeout,
+		MaxIdleConnsPerHost: 8, // Questions to a slow peer overlap, and must not cost it a handshake each.
 	}}
 }
 

@@ -131,11 +131,12 @@ func (p *Publisher) enqueue(f *feedState) {
 	}
 }
 
-// gather moves the rooms that need wait no longer to those that await a pack. A room waits for as long as its last
-// commit is at the ledger. So a slow ledger gets several parts in one write of the head, and less work for each.
+// gather moves the rooms that need wait no longer to those that await a pack. A room waits for as long as an earlier
+// pack of it awaits the ledger. A slow ledger then gets several parts in one write of the head. One commit for each part
+// would fall ever further behind once a commit took longer than a part lasts.
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
-		if f.packed > 0 && (f.committing || now.Sub(f.packedAt).Abs() < gatherTime) {
+		if f.packed > 0 && (f.saved || f.committing || now.Sub(f.packedAt).Abs() < gatherTime) {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
@@ -245,7 +246,7 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == fl })
 	for i, s := range fl.shares {
 		f := s.feed
-		switch f.committing = false; {
+		switch f.saved, f.committing = false, false; {
 		case s.stale():
 		case verdicts == nil:
 			p.repack(f)

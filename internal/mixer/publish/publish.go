@@ -127,6 +127,7 @@ type feedState struct {
 	packedAt   clock.Time
 	draining   bool // it has had its turn among the backlogged, and has not caught up yet
 	queued     bool // it is in the publisher's gathering, waiting or backlogged
+	saved      bool // a pack of it is durable, and has not been committed
 	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool
@@ -247,7 +248,7 @@ func (p *Publisher) repack(f *feedState) {
 		f.parts[i].repacked = true
 	}
 	f.packing++
-	f.packed, f.initPacked, f.pagePacked = 0, false, false
+	f.packed, f.saved, f.initPacked, f.pagePacked = 0, false, false, false
 	p.enqueue(f)
 }
 
