@@ -27,7 +27,7 @@ const (
 	pollTick = 40 * time.Millisecond
 	// pollGap keeps a crowd that arrives at once from making a read each.
 	pollGap = 5 * time.Millisecond
-	// After a read that found nothing new, a feed waits missCost times as long as that read took, but no
+	// After a read that found nothing new, a feed waits missCost times as long as reads take, but no
 	// longer than it has been late. With a healthy ledger that is less than a pollTick.
 	missCost = 4
 	// parallelReads is how many requests may be under way. One at a time, a ledger that
@@ -100,8 +100,9 @@ type watched struct {
 	waiters  int
 	wanted   bool // someone waits for the next read, due or not
 	lag      time.Duration
-	missed   clock.Time // when the next part was first looked for too early, or 0
-	retryAt  clock.Time // it is not looked for again before this
+	lastRead time.Duration // how long the last read took
+	missed   clock.Time    // when the next part was first looked for too early, or 0
+	retryAt  clock.Time    // it is not looked for again before this
 	used     clock.Time
 	read     clock.Time
 	advanced clock.Time
@@ -371,10 +372,12 @@ func (w *watched) backingOff(now clock.Time) bool {
 // advance takes a head that was just read. The guess at the room's lag settles
 // where the first look finds the part two times in three.
 func (w *watched) advance(head feed.Head, asked, now clock.Time) {
+	latency := min(w.lastRead, now.Sub(asked)) // One slow read may only have met an election.
+	w.lastRead = now.Sub(asked)
 	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
 		if w.due(now) {
 			w.missed = cmp.Or(w.missed, now)
-			w.retryAt = now.Add(min(missCost*now.Sub(asked), now.Sub(w.missed)+now.Sub(asked)))
+			w.retryAt = now.Add(min(missCost*latency, now.Sub(w.missed)+latency))
 		}
 		if now.Sub(w.advanced).Abs() > stalledAfter {
 			w.wake()

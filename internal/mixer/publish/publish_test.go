@@ -404,3 +404,35 @@ func TestManyRoomsAreSplitToFitTheLedger(t *testing.T) {
 		t.Errorf("counts are %+v, want %+v", m.Counts(), want)
 	}
 }
+
+func TestASlowLedgerGetsFewerCommitsAndKeepsUp(t *testing.T) {
+	const rooms, parts, commitTicks = 250, 40, 9 // A commit takes 900 ms, and a part lasts 500.
+	var ids []room.ID
+	for i := range rooms {
+		ids = append(ids, room.ID(fmt.Sprint("r", i)))
+	}
+	m := newWorld(t).mixer(1, 1, ids...)
+	m.settle()
+	var commits, advances int
+	atLedger := map[int][]Job{}
+	for tick := range 5 * parts {
+		for i := tick % 5; i < rooms; i += 5 {
+			m.add(ids[i], "x")
+			if waiting := len(m.feeds[ids[i]].parts); waiting > 6 {
+				t.Fatalf("after %d ms, %d parts of one room await their commit", tick*100, waiting)
+			}
+		}
+		m.run(atLedger[tick]...)
+		for _, job := range m.poll() {
+			if commit, ok := job.(*commitJob); ok {
+				commits, advances = commits+1, advances+len(commit.advances)
+				atLedger[tick+commitTicks] = append(atLedger[tick+commitTicks], job)
+			} else {
+				m.run(job)
+			}
+		}
+	}
+	if commits > 5*parts/2 || advances > rooms*parts*6/10 {
+		t.Errorf("%d parts took %d commits and %d writes of a head", rooms*parts, commits, advances)
+	}
+}
