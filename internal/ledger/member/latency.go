@@ -30,12 +30,15 @@ const (
 // It is zero until one has been taken.
 type latency struct{ Fastest, Slowest time.Duration }
 
-// estimate returns a member's latency, given its samples and how long its process waits for a CPU.
+// estimate returns a member's latency, given how long each sample took and how long its process then waited for a CPU.
 //
 // Leading doubles a member's work, and the wait of one that is short of CPU would grow by more than that. Without the
 // allowance for it, starved members would pass the lead round and round, as each follower looks quicker than its leader.
-func estimate(took []time.Duration, lateness time.Duration) latency {
-	return latency{slices.Min(took) + wakeupsPerCommit*lateness, slices.Max(took) + slowerBy*wakeupsPerCommit*lateness}
+func estimate(took, lateness [latencySamples]time.Duration) latency {
+	return latency{
+		Fastest: slices.Min(took[:]) + wakeupsPerCommit*slices.Min(lateness[:]),
+		Slowest: slices.Max(took[:]) + slowerBy*wakeupsPerCommit*slices.Max(lateness[:]),
+	}
 }
 
 // SetLateness tells the member how long ready work has lately waited for a CPU in its process.
@@ -62,9 +65,10 @@ func (p poll) successor(self string) string {
 
 // A sample is one timing of a member.
 type sample struct {
-	synced time.Duration
-	asked  time.Time
-	heard  atomic.Pointer[time.Duration] // How long a majority took to answer, once it has.
+	synced   time.Duration
+	lateness time.Duration
+	asked    time.Time
+	heard    atomic.Pointer[time.Duration] // How long a majority took to answer, once it has.
 }
 
 // took returns how long a commit would have taken, or the least that it can yet take.
@@ -87,16 +91,16 @@ func (m *Member) measureLatency(ctx context.Context) {
 			clock.Sleep(ctx, sampleInterval)
 			continue
 		}
-		s := &sample{synced: time.Since(start), asked: time.Now()}
+		s := &sample{synced: time.Since(start), lateness: time.Duration(m.lateness.Load()), asked: time.Now()}
 		go func() { s.heard.Store(new(m.timeMajority(ctx, in.list))) }()
 		clock.Sleep(ctx, sampleInterval-time.Since(start))
 
 		samples = append(samples[max(0, len(samples)+1-latencySamples):], s)
-		var took [latencySamples]time.Duration
+		var took, lateness [latencySamples]time.Duration
 		for i, s := range samples {
-			took[i] = s.took()
+			took[i], lateness[i] = s.took(), s.lateness
 		}
-		m.latency.Store(new(estimate(took[:], time.Duration(m.lateness.Load()))))
+		m.latency.Store(new(estimate(took, lateness)))
 		if in := m.current.Load(); in.leads() && m.stepAside(ctx, in) {
 			samples = nil
 		}

@@ -230,11 +230,12 @@ func TestSuccessor(t *testing.T) {
 
 func TestAStarvedLeaderHandsOverOnlyToAMemberWithCPUToSpare(t *testing.T) {
 	const ms = time.Millisecond
-	leader := estimate([]time.Duration{120 * ms, 160 * ms}, 25*ms)
-	if starved := estimate([]time.Duration{5 * ms, 25 * ms}, 7*ms); starved.farBelow(leader) {
+	type three = [latencySamples]time.Duration
+	leader := estimate(three{120 * ms, 160 * ms, 130 * ms}, three{25 * ms, 30 * ms, 25 * ms})
+	if starved := estimate(three{5 * ms, 25 * ms, 5 * ms}, three{0, 0, 7 * ms}); starved.farBelow(leader) {
 		t.Errorf("a starved follower, at %v, would take over from %v", starved, leader)
 	}
-	if idle := estimate([]time.Duration{2 * ms, 8 * ms}, ms/4); !idle.farBelow(leader) {
+	if idle := estimate(three{2 * ms, 8 * ms, 2 * ms}, three{0, ms / 4, 0}); !idle.farBelow(leader) {
 		t.Errorf("an idle follower, at %v, would not take over from %v", idle, leader)
 	}
 }
