@@ -161,7 +161,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
 		tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
-		cell: model, admission: admitter, turns: shed.NewQueue(), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
+		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	return s

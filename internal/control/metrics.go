@@ -33,7 +33,7 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
 		shed:      with.NewCounterVec(counter("shed_total", "Requests that were not started, because the node was overloaded or their client had gone."), []string{"class"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
-		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the batcher's queue was full.")),
+		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the batcher's queue was too long.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),
 		streams:   with.NewGauge(prometheus.GaugeOpts{Name: "streams", Help: "Open signaling streams."}),
 	}

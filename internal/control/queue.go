@@ -37,7 +37,7 @@ type queue struct {
 
 type ticket struct {
 	request *Request
-	expired <-chan struct{}
+	ctx     context.Context
 	done    chan struct{}
 }
 
@@ -46,7 +46,7 @@ func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength),
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	defer prometheus.NewTimer(q.metrics.waits).ObserveDuration()
-	t := ticket{r, ctx.Done(), make(chan struct{})}
+	t := ticket{r, ctx, make(chan struct{})}
 	select {
 	case q.tickets <- t:
 	default:
@@ -66,8 +66,9 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 
 func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock *clock.Clock, interval time.Duration) {
 	var batch []ticket
+	var lastRound time.Duration
 	for ctx.Err() == nil {
-		if batch = slices.DeleteFunc(q.fill(ctx, batch), ticket.abandoned); len(batch) == 0 {
+		if batch = slices.DeleteFunc(q.fill(ctx, batch, lastRound), ticket.abandoned); len(batch) == 0 {
 			continue
 		}
 		began := time.Now()
@@ -81,7 +82,7 @@ func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock
 				yieldToMixers(ctx, kv)
 			}
 		}
-		batch = slices.DeleteFunc(batch, ticket.finish)
+		batch, lastRound = slices.DeleteFunc(batch, ticket.finish), time.Since(began)
 		q.metrics.repeats.Add(float64(len(batch)))
 		time.Sleep(interval - time.Since(began))
 	}
@@ -100,11 +101,20 @@ func yieldToMixers(ctx context.Context, kv ledger.KV) {
 }
 
 // fill adds to batch whatever is waiting. It waits only if batch is empty.
-func (q *queue) fill(ctx context.Context, batch []ticket) []ticket {
+//
+// While more is waiting than one batch takes, it refuses the requests that would hardly outlast a round. Otherwise a
+// slow ledger would only ever get the oldest, and would answer each of them just after its client had given up.
+func (q *queue) fill(ctx context.Context, batch []ticket, lastRound time.Duration) []ticket {
 	for len(batch) == 0 || len(batch) < ledger.RoomsPerTxn && len(q.tickets) > 0 {
 		select {
 		case t := <-q.tickets:
-			batch = append(batch, t)
+			if len(batch)+len(q.tickets) < ledger.RoomsPerTxn || !t.expiresWithin(2*lastRound) {
+				batch = append(batch, t)
+				continue
+			}
+			q.metrics.overflows.Inc()
+			t.request.Answered, t.request.Refusal = true, errOverloaded
+			t.finish()
 		case <-ctx.Done():
 			return nil
 		}
@@ -112,13 +122,12 @@ func (q *queue) fill(ctx context.Context, batch []ticket) []ticket {
 	return batch
 }
 
-func (t ticket) abandoned() bool {
-	select {
-	case <-t.expired:
-		return true
-	default:
-		return false
-	}
+func (t ticket) abandoned() bool { return t.ctx.Err() != nil }
+
+// expiresWithin reports whether the ticket's deadline is nearer than d.
+func (t ticket) expiresWithin(d time.Duration) bool {
+	deadline, ok := t.ctx.Deadline()
+	return ok && time.Until(deadline) < d
 }
 
 // finish wakes the ticket's holder if its request has been answered.

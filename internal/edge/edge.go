@@ -35,6 +35,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
 	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds.heads.leaderInReach = func() bool { return n.Ledger.Leader() != "" }
 	feeds.downloads = newDownloads(feeds)
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)

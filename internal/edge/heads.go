@@ -33,7 +33,7 @@ const (
 	// parallelReads is how many requests may be under way. One at a time, a ledger that
 	// takes 30 ms could tell us of only a thousand feeds.
 	parallelReads = 8
-	// readTimeout outlasts an election. A ledger that is silent for longer is lost.
+	// readTimeout outlasts an election. A ledger that is silent for longer, and has no leader in reach, is lost.
 	readTimeout = time.Second
 	// firstLag is the first guess at how long after its capture a part is committed.
 	// Each room's guess then moves by lagStep towards what is seen, up to maxLag.
@@ -77,11 +77,12 @@ func newView(head feed.Head) *view {
 // a feed is regular, so it knows when to look. That keeps no state in etcd, any
 // member can answer, and every answer proves that this edge is current.
 type heads struct {
-	kv      ledger.KV
-	catalog *catalog.Catalog
-	now     func() clock.Time
-	hurry   chan struct{}
-	lookups *semaphore.Weighted // see maxLookups
+	kv            ledger.KV
+	catalog       *catalog.Catalog
+	now           func() clock.Time
+	leaderInReach func() bool
+	hurry         chan struct{}
+	lookups       *semaphore.Weighted // see maxLookups
 	// delays is how long after its last frame each part that was waited for came.
 	delays prometheus.Histogram
 
@@ -115,7 +116,7 @@ func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 	})
 	return &heads{
 		delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), lookups: semaphore.NewWeighted(maxLookups),
-		rooms: map[room.ID]*watched{}, next: make(chan struct{}),
+		rooms: map[room.ID]*watched{}, next: make(chan struct{}), leaderInReach: func() bool { return false },
 	}
 }
 
@@ -256,16 +257,20 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	defer cancel()
 	result := make(chan []room.ID, 1)
 	go func() { result <- h.read(ctx, ids) }()
-	var unread []room.ID
-	select {
-	case unread = <-result:
-	case <-time.After(readTimeout):
-		// Viewers should try another edge now. The read goes on, as a new one would only queue behind it.
-		h.settle(ids)
-		release()
-		unread = <-result
+	for overdue := time.Tick(readTimeout); ; {
+		select {
+		case unread := <-result:
+			h.settle(unread)
+			return
+		case <-overdue:
+			// A leader that answers its probes is as slow for every edge. Otherwise viewers should try
+			// another now. Either way the read goes on, as a new one would only queue behind it.
+			if !h.leaderInReach() {
+				h.settle(ids)
+				release()
+			}
+		}
 	}
-	h.settle(unread)
 }
 
 // settle records which rooms a poll could not read. If there are any, the ledger is lost, and all waiters are told.

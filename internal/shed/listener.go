@@ -5,9 +5,9 @@ import (
 	"net"
 )
 
-// acceptsPerRound is more than perRound, because a request's class is known only once it has been read.
+// acceptsPerRound is more than RequestsPerRound, because a request's class is known only once it has been read.
 // A flood must wait in the Queue, where urgent requests can pass it, and not in the kernel.
-const acceptsPerRound = 2 * perRound
+const acceptsPerRound = 2 * RequestsPerRound
 
 // Listener returns a listener that accepts only a few connections in each round of the scheduler. Accepting and
 // reading a request cost more than serving it, and a connection that waits in the kernel's backlog costs nothing.

@@ -27,12 +27,11 @@ const (
 
 func (c Class) String() string { return [Classes]string{"speaker", "standby", "background"}[c] }
 
-const (
-	// perRound is how many pieces of work start in one round. They take about a millisecond of CPU.
-	perRound = 4
-	// maxWaiting bounds each class. Further work is refused at once.
-	maxWaiting = 4096
-)
+// RequestsPerRound is how many API requests take about a millisecond of CPU.
+const RequestsPerRound = 4
+
+// maxWaiting bounds each class. Further work is refused at once.
+const maxWaiting = 4096
 
 // ErrFull says that too much work of the same class is waiting.
 var ErrFull = errors.New("too many requests are waiting")
@@ -40,14 +39,17 @@ var ErrFull = errors.New("too many requests are waiting")
 // A Queue starts work in order of class, and within a class in order of arrival. It is safe for concurrent use.
 type Queue struct {
 	awaitRound func()
+	perRound   int
 
 	mu      sync.Mutex
 	credit  int // how many may still start in this round; while it is 0, dispatch is running
 	waiting [Classes]list.List
 }
 
-// NewQueue returns a queue that is paced by this process's scheduler.
-func NewQueue() *Queue { return &Queue{awaitRound: newRounds().await, credit: perRound} }
+// NewQueue returns a queue that starts perRound pieces of work in each round of this process's scheduler.
+func NewQueue(perRound int) *Queue {
+	return &Queue{awaitRound: newRounds().await, perRound: perRound, credit: perRound}
+}
 
 // Wait returns nil when work of the class may start. Otherwise it returns [ErrFull] or the error of ctx.
 func (q *Queue) Wait(ctx context.Context, class Class) error {
@@ -80,7 +82,7 @@ func (q *Queue) dispatch() {
 	for usedUp := true; usedUp; {
 		q.awaitRound()
 		q.mu.Lock()
-		q.credit = perRound
+		q.credit = q.perRound
 		for class := range q.waiting {
 			for line := &q.waiting[class]; q.credit > 0 && line.Len() > 0; q.credit-- {
 				close(line.Remove(line.Front()).(chan struct{}))

@@ -15,8 +15,8 @@ import (
 
 func TestUrgentWorkStartsFirstAndAbandonedWorkNever(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const round = 100 * time.Millisecond
-		q := &Queue{awaitRound: func() { time.Sleep(round) }, credit: perRound}
+		const round, perRound = 100 * time.Millisecond, 4
+		q := &Queue{awaitRound: func() { time.Sleep(round) }, perRound: perRound, credit: perRound}
 		for range perRound {
 			if err := q.Wait(t.Context(), Background); err != nil {
 				t.Fatal(err)
@@ -47,7 +47,7 @@ func TestUrgentWorkStartsFirstAndAbandonedWorkNever(t *testing.T) {
 func TestAFloodDoesNotDelayTheNetwork(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const flood, hops = 2000, 10
-	q, peer := NewQueue(), newRounds()
+	q, peer := NewQueue(RequestsPerRound), newRounds()
 	var served atomic.Int32
 	var arrived, finished sync.WaitGroup
 	arrived.Add(flood)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -26,8 +27,11 @@ type news struct {
 // hasSpareCPU reports whether t is another control node that could take this one's speakers.
 // Sending them to one that is starved would only add to its load.
 func (m *Monitor) hasSpareCPU(t *track) bool {
-	return t.Name != m.self && t.fresh(m.now) && t.report.View != nil && t.report.LedgerLost == 0 && t.report.Lateness < maxDelay/2
+	return t.Name != m.self && t.fresh(m.now) && t.report.View != nil && t.report.LedgerLost == 0 && !ShortOfCPU(t.report)
 }
+
+// ShortOfCPU reports whether the control node that made a report is late with its work.
+func ShortOfCPU(r heartbeat.Report) bool { return r.Lateness >= maxDelay/2 }
 
 func (m *Monitor) noteNews(at clock.Time, from *track) {
 	if m.hasSpareCPU(from) && len(m.news) < maxNews && (len(m.news) == 0 || from.report.View.Rev > m.news[len(m.news)-1].rev) {

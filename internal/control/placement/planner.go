@@ -10,6 +10,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -152,7 +153,8 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	}
 	s.refill()
 	s.pass(Reconciled, c.Rooms(), s.reconcile)
-	if len(s.actions) == 0 {
+	// A move holds the room's feed for several transactions, which is long on a starved ledger.
+	if self := c.Node(p.self); len(s.actions) == 0 && (self == nil || !health.ShortOfCPU(self.Report)) {
 		s.pass(Rebalanced, p.window(), s.rebalance)
 	}
 	return s.actions, p.retirements(now)

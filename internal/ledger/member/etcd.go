@@ -29,6 +29,7 @@ import (
 	"google.golang.org/grpc"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/shed"
 )
 
 const (
@@ -154,10 +155,14 @@ func (m *Member) serve(e *etcd) error {
 	if err != nil {
 		return err
 	}
+	reads := shed.NewQueue(1)
 	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls),
 		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
 			defer e.catchIfRemoved(&err)
+			if err := e.paceRead(ctx, reads, request); err != nil {
+				return nil, err
+			}
 			return handle(ctx, request)
 		}),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
@@ -226,6 +231,11 @@ func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr 
 func (e *etcd) sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	return e.linearize(ctx)
+}
+
+// linearize is sync, for as long as ctx lasts.
+func (e *etcd) linearize(ctx context.Context) error {
 	_, err := e.Range(ctx, &pb.RangeRequest{Key: []byte(ledger.MembersKey)})
 	return err
 }
