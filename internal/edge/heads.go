@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,9 +26,6 @@ const (
 	pollTick = 40 * time.Millisecond
 	// pollGap keeps a crowd that arrives at once from making a read each.
 	pollGap = 5 * time.Millisecond
-	// After a read that found nothing new, a feed waits missCost times as long as reads take, but no
-	// longer than it has been late. With a healthy ledger that is less than a pollTick.
-	missCost = 4
 	// parallelReads is how many requests may be under way. One at a time, a ledger that
 	// takes 30 ms could tell us of only a thousand feeds.
 	parallelReads = 8
@@ -101,9 +97,7 @@ type watched struct {
 	waiters  int
 	wanted   bool // someone waits for the next read, due or not
 	lag      time.Duration
-	lastRead time.Duration // how long the last read took
-	missed   clock.Time    // when the next part was first looked for too early, or 0
-	retryAt  clock.Time    // it is not looked for again before this
+	missed   bool // the next part was looked for too early
 	used     clock.Time
 	read     clock.Time
 	advanced clock.Time
@@ -302,7 +296,6 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 	requests.SetLimit(parallelReads)
 	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
 		requests.Go(func() error {
-			asked := h.now()
 			found, current, err := ledger.FindHeads(ctx, h.kv, batch)
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -311,7 +304,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 				return err
 			}
 			for i, id := range batch {
-				h.take(id, found[i], current.Root, asked)
+				h.take(id, found[i], current.Root)
 			}
 			return nil
 		})
@@ -321,7 +314,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 }
 
 // take gives a room what the ledger has just said of it.
-func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.Time) {
+func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
 	w := h.rooms[id]
 	w.read = h.now()
 	switch {
@@ -333,7 +326,7 @@ func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.T
 		if w.waiters > 0 && w.view != nil && found.Next > w.view.Next {
 			h.delays.Observe(w.read.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
 		}
-		w.advance(found.Head, asked, w.read)
+		w.advance(found.Head, w.read)
 	}
 	if w.view == nil && !w.wanted {
 		delete(h.rooms, id)
@@ -348,7 +341,7 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 	now := h.now()
 	for id, w := range h.rooms {
 		switch {
-		case w.wanted, alsoDue && w.waiters > 0 && w.due(now) && !w.backingOff(now):
+		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
 			ids, w.wanted = append(ids, id), false
 		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
 			delete(h.rooms, id)
@@ -368,33 +361,22 @@ func (w *watched) due(now clock.Time) bool {
 	return since >= w.lag || since < -feed.SegmentDuration
 }
 
-// backingOff reports whether the last read found nothing new too recently to try again. When the ledger is slow
-// every feed is late, and reading them all at each tick would take the time that it needs for their commits.
-func (w *watched) backingOff(now clock.Time) bool {
-	return now < w.retryAt && w.retryAt.Sub(now) < stalledAfter // A longer wait means that the clock has stepped back.
-}
-
 // advance takes a head that was just read. The guess at the room's lag settles
 // where the first look finds the part two times in three.
-func (w *watched) advance(head feed.Head, asked, now clock.Time) {
-	latency := min(w.lastRead, now.Sub(asked)) // One slow read may only have met an election.
-	w.lastRead = now.Sub(asked)
+func (w *watched) advance(head feed.Head, now clock.Time) {
 	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
-		if w.due(now) {
-			w.missed = cmp.Or(w.missed, now)
-			w.retryAt = now.Add(min(missCost*latency, now.Sub(w.missed)+latency))
-		}
+		w.missed = w.missed || w.due(now)
 		if now.Sub(w.advanced).Abs() > stalledAfter {
 			w.wake()
 		}
 		return
 	}
-	if w.missed != 0 {
+	if w.missed {
 		w.lag = min(w.lag+2*lagStep, maxLag)
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	w.view, w.missed, w.retryAt, w.advanced = newView(head), 0, 0, now
+	w.view, w.missed, w.advanced = newView(head), false, now
 	w.wake()
 }
 
