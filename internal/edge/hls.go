@@ -231,9 +231,9 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 	}
 	var err error
 	v := s.heads.known(id)
-	// A player that keeps up asks for our last part or the one after. Any other
-	// may have seen a newer feed at another edge.
-	if v == nil || (part != v.Next && part+1 != v.Next) {
+	// A player asks for the part after the last that it has seen. If that is past our next, it has seen a newer feed at
+	// another edge. Otherwise it must not wait for a read: on a slow ledger it would give up first, at one edge after another.
+	if v == nil || part > v.Next {
 		if v, err = s.heads.fresh(ctx, id); err != nil {
 			return answer{}, err
 		}
