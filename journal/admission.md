@@ -1,116 +1,96 @@
-# How does a cell know that it is full?
+# How does a cell know that it is full? (trade-off 6)
+
+## The rule in force
+
+Each relay and mixer benchmarks its own hot path once, and registers the result in the ledger with its CPUs, quota, machine and link. A room has a fixed price
+in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 61% busy.
+No room opens while most relays or most mixers report that they are late. Nothing is learned while the cell runs.
+[docs/control.md](../docs/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
 
 ## The problem
 
-Admission must need no tuning, keep enough free for a node to die, and stand up to a flood
-that asks for a thousand rooms in three seconds, which is faster than anything can be
-measured. It must also not be what limits `main.yaml`.
+Admission must need no tuning, and must answer a flood of a thousand rooms in three seconds, which is faster than anything can be measured. A full cell must keep
+every promise with one relay dead and a quarter of the others' CPU taken. Yet it may refuse nothing in `main.yaml` with 640 rooms.
 
-## What we chose
+In standard rooms of six for each surviving relay core, `main.yaml` needs 115. Under a starve of a quarter, a core kept every promise with 187 on our Xeon, and with 162, just, on a
+busy Zen 5. So the limit has to land between about 115 and 160, on hardware that we don't know.
 
-A room has a list price whose shape alone has to be right. The ratio of the CPU that a role
-uses to the list price of its seated speakers scales it. We do that for a role and not for
-each node: a relay's cost per room falls as it fills, so a lighter node would look dearer
-and be given still less.
+## Side A: a price corrected by measured CPU
 
-## What it took
+Control divided each role's CPU use by the list price of its seated speakers, and scaled all prices by that. The idea is small. What made it work was not:
 
-All runs are `overload.yaml`, seed 10: three relays and three mixers of one core each, on a
-shared machine. The relays got cheaper between runs too, so the rows are not a clean comparison.
+| what went wrong | the rule that it got |
+|---|---|
+| Seats are taken at once and cost CPU 1.5 s later, so in a flood rooms looked cheaper by the moment. It let in 312 where 180 fitted. | Compare with the seats of 1.5 s before. |
+| An opening costs a relay what the room will in 3 to 6 s. Subtracting a fixed amount made rooms a fifth too cheap. Subtracting all that the loops did not account for (72110c8) refused `main.yaml` from room 492 on. | Bound the truth from both sides, and keep the last settled reading within the bounds. |
+| Catching up after a failover is not what rooms cost. | Look away for 3 s when a node comes or goes. |
+| A relay with time to spare spends it on a shorter tick. | Relays report that part, from a fitted curve, and it is subtracted. |
+| Muted rooms look free, and a few rooms say little. | A floor on the ratio, and a prior. |
+| The reading wavers, so guests were refused for load that had been admitted. | Remember what was booked at the last opening. |
 
-| admission | rooms | relay cores before, after the kill | outcome |
-|---|---|---|---|
-| CPU against the seats of the same moment, up to 90% | 312 | 2.1, 1.95 of 2 | most promises broke, and the lab fell behind too |
-| against the seats of 1.5 s before, up to 85% | 208 | 1.56, 1.46 to 1.76 | video 96% in time; a join p99 2.7 s |
-| and openings and new standbys paced | 281 | 1.46, 1.35 to 1.67 | only the join p99 broke, 2.5 s |
-| the same, with a bug in a slot's first packets fixed | 196 | 1.19, 1.06 to 1.24 | **passed**; a join p99 1.2 s |
+Its relay limit went from 85% to 70% in four steps, and `overload.yaml` then passed on a quiet host. On a busy one it failed every valid run, with 264 to 332 rooms admitted
+([the runs](runs/README.md)). Each control node had a reading of its own, which a restart lost, and which was only as good as that node's view of the heartbeats.
 
-- **The meter fooled itself.** Seats are taken at once and their CPU shows 1.5 s later, so
-  during a flood rooms looked cheaper by the moment. It let in 312 where the cost that it had
-  measured before the flood allowed about 180.
-- **A saturated node looks efficient**, since it cannot use more than its cores. So the limit
-  times the guests' margin has to stay under 100%.
-- **A handshake costs a relay about 1.7 ms** (from its CPU during the flood). Standbys at 15
-  rooms a second took a fifth of a core that was 80% busy, by that figure. Now a busy relay gets fewer.
-- **We blamed the slow joins on the flood, wrongly.** At five rooms a second and 5% loss the
-  p99 was 2.5 s too. A listener threw away part of the burst with which a slot opens, and with
-  that fixed it was 1.6 s. Asking sooner for a keyframe gained nothing (1.8 s) and was dropped.
-  We kept the pacing of openings, but its 0.4 s is cautious and has not been tuned since.
-- **Opening rooms is work that passes.** At 40 rooms a second control used 2.85 cores. Starting
-  a round at most every 25 ms made that 2.05, for a median change of 26 ms in place of 9 to 16.
-  What is left no longer counts against the cores that control shares.
+## Side B: a benchmark, and a brake
 
-The number admitted varies from run to run, because it is extrapolated from 50 rooms and
-because small rooms slip through where large ones are refused.
+The relay forwards two rooms of six through a real core, real SRTP and real loopback sockets, for 20 s of virtual time. The mixer mixes one room for 25 s. Each takes about 0.1 s
+(0.25 s on the Zen 5). Three things keep noise out. The clock is the thread's CPU time. The figure is the fastest of 24 equal rounds. And nodes of one role on one machine all count with the best figure among them.
+The node's folder keeps the figure, so a restart measures nothing and cannot shrink a full cell.
 
-## It admitted too much
+The brake uses the lateness limits that health already has, and keeps no state.
 
-The full `overload.yaml` then failed, four times in four, and lowering the relays' limit from 85% to 72% (1ee515c) had seemed to change
-nothing. We had judged that from runs that shared their cores with the test suite. What settled it was a line every two seconds, with each
-relay's CPU beside admission's own estimate. There were three causes.
+## The runs
 
-- **The margins multiplied.** 85%, times the 1.05 to 1.2 that guests were allowed, left the survivors of a death at 94% on average. And the
-  same rooms cost up to 30% more or less from one minute to the next.
-- **A relay at 100% did not slow down, it collapsed.** That was the largest cause, and has [its own entry](falling-behind.md).
-- **The meter misread rooms that were opening**, in both directions. See below.
+RUNS
 
-| relays' limit, and what else had changed | seeds | most rooms | outcome |
-|---|---|---|---|
-| 85% | 10 | 259 | invalid, and five promises broke |
-| 74%, handshakes measured, shedding | 10 | 296 | failed: `speaker_delay`, one slow join |
-| 70% | 10, 11, 12, 13 | 293 to 322 | all failed; 12 was invalid, and 13 shared a relay's core with a benchmark |
-| 70%, [prefetching](prefetching.md) | 10, 11, 12; 10 on a quiet machine | 271 to 303 | 10 passed both times; 11 and 12 failed |
-| 70%, no collapse, the meter below, a flood's guests stop at 100% | 10, 11, 12, 13 | 284 to 306 | **all passed** |
+## How accurate the benchmark is
 
-All but one ran on 14 cores of a machine whose other cores were busy. [runs/](runs/README.md) has the final code's.
+| | relay: the benchmark's own time for a room | rooms a core, as registered | as measured in a full cell | mixer: registered | measured |
+|---|---|---|---|---|---|
+| Xeon (Emerald Rapids), shared with other work | 1.15 to 1.55 ms | 216 to 265 | 210 to 275 | 246 to 268 | about 235 |
+| Zen 5, whose host took up to 60% of a core | 2.0 to 2.8 ms | 156 to 181 | 160 to 220 | 220 to 239 | about 210 |
 
-### It still failed now and then
+**Our first guess was that a room costs a fixed multiple of the benchmark. It does not.** The multiple was 4 on the Xeon and 2 on the Zen 5, so a factor that suited the Xeon
+admitted half of what the Zen 5 carries. More rooms in the benchmark changed nothing. `BenchmarkLoop`, with 120 rooms at 5% loss, took 1.9 times the benchmark's time for a packet on both machines,
+so that factor is real. The rest, which is large on the Xeon and small on the Zen 5, appears only with other processes at the far end of the sockets. We take it to be cache misses between cores, and have not shown that.
+So a room is priced at twice the benchmark plus 1.5 ms. That is a fit to two machines. It errs towards refusing on one with fast memory, and a quarter is the largest error that we have seen.
 
-Of the next six runs, five passed. Seed 1004 did not, with another run on the machine's other 16 cores. It admitted 315 rooms, and the
-survivors of the death ran at 70 to 79%, as planned. Then for 8 s the same rooms cost a fifth more, one relay reached 95%, and it shed 39 rooms. 230
-per-speaker floors of `speaker_delay` broke. The feeds stayed whole.
+The same fastest round was up to a third slower from one second to the next on the Xeon, as if the core's other hardware thread came and went. That is why a machine's best figure counts.
 
-We suspected the new standbys that are made just then. But a relay that busy is handed two a second, which is 2% of its core, and the same rise comes
-with no death at all. It is the host's. There were two ways to leave more room for it.
+## Why B
 
-| | more room | the price |
+Neither side is clearly more accurate. A adapts to any hardware, and to rooms that cost more than their price; B's weakness is just there, since its brake acts only when the reserve is already gone.
+For that an operator has `--rooms-per-core`. We chose B because its answer does not depend on what has happened:
+
+- The limits follow from the ledger alone. A control node that is slow, or has just started, gives the same answer as the others.
+- Starvation, a failover or a flood cannot bend the figure, so there is nothing to recover from when they end.
+- It needs none of the six rules above.
+
+| | at 108a10a | now |
 |---|---|---|
-| a limit of 62% (by calculation) | 13% | an eighth of all rooms, always |
-| **[a loop that gets cheaper when it is behind](falling-behind.md#a-reserve-for-a-bad-moment)** | 16% | 40 ms of delay, while it is behind |
+| named durations | 11 | 6 |
+| values that are learned or remembered in control | 7 (delay line, rest, seated, growth, settled ratio, each node's CPU, booked at the last opening) | 0 |
+| margins for guests | 3, and a dead time | 2 |
+| lines in control, disks aside | 625 | LINES, of which 228 are for shared machines and links |
+| lines in the nodes | about 100 | about 620: the two benchmarks, and finding CPUs, quotas and links |
 
-A full cell that has lost a relay now lasts until its rooms cost about 1.6 times what they did when they were let in. That is a margin, not a proof: with the
-machine's other cores busy we once saw one relay's cost double, which it would not have covered. [runs/](runs/README.md) has the runs since.
+So there are fewer rules, and more lines.
 
-### What does a room cost while rooms are opening?
+## Shared machines and links
 
-An opening costs a relay what the room will in 3 to 6 s: handshakes, probes, and memory that is touched for the first time. It costs a mixer
-about 1.3 s. Neither figure is the same on two machines.
-
-1. Taking 1.7 ms off for each handshake made rooms look a fifth cheaper in the first two seconds of a flood.
-2. Taking off whatever the loops did not account for (72110c8) made them a third too dear in `main.yaml`'s ramp, since much of an opening's
-   cost is inside the loops. It refused from room 492 on, where 628 later used 63% of the cores.
-3. **Keeping the last settled reading, as far as the new ones allow.**
-
-The last gives up on knowing the cost of an opening. A reading bounds the truth: no more than all the CPU, and no less than what is left if
-openings were as dear as they can be. Within those bounds the meter keeps to what it measured when nothing was opening, or to the list price.
-So it needs nothing from the nodes but their CPU time, and serves for mixers as well.
-
-### Mixers, and what is given up
-
-[`overload-mixers.yaml`](../scenarios/extra/overload-mixers.yaml) fills the mixers and kills one. It passed twice with a limit of 92%, but the survivor
-ran at 90 to 95%, and older rooms' guests may add a tenth. So the limit is 88%.
-
-With admission off, `overload.yaml` passed with 250 rooms and 1,562 speakers on average, and at 290 it was invalid and broke `speaker_delay`, with
-a relay at 100%. That is one run each, on the same 14 cores. With admission, the four runs above averaged 1,432 to 1,478 speakers, in more and smaller
-rooms. So it admits over 100% of the rooms, and 80 to 90% of the speakers, where the target was 70%.
+One rule covers a node's own cores, CPU sets that are equal, nested or overlapping, a cgroup's quota and a machine's link. Each is a pool, with the nodes that can use nothing else.
+After the worst loss a node has its size's share of its role's work, and the shares of a pool's nodes must fit in it. The old rule for shared cores kept no reserve, which is right for one machine and was wrong for
+three that each have a relay and a mixer. A veth reports 10 Gbit/s whatever it carries, so only physical and bonded interfaces give a default speed.
 
 ## Guests, and a flood
 
-A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need
-a higher one. Ranking rooms by how full the cell was when they opened is not enough: the flood's
-first room opens at the same fill as the last room before it. So most of the margin goes by how
-long before the newest room a room opened. The first 5 s of that earn nothing, since a flood's own rooms are admitted over
-a few seconds ([figures](corrections-to-the-lab.md#bounds-that-had-been-widened)). A flood that starts the moment the others have opened,
+A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need a higher one. Ranking rooms by how full the cell was when they opened does not work: the flood's
+first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 102% to 114%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
-Guests are never refused for load that was admitted already, however the meter has wavered since.
+The pace of openings stays. Without it a join took 2.7 s at p99 in a flood, and with it 1.2 s.
+
+## An evacuation undid the slack
+
+In the first full `squeeze.yaml`, both surviving relays kept every promise under the starve of a quarter. Later one ran late for 3 s, and control moved 68 of its rooms to the other, up to the 150% that is allowed when a
+node has died. That relay went to 0.92 of its core, and two promises broke. A node that still works now loses rooms only to nodes under 115%.

@@ -40,7 +40,7 @@ were in its own socket. Every speaker sent them again, twice, which nearly doubl
 
 ## A reserve for a bad moment
 
-[`overload.yaml` still failed now and then](admission.md#it-still-failed-now-and-then). Two profiles of the same rooms, at a cheap moment and at a
+[`overload.yaml` still failed now and then](admission.md#side-a-a-price-corrected-by-measured-cpu). Two profiles of the same rooms, at a cheap moment and at a
 dear one, differ by 1.7 times, and mostly where the loop waits for memory: three times as long in the prefetches and in `recvmmsg`. The mixers beside
 it hardly change. So it is the host's caches or its placing of our cores, it strikes one relay at a time, and no meter can see it coming.
 

@@ -284,7 +284,7 @@ The speaker gap of 8.3 s is the longest that we have seen there. It broke no pro
 2. The host took 4 cores. `content` broke here too, by sound that was up to 369 ms late.
 3. The host took 2 cores, but the lab was on time, so it counts. Five rooms were refused, and at least `live`, `seat_order`, `speaker_delay` and `mix_complete` broke
    after the relay's death. **640 rooms need the cores that they are given.** The pass of that seed on A followed no fix for it, and does not undo it.
-4. Seeds 1003 and 1004 ran at the same time, on 16 cores each. The run was valid, and [broke `speaker_delay`](../admission.md#it-still-failed-now-and-then).
+4. Seeds 1003 and 1004 ran at the same time, on 16 cores each. The run was valid, and [broke `speaker_delay`](../admission.md#side-a-a-price-corrected-by-measured-cpu).
 
 ## Before those
 
@@ -327,7 +327,7 @@ Times are in ms.
 
 The long holds of `zombies.yaml` are its six seconds without a majority, and those of `disks.yaml` its power loss on every store.
 
-- **`overload.yaml` does not pass.** [Admission lets in more than the relays carry after one dies](../admission.md#it-admitted-too-much).
+- **`overload.yaml` does not pass.** [Admission lets in more than the relays carry after one dies](../admission.md#side-a-a-price-corrected-by-measured-cpu).
 - **The two failures at 2d5cced** were both [a standby taken for spare](../warm-standby.md), and are fixed. The invalid run shared its cores with a build.
 - **The failure at bbbbd61 is not fully explained.** Five speakers lost about a second each, just as the ledger came back. Four fit
   [a mistake of the checker's](../corrections-to-the-lab.md), which needs a relay to learn of a mute late. The fifth does not. The run of that seed

@@ -51,7 +51,7 @@ type tariff struct {
 
 var (
 	standardTariff = tariff{receive: 350, forward: 90, encode: 2000, decode: 250, store: 900, stream: 43_000, feed: 102_000}
-	thinTariff     = tariff{receive: 150, forward: 30, encode: 800, decode: 100, store: 150, stream: 8_000, feed: 13_000}
+	thinTariff     = tariff{receive: 150, forward: 30, encode: 800, decode: 100, store: 350, stream: 8_000, feed: 13_000}
 	realTariff     = tariff{receive: 800, forward: 250, encode: 250_000, store: 1800, stream: 95_000, feed: 200_000}
 
 	// roomOfSix is the room that the nodes' benchmarks measure. Prices only have to be right in proportion to it.
