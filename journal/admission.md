@@ -28,7 +28,7 @@ Control divided each role's CPU use by the list price of its seated speakers, an
 | Muted rooms look free, and a few rooms say little. | A floor on the ratio, and a prior. |
 | The reading wavers, so guests were refused for load that had been admitted. | Remember what was booked at the last opening. |
 
-Its relay limit went from 85% to 70% in four steps, and `overload.yaml` then passed on a quiet host. On a busy one it failed every valid run, with 264 to 332 rooms admitted
+Its relay limit went from 90% to 70% in steps, and `overload.yaml` then passed on a quiet host. On a busy one it failed every valid run, with 280 to 332 rooms admitted
 ([the runs](runs/README.md)). Each control node had a reading of its own, which a restart lost, and which was only as good as that node's view of the heartbeats.
 
 ## Side B: a benchmark, and a brake
@@ -51,8 +51,8 @@ RUNS
 | Zen 5, whose host took up to 60% of a core | 2.0 to 2.8 ms | 156 to 181 | 160 to 220 | 220 to 239 | about 210 |
 
 **Our first guess was that a room costs a fixed multiple of the benchmark. It does not.** The multiple was 4 on the Xeon and 2 on the Zen 5, so a factor that suited the Xeon
-admitted half of what the Zen 5 carries. More rooms in the benchmark changed nothing. `BenchmarkLoop`, with 120 rooms at 5% loss, took 1.9 times the benchmark's time for a packet on both machines,
-so that factor is real. The rest, which is large on the Xeon and small on the Zen 5, appears only with other processes at the far end of the sockets. We take it to be cache misses between cores, and have not shown that.
+admitted half of what the Zen 5 carries. More rooms in the benchmark changed nothing. `BenchmarkLoop`, with 120 rooms at 5% loss, was twice as slow on the Zen 5 too (4.4 against 2.1 µs a packet),
+so the benchmark's small size is not the cause. The Xeon loses its lead only with other processes at the far end of the sockets. We take that to be cache misses between cores, and have not shown that.
 So a room is priced at twice the benchmark plus 1.5 ms. That is a fit to two machines. It errs towards refusing on one with fast memory, and a quarter is the largest error that we have seen.
 
 The same fastest round was up to a third slower from one second to the next on the Xeon, as if the core's other hardware thread came and went. That is why a machine's best figure counts.
@@ -88,7 +88,7 @@ A flood's guests press against whatever ceiling they have, so the guests of earl
 first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 102% to 114%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
-The pace of openings stays. Without it a join took 2.7 s at p99 in a flood, and with it 1.2 s.
+The limit on how fast rooms open stays. It now counts the spare CPU of all relays, since handshakes pass and need no reserve. In `squeeze.yaml`'s flood 260 rooms opened in 3 s, and a join took 1.2 s at p99.
 
 ## An evacuation undid the slack
 

@@ -18,13 +18,13 @@ const (
 	benchmarkRooms, benchmarkSpeakers, benchmarkRounds = 2, 6, 24
 
 	// A GOP is 160 steps, which is a whole number of ticks. A speaker sends a video frame every 13 steps
-	// (15 a second), and talks for a quarter of the time, with an audio packet every 4 steps (20 ms).
+	// (65 ms), and talks for a quarter of the time, with an audio packet every 4 steps (20 ms).
 	gopSteps, frameSteps, audioSteps = 160, 13, 4
 	deltaBytes, keyBytes, audioBytes = 1680, 4 * deltaBytes, 160
 
-	// A room on a full relay at 5% loss costs lossFactor times what it does here, for repair and cold caches. Up to
-	// unmeasuredCores come on top, for RTCP, the trunk's TLS and packets that cross cores. journal/admission.md has the figures.
-	lossFactor, unmeasuredCores = 2, 0.0015
+	// A room on a full relay at 5% loss costs about costFactor times what it does here, plus extraCores. The benchmark has
+	// no repair, no trunk TLS, and no packets that cross cores. Both are fitted to the runs in journal/admission.md.
+	costFactor, extraCores = 2, 0.0015
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.
@@ -54,7 +54,7 @@ func measureRoomsPerCore() (float64, error) {
 		return 0, errors.New("no UDP datagram got through the loopback interface")
 	}
 	cores := float64(spent) / float64(gopSteps*stepEvery) / benchmarkRooms
-	return 1 / (lossFactor*cores + unmeasuredCores), nil
+	return 1 / (costFactor*cores + extraCores), nil
 }
 
 func newBenchmark() (b *benchmark, err error) {

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/control/health"
@@ -37,8 +38,16 @@ func (n *Node) Cores() float64 { return cmp.Or(n.Resources.Cores, 1) }
 // Machine is the same for all nodes on one machine.
 func (n *Node) Machine() string { return cmp.Or(n.Resources.Machine, n.Name) }
 
-// CoreSet is the same for all nodes that run on the same cores.
-func (n *Node) CoreSet() string { return n.Machine() + "/" + string(n.Resources.CPUs) }
+// CoreSet is the same for all nodes whose [Node.Cores] are the same cores.
+func (n *Node) CoreSet() string {
+	switch r := n.Resources; {
+	case r.Quota > 0 && r.Cores == r.Quota:
+		return fmt.Sprint(n.Machine(), " cgroup ", r.Cgroup)
+	case r.Cores < float64(r.CPUs.Count()): // GOMAXPROCS limits it.
+		return n.Name
+	}
+	return fmt.Sprint(n.Machine(), " CPUs ", n.Resources.CPUs)
+}
 
 // SharedDomains counts the failure domains that two nodes have in common, of zone and machine.
 func (n *Node) SharedDomains(other *Node) (count float64) {
