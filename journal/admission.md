@@ -85,7 +85,7 @@ three that each have a relay and a mixer. A veth reports 10 Gbit/s whatever it c
 ## Guests, and a flood
 
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need a higher one. Ranking rooms by how full the cell was when they opened does not work: the flood's
-first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 102% to 114%. A flood that starts the moment the others have opened,
+first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 62% of a relay's cores to 70%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
 The limit on how fast rooms open stays. It now counts the spare CPU of all relays, since handshakes pass and need no reserve. In `squeeze.yaml`'s flood 260 rooms opened in 3 s, and a join took 1.2 s at p99.
@@ -93,4 +93,6 @@ The limit on how fast rooms open stays. It now counts the spare CPU of all relay
 ## An evacuation undid the slack
 
 In the first full `squeeze.yaml`, both surviving relays kept every promise under the starve of a quarter. Later one ran late for 3 s, and control moved 68 of its rooms to the other, up to the 150% that is allowed when a
-node has died. That relay went to 0.92 of its core, and two promises broke. A node that still works now loses rooms only to nodes under 115%.
+node has died. That relay went to 0.92 of its core, and two promises broke. A node that still works now loses rooms only to nodes under their guests' ceiling.
+
+That ceiling was at first 115% of the limit for every role, which is 106% of a mixer's core. In `main.yaml` with 640 rooms, one late mixer's rooms then drowned the next. Each role now has its own.

@@ -17,13 +17,11 @@ const (
 	// RetryAfter is how long a client that was refused for lack of capacity should wait.
 	RetryAfter = 5 * time.Second
 
-	// Rooms are admitted up to a fill of 1, and guests up to a ceiling that rises with their room's seniority,
-	// which is how long before the newest room it opened. A flood's guests stop at their own ceiling, so there
-	// is always space left for the guests of the rooms that were there first. The ceiling starts at 1 plus
-	// guestMargin and approaches seniorMargin more, half of which a room has at halfSeniority. It rises
-	// slowly at first, so that the rooms of one flood, which open within a few seconds, have about the same.
-	guestMargin   = 0.02
-	seniorMargin  = 0.12
+	// A guest may use a part of the margin above the limit for rooms. That part rises with the room's seniority,
+	// which is how long before the newest room it opened: from leastMargin, halfway to 1 at halfSeniority. So a
+	// flood's guests stop early, and always leave space for the guests of the rooms that were there first.
+	// It rises slowly at first, so that the rooms of one flood, which open within seconds, get about the same.
+	leastMargin   = 0.13
 	halfSeniority = 5 * time.Second
 )
 
@@ -64,24 +62,27 @@ func (c *Controller) AdmitGuest(r ledger.Room, next room.Seats) (takes bool, _ *
 		return false, nil
 	}
 	c.cell.Assume(after)
-	if lacking := c.aboveCeiling(after); lacking != "" {
+	if resource := c.lacking(after); resource != "" {
 		c.cell.Assume(before)
-		return false, atCapacity("room %s cannot take another speaker, because the cell is at capacity (%s); try again later", r.ID, lacking)
+		return false, atCapacity("room %s cannot take another speaker, because the cell is at capacity (%s); try again later", r.ID, resource)
 	}
 	return true, nil
 }
 
-// aboveCeiling names a resource that is above the ceiling for r's guests, if any is.
-func (c *Controller) aboveCeiling(r *cell.Room) string {
+// lacking names a resource that is too full for r's guests, if any is.
+func (c *Controller) lacking(r *cell.Room) string {
 	booking := r.Placement.Booking
 	seniority := float64(c.cell.Newest().Sub(booking.At)) / float64(halfSeniority)
-	ceiling := 1 + guestMargin + seniorMargin*seniority*seniority/(1+seniority*seniority)
-	if l, fill := fullest(c.guestLimits, c.usage()); fill > ceiling {
-		return l.name
+	margin := 1 - (1-leastMargin)/(1+seniority*seniority)
+	now := c.usage()
+	for _, g := range c.guestLimits {
+		if g.exceeded(now, margin) {
+			return g.name
+		}
 	}
 	// Rooms that asked for one node can fill it while the cell has space.
 	for _, asked := range []string{booking.Relay, booking.Mixer} {
-		if asked != "" && r.On(asked) && c.cell.Node(asked).Fill(0) > ceiling {
+		if n := c.cell.Node(asked); n != nil && r.On(asked) && n.Fill(0) > 1+margin*(n.MaxFill-1) {
 			return asked
 		}
 	}

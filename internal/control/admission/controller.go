@@ -35,7 +35,8 @@ type Controller struct {
 	booked  usage // The price of the live rooms, with the speakers who are still expected.
 	backlog backlog
 	// The limits on CPU and links, for new rooms and for the guests of existing ones.
-	roomLimits, guestLimits []limit
+	roomLimits  []limit
+	guestLimits []guestLimit
 }
 
 // New returns the controller of a cell, and makes it the cell's [cell.Capacity].

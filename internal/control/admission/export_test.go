@@ -4,9 +4,9 @@ import "kiteline.dev/kiteline/internal/ledger"
 
 // These are what a room of six takes of one core of typical speed, with the slack that admission leaves.
 var (
-	SixOnRelay = float64(roomOfSix[relayCPU]) / 1e6 / fullCPU[ledger.Relay]
-	SixOnMixer = float64(roomOfSix[mixerCPU]) / 1e6 / fullCPU[ledger.Mixer]
-	SixOnStore = float64(roomOfSix[storeCPU]) / 1e6 / fullCPU[ledger.Store]
+	SixOnRelay = float64(roomOfSix[relayCPU]) / 1e6 / cpuBand[ledger.Relay].rooms
+	SixOnMixer = float64(roomOfSix[mixerCPU]) / 1e6 / cpuBand[ledger.Mixer].rooms
+	SixOnStore = float64(roomOfSix[storeCPU]) / 1e6 / cpuBand[ledger.Store].rooms
 )
 
 func (c *Controller) Fill() float64 {

@@ -43,6 +43,17 @@ func (l *limit) fill(u usage) float64 { return l.use(u) / max(l.size, 1e-9) }
 // shownFill is fill for the operator. Both reach 1 together.
 func (l *limit) shownFill(u usage) float64 { return (l.taken + l.use(u)) / max(l.taken+l.size, 1e-9) }
 
+// A guestLimit is a pool's limit for guests: with none of the margin, and with all of it.
+type guestLimit struct {
+	name        string
+	least, most limit
+}
+
+// exceeded reports whether u is too much for a guest who may use that part of the margin.
+func (g *guestLimit) exceeded(u usage, margin float64) bool {
+	return (1-margin)*g.least.fill(u)+margin*g.most.fill(u) > 1
+}
+
 // NodesChanged implements [cell.Capacity]. It works out the limits on CPU and links, and the size of
 // each relay and mixer. These follow from the nodes' records in the ledger, and from no heartbeat.
 func (c *Controller) NodesChanged() {
@@ -64,7 +75,7 @@ func (c *Controller) NodesChanged() {
 		if role == ledger.Control { // Every member of the ledger does all of its work, so a loss adds none.
 			left = available
 		}
-		forRooms[role], forGuests[role], reserve[role] = min(available, left), min(available, max(left, planned)), loss
+		forRooms[role], forGuests[role], reserve[role] = min(available, left), min(size.total(c.present(role)), max(left, planned)), loss
 	}
 
 	c.roomLimits, c.guestLimits = c.capLimits(), nil
@@ -72,17 +83,19 @@ func (c *Controller) NodesChanged() {
 		if c.config.NodeRooms > 0 && !p.link && slices.ContainsFunc(p.nodes, (*cell.Node).CarriesRooms) {
 			continue
 		}
-		rooms := p.limit(speed, func(n *cell.Node) float64 { return size[n] / forRooms[n.Role] })
-		guests := p.limit(speed, func(n *cell.Node) float64 { return size[n] / forGuests[n.Role] })
+		rooms := p.limit(speed, 0, func(n *cell.Node) float64 { return size[n] / forRooms[n.Role] })
 		rooms.name, rooms.shortage = p.describe()
-		rooms.reserve, guests.name = reserve[p.nodes[0].Role], rooms.name
+		rooms.reserve = reserve[p.nodes[0].Role]
 		if carriers := where(p.nodes, (*cell.Node).CarriesRooms); len(carriers) > 0 { // Guests add work only to these.
-			rooms.reserve, c.guestLimits = reserve[carriers[0].Role], append(c.guestLimits, guests)
+			share := func(n *cell.Node) float64 { return size[n] / forGuests[n.Role] }
+			c.guestLimits = append(c.guestLimits, guestLimit{rooms.name, p.limit(speed, 0, share), p.limit(speed, 1, share)})
+			rooms.reserve = reserve[carriers[0].Role]
 		}
 		c.roomLimits = append(c.roomLimits, rooms)
 	}
 	for _, n := range where(registered, (*cell.Node).CarriesRooms) {
 		n.Size = cmp.Or(float64(c.config.NodeRooms), size[n], plannedSize[n])
+		n.MaxFill = cpuBand[n.Role].most / cpuBand[n.Role].rooms
 	}
 }
 

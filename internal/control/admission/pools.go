@@ -11,21 +11,27 @@ import (
 	"kiteline.dev/kiteline/internal/machine"
 )
 
-// fullCPU is the share of its cores that a role may use in a full cell that has lost a node.
-var fullCPU = map[ledger.Role]float64{
-	// A relay is late from about 90% of the CPU that it gets, and it must stay on time with a quarter
-	// of its CPU taken away, which leaves 67%. Guests may add a tenth to what rooms were admitted with.
-	ledger.Relay: 0.61,
-	// A viewer's buffer hides the delays of the other roles. A mixer at 95% has taken over rooms with no stall.
-	ledger.Mixer: 0.92,
-	ledger.Store: 0.85,
-	ledger.Edge:  0.85,
-	// Control's use is already capped at controlCores.
-	ledger.Control: 1,
-}
+// A band is the share of a resource that may be booked in a cell that has lost a node. Rooms are
+// admitted up to rooms. The margin from there to most is for the guests of existing rooms.
+type band struct{ rooms, most float64 }
 
-// fullLink is the share of a link that may be booked. The rest is for guests, keyframes, and replays after a failover.
-const fullLink = 0.8
+// at returns the share that may be booked by a request that may use a part of the margin, from 0 to 1.
+func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.rooms) }
+
+var (
+	cpuBand = map[ledger.Role]band{
+		// A relay must stay on time with a quarter of its CPU taken away, and needs a little of the rest to catch up.
+		ledger.Relay: {0.61, 0.70},
+		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
+		ledger.Mixer: {0.9, 0.94},
+		ledger.Store: {0.85, 0.85},
+		ledger.Edge:  {0.85, 0.85},
+		// Control's use is already capped at controlCores.
+		ledger.Control: {1, 1},
+	}
+	// The rest of a link is for keyframes, and for replays after a failover.
+	linkBand = band{0.8, 0.9}
+)
 
 // A pool is some cores or a network link, and the nodes that cannot use anything else.
 // A node is in several pools: its own cores, its CPU set, its cgroup's quota, and its machine's link.
@@ -52,16 +58,17 @@ func speedsOf(nodes []*cell.Node) speeds {
 	return s
 }
 
-// cost returns the term that a node draws on this pool for, and how much of the pool one unit of it takes.
-func (p *pool) cost(n *cell.Node, speed speeds) (term, float64) {
+// cost returns the term that a node draws on this pool for, and how much of the pool one unit of it takes
+// when that part of the margin may be used.
+func (p *pool) cost(n *cell.Node, speed speeds, margin float64) (term, float64) {
 	if p.link {
-		return bytesOf[n.Role], 1 / fullLink
+		return bytesOf[n.Role], 1 / linkBand.at(margin)
 	}
 	t, cores := cpuOf[n.Role], 1e-6
 	if perCore := speed[n]; perCore > 0 && n.CarriesRooms() {
 		cores = 1 / perCore / float64(roomOfSix[t])
 	}
-	return t, cores / fullCPU[n.Role]
+	return t, cores / cpuBand[n.Role].at(margin)
 }
 
 // poolsOf returns every pool that the nodes draw on.
@@ -134,7 +141,7 @@ func sizesIn(pools []pool, speed speeds) sizes {
 		for _, peers := range groupBy(p.nodes, roleOf) {
 			for _, n := range peers {
 				size := 1.0
-				if t, cost := p.cost(n, speed); n.CarriesRooms() {
+				if t, cost := p.cost(n, speed, 0); n.CarriesRooms() {
 					rooms := p.size / float64(len(peers)) / (cost * float64(roomOfSix[t]))
 					size = rooms * float64(roomOfSix[cpuOf[n.Role]])
 				}
@@ -177,7 +184,7 @@ func (s sizes) survivors(role ledger.Role, nodes []*cell.Node) (left float64, re
 func noReserve(role ledger.Role) string { return fmt.Sprintf("none: there is no second %s", role) }
 
 // limit returns the pool's limit, given the share of its role's work that each node has after the worst loss.
-func (p *pool) limit(speed speeds, share func(*cell.Node) float64) limit {
+func (p *pool) limit(speed speeds, margin float64, share func(*cell.Node) float64) limit {
 	l := limit{size: p.size}
 	for _, peers := range groupBy(p.nodes, roleOf) {
 		var shares float64
@@ -186,7 +193,7 @@ func (p *pool) limit(speed speeds, share func(*cell.Node) float64) limit {
 		}
 		// If the worst loss is inside the pool, the shares add up to more than all of the role's work.
 		for _, n := range peers {
-			t, cost := p.cost(n, speed)
+			t, cost := p.cost(n, speed, margin)
 			l.rates[t] += cost * share(n) / max(1, shares)
 		}
 	}

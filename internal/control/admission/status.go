@@ -58,7 +58,7 @@ func (c *Controller) Nodes() []api.Node {
 	for _, role := range cell.Roles {
 		for _, m := range c.cell.Nodes(role) {
 			n := api.Node{Name: m.Name, Role: string(role), Zone: m.Zone, State: string(m.State), URL: m.URL, Rooms: m.Rooms, Standbys: m.Standbys}
-			if n.Fill = m.Report.Busy / (fullCPU[role] * m.Cores()); m.CarriesRooms() {
+			if n.Fill = m.Report.Busy / (cpuBand[role].rooms * m.Cores()); m.CarriesRooms() {
 				n.Fill = m.Fill(0)
 			}
 			n.Machine, n.Cores, n.LinkMbps, n.RoomsPerCore = m.Resources.Machine, m.Cores(), m.Resources.LinkMbps, m.Resources.RoomsPerCore

@@ -25,8 +25,10 @@ type Node struct {
 	Load int64
 	// Inherits is the load that it takes over if the relay of that name dies.
 	Inherits map[string]int64
-	// Size is the most load that it can carry. Admission sets it.
+	// Size is the load up to which it is given new rooms. Admission sets it.
 	Size float64
+	// MaxFill is the highest fill at which admission expects it to be on time. It is a little over 1.
+	MaxFill float64
 }
 
 // Fill returns the share of the node that its load and extra would take.

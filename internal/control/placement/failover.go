@@ -87,9 +87,10 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 	}
 }
 
-// isRefuge reports whether a node is well, and could carry one more room. It may be nil.
+// isRefuge reports whether a node is well, and would still be on time with one more room, so that an
+// evacuation cannot make a second node late. n may be nil.
 func (s *sweep) isRefuge(n *cell.Node) bool {
-	return n != nil && !s.cell.Suspect(n) && (n.Fill(0) < refugeFill || !s.cell.Capacity.Enforced())
+	return n != nil && !s.cell.Suspect(n) && (n.Fill(0) < n.MaxFill || !s.cell.Capacity.Enforced())
 }
 
 // hears reports whether a mixer, which may be nil, has no complaint of a relay.

@@ -17,14 +17,9 @@ const (
 	unablePenalty   = 1e5
 )
 
-const (
-	// maxFill bounds the rooms that a node takes from one that has died. They have nowhere else to
-	// go, so it allows for a size that is judged too small.
-	maxFill = 1.5
-	// refugeFill bounds the rooms that a node takes from one that still works. It is as full as admission
-	// ever plans for, so an evacuation cannot make a second node late.
-	refugeFill = 1.15
-)
+// maxFill bounds the rooms that a node takes from one that has died. They have nowhere else to
+// go, so it allows for a size that is judged too small.
+const maxFill = 1.5
 
 // assignment names the node in the placement of that version.
 func assignment(m *cell.Node, version uint64) room.Post {
