@@ -41,7 +41,18 @@ The brake uses the lateness limits that health already has, and keeps no state.
 
 ## The runs
 
-RUNS
+Both machines were shared with other work, which spoiled many runs. All are listed. "Half" is `squeeze.yaml` with two relays, half the rooms and only its first two faults.
+
+| side | scenario, seed | machine | most rooms, speakers | surviving relays, cores each | outcome |
+|---|---|---|---|---|---|
+| A | half, 14 and 21 | Zen 5 | 87, 607 and 87, 616 | 0.55 to 0.61 | both invalid (the lab lagged 49 and 100 ms), with many breaches |
+| B, first fit | half, 14 and 21 | Zen 5 | 72, 366 and 66, 377 | 0.38 | passed; invalid (43 ms), with breaches |
+| B | half, 23 | Zen 5 | 114, 646 | 0.5 to 0.64 | invalid (61 ms), with many breaches |
+| A | `main` with 640, 7 | Xeon | 640, none refused | 1.0 to 1.4 of 2 | invalid (91 ms); the mixers were unevenly loaded and collapsed |
+| B | `main` with 640, 7 | Xeon | 640, none refused | 1.0 to 1.3 of 2 | **failed**: 6 s after the mixer's death another ran late, [its rooms drowned the next](#an-evacuation-undid-the-slack), and 65 guests were refused |
+| B | `squeeze`, 14 | Xeon | 310, 1,720 | 0.6 to 0.72 | all held through the death and the quarter, and 98% of the audio through the last fault; **failed** later, by an evacuation |
+
+Guests are no longer refused because a node is degraded while another is down.
 
 ## How accurate the benchmark is
 
@@ -71,7 +82,7 @@ For that an operator has `--rooms-per-core`. We chose B because its answer does 
 | named durations | 11 | 6 |
 | values that are learned or remembered in control | 7 (delay line, rest, seated, growth, settled ratio, each node's CPU, booked at the last opening) | 0 |
 | margins for guests | 3, and a dead time | 2 |
-| lines in control, disks aside | 625 | LINES, of which 228 are for shared machines and links |
+| lines in control, disks aside | 625 | 829, of which 235 are for shared machines and links |
 | lines in the nodes | about 100 | about 620: the two benchmarks, and finding CPUs, quotas and links |
 
 So there are fewer rules, and more lines.
