@@ -32,7 +32,7 @@ another *request*. RFC 5104 lets a FIR be repeated under its sequence number, an
 | | at 108a10a | now |
 |---|---|---|
 | lines of `keyframes.go` | 131, and a message on the trunk | 137 |
-| fields of state | 15, on both relays and the trunk | 11, all local |
+| fields of state | 14, on both relays and the trunk | 11, all local |
 | named durations | 8 | 6 |
 
 ## What is left

@@ -237,7 +237,10 @@ func forSeeds(t *testing.T, test func(*testing.T, uint64)) {
 func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		for _, s := range playShow(t, seed, -second, 20) {
-			if s.worst > maxShift || s.lastMixed < showLength-second {
+			// Episodes that overlap add up, and now and then last nearly to the end.
+			const late = showLength - 2*second
+			drained := s.up.after(s.stall.after(late)) == late
+			if s.worst > maxShift || drained && s.lastMixed < showLength-second {
 				t.Errorf("client %d was mixed up to %v from capture, and last at %v", s.client, s.worst, s.lastMixed)
 			}
 		}
