@@ -33,15 +33,15 @@ func (c *conn) deliver(now clock.Time) {
 	quota := max(minQuota, int(min(now.Sub(d.ticked), longTick)/catchUpPace))
 	d.ticked = now
 
-	sent := 0
+	sent, withheld, shed := 0, c.stage.withheld != 0, c.stage.shed(now)
 	for slot := range room.Slots {
 		source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]
 		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
 			sent += c.deliverSound(now, slot, source)
 		}
-		if picture := &d.pictures[slot]; d.width.hides(slot) || c.stage.shed(now) {
+		if picture := &d.pictures[slot]; d.width.hides(slot) || shed {
 			picture.from, picture.notBefore = nil, now
-		} else if c.stage.withheld == 0 && slot < d.slots[rtc.Video] && picture.follow(source.picture) {
+		} else if !withheld && slot < d.slots[rtc.Video] && picture.follow(source.picture) {
 			sent += c.deliverPicture(now, slot, quota)
 		}
 	}

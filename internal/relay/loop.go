@@ -52,8 +52,9 @@ type loop struct {
 	clock    *clock.Clock // its own, which nothing steers
 	socket   *rtc.Socket
 	batch    *rtc.Batch
-	readUpTo clock.Time // everything in the socket arrived after this
-	filter   filter     // the one on the socket
+	readUpTo clock.Time   // everything in the socket arrived after this
+	filter   filter       // the one on the socket
+	pipes    []*trunkPipe // of the core's subscribers
 	public   netip.AddrPort
 	mailbox  chan func(now clock.Time)
 	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
@@ -136,8 +137,8 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 	}
 	time.Sleep(stepEvery - l.clock.Now().Sub(began))
 	// A trunk's writer loses its turn at every system call, so beside a loop that never sleeps it would fall behind
-	// for good. The feeds come before the next step's video. The bound is for a subscriber that has stopped reading.
-	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.core.subscribers, (*subscriber).writing); {
+	// for good. The feeds come before the next step's video.
+	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.pipes, (*trunkPipe).needsCPU); {
 		time.Sleep(time.Millisecond)
 	}
 	if len(l.core.stages) == 0 {

@@ -74,9 +74,6 @@ func newSubscriber(p pipe) *subscriber {
 	return &subscriber{pipe: p, byID: map[uint32]*subscription{}}
 }
 
-// writing reports whether batches still wait to be written to the subscriber.
-func (s *subscriber) writing() bool { return s.pipe.backlog() > 0 }
-
 func (s *subscriber) say(m trunk.Message) {
 	if cap(s.batch)-len(s.batch) < len(m.Run.Records) {
 		s.batch = slices.Grow(s.batch, len(s.batch)+len(m.Run.Records)) // append would get there in many small steps

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,14 @@ const (
 type trunkPipe struct {
 	full, empty chan []byte
 	bytes       atomic.Int64
+	writeBegan  atomic.Pointer[time.Time] // of the write that is under way, or nil
+}
+
+// needsCPU reports whether the writer has batches to write, and lacks nothing but a turn on the core. One whose
+// write has outlasted a whole step of a late loop is taken to be waiting for its subscriber instead.
+func (p *trunkPipe) needsCPU() bool {
+	began := p.writeBegan.Load()
+	return p.bytes.Load() > 0 && (began == nil || time.Since(*began) < 2*maxLateness)
 }
 
 func (p *trunkPipe) backlog() int {
@@ -70,10 +79,13 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 		case <-ctx.Done():
 			return
 		}
-		_ = conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // fails only where Write does
+		began := time.Now()
+		p.writeBegan.Store(&began)
+		_ = conn.SetWriteDeadline(began.Add(writeTimeout)) // fails only where Write does
 		if err := mesh.Send(conn, b); err != nil {
 			return
 		}
+		p.writeBegan.Store(nil)
 		p.bytes.Add(-int64(len(b)))
 		if cap(b) <= maxSpareBatch && len(p.empty) < cap(p.empty) {
 			p.empty <- b[:0]
@@ -93,8 +105,14 @@ func (r *relay) serveTrunk(conn net.Conn) {
 	for _, l := range r.loops {
 		s := newSubscriber(pipe)
 		subscribers[l] = s
-		l.post(func(clock.Time) { l.core.attach(s) })
-		defer l.post(func(clock.Time) { l.core.detach(s) })
+		l.post(func(clock.Time) {
+			l.core.attach(s)
+			l.pipes = append(l.pipes, pipe)
+		})
+		defer l.post(func(clock.Time) {
+			l.core.detach(s)
+			l.pipes = slices.DeleteFunc(l.pipes, func(p *trunkPipe) bool { return p == pipe })
+		})
 	}
 	homes := map[uint32]*loop{}
 	for in := bufio.NewReader(conn); ; {
