@@ -21,7 +21,8 @@ type Report struct {
 	// Egress is how many bytes a second an edge has lately sent to viewers.
 	Egress int64 `json:"egress,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
-	// its slowest loop, 5 to 20 ms when all is well. On a mixer it is parts that are ready to be cut, and on a
+	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its average room has been sent no
+	// video, up to 1 s. On a mixer it is parts that are ready to be cut, and on a
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
 	Lateness time.Duration `json:"lateness,omitempty"`
 	// Shelters says that some room's speakers are using this relay, its standby.

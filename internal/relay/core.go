@@ -254,7 +254,7 @@ func (c *core) detach(s *subscriber) {
 // step sends all that is due, the most urgent first.
 func (c *core) step(now clock.Time) {
 	for _, conn := range c.asking {
-		if now < conn.stage.due && conn.stage.withheld == 0 { // or else the answers share the tick's trains
+		if now < conn.stage.due && conn.stage.withheld == 0 { // Otherwise the retransmissions share the tick's GSO batches.
 			conn.resend(now)
 			conn.depart(now, nil)
 		}

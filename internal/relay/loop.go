@@ -18,38 +18,39 @@ import (
 )
 
 const (
-	// stepEvery is how often a loop comes to its socket.
+	// stepEvery is how often a loop reads its socket.
 	stepEvery = 5 * time.Millisecond
-	// doze is added while a loop has no room. It is short of the 50 ms between a trunk's ticks.
-	doze = 40 * time.Millisecond
+	// idleSleep is added between steps while a loop has no room. It is under the 50 ms between a trunk's ticks.
+	idleSleep = 40 * time.Millisecond
 	// readBatch is how many datagrams one system call reads.
 	readBatch = 64
-	// After a pause this long, what waits in the socket is dropped. Its arrival
-	// times are unknown, and its speakers have gone to the standby.
+	// longPause is how long the loop must have stood still for the contents of its socket to be discarded.
+	// By then they are too old to be of use, and their speakers have moved to the standby.
 	longPause = 500 * time.Millisecond
 
-	// mailboxSize holds a flight for each handshake under way. Senders wait when
-	// it is full; the loop itself never sends to it.
+	// mailboxSize has room for a DTLS flight of each handshake under way. Senders block when the mailbox is full,
+	// so the loop must never send to it.
 	mailboxSize = 2 * maxPending
-	// maxInbox bounds the other relays' packets that wait for a loop. Further ones
-	// are dropped, and the stream goes on from its next keyframe.
+	// maxInbox bounds the bytes from other relays that wait for a loop. Further packets are dropped, and their
+	// streams resume at the next keyframe.
 	maxInbox = 32 << 20
 
-	// promptReading is how long it may take to read two clocks, unless we are preempted.
-	promptReading = 100 * time.Microsecond
+	// maxClockRead is the longest that reading two clocks can take. After longer, the thread was preempted in
+	// between, and their difference means nothing.
+	maxClockRead = 100 * time.Microsecond
 
-	countEvery = 500 * time.Millisecond
-	// trimEvery is how often memory that is kept for reuse is given up, or it would stay
-	// for good as large as the worst burst has made it.
+	// reportEvery is how often a loop publishes its counters.
+	reportEvery = 500 * time.Millisecond
+	// trimEvery is how often pooled memory is released. It would otherwise stay as large as the worst burst made it.
 	trimEvery = 30 * time.Second
 )
 
-// A loop drives one core: it owns a UDP port and a goroutine, and is the only
-// one to touch its rooms. Others post to it.
+// A loop is the driver of one core. It owns a UDP port and a goroutine, and is the only one to touch the core's rooms.
+// Other goroutines post functions to it.
 type loop struct {
 	relay    *relay
 	core     *core
-	clock    *clock.Clock // its own, which nothing steers
+	clock    *clock.Clock // monotonic, and never steered towards the room clock
 	socket   *rtc.Socket
 	batch    *rtc.Batch
 	readUpTo clock.Time   // everything in the socket arrived after this
@@ -57,19 +58,19 @@ type loop struct {
 	pipes    []*trunkPipe // of the core's subscribers
 	public   netip.AddrPort
 	mailbox  chan func(now clock.Time)
-	// booked is the weight of its rooms, by their primary. Each relay's rooms are spread
-	// evenly, so the loops stay even whichever relay dies. relay.mu guards it.
+	// booked is the weight of the loop's rooms, by the name of their primary relay. Each primary's rooms are spread
+	// evenly over the loops, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
 
-	// For the heartbeat: the mean lateness, and the time at which the next step is due.
-	meanLateness, videoLateness, nextStep atomic.Int64
-	shelters                              atomic.Bool // see stage.shelters
+	// For the heartbeat.
+	lateness latenessMeter
+	shelters atomic.Bool // see stage.shelters
 
 	mu           sync.Mutex
 	inbox, spare inbox
 }
 
-// An inbox holds copies of runs from other relays.
+// An inbox holds copies of the packets that other relays have sent.
 type inbox struct {
 	runs    []roomRun
 	records []byte
@@ -84,7 +85,7 @@ func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loo
 	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
 	l.readUpTo = l.clock.Now()
-	l.nextStep.Store(int64(l.readUpTo))
+	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
 	return l
@@ -101,30 +102,29 @@ func (l *loop) post(f func(now clock.Time)) {
 func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
-	for began, counted, trimmed := now(), now(), now(); ctx.Err() == nil; {
-		var late time.Duration
+	for began, reported, trimmed := now(), now(), now(); ctx.Err() == nil; {
+		var waited time.Duration
 		if len(l.core.stages) > 0 {
-			late = began.Sub(l.readUpTo)
+			waited = began.Sub(l.readUpTo)
 		}
 		l.step(began)
-		if began.Sub(counted) >= countEvery {
-			l.report()
-			counted = began
+		if began.Sub(reported) >= reportEvery {
+			l.report(began)
+			reported = began
 		}
 		if began.Sub(trimmed) >= trimEvery {
 			l.core.spare, l.spare, trimmed = nil, inbox{}, began
 		}
 		worked := now().Sub(began)
-		l.nextStep.Store(int64(now().Add(stepEvery + doze)))
 		l.relay.steps.Observe(worked.Seconds())
+		l.lateness.nextStep.Store(int64(began.Add(worked + stepEvery + idleSleep)))
 		l.rest(began, worked)
 
 		elapsed := now().Sub(began)
 		if began = began.Add(elapsed); elapsed > longPause {
 			l.discard()
 		}
-		mean := l.meanLateness.Load()
-		l.meanLateness.Store(mean + int64(float64(int64(late)-mean)*float64(elapsed)/float64(loadMemory+elapsed)))
+		l.lateness.observe(waited, elapsed)
 		busy.observe(worked, elapsed)
 		l.core.tick = busy.tick()
 	}
@@ -137,30 +137,25 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 	}
 	time.Sleep(stepEvery - l.clock.Now().Sub(began))
 	// A trunk's writer loses its turn at every system call, so beside a loop that never sleeps it would fall behind
-	// for good. The feeds come before the next step's video.
+	// for good. The feeds come before the next step's video, and need about a tenth of the time that the loop does.
 	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.pipes, (*trunkPipe).needsCPU); {
 		time.Sleep(time.Millisecond)
 	}
 	if len(l.core.stages) == 0 {
-		time.Sleep(doze)
+		time.Sleep(idleSleep)
 	}
 }
 
-// reportLateness returns how long datagrams have lately waited for the loop, or for how long the loop has been stuck
-// if that is more. Any goroutine may call it.
-func (l *loop) reportLateness() time.Duration {
-	return max(time.Duration(l.meanLateness.Load()+l.videoLateness.Load()), l.clock.Now().Sub(clock.Time(l.nextStep.Load())))
-}
-
-// report shows the rest of the node how the loop is doing.
-func (l *loop) report() {
-	l.videoLateness.Store(int64(l.core.videoLateness(l.clock.Now())))
+// report publishes the loop's counters, and its share of the heartbeat.
+func (l *loop) report(now clock.Time) {
+	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
 	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
 }
 
+// step takes in all that has arrived, and has the core send what is due.
 func (l *loop) step(began clock.Time) {
-	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < promptReading {
+	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < maxClockRead {
 		l.core.lead = lead
 	}
 	for range len(l.mailbox) {
@@ -180,8 +175,8 @@ type filter struct {
 	salt uint32
 }
 
-// setFilter has the socket drop what the shedder asks for. The lots are drawn anew at each housekeeping, because
-// SRTP cannot resume a stream after a gap of 32,768 packets.
+// setFilter has the socket drop what the shedder asks for. SRTP cannot resume a stream after a gap of 32,768
+// packets, so speakers are dealt into new lots once in each trimEvery.
 func (l *loop) setFilter(now clock.Time) {
 	var want filter
 	if lots := l.core.shedder.dropped(); lots > 0 {
@@ -207,8 +202,8 @@ func (l *loop) read(began clock.Time) (backlog time.Duration) {
 		}
 		l.core.warm(datagrams)
 		for _, d := range datagrams {
-			// Capture times and round trips must not depend on how busy we are. The
-			// bound is for a wall clock that steps.
+			// Capture times and RTTs must not depend on the loop's load, so they use the kernel's arrival times.
+			// Those are on the wall clock, and the lower bound guards against its steps.
 			l.readUpTo = max(now.Add(-d.Waited), l.readUpTo)
 			l.core.receive(l.readUpTo, d)
 		}
@@ -222,6 +217,7 @@ func (l *loop) read(began clock.Time) (backlog time.Duration) {
 	}
 }
 
+// discard empties the socket after a long pause.
 func (l *loop) discard() {
 	for n, began := readBatch, l.clock.Now(); n >= readBatch && l.clock.Now().Sub(began) < maxLateness; {
 		n = len(l.socket.Read(l.batch))
@@ -229,6 +225,7 @@ func (l *loop) discard() {
 	}
 }
 
+// takeInbox gives the core the packets that have come from other relays.
 func (l *loop) takeInbox(now clock.Time) {
 	l.mu.Lock()
 	l.inbox, l.spare = inbox{l.spare.runs[:0], l.spare.records[:0]}, l.inbox

@@ -1,33 +1,36 @@
 package relay
 
-import (
-	"time"
-)
+import "time"
 
-// A room's packets gather for a tick before they are sent. A longer tick makes
-// longer trains, and so costs less for each packet, but adds to their delay. A loop
-// with time to spare buys a short delay with it, and a busy one spends the slack
-// that the promise leaves. journal/sending.md has the figures.
+// A room's packets are collected for one tick and then sent. A longer tick makes larger GSO batches, so each packet
+// costs less CPU but is delayed more. An idle loop therefore uses a short tick, and a busy one the longest that the
+// 400 ms promise allows. journal/sending.md has the measurements.
 const (
 	shortTick = 10 * time.Millisecond
 	longTick  = 80 * time.Millisecond
 
-	// The tick lengthens between these shares of a loop's time.
+	// The tick grows linearly from shortTick at easyLoad to longTick at hardLoad.
 	easyLoad = 0.2
 	hardLoad = 0.55
-	// loadMemory is short enough to meet a failover's load within a second.
-	loadMemory = 500 * time.Millisecond
+	// averagingTime is the time constant of a loop's load and lateness. It lets the tick follow a failover within 1 s.
+	averagingTime = 500 * time.Millisecond
 )
 
 // A load is the share of its time that a loop has lately spent working.
 type load float64
 
+// observe takes how long a step worked, and the time from that step to the next.
 func (l *load) observe(worked, elapsed time.Duration) {
-	*l += load(float64(worked)-float64(*l)*float64(elapsed)) / load(loadMemory+elapsed)
+	*l = load(average(float64(*l), float64(worked)/float64(max(1, elapsed)), elapsed))
 }
 
-func (l load) strain() load { return max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad))) }
-
+// tick returns the tick for this load.
 func (l load) tick() time.Duration {
-	return shortTick + time.Duration(l.strain()*load(longTick-shortTick))
+	share := max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad)))
+	return shortTick + time.Duration(share*load(longTick-shortTick))
+}
+
+// average returns an exponential moving average after a sample that held for some time.
+func average(mean, sample float64, held time.Duration) float64 {
+	return mean + (sample-mean)*float64(held)/float64(averagingTime+held)
 }

@@ -173,7 +173,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 func (r *relay) report() (report heartbeat.Report) {
 	for _, l := range r.loops {
-		report.Lateness = max(report.Lateness, l.reportLateness())
+		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
 		report.Shelters = report.Shelters || l.shelters.Load()
 	}
 	return report
