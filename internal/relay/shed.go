@@ -20,8 +20,8 @@ const (
 	// reads for no longer than this, so that a backlog does not keep the loop from sending audio and keepalives.
 	maxLateness = 40 * time.Millisecond
 
-	// freeSteps is how many steps may end further behind than the last before any video is dropped. One stall of the
-	// machine is one such step, and the loop catches up after it.
+	// freeSteps is how many times a backlog may grow before any video is dropped. A stall of the machine makes it
+	// grow once, and the loop then catches up.
 	freeSteps = 2
 	// readmitEvery is how long a loop must keep up before it takes back one lot of speakers' video. The effect of the
 	// last lot shows within about half of that.
@@ -42,12 +42,14 @@ func (s *shedder) dropped() int { return max(0, s.level-freeSteps) }
 // observe takes the age of the oldest datagram that a step has left unread, or 0 if it emptied the socket.
 func (s *shedder) observe(now clock.Time, backlog time.Duration) {
 	switch {
-	case backlog > max(s.backlog, maxLateness):
+	case s.backlog > 0 && backlog > max(s.backlog, maxLateness): // The last step sent no video, and that did not help.
 		s.level, s.settled = min(s.level+1, freeSteps+rtc.Lots), now
 	case backlog > 0:
 		s.settled = now
+	case s.dropped() == 0:
+		s.level = 0
 	case now.Sub(s.settled) >= readmitEvery:
-		s.level, s.settled = max(s.level-1, 0), now
+		s.level, s.settled = s.level-1, now
 	}
 	s.backlog = backlog
 }

@@ -143,6 +143,13 @@ func TestIncomingVideoIsDroppedOnlyWhileTheLoopCannotReadIt(t *testing.T) {
 	if _, most := q.run(time.Second, 0.75); most > 0 {
 		t.Errorf("one stall cost %d lots of video", most)
 	}
+	for range 20 { // A step that sends video leaves a backlog, which the next clears.
+		q.run(3*maxLateness, 0)
+		q.run(maxLateness, 0.5)
+		if _, most := q.run(5*maxLateness, 1); most > 0 {
+			t.Fatalf("a loop that keeps catching up dropped %d lots of video", most)
+		}
+	}
 	if longest, most := q.run(20*time.Second, 0.25); longest > 400*ms || most == 0 {
 		t.Errorf("on a quarter of a core, datagrams waited for %v, and at most %d lots were dropped", longest, most)
 	}
