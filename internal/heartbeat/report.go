@@ -20,6 +20,9 @@ type Report struct {
 	Busy float64 `json:"busy,omitempty"`
 	// Egress is how many bytes a second an edge has lately sent to viewers.
 	Egress int64 `json:"egress,omitempty"`
+	// WakeDelay is how late a relay's or a mixer's timers have lately fired. On a node with little
+	// to do that is about 1 ms, unless other processes are taking its cores.
+	WakeDelay time.Duration `json:"wake_delay,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
 	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its average room has been sent no
 	// video, up to 1 s. On a mixer it is parts that are ready to be cut, and on a

@@ -1,19 +1,27 @@
 package node
 
 import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // cpuWindow spans a feed's whole cycle of parts and keyframes.
 const cpuWindow = time.Second
 
 // withCPU adds to each of a role's reports how many cores the process has kept busy
-// lately, and whether it reaches the ledger.
-func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
+// lately, how promptly it gets one, and whether it reaches the ledger.
+func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func() heartbeat.Report {
 	since, used, busy := time.Now(), n.cpuTime(), 0.0
+	var wakeDelay atomic.Int64
+	if n.Role == ledger.Relay || n.Role == ledger.Mixer {
+		go measureWakeDelay(ctx, &wakeDelay)
+	}
 	return func() heartbeat.Report {
 		if elapsed := time.Since(since); elapsed >= cpuWindow {
 			now := n.cpuTime()
@@ -21,8 +29,18 @@ func (n *Node) withCPU(report func() heartbeat.Report) func() heartbeat.Report {
 		}
 		r := report()
 		r.LedgerLost = n.Ledger.Lost()
-		r.Busy = busy
+		r.Busy, r.WakeDelay = busy, time.Duration(wakeDelay.Load())
 		return r
+	}
+}
+
+// measureWakeDelay keeps in mean by how many nanoseconds a sleep overruns, until ctx ends. The
+// sleeps have random lengths, so that they cannot fall into step with another process's work.
+func measureWakeDelay(ctx context.Context, mean *atomic.Int64) {
+	for ctx.Err() == nil {
+		wake := time.Now().Add(rand.N(heartbeat.Interval(ledger.Mixer)))
+		time.Sleep(time.Until(wake))
+		mean.Add((int64(time.Since(wake)) - mean.Load()) / 8)
 	}
 }
 

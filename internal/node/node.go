@@ -243,7 +243,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 			n.ledgerSeen.Store(new(time.Now()))
 			n.registered.Store(&registered)
 			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
-			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(report))
+			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(ctx, report))
 			go n.watchForDrain(ctx)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run,
 				"cores", record.Resources.Cores, "link_mbps", record.Resources.LinkMbps, "rooms_per_core", n.RoomsPerCore)

@@ -279,6 +279,16 @@ func TestTheWorkOfATakeoverDegradesNoOtherNode(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeStaysDegradedUntilItsCPUIsBack(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	*r.reports["relay-0"] = heartbeat.Report{Lateness: time.Second, WakeDelay: 8 * ms}
+	r.want(time.Second, "relay-0 degraded")
+	r.reports["relay-0"].Lateness = 0 // Its rooms have left.
+	r.want(time.Minute)
+	r.reports["relay-0"].WakeDelay = ms
+	r.want(Recovery+400*ms, "relay-0 up")
+}
+
 func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	for i := range r.records {

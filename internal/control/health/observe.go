@@ -23,6 +23,8 @@ const (
 	maxDelay = 10 * time.Millisecond
 	// maxRelayLateness is where a relay has shed the video of a tenth of its rooms to keep audio flowing.
 	maxRelayLateness = 100 * time.Millisecond
+	// maxWakeDelay is how late an idle node wakes, on average, if another process takes half of every 20 ms.
+	maxWakeDelay = 3 * time.Millisecond
 	// maxFeedDelay bounds each wait that holds a feed up. It leaves half of a viewer's buffer for moving the room.
 	maxFeedDelay = 600 * time.Millisecond
 )
@@ -139,6 +141,7 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 	for _, t := range tracks {
 		missed := t.Name != self && t.overdue(s.now)
 		t.observed = observation{overdue: missed && s.agreed(t), backlog: t.report.Backlog}
+		t.observed.starved = t.report.WakeDelay > maxWakeDelay && t.report.Busy < max(1, t.Resources.Cores)/3
 		t.observed.unknown = t.Name == self || !t.fresh(s.now) && !t.observed.overdue
 		if t.State == ledger.Down {
 			continue
@@ -191,7 +194,7 @@ func (s *survey) observeSignal(i int, sig signal) {
 		better := slices.DeleteFunc(slices.Clone(low), func(other *track) bool { return sig.ofCPU && sameCores(t.Resources, other.Resources) })
 		o := &t.observed
 		if o.strained = true; o.symptom == "" && 2*len(better) >= max(1, others) {
-			o.symptom, o.cutOff = sig.symptom, sig.cutOff
+			o.symptom, o.cutOff, o.ofCPU = sig.symptom, sig.cutOff, sig.ofCPU
 			o.doubtful = slices.ContainsFunc(s.roles[sig.role], func(other *track) bool { return other != t && s.now < other.troubledUntil[i] })
 		}
 	}

@@ -43,6 +43,9 @@ type observation struct {
 	// says that the node cannot do its work at all.
 	symptom string
 	cutOff  bool
+	// ofCPU says that the symptom is a lack of CPU. starved says that the node wakes late although it
+	// is nearly idle, which still shows when its rooms have left.
+	ofCPU, starved bool
 	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
 	// backlog says that it is a mixer with the only copy of some parts.
@@ -68,6 +71,8 @@ type Status struct {
 	since time.Duration
 	// recorded is the state that the ledger had at the last decision.
 	recorded ledger.State
+	// ofCPU says that its last symptom was a lack of CPU.
+	ofCPU bool
 	// holdDown is the recovery from the latest degradation, which last showed at degradedAt.
 	holdDown, degradedAt time.Duration
 }
@@ -96,7 +101,9 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	case o.unknown, o.overdue, recorded == ledger.Draining:
 		looks = recorded
 	case o.symptom != "" && !(o.backlog && recorded == ledger.Down):
-		looks, s.Reason = ledger.Degraded, o.symptom
+		looks, s.Reason, s.ofCPU = ledger.Degraded, o.symptom, o.ofCPU
+	case recorded == ledger.Degraded && last.ofCPU && o.starved:
+		looks = recorded
 	}
 	s.trend = cmp.Compare(severity[looks], severity[recorded])
 	switch {
