@@ -312,9 +312,20 @@ func TestAMixerThatIsUnwellTestifiesAgainstNoRelay(t *testing.T) {
 func TestAMixerIsNotDegradedForTheWorkOfCommittingItsBacklog(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	*r.reports["mixer-0"] = heartbeat.Report{Backlog: true, Lateness: time.Second}
+	r.reports["mixer-1"].Backlog = true
 	r.delay(100*ms, "mixer-0", "")
+	r.want(time.Second)
+	*r.reports["mixer-1"] = heartbeat.Report{SaveLatency: 5 * ms} // It has finished first.
 	r.want(15 * time.Second)
 	r.reports["mixer-0"].Backlog = false
+	r.want(time.Second, "mixer-0 degraded")
+}
+
+func TestABacklogOfAMixersOwnMakingExcusesNothing(t *testing.T) {
+	r := newRig(t, 3, 2, 3)
+	r.reports["mixer-1"].SaveLatency = 5 * ms
+	r.pass(time.Second)
+	*r.reports["mixer-0"] = heartbeat.Report{Backlog: true, Lateness: time.Second}
 	r.want(time.Second, "mixer-0 degraded")
 }
 

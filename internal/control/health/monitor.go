@@ -52,6 +52,7 @@ type track struct {
 	// offset between the two clocks plus the usual one-way delay. delay is the last one's excess over that.
 	transit, delay time.Duration
 
+	afterOutage   bool                  // see observeBacklogs
 	troubledUntil map[int]time.Duration // by signal; see observeSignal
 	observed      observation
 	status        Status

@@ -48,8 +48,8 @@ type observation struct {
 	ofCPU, starved bool
 	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
-	// backlog says that it is a mixer with the only copy of some parts.
-	backlog bool
+	// backlog says that it is a mixer with the only copy of some parts, and afterOutage that all mixers had.
+	backlog, afterOutage bool
 }
 
 // Status is one control node's judgement of a node.
@@ -113,7 +113,7 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		patience = Recovery
 	case o.backlog && (o.silent || o.cutOff):
 		patience = BacklogGrace
-	case o.backlog:
+	case o.afterOutage:
 		patience = feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
 	case o.doubtful && !o.silent:
 		patience = Recovery
