@@ -48,7 +48,8 @@ type observation struct {
 	ofCPU, starved bool
 	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
-	// backlog says that it is a mixer with the only copy of some parts, and afterOutage that all mixers had.
+	// backlog says that it is a mixer with the only copy of some parts, and afterOutage that no mixer
+	// was keeping up when it got them.
 	backlog, afterOutage bool
 }
 
@@ -85,13 +86,7 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	s := last
 	s.State, s.recorded, s.Silent, s.Overdue, s.Strained = recorded, recorded, o.silent, o.overdue, o.strained
 	if recorded == ledger.Degraded {
-		if last.recorded != recorded {
-			s.holdDown = Recovery
-			if now-last.degradedAt < relapseMemory {
-				s.holdDown = min(max(Recovery, 2*last.holdDown), relapseMemory)
-			}
-		}
-		s.degradedAt = now
+		s.holdDown, s.degradedAt = holdDown(last, now), now
 	}
 
 	looks, patience := ledger.Up, confirmation
@@ -126,6 +121,17 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 	}
 	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
 	return s
+}
+
+// holdDown returns for how long a node that is degraded now must look well.
+func holdDown(last Status, now time.Duration) time.Duration {
+	switch {
+	case last.recorded == ledger.Degraded:
+		return last.holdDown
+	case now-last.degradedAt < relapseMemory:
+		return min(max(Recovery, 2*last.holdDown), relapseMemory)
+	}
+	return Recovery
 }
 
 var severity = map[ledger.State]int{ledger.Degraded: 1, ledger.Down: 2}
