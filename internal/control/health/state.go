@@ -95,7 +95,7 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		looks, patience, s.Reason = ledger.Down, 0, "its heartbeats stopped" // The timeout was its confirmation.
 	case o.unknown, o.overdue, recorded == ledger.Draining:
 		looks = recorded
-	case o.symptom != "" && !(o.backlog && recorded == ledger.Down):
+	case o.symptom != "" && (!o.backlog || recorded != ledger.Down):
 		looks, s.Reason, s.ofCPU = ledger.Degraded, o.symptom, o.ofCPU
 	case recorded == ledger.Degraded && last.ofCPU && o.starved:
 		looks = recorded
