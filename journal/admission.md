@@ -3,7 +3,7 @@
 ## The rule in force
 
 Each relay and mixer benchmarks its own hot path once, and registers the result in the ledger with its CPUs, quota, machine and link. A room has a fixed price
-in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 61% busy.
+in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 52% busy.
 No room opens while most relays or most mixers report that they are late. Nothing is learned while the cell runs.
 [docs/control.md](../docs/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
 
@@ -96,7 +96,7 @@ three that each have a relay and a mixer. A veth reports 10 Gbit/s whatever it c
 ## Guests, and a flood
 
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need a higher one. Ranking rooms by how full the cell was when they opened does not work: the flood's
-first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 62% of a relay's cores to 70%. A flood that starts the moment the others have opened,
+first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 53% of a relay's cores to 59%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
 The limit on how fast rooms open stays. It now counts the spare CPU of all relays, since handshakes pass and need no reserve. In `squeeze.yaml`'s flood 260 rooms opened in 3 s, and a join took 1.2 s at p99.
