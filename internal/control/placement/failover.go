@@ -37,7 +37,7 @@ func (s *sweep) failOverRelays(r *cell.Room) bool {
 		p.Relay = assignment(target, p.Version)
 	case standby.Missing():
 		return false
-	case standby.Health.Impaired && s.isRefuge(bestRelay(c, r)):
+	case standby.Health.Impaired && s.isRefuge(bestRelay(c, r), r):
 		// The standby stays, since the speakers have nowhere else to send until they have connected anew.
 		p.Relay = assignment(bestRelay(c, r), p.Version)
 		return true
@@ -64,8 +64,8 @@ func (s *sweep) failOverMixer(r *cell.Room) bool {
 // node still does some of its work, so its rooms go only to nodes that are well.
 func (s *sweep) evacuate() func(*cell.Room) bool {
 	given := map[*cell.Node]int{}
-	give := func(target *cell.Node) bool {
-		if !s.isRefuge(target) || given[target] == evacuationsPerSweep {
+	give := func(target *cell.Node, r *cell.Room) bool {
+		if !s.isRefuge(target, r) || given[target] == evacuationsPerSweep {
 			return false
 		}
 		given[target]++
@@ -75,11 +75,11 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 		c, p := s.cell, &r.Placement
 		primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
 		if mixer != nil && mixer.Health.Impaired {
-			if target := bestMixer(c, r); give(target) {
+			if target := bestMixer(c, r); give(target, r) {
 				p.Mixer, mixer, moved = assignment(target, p.Version), target, true
 			}
 		}
-		if !r.Ended && primary != nil && primary.Health.Impaired && standby != nil && hears(mixer, standby) && give(standby) {
+		if !r.Ended && primary != nil && primary.Health.Impaired && standby != nil && hears(mixer, standby) && give(standby, r) {
 			// It stays on as the standby, since what the speakers last sent is still on its way to the mixer.
 			p.Relay, p.Standby, moved = p.Standby, p.Relay, true
 		}
@@ -87,10 +87,10 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 	}
 }
 
-// isRefuge reports whether a node is well, and would still be on time with one more room, so that an
+// isRefuge reports whether a node is well, and would still be on time with this room too, so that an
 // evacuation cannot make a second node late. n may be nil.
-func (s *sweep) isRefuge(n *cell.Node) bool {
-	return n != nil && !s.cell.Suspect(n) && (n.Fill(0) < n.MaxFill || !s.cell.Capacity.Enforced())
+func (s *sweep) isRefuge(n *cell.Node, r *cell.Room) bool {
+	return n != nil && !s.cell.Suspect(n) && (n.Fill(s.cell.Capacity.Weight(r, n.Role)) <= n.MaxFill || !s.cell.Capacity.Enforced())
 }
 
 // hears reports whether a mixer, which may be nil, has no complaint of a relay.

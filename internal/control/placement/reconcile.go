@@ -125,21 +125,32 @@ func (s *sweep) rebalance(r *cell.Room) bool {
 	if r.Ended || !s.settled(r, settleTime) || primary == nil || c.Suspect(primary) {
 		return false
 	}
-	if to := bestMixer(c, r); to != nil && mixer != nil && mixer.Name != p.Booking.Mixer &&
-		evens(mixer, 0, to, 0, c.Capacity.Weight(r, ledger.Mixer)) && s.moveMixer(r, to, rebalanceCost) {
-		return true
+	if to := bestMixer(c, r); to != nil && mixer != nil && mixer.Name != p.Booking.Mixer {
+		if cost, ok := s.worthMoving(r, mixer, to); ok && s.moveMixer(r, to, cost) {
+			return true
+		}
 	}
 	if standby == nil || !s.settled(r, formerPrimaryTime) {
 		return false
 	}
 	weight := c.Capacity.Weight(r, ledger.Relay)
-	if primary.Name != p.Booking.Relay && hears(mixer, standby) && evens(primary, 0, standby, 0, weight) {
-		return s.swapRelays(r, standby, rebalanceCost)
+	if cost, ok := s.worthMoving(r, primary, standby); ok && primary.Name != p.Booking.Relay && hears(mixer, standby) {
+		return s.swapRelays(r, standby, cost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
 	to := bestStandby(c, r)
 	return to != nil && to.Zone != primary.Zone && !standby.Report.Shelters &&
 		evens(standby, standby.Inherits[primary.Name], to, to.Inherits[primary.Name], weight) && s.moveStandby(r, to, rebalanceCost)
+}
+
+// worthMoving reports whether a room should move between two nodes, and how many tokens that costs. A failover
+// may leave a node too full ever to catch up, so such a node gives rooms at the full pace to any where they fit.
+func (s *sweep) worthMoving(r *cell.Room, from, to *cell.Node) (cost float64, _ bool) {
+	weight := s.cell.Capacity.Weight(r, from.Role)
+	if from.Fill(0) > from.MaxFill && to.Fill(weight) <= 1 {
+		return 1, true
+	}
+	return rebalanceCost, evens(from, 0, to, 0, weight)
 }
 
 // evens reports whether two nodes, each with some extra load, are uneven, and
