@@ -86,12 +86,12 @@ type post struct {
 	over      bool       // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
-	due         clock.Time // 0 while the room waits for something else
-	owed, since clock.Time // see Room.Owed and Room.Since
-	ready       clock.Time // since when its next part has waited only for a cutter, or 0
-	catchingUp  bool       // it has not been on time since we took it over
-	late        []room.Speaker
-	cutting     atomic.Bool // from when a cutter takes the room until its receipt is heard
+	due            clock.Time // 0 while the room waits for something else
+	backlog, since clock.Time // see Room.backlogSince and Room.Since
+	ready          clock.Time // since when its next part has waited only for a cutter, or 0
+	urgency        Urgency
+	late           []room.Speaker
+	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
 	mu   sync.Mutex // keeps the trunks' deliveries and the cutters out
 	room *Room
@@ -203,7 +203,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
-	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), catchingUp: true, bufferAt: m.node.Clock.Now().Add(replayable)}
+	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(replayable)}
 	p.taps = taps{room: id, deliver: func(run trunk.Run) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -228,7 +228,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	apply(now)
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
-		p.owed, p.since = p.room.Owed(), p.room.Since(now)
+		p.backlog, p.since = p.room.backlogSince(now), p.room.Since(now)
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
 	}
 }
@@ -259,7 +259,9 @@ func (m *mixer) hearOutcomes() {
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			m.retire(p)
 		default:
-			p.claimed = true
+			if p.claimed = true; o.Kind == publish.Resume {
+				p.urgency.Resume()
+			}
 			m.change(p, func(now clock.Time) { p.room.Hear(now, o) })
 		}
 	}

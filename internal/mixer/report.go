@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 )
 
@@ -17,15 +16,20 @@ const (
 )
 
 // HasBacklog reports whether the room has uncommitted parts that no other mixer could compose again.
-func (r *Room) HasBacklog(now clock.Time) bool {
-	due, _ := r.Due(now)
-	return hasBacklog(now, r.Owed(), due)
+func (r *Room) HasBacklog(now clock.Time) bool { return hasBacklog(now, r.backlogSince(now)) }
+
+// backlogSince returns when the room's first uncommitted part was due, or 0 if few parts await their commit.
+// A feed that is late because of its relay or its mixer's CPU has no backlog: it commits what it cuts,
+// and keeping it on that mixer might keep it late for ever.
+func (r *Room) backlogSince(now clock.Time) clock.Time {
+	t := &r.turn
+	if _, cutting := r.Due(now); cutting && r.start(max(t.next, t.redo)).Sub(r.start(t.committed)) <= replayable {
+		return 0
+	}
+	return r.Owed()
 }
 
-// hasBacklog is false for a feed that is late only because its relay is, as that has cut no parts to lose.
-func hasBacklog(now, owed, due clock.Time) bool {
-	return now.Sub(owed) > replayable && (due == 0 || due.Sub(owed) > feed.SegmentDuration/feed.PartsPerSegment)
-}
+func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since) > replayable }
 
 // A roundReport is what one round leaves for the heartbeats.
 type roundReport struct {
@@ -50,8 +54,8 @@ func (m *mixer) report() {
 		if !p.claimed || p.over {
 			continue
 		}
-		r.Backlog = r.Backlog || hasBacklog(now, p.owed, p.due)
-		if p.ready != 0 && !p.catchingUp {
+		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
+		if p.ready != 0 && !p.urgency.CatchingUp() {
 			r.Lateness = max(r.Lateness, now.Sub(p.ready))
 		}
 		for _, tp := range [...]*tap{p.taps.primary, p.taps.standby} {

@@ -14,17 +14,32 @@ import (
 // that are catching up. Viewers' buffers hide four times as much.
 const courtesy = 300 * time.Millisecond
 
-// byUrgency orders rooms by how long their part has been due, which keeps the
-// longest delay as short as it can be. But however far behind a room is that
-// catches up, it gives way to any other that has waited out its courtesy.
-func byUrgency(now clock.Time) func(a, b *post) int {
-	rank := func(p *post) clock.Time {
-		if p.catchingUp {
-			return max(p.due, now.Add(-courtesy))
-		}
-		return p.due
+// Urgency decides which room's part is cut first. Its zero value is for a room that is on time.
+type Urgency struct{ catchingUp bool }
+
+// Resume notes that the room goes back to an earlier part, after a takeover or a refused commit.
+func (u *Urgency) Resume() { u.catchingUp = true }
+
+// Cut notes how long after it was due a part was cut.
+func (u *Urgency) Cut(lag time.Duration) { u.catchingUp = u.catchingUp && lag > courtesy }
+
+// CatchingUp reports whether the room has not been on time since it resumed. Its lag then says nothing about the mixer's health.
+func (u *Urgency) CatchingUp() bool { return u.catchingUp }
+
+// Rank is lowest for the room to cut first. Rooms go by how long their part has been due, which keeps
+// the longest delay as short as it can be. But however far behind a room is that catches up, it gives
+// way to any other that has waited out its courtesy.
+func (u *Urgency) Rank(now, due clock.Time) clock.Time {
+	if u.catchingUp {
+		return max(due, now.Add(-courtesy))
 	}
-	return func(a, b *post) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.due, b.due)) }
+	return due
+}
+
+func byUrgency(now clock.Time) func(a, b *post) int {
+	return func(a, b *post) int {
+		return cmp.Or(cmp.Compare(a.urgency.Rank(now, a.due), b.urgency.Rank(now, b.due)), cmp.Compare(a.due, b.due))
+	}
 }
 
 // cutDue orders a part of each room that is due, the most urgent first. What has not
@@ -90,7 +105,8 @@ func (m *mixer) hearReceipts() {
 		if !r.cut || p.over {
 			continue
 		}
-		p.catchingUp, p.late = p.catchingUp && r.lag > courtesy, r.late
+		p.urgency.Cut(r.lag)
+		p.late = r.late
 		for _, e := range r.report.Excesses {
 			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)
 		}

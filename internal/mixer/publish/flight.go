@@ -110,11 +110,15 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 }
 
 // SaveLatency returns how long the last pack took to become durable, or how long the oldest has
-// been waiting for that if this is more. It is zero if the publisher has no feeds.
+// been waiting for that if this is more. It is zero if the publisher has no feeds, or has saved nothing
+// for a segment's time: an old figure would make this mixer look better than those that see the stores as they are now.
 func (p *Publisher) SaveLatency(now clock.Time) time.Duration {
 	if len(p.feeds) == 0 {
 		p.lastSave = 0
 		return 0
+	}
+	if now.Sub(p.savedAt) > max(feed.SegmentDuration, p.lastSave) {
+		p.lastSave = 0
 	}
 	for _, fl := range p.flights {
 		if _, writing := fl.job.(*writeJob); writing {

@@ -77,6 +77,7 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		return
 	}
 	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
+	p.savedAt = now
 	for _, s := range j.flight.shares {
 		s.feed.saved = s.feed.saved || !s.stale()
 	}

@@ -103,6 +103,7 @@ type Publisher struct {
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
 	lastSave time.Duration // how long the last pack took to become durable
+	savedAt  clock.Time    // and when it did
 	outcomes []Outcome
 	counts   Counts
 }
