@@ -27,6 +27,7 @@ const (
 // all, it allows the reserve at once and then as many again every 10 s. It is safe for concurrent use.
 type Budget struct {
 	reserve       float64
+	now           func() time.Time
 	spent, denied atomic.Uint64
 
 	mu      sync.Mutex
@@ -35,8 +36,11 @@ type Budget struct {
 }
 
 // NewBudget returns a budget whose reserve should cover the calls that are in flight when one server dies.
-func NewBudget(reserve int) *Budget {
-	return &Budget{reserve: float64(reserve), balance: float64(reserve), updated: time.Now()}
+func NewBudget(reserve int) *Budget { return NewBudgetOn(reserve, time.Now) }
+
+// NewBudgetOn returns a budget that reads another clock, such as a simulation's.
+func NewBudgetOn(reserve int, now func() time.Time) *Budget {
+	return &Budget{reserve: float64(reserve), now: now, balance: float64(reserve), updated: now()}
 }
 
 // Earn records a success.
@@ -68,14 +72,17 @@ func (b *Budget) Denied() uint64 { return b.denied.Load() }
 
 // decay moves the balance towards the reserve, from above or from below.
 func (b *Budget) decay() {
-	now := time.Now()
+	now := b.now()
 	b.balance = b.reserve + (b.balance-b.reserve)*math.Exp(-now.Sub(b.updated).Seconds()/memory.Seconds())
 	b.updated = now
 }
 
 // Backoff returns a random wait, so that clients that failed together do not return together.
 // failures is how many waits in a row have gone before.
-func Backoff(failures int) time.Duration {
+func Backoff(failures int) time.Duration { return rand.N(BackoffLimit(failures)) }
+
+// BackoffLimit returns the longest wait that [Backoff] may draw.
+func BackoffLimit(failures int) time.Duration {
 	const maxDoublings = 8 // keeps the shift from overflowing
-	return rand.N(min(minBackoff<<min(failures, maxDoublings), maxBackoff))
+	return min(minBackoff<<min(failures, maxDoublings), maxBackoff)
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// furthestMix is how far from its capture time a frame may be mixed.
 	furthestMix = 300 * time.Millisecond
+	// furthestApart is how far out of step two speakers on good links may be mixed.
+	furthestApart = 80 * time.Millisecond
 	// At the end, each feed must have reached mostBehind of the present, and hold
 	// every frame of the wholeFor before that.
 	mostBehind = 1500 * time.Millisecond
@@ -78,8 +80,10 @@ func (s *show) witnessPart(ref feed.Ref) {
 	if k.follows != nil && k.follows != s.parts[n-1].cut {
 		c.breach(Content, "room %s: part %d cannot be decoded after the part before it", s.id, n)
 	}
-	if n > 0 && (k.At.Sub(s.parts[n-1].At)-c.profile.Duration(n-1)).Abs() > time.Millisecond {
-		c.result.Jumps++
+	if n > 0 {
+		if jump := k.At.Sub(s.parts[n-1].At) - c.profile.Duration(n-1); jump.Abs() > time.Millisecond {
+			s.witnessJump(jump)
+		}
 	}
 	s.parts = append(s.parts, savedPart{ref, k})
 
@@ -92,6 +96,33 @@ func (s *show) witnessPart(ref feed.Ref) {
 		f := span.Sound.Origin.(*frame)
 		at := k.At.Add(time.Duration(span.Offset-span.From) * time.Second / sampleRate)
 		s.witnessFrame(k, f, span.Seat, at, f.mixed && span.From > 0)
+	}
+	s.checkSync(k)
+}
+
+// checkSync checks that what a part mixes together, of speakers on good links, was captured together.
+func (s *show) checkSync(k *cut) {
+	compare := func(a, b *frame, apart, limit time.Duration) {
+		if a.speaker.good && b.speaker.good && apart.Abs() > limit {
+			s.cell.breach(Content, "room %s: the %s of speakers %d and %d is mixed %v out of step", s.id, a.kind, a.speaker.id, b.speaker.id, apart)
+		}
+	}
+	for _, tiles := range k.Frames {
+		for i, x := range tiles {
+			for _, y := range tiles[:i] {
+				if a, b := x.Picture.(*frame), y.Picture.(*frame); !x.Held && !y.Held {
+					compare(a, b, a.captured.Sub(b.captured), furthestApart+s.cell.profile.FrameTime(1))
+				}
+			}
+		}
+	}
+	for i, x := range k.Spans {
+		for _, y := range k.Spans[:i] {
+			a, b := x.Sound.Origin.(*frame), y.Sound.Origin.(*frame)
+			if mixedApart := time.Duration(x.Offset-x.From-y.Offset+y.From) * time.Second / sampleRate; mixedApart.Abs() < soundLength {
+				compare(a, b, a.captured.Sub(b.captured)-mixedApart, furthestApart)
+			}
+		}
 	}
 }
 
@@ -145,12 +176,10 @@ func (s *show) checkProgress() {
 		}
 		return
 	}
+	s.checkNodes()
 	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > mostBehind {
 		c.breach(Progress, "room %s: its feed is not live", s.id)
 		return
-	}
-	if s.placement.Standby.Vacant() {
-		c.breach(Progress, "room %s has no standby", s.id)
 	}
 	until := c.now.Add(-mostBehind - furthestMix)
 	for _, sp := range s.speakers {

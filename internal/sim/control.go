@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/admission"
 	model "kiteline.dev/kiteline/internal/control/cell"
@@ -25,20 +26,22 @@ type controlNode struct {
 }
 
 type ticket struct {
-	request *control.Request
-	reply   func()
+	request   *control.Request
+	reply     func()
+	abandoned func() bool
 }
 
 func (c *cell) bootControl(p *process) {
 	delete(c.desks, p.host)
 	monitor, mirror := health.NewMonitor(p.host.name), c.mirror(p)
 	account := model.New(mirror, monitor)
-	admitter := admission.New(account, admission.Config{NodeRooms: c.nodeRooms})
+	admitter := admission.New(account, c.admission)
 	report := func() heartbeat.Report { return monitor.Report(p.monotonic(), mirror.LastChange()) }
 	c.register(p, report, func(self ledger.Node) {
 		c.desks[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter), monitor: monitor}
 		p.spawn(func(t *task) {
 			for planner := placement.NewPlanner(account, self.Name, false); ; t.sleep(planInterval) {
+				t.compute(planCost)
 				actions, _ := planner.Step(ctx, c.kv(t), p.clock())
 				for _, d := range actions {
 					c.note("%s: %s is %s: %s", self.Name, d.Subject, d.Kind, d.Reason)
@@ -48,13 +51,26 @@ func (c *cell) bootControl(p *process) {
 	})
 }
 
-// submit hands a request to a control node's batcher, which calls reply once it is answered.
-func (c *cell) submit(h *host, r *control.Request, reply func()) {
+// accept models the shedding in front of the API. A request that has waited for the CPU until its
+// client would ask another node, or whose client has hung up, costs only its reading.
+func (c *cell) accept(h *host, w ticket) {
+	arrived, cpu := c.now, &h.process.cpu
+	cpu.submit(acceptCost, func() {
+		if c.sheds && (c.now.Sub(arrived) > api.HedgeAfter || w.abandoned()) {
+			c.result.Shed++
+			return
+		}
+		cpu.submit(requestCost, func() { c.submit(h, w) })
+	})
+}
+
+// submit hands a request to a control node's batcher.
+func (c *cell) submit(h *host, w ticket) {
 	n := c.desks[h]
 	if n == nil {
 		return
 	}
-	n.waiting = append(n.waiting, ticket{r, reply})
+	n.waiting = append(n.waiting, w)
 	if !n.serving {
 		n.serving = true
 		h.process.spawn(func(t *task) { n.serve(t, c.kv(t)) })
@@ -62,7 +78,10 @@ func (c *cell) submit(h *host, r *control.Request, reply func()) {
 }
 
 func (n *controlNode) serve(t *task, kv ledger.KV) {
-	for len(n.waiting) > 0 {
+	for {
+		if n.waiting = slices.DeleteFunc(n.waiting, func(w ticket) bool { return w.abandoned() }); len(n.waiting) == 0 {
+			break
+		}
 		var batch []*control.Request
 		for _, w := range n.waiting[:min(len(n.waiting), ledger.RoomsPerTxn)] {
 			batch = append(batch, w.request)

@@ -12,12 +12,13 @@ import (
 func (p *process) monotonic() clock.Time { return p.world.now }
 
 // sendHeartbeats has p send a datagram to every control node at its role's interval.
+// Sending waits behind no other work. Reading does, but the kernel notes each datagram's time of arrival.
 func (c *cell) sendHeartbeats(p *process, self ledger.Node, report func() heartbeat.Report) {
 	controls, reached := c.hostsOf(ledger.Control), p.monotonic()
 	p.every(heartbeat.Interval(self.Role), func() {
 		h := heartbeat.Heartbeat{Node: self.Name, Run: self.Run, Sent: time.Duration(p.monotonic()), Report: report()}
 		// The real client learns this from its probes.
-		if etcd := c.etcd.host; !etcd.process.paused && p.host.reaches(etcd) && etcd.reaches(p.host) {
+		if p.host.inTouch(c.etcd.host) {
 			reached = p.monotonic()
 		}
 		h.LedgerLost = max(0, p.monotonic().Sub(reached)-ledgerTimeout)
@@ -27,8 +28,10 @@ func (c *cell) sendHeartbeats(p *process, self ledger.Node, report func() heartb
 			if n == nil || lost {
 				continue
 			}
-			arrived := p.monotonic().Add(delay) // The kernel notes this even if the process is paused.
-			receiver.after(delay, func() { n.monitor.Hear(receiver.monotonic(), receiver.monotonic().Sub(arrived), h) })
+			arrived := p.monotonic().Add(delay)
+			receiver.after(delay, func() {
+				receiver.cpu.submit(messageCost, func() { c.hear(n.monitor, receiver.monotonic(), receiver.monotonic().Sub(arrived), h) })
+			})
 		}
 	})
 }

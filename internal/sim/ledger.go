@@ -21,8 +21,12 @@ type etcd struct {
 	witness func(ledger.Update)
 }
 
-// ledgerTimeout is about when the real client turns from a silent member.
-const ledgerTimeout = 300 * time.Millisecond
+const (
+	// ledgerTimeout is about when the real client turns from a silent member.
+	ledgerTimeout = 300 * time.Millisecond
+	// etcdTimeout is when etcd fails a request that it still holds. The client waits that long for a leader that is only slow.
+	etcdTimeout = 5 * time.Second
+)
 
 var errNoAnswer = errors.New("no answer came")
 
@@ -32,14 +36,28 @@ type ledgerClient struct {
 	cell *cell
 }
 
+// Do sends a transaction once. If no answer comes in time, it may have been applied, or may yet be.
 func (l ledgerClient) Do(_ context.Context, txn ledger.Txn) (ledger.Result, error) {
+	c, t, e := l.cell, l.task, l.cell.etcd
+	cost := ledgerReadCost
+	if txn.Writes() {
+		cost = ledgerWriteCost
+	}
 	var res ledger.Result
-	answered := l.task.call(l.cell.etcd.host, ledgerTimeout, func(reply func()) {
-		res = l.cell.etcd.apply(txn)
-		reply()
+	sent, held := c.now, false
+	onlySlow := func() bool { return held && t.host.inTouch(e.host) && c.now.Sub(sent) < c.ledgerPatience }
+	answered := t.awaitWhile(ledgerTimeout, onlySlow, func(done func()) {
+		c.send(t.host, e.process, func() {
+			held = true
+			e.process.cpu.submit(cost, func() {
+				res, held = e.apply(txn), false
+				c.send(e.host, t.process, done)
+			})
+		})
 	})
+	t.compute(messageCost)
 	if !answered {
-		l.cell.result.Unanswered++
+		c.result.Unanswered++
 		return ledger.Result{}, errNoAnswer
 	}
 	return res, nil
@@ -83,7 +101,7 @@ func (w *watch) push(e *etcd) {
 	if w.to.world.chance(0.01) {
 		u = e.Since(w.prefix, 0) // As when the history has been compacted.
 	}
-	w.send(func() { w.apply(u) })
+	w.send(func() { w.to.cpu.submit(messageCost, func() { w.apply(u) }) })
 }
 
 // register enters a node in the ledger and starts its heartbeats. It calls started with the
@@ -98,8 +116,6 @@ func (c *cell) register(p *process, report func() heartbeat.Report, started func
 		c.sendHeartbeats(p, self, report)
 	})
 }
-
-func emptyBeat() heartbeat.Report { return heartbeat.Report{} }
 
 // mirror returns a mirror that p keeps.
 func (c *cell) mirror(p *process) *ledger.Mirror {

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
@@ -16,6 +18,8 @@ const (
 	mixerRound = 40 * time.Millisecond
 	// relayPatience is how long a part that is due waits for a relay's ticks.
 	relayPatience = 300 * time.Millisecond
+	// bufferAfter is when a mixer subscribes to a room although its claim is unanswered.
+	bufferAfter = 2 * time.Second
 )
 
 // A mixerNode drives the real rooms and the real publisher.
@@ -27,6 +31,9 @@ type mixerNode struct {
 	changes   *ledger.Subscription
 	publisher *publish.Publisher
 	posts     []*post
+	// cutter is the CPU time that composes and encodes. The rounds do not wait for it.
+	cutter  server
+	cutting *post
 }
 
 // A post is a mixer's hold on one room, for one epoch.
@@ -34,13 +41,16 @@ type post struct {
 	*mixer.Room
 	id        room.ID
 	placement room.Placement
+	appointed clock.Time
 	claimed   bool // The ledger has answered its claim.
+	urgency   mixer.Urgency
 	over      bool // It was deposed, or its feed has ended.
 	taps      []*tap
+	ready     clock.Time // Since when its next part has waited only for the cutter, or 0.
 }
 
 func (c *cell) bootMixer(p *process) {
-	m := &mixerNode{process: p, cell: c, mirror: c.mirror(p), publisher: publish.New(c.Uint64())}
+	m := &mixerNode{process: p, cell: c, mirror: c.mirror(p), publisher: publish.New(c.Uint64()), cutter: server{owner: p}}
 	m.changes = m.mirror.Subscribe()
 	c.register(p, m.report, func(self ledger.Node) {
 		m.self = self
@@ -57,6 +67,11 @@ func (m *mixerNode) report() (report heartbeat.Report) {
 	now := m.clock()
 	report.SaveLatency = m.publisher.SaveLatency(now)
 	report.Backlog = slices.ContainsFunc(m.posts, func(p *post) bool { return p.claimed && !p.over && p.HasBacklog(now) })
+	for _, p := range m.posts {
+		if p.ready != 0 && !p.over && !p.urgency.CatchingUp() {
+			report.Lateness = max(report.Lateness, m.monotonic().Sub(p.ready))
+		}
+	}
 	return report
 }
 
@@ -70,20 +85,53 @@ func (m *mixerNode) round() {
 		m.hear(o)
 	}
 	for _, p := range m.posts {
+		if !p.claimed && !p.over && p.taps == nil && now.Sub(p.appointed) > bufferAfter {
+			m.retap(p, p.Buffer(now))
+		}
 		if !p.claimed || p.over {
 			continue
 		}
-		m.retap(p)
-		for p.ripe(now) {
-			m.publisher.Add(p.Cut(now).Encode(nil))
-		}
+		m.retap(p, p.Since(now))
 		for _, stream := range p.Report().Stuck {
 			for _, t := range p.taps {
 				t.requestKeyframe(stream)
 			}
 		}
 	}
+	m.cutNext()
 	m.publish()
+}
+
+// cutNext cuts the part that is most urgent, unless the cutter is busy, and then the next.
+func (m *mixerNode) cutNext() {
+	now := m.clock()
+	var next *post
+	var rank, due clock.Time
+	for _, p := range m.posts {
+		if p == m.cutting {
+			continue
+		}
+		if !p.claimed || p.over || !p.ripe(now) {
+			p.ready = 0
+			continue
+		}
+		p.ready = cmp.Or(p.ready, m.monotonic())
+		d, _ := p.Due(now)
+		if r := p.urgency.Rank(now, d); next == nil || r < rank || r == rank && d < due {
+			next, rank, due = p, r, d
+		}
+	}
+	if next == nil || m.cutting != nil {
+		return
+	}
+	m.cutting = next
+	part := next.Cut(now).Encode(nil)
+	m.cutter.submit(m.cell.costOfRoom(feed.SegmentDuration/feed.PartsPerSegment), func() {
+		m.publisher.Add(part)
+		m.cutting, next.ready = nil, 0
+		next.urgency.Cut(now.Sub(due))
+		m.cutNext()
+	})
 }
 
 // ripe reports whether the next part is due, and has been waited for long enough.
@@ -112,7 +160,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	}
 	if p == nil {
 		e := engine{m.cell.shows[id], appointed.Epoch}
-		p = &post{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id}
+		p = &post{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id, appointed: m.clock()}
 		m.posts = append(m.posts, p)
 		m.publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch}, e.Init())
 	}
@@ -126,6 +174,7 @@ func (m *mixerNode) hear(o publish.Outcome) {
 		return
 	}
 	if o.Kind == publish.Resume {
+		p.urgency.Resume()
 		m.cell.note("%s resumes %s from part %d", m.self.Name, p.id, o.Head.Next)
 		if p.claimed {
 			m.cell.result.Refused++
@@ -147,7 +196,7 @@ func (m *mixerNode) retire(p *post) {
 }
 
 // retap subscribes at the room's relays, and nowhere else.
-func (m *mixerNode) retap(p *post) {
+func (m *mixerNode) retap(p *post, since clock.Time) {
 	relays := []*relay{m.cell.relays[p.placement.Relay.Run], m.cell.relays[p.placement.Standby.Run]}
 	p.taps = slices.DeleteFunc(p.taps, func(t *tap) bool {
 		t.closed = !slices.Contains(relays, t.relay)
@@ -155,7 +204,7 @@ func (m *mixerNode) retap(p *post) {
 	})
 	for _, r := range relays {
 		if r != nil && !slices.ContainsFunc(p.taps, func(t *tap) bool { return t.relay == r }) {
-			p.taps = append(p.taps, r.subscribe(m.process, p.id, p.Since(m.clock()), p.Receive))
+			p.taps = append(p.taps, r.subscribe(m.process, p.id, since, p.Receive))
 		}
 	}
 }

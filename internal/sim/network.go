@@ -17,6 +17,9 @@ type host struct {
 	unheardBy map[*host]int
 	// flakiness is the share of its messages, either way, that are lost or very late.
 	flakiness float64
+	// slowdowns holds the speeds that the present overloads leave it. wasSlow says that there has been one.
+	slowdowns []float64
+	wasSlow   bool
 }
 
 func newHost(name string, role ledger.Role) *host {
@@ -24,6 +27,11 @@ func newHost(name string, role ledger.Role) *host {
 }
 
 func (h *host) reaches(peer *host) bool { return h.unheardBy[peer] == 0 }
+
+// inTouch reports whether a peer would answer this host's probes.
+func (h *host) inTouch(peer *host) bool {
+	return !peer.process.dead && !peer.process.paused && h.reaches(peer) && peer.reaches(h)
+}
 
 // send runs deliver as an event of to, unless the message is lost on the way.
 // Messages may overtake each other.
@@ -41,16 +49,6 @@ func (w *world) transit(from, to *host) (delay time.Duration, lost bool) {
 		return w.between(50*time.Millisecond, 2*time.Second), w.chance(0.5)
 	}
 	return w.between(200*time.Microsecond, 4*time.Millisecond), false
-}
-
-// call has serve run at a host, and waits for its reply. If that does not come in
-// time, serve may have run, or may yet.
-func (t *task) call(to *host, timeout time.Duration, serve func(reply func())) bool {
-	return t.await(timeout, func(done func()) {
-		t.world.send(t.host, to.process, func() {
-			serve(func() { t.world.send(to, t.process, done) })
-		})
-	})
 }
 
 // A conn carries messages as TCP does: it can stall, but loses and reorders nothing.

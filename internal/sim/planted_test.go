@@ -6,8 +6,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/health"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
@@ -89,23 +94,117 @@ func anOpeningIsLost(c *cell) {
 	}
 }
 
+// retryStorm has clients retry without a budget, and control serve every try.
+func retryStorm(c *cell) { c.client, c.sheds = relentlessClient, false }
+
+// impatientLedgerClient gives a slow transaction up and sends it again, although the ledger will run both.
+func impatientLedgerClient(c *cell) { c.ledgerPatience = 0 }
+
+// aroundLedger has the nodes of one role call during for each transaction, and what that returns at its end.
+func aroundLedger(c *cell, role ledger.Role, during func(*task) (end func())) {
+	sound := c.kv
+	c.kv = func(t *task) ledger.KV {
+		return kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+			if t.host.role != role {
+				return sound(t).Do(ctx, txn)
+			}
+			end := during(t)
+			res, err := sound(t).Do(ctx, txn)
+			end()
+			return res, err
+		})
+	}
+}
+
+// slowCommitsSilenceAMixer loses a mixer's heartbeats while it waits for the ledger.
+func slowCommitsSilenceAMixer(c *cell) {
+	waiting, sound := map[string]int{}, c.hear
+	aroundLedger(c, ledger.Mixer, func(t *task) func() {
+		waiting[t.host.name]++
+		return func() { waiting[t.host.name]-- }
+	})
+	c.hear = func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool {
+		return waiting[h.Node] == 0 && sound(m, now, waited, h)
+	}
+}
+
+// cuttingWaitsForCommits nearly stops a mixer while it waits for the ledger.
+func cuttingWaitsForCommits(c *cell) {
+	aroundLedger(c, ledger.Mixer, func(t *task) func() {
+		t.host.slowdowns = append(t.host.slowdowns, slowest)
+		return func() { t.host.speedUp(slowest) }
+	})
+}
+
+// aBackoffThatNeverEnds has control wait before each transaction for as long as its slowest took.
+func aBackoffThatNeverEnds(c *cell) {
+	var backoff time.Duration
+	aroundLedger(c, ledger.Control, func(t *task) func() {
+		t.sleep(backoff)
+		began := c.now
+		return func() { backoff = max(backoff, c.now.Sub(began)) }
+	})
+}
+
+// aBrakeThatSticks has control remember the worst lateness that each node has reported.
+func aBrakeThatSticks(c *cell) {
+	worst, sound := map[string]time.Duration{}, c.hear
+	c.hear = func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool {
+		h.Lateness = max(h.Lateness, worst[h.Node])
+		worst[h.Node] = h.Lateness
+		return sound(m, now, waited, h)
+	}
+}
+
+// noNewStandby loses every write to the placement of a room that has lost its standby.
+func noNewStandby(c *cell) {
+	refills := func(op ledger.Op) bool {
+		id, ok := strings.CutPrefix(op.Key, ledger.PlacePrefix)
+		return ok && op.Kind == ledger.OpPut && c.shows[room.ID(id)].placement.Version > 0 && c.shows[room.ID(id)].placement.Standby.Vacant()
+	}
+	refuse(c, refills)
+}
+
+// refuse makes a nested transaction fail if it holds a chosen step.
+func refuse(c *cell, chosen func(ledger.Op) bool) {
+	sound := c.kv
+	c.kv = func(t *task) ledger.KV {
+		return kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+			for _, op := range txn.Then {
+				if op.Kind == ledger.OpTxn && slices.ContainsFunc(op.Txn.Then, chosen) {
+					op.Txn.If = append(op.Txn.If, ledger.Unchanged("no such key", 1))
+				}
+			}
+			return sound(t).Do(ctx, txn)
+		})
+	}
+}
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	for _, tc := range []struct {
 		name   string
 		plant  func(*cell)
 		breaks Promise
+		under  Trouble
 	}{
-		{"no epoch compare", withoutCompare(isCommit, ledger.HeadsPrefix), Ownership},
-		{"no seat compare", withoutCompare(isCommit, ledger.ExitsPrefix), Absent},
-		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{stores{t, c}} } }, Saved},
-		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved},
-		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity},
-		{"an opening that is acknowledged and lost", anOpeningIsLost, Capacity},
+		{"no epoch compare", withoutCompare(isCommit, ledger.HeadsPrefix), Ownership, Faults},
+		{"no seat compare", withoutCompare(isCommit, ledger.ExitsPrefix), Absent, Faults},
+		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{stores{t, c}} } }, Saved, Faults},
+		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved, Faults},
+		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity, Faults},
+		{"an opening that is acknowledged and lost", anOpeningIsLost, Capacity, Faults},
+		{"no new standby", noNewStandby, LiveNodes, Faults},
+		{"a retry storm", retryStorm, Progress, Overloads},
+		{"slow transactions are sent again", impatientLedgerClient, Progress, Overloads},
+		{"slow commits silence a mixer", slowCommitsSilenceAMixer, Containment, Overloads},
+		{"cutting waits for commits", cuttingWaitsForCommits, MixComplete, Overloads},
+		{"a backoff that never ends", aBackoffThatNeverEnds, Prompt, Overloads},
+		{"a brake that sticks", aBrakeThatSticks, Admission, Overloads},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			var tried, found atomic.Int64
 			each(*seeds, func(seed uint64) bool {
-				c := newCell(seed, nil)
+				c := newCell(tc.under, seed, nil)
 				tc.plant(c)
 				tried.Add(1)
 				if b := c.run().Breach; b != nil && b.Promise == tc.breaks && found.Add(1) == 1 {

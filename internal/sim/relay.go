@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -17,15 +18,23 @@ const (
 	relayTick = 50 * time.Millisecond
 	// replayReach is how much of a stream a relay holds.
 	replayReach = 6 * time.Second
+	// socketBuffer is how long a packet can wait for a busy relay before it is lost.
+	socketBuffer = time.Second
+	// A replay costs this many times less than forwarding the same packets to the listeners did.
+	replayDiscount = 10
 )
 
 // A relay models the trunk's contract. It goes by its own mirror, so one that is
 // cut off from the ledger forwards speakers who were kicked long ago.
 type relay struct {
 	*process
-	mirror  *ledger.Mirror
-	streams []*relayedStream
-	taps    []*tap
+	cell     *cell
+	mirror   *ledger.Mirror
+	streams  []*relayedStream
+	taps     []*tap
+	ticked   clock.Time
+	tickDue  clock.Time    // Since when a tick has waited for the CPU, or 0.
+	lateness time.Duration // How long the last tick waited.
 }
 
 // A relayedStream is one speaker's connection.
@@ -77,10 +86,29 @@ type tap struct {
 }
 
 func (c *cell) bootRelay(p *process) {
-	r := &relay{process: p, mirror: c.mirror(p)}
-	c.register(p, emptyBeat, func(self ledger.Node) {
+	r := &relay{process: p, cell: c, mirror: c.mirror(p)}
+	c.register(p, r.report, func(self ledger.Node) {
 		c.relays[self.Run] = r
-		p.every(relayTick, r.tick)
+		p.every(relayTick, r.wake)
+	})
+}
+
+func (r *relay) report() heartbeat.Report {
+	if r.tickDue == 0 {
+		return heartbeat.Report{Lateness: r.lateness}
+	}
+	return heartbeat.Report{Lateness: max(r.lateness, r.monotonic().Sub(r.tickDue))}
+}
+
+// wake queues a tick behind the relay's unfinished work.
+func (r *relay) wake() {
+	if r.tickDue != 0 {
+		return
+	}
+	r.tickDue = r.monotonic()
+	r.cpu.submit(0, func() {
+		r.lateness, r.tickDue = r.monotonic().Sub(r.tickDue), 0
+		r.tick()
 	})
 }
 
@@ -88,12 +116,18 @@ func (c *cell) bootRelay(p *process) {
 func (r *relay) tick() {
 	now := r.world.now
 	r.taps = slices.DeleteFunc(r.taps, func(t *tap) bool { return t.closed || t.to.dead })
+	active := map[room.ID]bool{}
 	for _, s := range r.streams {
 		slices.SortStableFunc(s.coming, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 		r.followSeat(s)
 		known := len(s.held)
 		for ; len(s.coming) > 0 && s.coming[0].at <= now; s.coming = s.coming[1:] {
-			s.receive(s.coming[0])
+			if r.lateness < socketBuffer || now.Sub(s.coming[0].at) < socketBuffer {
+				s.receive(s.coming[0])
+			}
+		}
+		if len(s.held) > known {
+			active[s.room] = true
 		}
 		for _, t := range r.taps {
 			t.forward(s, s.held[known:], false)
@@ -102,6 +136,8 @@ func (r *relay) tick() {
 			s.held = s.held[1:]
 		}
 	}
+	r.cpu.charge(time.Duration(len(active)) * r.cell.costOfRoom(min(now.Sub(r.ticked), socketBuffer)))
+	r.ticked = now
 	for _, t := range r.taps {
 		t.send(func() { t.upTo = now })
 	}
@@ -143,6 +179,7 @@ func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive 
 	request := conn{from: mixer, to: r.process}
 	request.send(func() {
 		r.taps = append(r.taps, t)
+		r.cpu.charge(r.cell.costOfRoom(min(max(0, r.world.now.Sub(since)), replayReach)) / replayDiscount)
 		for _, s := range r.streams {
 			var from clock.Time
 			for _, p := range s.held {

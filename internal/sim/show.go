@@ -9,12 +9,9 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
-
-// hedgeAfter is when a client asks another control node, under the same key.
-const hedgeAfter = 400 * time.Millisecond
 
 // A show is one room: the people in it, what they asked and were told, and what
 // the ledger has held of it.
@@ -23,7 +20,8 @@ type show struct {
 	id       room.ID
 	guests   []room.Speaker // Those whose invitation was answered.
 	speakers []*speaker
-	asks     []*ask // The first is for the room itself.
+	asks     []*ask        // The first is for the room itself.
+	budget   *retry.Budget // Its clients share one.
 
 	placement room.Placement
 	versions  []version // The seats, by version.
@@ -36,6 +34,7 @@ type show struct {
 type ask struct {
 	request         control.Request
 	asked, answered clock.Time
+	then            func(*control.Request)
 	// answers holds every answer that a desk gave, whether or not it arrived.
 	answers []*control.Request
 }
@@ -43,11 +42,15 @@ type ask struct {
 // seats returns the latest version.
 func (s *show) seats() *version { return &s.versions[len(s.versions)-1] }
 
+func (c *cell) newShow(id room.ID) *show {
+	c.shows[id] = &show{cell: c, id: id, budget: c.newBudget(), tracks: map[*speaker]*track{}}
+	return c.shows[id]
+}
+
 // openRooms asks for more rooms than there is capacity for, most of them at once.
 func (c *cell) openRooms() {
-	for i := range 6 {
-		s := &show{cell: c, id: room.ID(fmt.Sprint("room-", i)), tracks: map[*speaker]*track{}}
-		c.shows[s.id] = s
+	for i := range roomsAskedFor {
+		s := c.newShow(room.ID(fmt.Sprint("room-", i)))
 		at := c.between(0, 5*time.Millisecond)
 		if c.chance(0.3) {
 			at = c.between(0, troubleTime)
@@ -63,34 +66,6 @@ func (c *cell) openRooms() {
 			})
 		})
 	}
-}
-
-// ask tries one control node after another until one answers.
-func (s *show) ask(request control.Request, then func(*control.Request)) {
-	c := s.cell
-	request.Room, request.Key = s.id, fmt.Sprint(len(s.asks))
-	a := &ask{request: request, asked: c.now}
-	s.asks = append(s.asks, a)
-	var try func()
-	try = func() {
-		if a.answered != 0 {
-			return
-		}
-		c.after(hedgeAfter, try)
-		h, r := pick(c.world, c.hostsOf(ledger.Control)), new(request)
-		c.send(c.outside.host, h.process, func() {
-			c.submit(h, r, func() {
-				a.answers = append(a.answers, r)
-				c.send(h, c.outside, func() {
-					if a.answered == 0 {
-						a.answered = c.now
-						then(r)
-					}
-				})
-			})
-		})
-	}
-	try()
 }
 
 func (s *show) change(op room.Op, who, by room.Speaker) {

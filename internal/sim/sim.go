@@ -29,7 +29,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/admission"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -38,7 +42,8 @@ import (
 
 const (
 	// Each role has three nodes, so that two can fail together.
-	nodesPerRole = 3
+	nodesPerRole  = 3
+	roomsAskedFor = 6
 	// troubleTime is long enough for a feed to fold its index, and for outages that
 	// are too long to fill.
 	troubleTime = 14 * time.Second
@@ -50,20 +55,27 @@ const (
 // ctx is handed to the real code. Tasks end by their process's death instead.
 var ctx = context.Background()
 
-// A Promise names what a checker checks. All but the last two are keys of a
-// scenario's report.
+// A Promise names what a checker checks. Those without a comment are keys of a scenario's report.
 type Promise string
 
 // The promises that a run is judged by.
 const (
-	Saved     Promise = "saved"
-	Numbers   Promise = "numbers"
-	Content   Promise = "content"
-	SeatOrder Promise = "seat_order"
-	Absent    Promise = "absent"
-	Capacity  Promise = "capacity"
-	Ownership Promise = "ownership" // A mixer commits nothing once a later epoch has claimed its room.
-	Progress  Promise = "progress"  // Once all is healed, all is answered and every feed is live and whole.
+	Saved       Promise = "saved"
+	Numbers     Promise = "numbers"
+	Content     Promise = "content"
+	SeatOrder   Promise = "seat_order"
+	Absent      Promise = "absent"
+	Capacity    Promise = "capacity"
+	MixComplete Promise = "mix_complete"
+	Ownership   Promise = "ownership"   // A mixer commits nothing once a later epoch has claimed its room.
+	Containment Promise = "containment" // No healthy relay or mixer loses a room because other nodes are slow.
+
+	// These must hold recoveryTime after all is healed.
+
+	Progress  Promise = "progress"   // Every request has been answered, and every feed is live and whole.
+	LiveNodes Promise = "live_nodes" // Every room has a running relay, standby and mixer.
+	Prompt    Promise = "prompt"     // A new seat change is answered within a second.
+	Admission Promise = "admission"  // So is a new room, and it is admitted.
 )
 
 // A Breach is a broken promise.
@@ -86,17 +98,22 @@ type Result struct {
 
 // A Tally counts what runs have put to the test.
 type Tally struct {
-	Faults, Parts, SeatChanges int
-	Takeovers                  int // Claims of a room that had a mixer before.
-	Refused                    int // Commits after which a mixer had to go back.
-	Unanswered                 int // Transactions whose answer never came.
-	Jumps                      int // Outages that were too long for a feed to fill.
-	Collected                  int // Copies of packs that were deleted as void.
+	Faults, Overloads, Parts, SeatChanges int
+	Takeovers                             int // Claims of a room that had a mixer before.
+	Refused                               int // Commits after which a mixer had to go back.
+	Unanswered                            int // Transactions whose answer never came.
+	Jumps                                 int // Outages that were too long for a feed to fill.
+	Collected                             int // Copies of packs that were deleted as void.
+	Shed                                  int // API requests that were dropped unserved.
+	Evacuations                           int // Rooms that were taken from a degraded node.
 }
 
 // Add adds u to t.
 func (t *Tally) Add(u Tally) {
 	t.Faults += u.Faults
+	t.Overloads += u.Overloads
+	t.Shed += u.Shed
+	t.Evacuations += u.Evacuations
 	t.Parts += u.Parts
 	t.SeatChanges += u.SeatChanges
 	t.Takeovers += u.Takeovers
@@ -106,13 +123,28 @@ func (t *Tally) Add(u Tally) {
 	t.Collected += u.Collected
 }
 
+// A Trouble is a family of runs.
+type Trouble string
+
+const (
+	// Faults has crashes, pauses, cuts, lost messages and clock steps. Work is free, and clients retry without a budget.
+	Faults Trouble = "faults"
+	// Overloads gives all work a cost, and slows nodes and the ledger down. A third of its runs have faults too.
+	Overloads Trouble = "overloads"
+)
+
 // Run runs one seed, and tells its story to transcript unless that is nil.
-func Run(seed uint64, transcript io.Writer) Result { return newCell(seed, transcript).run() }
+func Run(trouble Trouble, seed uint64, transcript io.Writer) Result {
+	return newCell(trouble, seed, transcript).run()
+}
 
 // A cell is one run.
 type cell struct {
 	*world
+	trouble   Trouble
 	nodeRooms int
+	admission admission.Config
+	goodLinks float64 // The share of speakers on good links.
 	profile   feed.Profile
 	healed    bool
 
@@ -120,7 +152,8 @@ type cell struct {
 	etcd    *etcd
 	outside *process // The clients.
 	desks   map[*host]*controlNode
-	relays  map[uint64]*relay // By run.
+	relays  map[uint64]*relay      // By run.
+	nodes   map[string]ledger.Node // As the ledger holds them.
 	disks   []*disk
 	shows   map[room.ID]*show
 	opened  []*show
@@ -131,18 +164,32 @@ type cell struct {
 	// bugs here.
 	kv     func(*task) ledger.KV
 	bucket func(*task) bucket.Bucket
+	// And here: in how clients retry, whether control sheds, how long a slow ledger is
+	// waited for, and how a heartbeat reaches a monitor.
+	client         client
+	sheds          bool
+	ledgerPatience time.Duration
+	hear           func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool
 
 	transcript io.Writer
 	digest     *xxhash.Digest
 	result     Result
 }
 
-func newCell(seed uint64, transcript io.Writer) *cell {
+func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 	c := &cell{
-		world: newWorld(seed), transcript: transcript, digest: xxhash.New(),
-		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{},
+		world: newWorld(seed), trouble: trouble, transcript: transcript, digest: xxhash.New(),
+		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{}, nodes: map[string]ledger.Node{},
+		client: relentlessClient, ledgerPatience: etcdTimeout, hear: (*health.Monitor).Hear,
 	}
 	c.nodeRooms = 1 + c.IntN(2)
+	c.admission.NodeRooms = c.nodeRooms
+	if trouble == Overloads {
+		c.workTakesTime, c.client, c.sheds, c.goodLinks = true, budgetedClient, true, 0.5
+		if c.chance(0.5) { // With no cap, admission goes by its prices and its brake, by which all the rooms fit on one node.
+			c.nodeRooms, c.admission.NodeRooms = roomsAskedFor, 0
+		}
+	}
 	c.profile = pick(c.world, []feed.Profile{feed.Thin, feed.Thin, feed.Standard})
 	c.etcd = &etcd{host: newHost("etcd", ""), Ledger: memory.New(), rev: 1, witness: c.witness}
 	c.newProcess(c.etcd.host)
@@ -179,7 +226,12 @@ func (c *cell) run() Result {
 	}
 	c.runFor(time.Second)
 	c.openRooms()
-	c.planFaults()
+	if c.trouble == Faults || c.chance(1.0/3) {
+		c.planFaults()
+	}
+	if c.trouble == Overloads {
+		c.planOverloads()
+	}
 	c.runFor(troubleTime)
 	c.healed = true
 	c.note("all is healed")
@@ -192,6 +244,7 @@ func (c *cell) run() Result {
 		s.checkSaved()
 		s.checkProgress()
 	}
+	c.probeControl()
 	c.result.Digest = c.digest.Sum64()
 	return c.result
 }
@@ -207,9 +260,9 @@ func (c *cell) witness(u ledger.Update) {
 		if id, ok := strings.CutPrefix(e.Key, ledger.SeatsPrefix); ok {
 			c.shows[room.ID(id)].witnessSeats(must(ledger.Decode[room.Seats](e.Entry)))
 		} else if id, ok := strings.CutPrefix(e.Key, ledger.PlacePrefix); ok {
-			s := c.shows[room.ID(id)]
-			s.placement = must(ledger.Decode[room.Placement](e.Entry))
-			c.note("%s is placed: %v, %v, %v", id, s.placement.Relay, s.placement.Standby, s.placement.Mixer)
+			c.shows[room.ID(id)].witnessPlacement(must(ledger.Decode[room.Placement](e.Entry)))
+		} else if name, ok := strings.CutPrefix(e.Key, ledger.NodesPrefix); ok {
+			c.nodes[name] = must(ledger.DecodeNode(e.Entry))
 		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok {
 			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
 		}

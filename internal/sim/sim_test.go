@@ -32,14 +32,26 @@ func each(n uint64, do func(seed uint64) bool) {
 }
 
 func TestSeeds(t *testing.T) {
+	t.Run("faults", func(t *testing.T) {
+		if total := runSeeds(t, Faults); *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered, total.Jumps, total.Collected) == 0 {
+			t.Error("some kind of trouble never came about")
+		}
+	})
+	t.Run("overloads", func(t *testing.T) {
+		if total := runSeeds(t, Overloads); *seeds >= 100 && min(total.Shed, total.Evacuations, total.Unanswered, total.Jumps) == 0 {
+			t.Error("some kind of trouble never came about")
+		}
+	})
+}
+
+func runSeeds(t *testing.T, trouble Trouble) (total Tally) {
 	var transcript io.Writer
 	if *seeds == 1 {
 		transcript = t.Output()
 	}
 	var mu sync.Mutex
-	var total Tally
 	each(*seeds, func(seed uint64) bool {
-		result := Run(seed, transcript)
+		result := Run(trouble, seed, transcript)
 		if result.Breach != nil {
 			t.Errorf("seed %d breaks %v", seed, result.Breach)
 		}
@@ -49,15 +61,15 @@ func TestSeeds(t *testing.T) {
 		return true
 	})
 	t.Logf("%d seeds: %+v", *seeds, total)
-	if least := min(total.Takeovers, total.Refused, total.Unanswered, total.Jumps, total.Collected); *seeds >= 100 && least == 0 {
-		t.Error("some kind of trouble never came about")
-	}
+	return total
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
 	each(10, func(seed uint64) bool {
-		if a, b := Run(seed, nil), Run(seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
-			t.Errorf("seed %d gave %+v, and then %+v", seed, a, b)
+		for _, trouble := range []Trouble{Faults, Overloads} {
+			if a, b := Run(trouble, seed, nil), Run(trouble, seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
+				t.Errorf("seed %d of the %s gave %+v, and then %+v", seed, trouble, a, b)
+			}
 		}
 		return true
 	})

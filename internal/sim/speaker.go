@@ -27,6 +27,8 @@ type speaker struct {
 	// poor says that its link loses packets for good, and delivers others too late,
 	// until all is healed.
 	poor bool
+	// good says that its link never has a queue, and is within what the scenarios call good.
+	good bool
 	// up and down are the queues on its link now. They come and go until all is healed.
 	up, down time.Duration
 	// Its own clock is offset ahead of the true time at dawn, and gains ppm.
@@ -53,6 +55,7 @@ func (s *show) newSpeaker(id room.Speaker) *speaker {
 	for kind := range sp.next {
 		sp.next[kind] = c.now.Add(c.between(0, time.Second/5))
 	}
+	sp.good = c.goodLinks > 0 && c.chance(c.goodLinks)
 	sp.drawQueues()
 	return sp
 }
@@ -71,6 +74,9 @@ func (sp *speaker) drawQueues() {
 // delay returns how long a packet takes on a direction of the link that has this queue, or false if it is lost.
 func (sp *speaker) delay(queue time.Duration) (time.Duration, bool) {
 	c := sp.show.cell
+	if sp.good {
+		return c.between(40*time.Millisecond, 60*time.Millisecond), true
+	}
 	if c.healed {
 		queue = 0
 	} else if sp.poor && c.chance(0.2) {
@@ -154,6 +160,7 @@ func (sp *speaker) connect() {
 	sp.seq, sp.rtpBase = [media.Kinds]int64{c.Int64N(1 << 16), c.Int64N(1 << 16)}, [media.Kinds]uint32{c.Uint32(), c.Uint32()}
 	sp.moved, sp.reportAt, sp.reportGap = c.now, c.now, firstReports
 	to.streams = append(to.streams, sp.stream)
+	to.cpu.charge(handshakeCost)
 }
 
 func (sp *speaker) send(f *frame) {

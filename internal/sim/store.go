@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -16,6 +17,8 @@ const (
 	// A pack is durable on this many of the three stores.
 	durableCopies = 2
 	writeTimeout  = time.Second
+	// slowWriteTimeout is how long a writer waits for stores that are only slow.
+	slowWriteTimeout = 3 * time.Second
 	// collectInterval is far shorter than the real one, and gives a pack no grace.
 	// That must cost nothing but work.
 	collectInterval = time.Second
@@ -24,6 +27,7 @@ const (
 // A disk holds the packs that a store has synced.
 type disk struct {
 	*host
+	io    *server
 	packs map[feed.PackID][]byte
 	reach map[uint64]uint64 // For each writer, the pack after the last that came.
 }
@@ -33,8 +37,10 @@ func (d *disk) write(writer *process, id feed.PackID, data []byte, synced func()
 	w, store := writer.world, d.process
 	w.send(writer.host, store, func() {
 		store.after(w.between(time.Millisecond, 30*time.Millisecond), func() {
-			d.packs[id], d.reach[id.Writer] = data, max(d.reach[id.Writer], id.Seq+1)
-			w.send(d.host, writer, synced)
+			d.io.submit(packCost, func() {
+				d.packs[id], d.reach[id.Writer] = data, max(d.reach[id.Writer], id.Seq+1)
+				w.send(d.host, writer, synced)
+			})
 		})
 	})
 }
@@ -42,6 +48,7 @@ func (d *disk) write(writer *process, id feed.PackID, data []byte, synced func()
 // bootStore starts the collector, which is the ledger's real code under the
 // rashest timing that it allows.
 func (c *cell) bootStore(d *disk, p *process) {
+	d.io = &server{owner: p}
 	roomy := func() heartbeat.Report { return heartbeat.Report{DiskFree: 1 << 40, DiskSize: 1 << 40} }
 	c.register(p, roomy, func(ledger.Node) {
 		p.spawn(func(t *task) {
@@ -85,8 +92,11 @@ type stores struct {
 
 // Write sends a pack to every store, and goes on when two have synced it.
 func (b stores) Write(_ context.Context, p pack.Pack) error {
-	data, copies := bytes.Join(p.Chunks, nil), 0
-	durable := b.task.await(writeTimeout, func(done func()) {
+	data, copies, sent := bytes.Join(p.Chunks, nil), 0, b.cell.now
+	onlySlow := func() bool {
+		return b.cell.now.Sub(sent) < slowWriteTimeout && slices.ContainsFunc(b.cell.disks, func(d *disk) bool { return len(d.io.queue) > 0 })
+	}
+	durable := b.task.awaitWhile(writeTimeout, onlySlow, func(done func()) {
 		for _, d := range b.cell.disks {
 			d.write(b.task.process, p.ID, data, func() {
 				if copies++; copies == durableCopies {

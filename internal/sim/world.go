@@ -21,6 +21,8 @@ type world struct {
 	agenda    agenda
 	scheduled uint64
 	processes []*process
+	// workTakesTime says that servers have a finite speed. Otherwise all work is free.
+	workTakesTime bool
 }
 
 func newWorld(seed uint64) *world { return &world{Rand: rand.New(rand.NewPCG(seed, 0)), now: dawn} }
@@ -94,10 +96,12 @@ type process struct {
 	dead, paused bool
 	overslept    []func()
 	tasks        []*task
+	cpu          server
 }
 
 func (w *world) newProcess(h *host) *process {
 	h.process = &process{world: w, host: h}
+	h.process.cpu.owner = h.process
 	w.processes = append(w.processes, h.process)
 	return h.process
 }
@@ -163,7 +167,12 @@ func (p *process) spawn(run func(*task)) {
 
 // await blocks until start's callback is called, from an event of t's process,
 // or until the timeout. It reports which came first.
-func (t *task) await(timeout time.Duration, start func(done func())) (inTime bool) {
+func (t *task) await(timeout time.Duration, start func(done func())) bool {
+	return t.awaitWhile(timeout, func() bool { return false }, start)
+}
+
+// awaitWhile is await with a timeout that starts again each time that it ends with hopeful true.
+func (t *task) awaitWhile(timeout time.Duration, hopeful func() bool, start func(done func())) (inTime bool) {
 	waiting := true
 	wake := func(ok bool) {
 		if waiting {
@@ -171,7 +180,15 @@ func (t *task) await(timeout time.Duration, start func(done func())) (inTime boo
 			t.next()
 		}
 	}
-	t.after(timeout, func() { wake(false) })
+	var expire func()
+	expire = func() {
+		if waiting && hopeful() {
+			t.after(timeout, expire)
+		} else {
+			wake(false)
+		}
+	}
+	t.after(timeout, expire)
 	start(func() { wake(true) })
 	if !t.yield(struct{}{}) {
 		panic(killed{})
