@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// furthestMix is how far from its capture time a frame may be mixed.
-	furthestMix = 300 * time.Millisecond
-	// furthestApart is how far out of step two speakers on good links may be mixed.
-	furthestApart = 80 * time.Millisecond
-	// At the end, each feed must have reached mostBehind of the present, and hold
+	// maxMixError is how far from its capture time a frame may be mixed.
+	maxMixError = 300 * time.Millisecond
+	// maxSkew is how far out of step two speakers on good links may be mixed.
+	maxSkew = 80 * time.Millisecond
+	// At the end, each feed must have reached maxBehind of the present, and hold
 	// every frame of the wholeFor before that.
-	mostBehind = 1500 * time.Millisecond
-	wholeFor   = time.Second
-	// moveCosts is what a speaker may lose by moving to another relay.
-	moveCosts = 400 * time.Millisecond
+	maxBehind = 1500 * time.Millisecond
+	wholeFor  = time.Second
+	// moveLoss is what a speaker may lose by moving to another relay.
+	moveLoss = 400 * time.Millisecond
 )
 
 // A savedPart is a part that was announced.
@@ -69,10 +69,10 @@ func (s *show) witnessPart(ref feed.Ref) {
 		return
 	}
 	k := lookUp(c.cuts, data)
-	c.note("%s: part %d is announced by epoch %d, from pack %s, for %.3f", s.id, n, k.encoder.epoch, ref.Pack, k.At.Sub(dawn).Seconds())
+	c.note("%s: part %d is announced by epoch %d, from pack %s, for %.3f", s.id, n, k.encoder.epoch, ref.Pack, k.At.Sub(startTime).Seconds())
 	c.result.Parts++
 	if k.encoder.show != s || k.Part != n || k.At != s.head.CapturedAt(n) {
-		c.breach(Numbers, "room %s: part %d was cut as part %d of %s, for %v", s.id, n, k.Part, k.encoder.show.id, k.At.Sub(dawn))
+		c.breach(Numbers, "room %s: part %d was cut as part %d of %s, for %v", s.id, n, k.Part, k.encoder.show.id, k.At.Sub(startTime))
 	}
 	if k.encoder.epoch != s.head.Epoch {
 		c.breach(Ownership, "room %s: epoch %d's part %d is in the head of epoch %d", s.id, k.encoder.epoch, n, s.head.Epoch)
@@ -111,7 +111,7 @@ func (s *show) checkSync(k *cut) {
 		for i, x := range tiles {
 			for _, y := range tiles[:i] {
 				if a, b := x.Picture.(*frame), y.Picture.(*frame); !x.Held && !y.Held {
-					compare(a, b, a.captured.Sub(b.captured), furthestApart+s.cell.profile.FrameTime(1))
+					compare(a, b, a.captured.Sub(b.captured), maxSkew+s.cell.profile.FrameTime(1))
 				}
 			}
 		}
@@ -119,27 +119,27 @@ func (s *show) checkSync(k *cut) {
 	for i, x := range k.Spans {
 		for _, y := range k.Spans[:i] {
 			a, b := x.Sound.Origin.(*frame), y.Sound.Origin.(*frame)
-			if mixedApart := time.Duration(x.Offset-x.From-y.Offset+y.From) * time.Second / sampleRate; mixedApart.Abs() < soundLength {
-				compare(a, b, a.captured.Sub(b.captured)-mixedApart, furthestApart)
+			if mixedApart := time.Duration(x.Offset-x.From-y.Offset+y.From) * time.Second / sampleRate; mixedApart.Abs() < audioDuration {
+				compare(a, b, a.captured.Sub(b.captured)-mixedApart, maxSkew)
 			}
 		}
 	}
 }
 
-// witnessFrame checks one frame's place in the feed. A picture that is held, or
-// the rest of a sound, goes on from the frame or the part before.
-func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, goesOn bool) {
+// witnessFrame checks one frame's place in the feed. A held video frame, or
+// the rest of an audio packet, continues from the frame or the part before.
+func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues bool) {
 	c, who := s.cell, f.speaker.id
 	if s.tracks[f.speaker] == nil {
 		s.tracks[f.speaker] = new(track)
 	}
 	last := &s.tracks[f.speaker][f.kind]
 	switch {
-	case goesOn && f != *last:
+	case continues && f != *last:
 		c.breach(Content, "room %s: speaker %d's %s %d goes on, but was not the last", s.id, who, f.kind, f.number)
-	case !goesOn && *last != nil && f.number <= (*last).number:
+	case !continues && *last != nil && f.number <= (*last).number:
 		c.breach(Content, "room %s: speaker %d's %s %d follows %d", s.id, who, f.kind, f.number, (*last).number)
-	case !goesOn && at.Sub(f.captured).Abs() > furthestMix:
+	case !continues && at.Sub(f.captured).Abs() > maxMixError:
 		c.breach(Content, "room %s: speaker %d's %s %d is mixed %v from its capture", s.id, who, f.kind, f.number, at.Sub(f.captured))
 	}
 	*last, f.mixed = f, true
@@ -177,11 +177,11 @@ func (s *show) checkProgress() {
 		return
 	}
 	s.checkNodes()
-	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > mostBehind {
+	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > maxBehind {
 		c.breach(Progress, "room %s: its feed is not live", s.id)
 		return
 	}
-	until := c.now.Add(-mostBehind - furthestMix)
+	until := c.now.Add(-maxBehind - maxMixError)
 	for _, sp := range s.speakers {
 		if !slices.ContainsFunc(seats.Seat[:], func(seat room.Seat) bool { return seat.Live() && seat.Speaker == sp.id }) {
 			continue
@@ -189,11 +189,11 @@ func (s *show) checkProgress() {
 		// When an estimate of capture time becomes earlier, two video frames may fall to one frame of the feed.
 		spare := [media.Kinds]int{media.Video: 1}
 		for _, f := range slices.Concat(sp.sent[:]...) {
-			if f.mixed || f.captured >= until || until.Sub(f.captured) >= wholeFor || f.captured.Sub(sp.moved) <= moveCosts {
+			if f.mixed || f.captured >= until || until.Sub(f.captured) >= wholeFor || f.captured.Sub(sp.moved) <= moveLoss {
 				continue
 			}
 			if spare[f.kind]--; spare[f.kind] < 0 {
-				c.breach(Progress, "room %s: speaker %d's %s %d, of %v, is not in the feed", s.id, sp.id, f.kind, f.number, f.captured.Sub(dawn))
+				c.breach(Progress, "room %s: speaker %d's %s %d, of %v, is not in the feed", s.id, sp.id, f.kind, f.number, f.captured.Sub(startTime))
 			}
 		}
 	}

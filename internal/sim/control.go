@@ -32,13 +32,13 @@ type ticket struct {
 }
 
 func (c *cell) bootControl(p *process) {
-	delete(c.desks, p.host)
+	delete(c.controls, p.host)
 	monitor, mirror := health.NewMonitor(p.host.name), c.mirror(p)
 	account := model.New(mirror, monitor)
 	admitter := admission.New(account, c.admission)
 	report := func() heartbeat.Report { return monitor.Report(p.monotonic(), mirror.LastChange()) }
 	c.register(p, report, func(self ledger.Node) {
-		c.desks[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter), monitor: monitor}
+		c.controls[p.host] = &controlNode{batcher: control.NewBatcher(account, admitter), monitor: monitor}
 		p.spawn(func(t *task) {
 			for planner := placement.NewPlanner(account, self.Name, false); ; t.sleep(planInterval) {
 				t.compute(planCost)
@@ -66,7 +66,7 @@ func (c *cell) accept(h *host, w ticket) {
 
 // submit hands a request to a control node's batcher.
 func (c *cell) submit(h *host, w ticket) {
-	n := c.desks[h]
+	n := c.controls[h]
 	if n == nil {
 		return
 	}

@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	sampleRate   = 8000
-	soundLength  = 60 * time.Millisecond
-	soundSamples = 480
-	// picturePackets is more than one, so that a picture can arrive in part.
-	picturePackets = 2
-	handleSize     = 4
+	sampleRate    = 8000
+	audioDuration = 60 * time.Millisecond
+	audioSamples  = 480
+	// videoPackets is more than one, so that a video frame can arrive in part.
+	videoPackets = 2
+	handleSize   = 4
 )
 
-// A frame is one picture or one packet of sound, and the truth about it.
+// A frame is one video frame or one audio packet, and the truth about it.
 type frame struct {
 	speaker  *speaker
 	kind     media.Kind
@@ -45,7 +45,7 @@ func handle(i int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(
 func lookUp[T any](table []T, handle []byte) T { return table[binary.LittleEndian.Uint32(handle)] }
 
 // engine is a codec that costs nothing: a payload names a frame, and a part names
-// a cut. One serves one mixer's hold on one room.
+// a cut. One serves one room on one mixer.
 type engine struct {
 	show  *show
 	epoch uint64
@@ -59,7 +59,7 @@ func (e engine) NewEncoder() media.Encoder           { return &encoder{engine: e
 
 type audioDecoder engine
 
-var silence [soundSamples]int16
+var silence [audioSamples]int16
 
 func (d audioDecoder) Decode(payload []byte, _ bool) (media.Sound, error) {
 	return media.Sound{PCM: silence[:], Origin: lookUp(d.show.cell.frames, payload)}, nil
@@ -73,8 +73,8 @@ type videoDecoder struct {
 func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
 	c := d.show.cell
 	f := lookUp(c.frames, payloads[0])
-	if len(payloads) != picturePackets || !f.key && (d.last == nil || d.last.number != f.number-1) {
-		c.breach(Content, "room %s: speaker %d's picture %d was decoded without all that it needs", d.show.id, f.speaker.id, f.number)
+	if len(payloads) != videoPackets || !f.key && (d.last == nil || d.last.number != f.number-1) {
+		c.breach(Content, "room %s: speaker %d's video frame %d was decoded without all that it needs", d.show.id, f.speaker.id, f.number)
 		return nil, errors.New("the chain is broken")
 	}
 	d.last = f

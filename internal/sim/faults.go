@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	mostFaults = 16
+	maxFaults = 16
 	// trackingError is how far a node's reading of the room clock may be off when
 	// nothing is wrong.
 	trackingError = 20 * time.Millisecond
@@ -25,7 +25,7 @@ func (c *cell) planFaults() {
 	kinds = kinds[:1+c.IntN(len(kinds))]
 	// Mixers have the most to get wrong, and get the most trouble.
 	victims := slices.Concat(c.hosts, c.hostsOf(ledger.Mixer), c.hostsOf(ledger.Mixer))
-	for range c.IntN(mostFaults + 1) {
+	for range c.IntN(maxFaults + 1) {
 		at := c.between(0, troubleTime)
 		lasts := min(c.between(10*time.Millisecond, pick(c.world, []time.Duration{time.Second, 6 * time.Second})), troubleTime-at)
 		strike, victim := pick(c.world, kinds), pick(c.world, victims)

@@ -23,7 +23,7 @@ func (c *cell) sendHeartbeats(p *process, self ledger.Node, report func() heartb
 		}
 		h.LedgerLost = max(0, p.monotonic().Sub(reached)-ledgerTimeout)
 		for _, to := range controls {
-			n, receiver := c.desks[to], to.process
+			n, receiver := c.controls[to], to.process
 			delay, lost := c.transit(p.host, to)
 			if n == nil || lost {
 				continue

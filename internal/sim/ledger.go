@@ -45,7 +45,7 @@ func (l ledgerClient) Do(_ context.Context, txn ledger.Txn) (ledger.Result, erro
 	}
 	var res ledger.Result
 	sent, held := c.now, false
-	onlySlow := func() bool { return held && t.host.inTouch(e.host) && c.now.Sub(sent) < c.ledgerPatience }
+	onlySlow := func() bool { return held && t.host.inTouch(e.host) && c.now.Sub(sent) < c.slowLedgerTimeout }
 	answered := t.awaitWhile(ledgerTimeout, onlySlow, func(done func()) {
 		c.send(t.host, e.process, func() {
 			held = true

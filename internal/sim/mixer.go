@@ -16,8 +16,8 @@ import (
 
 const (
 	mixerRound = 40 * time.Millisecond
-	// relayPatience is how long a part that is due waits for a relay's ticks.
-	relayPatience = 300 * time.Millisecond
+	// trunkTimeout is how long a part that is due waits for a relay's ticks.
+	trunkTimeout = 300 * time.Millisecond
 	// bufferAfter is when a mixer subscribes to a room although its claim is unanswered.
 	bufferAfter = 2 * time.Second
 )
@@ -25,23 +25,23 @@ const (
 // A mixerNode drives the real rooms and the real publisher.
 type mixerNode struct {
 	*process
-	cell      *cell
-	self      ledger.Node
-	mirror    *ledger.Mirror
-	changes   *ledger.Subscription
-	publisher *publish.Publisher
-	posts     []*post
+	cell        *cell
+	self        ledger.Node
+	mirror      *ledger.Mirror
+	changes     *ledger.Subscription
+	publisher   *publish.Publisher
+	assignments []*assignment
 	// cutter is the CPU time that composes and encodes. The rounds do not wait for it.
 	cutter  server
-	cutting *post
+	cutting *assignment
 }
 
-// A post is a mixer's hold on one room, for one epoch.
-type post struct {
+// An assignment is one room on one mixer, for one epoch.
+type assignment struct {
 	*mixer.Room
 	id        room.ID
 	placement room.Placement
-	appointed clock.Time
+	assigned  clock.Time
 	claimed   bool // The ledger has answered its claim.
 	urgency   mixer.Urgency
 	over      bool // It was deposed, or its feed has ended.
@@ -66,8 +66,8 @@ func (m *mixerNode) report() (report heartbeat.Report) {
 	}
 	now := m.clock()
 	report.SaveLatency = m.publisher.SaveLatency(now)
-	report.Backlog = slices.ContainsFunc(m.posts, func(p *post) bool { return p.claimed && !p.over && p.HasBacklog(now) })
-	for _, p := range m.posts {
+	report.Backlog = slices.ContainsFunc(m.assignments, func(p *assignment) bool { return p.claimed && !p.over && p.HasBacklog(now) })
+	for _, p := range m.assignments {
 		if p.ready != 0 && !p.over && !p.urgency.CatchingUp() {
 			report.Lateness = max(report.Lateness, m.monotonic().Sub(p.ready))
 		}
@@ -84,14 +84,14 @@ func (m *mixerNode) round() {
 	for _, o := range m.publisher.Outcomes() {
 		m.hear(o)
 	}
-	for _, p := range m.posts {
-		if !p.claimed && !p.over && p.taps == nil && now.Sub(p.appointed) > bufferAfter {
-			m.retap(p, p.Buffer(now))
+	for _, p := range m.assignments {
+		if !p.claimed && !p.over && p.taps == nil && now.Sub(p.assigned) > bufferAfter {
+			m.resubscribe(p, p.Buffer(now))
 		}
 		if !p.claimed || p.over {
 			continue
 		}
-		m.retap(p, p.Since(now))
+		m.resubscribe(p, p.Since(now))
 		for _, stream := range p.Report().Stuck {
 			for _, t := range p.taps {
 				t.requestKeyframe(stream)
@@ -105,13 +105,13 @@ func (m *mixerNode) round() {
 // cutNext cuts the part that is most urgent, unless the cutter is busy, and then the next.
 func (m *mixerNode) cutNext() {
 	now := m.clock()
-	var next *post
+	var next *assignment
 	var rank, due clock.Time
-	for _, p := range m.posts {
+	for _, p := range m.assignments {
 		if p == m.cutting {
 			continue
 		}
-		if !p.claimed || p.over || !p.ripe(now) {
+		if !p.claimed || p.over || !p.readyToCut(now) {
 			p.ready = 0
 			continue
 		}
@@ -134,42 +134,42 @@ func (m *mixerNode) cutNext() {
 	})
 }
 
-// ripe reports whether the next part is due, and has been waited for long enough.
-func (p *post) ripe(now clock.Time) bool {
+// readyToCut reports whether the next part is due, and has been waited for long enough.
+func (p *assignment) readyToCut(now clock.Time) bool {
 	due, ok := p.Due(now)
 	behind := len(p.taps) == 0 || slices.ContainsFunc(p.taps, func(t *tap) bool { return t.upTo < due })
-	return ok && due <= now && (!behind || now.Sub(due) > relayPatience)
+	return ok && due <= now && (!behind || now.Sub(due) > trunkTimeout)
 }
 
-func (m *mixerNode) post(id room.ID) *post {
-	if i := slices.IndexFunc(m.posts, func(p *post) bool { return p.id == id }); i >= 0 {
-		return m.posts[i]
+func (m *mixerNode) assignment(id room.ID) *assignment {
+	if i := slices.IndexFunc(m.assignments, func(p *assignment) bool { return p.id == id }); i >= 0 {
+		return m.assignments[i]
 	}
 	return nil
 }
 
 // follow takes up a room or gives it up, as the ledger says, and passes on its seats.
 func (m *mixerNode) follow(id room.ID, state ledger.Room) {
-	p, appointed := m.post(id), state.Placement.Mixer
-	if p != nil && p.placement.Mixer != appointed {
+	p, assigned := m.assignment(id), state.Placement.Mixer
+	if p != nil && p.placement.Mixer != assigned {
 		m.retire(p)
-		m.posts, p = slices.DeleteFunc(m.posts, func(other *post) bool { return other == p }), nil
+		m.assignments, p = slices.DeleteFunc(m.assignments, func(other *assignment) bool { return other == p }), nil
 	}
-	if !appointed.HeldBy(m.self.Name, m.self.Run) {
+	if !assigned.HeldBy(m.self.Name, m.self.Run) {
 		return
 	}
 	if p == nil {
-		e := engine{m.cell.shows[id], appointed.Epoch}
-		p = &post{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id, appointed: m.clock()}
-		m.posts = append(m.posts, p)
-		m.publisher.Claim(ledger.Bid{Room: id, Epoch: appointed.Epoch}, e.Init())
+		e := engine{m.cell.shows[id], assigned.Epoch}
+		p = &assignment{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id, assigned: m.clock()}
+		m.assignments = append(m.assignments, p)
+		m.publisher.Claim(ledger.Bid{Room: id, Epoch: assigned.Epoch}, e.Init())
 	}
 	p.placement = state.Placement
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
 }
 
 func (m *mixerNode) hear(o publish.Outcome) {
-	p := m.post(o.Room)
+	p := m.assignment(o.Room)
 	if p == nil || p.placement.Mixer.Epoch != o.Epoch {
 		return
 	}
@@ -187,7 +187,7 @@ func (m *mixerNode) hear(o publish.Outcome) {
 	}
 }
 
-func (m *mixerNode) retire(p *post) {
+func (m *mixerNode) retire(p *assignment) {
 	p.over = true
 	for _, t := range p.taps {
 		t.closed = true
@@ -195,8 +195,8 @@ func (m *mixerNode) retire(p *post) {
 	m.publisher.Release(p.id)
 }
 
-// retap subscribes at the room's relays, and nowhere else.
-func (m *mixerNode) retap(p *post, since clock.Time) {
+// resubscribe subscribes at the room's relays, and nowhere else.
+func (m *mixerNode) resubscribe(p *assignment, since clock.Time) {
 	relays := []*relay{m.cell.relays[p.placement.Relay.Run], m.cell.relays[p.placement.Standby.Run]}
 	p.taps = slices.DeleteFunc(p.taps, func(t *tap) bool {
 		t.closed = !slices.Contains(relays, t.relay)

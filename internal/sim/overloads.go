@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	mostOverloads = 4
+	maxOverloads = 4
 	// An overload leaves its victims between these shares of their speed.
 	slowest, fastest = 0.01, 0.5
 )
@@ -47,7 +47,7 @@ func (c *cell) planOverloads() {
 			victims = append(victims, one(role), one(role), c.hostsOf(role)[1:], c.hostsOf(role))
 		}
 	}
-	for i := range 1 + c.IntN(mostOverloads) {
+	for i := range 1 + c.IntN(maxOverloads) {
 		from, until := c.between(0, troubleTime), troubleTime
 		if i > 0 {
 			until = c.between(from, troubleTime)

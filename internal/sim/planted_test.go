@@ -98,7 +98,7 @@ func anOpeningIsLost(c *cell) {
 func retryStorm(c *cell) { c.client, c.sheds = relentlessClient, false }
 
 // impatientLedgerClient gives a slow transaction up and sends it again, although the ledger will run both.
-func impatientLedgerClient(c *cell) { c.ledgerPatience = 0 }
+func impatientLedgerClient(c *cell) { c.slowLedgerTimeout = 0 }
 
 // aroundLedger has the nodes of one role call during for each transaction, and what that returns at its end.
 func aroundLedger(c *cell, role ledger.Role, during func(*task) (end func())) {

@@ -16,8 +16,8 @@ import (
 
 const (
 	relayTick = 50 * time.Millisecond
-	// replayReach is how much of a stream a relay holds.
-	replayReach = 6 * time.Second
+	// replayWindow is how much of a stream a relay holds.
+	replayWindow = 6 * time.Second
 	// socketBuffer is how long a packet can wait for a busy relay before it is lost.
 	socketBuffer = time.Second
 	// A replay costs this many times less than forwarding the same packets to the listeners did.
@@ -43,11 +43,11 @@ type relayedStream struct {
 	speaker room.Speaker
 	id      trunk.Stream
 	capture capture.Connection
-	since   uint64         // The speaker's spell, or 0 if they are off air.
+	since   uint64         // The speaker's on-air period, or 0 if they are off air.
 	from    clock.Time     // Nothing captured earlier belongs to it.
 	coming  []arrival      // Sent, and still on the speaker's link.
 	held    []trunk.Packet // In order of arrival.
-	// wantsKeyframe is set when a spell begins or a mixer asks, until the speaker sends one.
+	// wantsKeyframe is set when a on-air period begins or a mixer asks, until the speaker sends one.
 	wantsKeyframe bool
 }
 
@@ -132,7 +132,7 @@ func (r *relay) tick() {
 		for _, t := range r.taps {
 			t.forward(s, s.held[known:], false)
 		}
-		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayReach {
+		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayWindow {
 			s.held = s.held[1:]
 		}
 	}
@@ -143,7 +143,7 @@ func (r *relay) tick() {
 	}
 }
 
-// followSeat starts a new stream with each spell.
+// followSeat starts a new stream with each on-air period.
 func (r *relay) followSeat(s *relayedStream) {
 	state, _ := r.mirror.Room(s.room)
 	var since uint64
@@ -179,7 +179,7 @@ func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive 
 	request := conn{from: mixer, to: r.process}
 	request.send(func() {
 		r.taps = append(r.taps, t)
-		r.cpu.charge(r.cell.costOfRoom(min(max(0, r.world.now.Sub(since)), replayReach)) / replayDiscount)
+		r.cpu.charge(r.cell.costOfRoom(min(max(0, r.world.now.Sub(since)), replayWindow)) / replayDiscount)
 		for _, s := range r.streams {
 			var from clock.Time
 			for _, p := range s.held {

@@ -35,7 +35,7 @@ type ask struct {
 	request         control.Request
 	asked, answered clock.Time
 	then            func(*control.Request)
-	// answers holds every answer that a desk gave, whether or not it arrived.
+	// answers holds every answer that a batcher gave, whether or not it arrived.
 	answers []*control.Request
 }
 
@@ -61,7 +61,7 @@ func (c *cell) openRooms() {
 					s.change(room.Join, room.Host, room.Host)
 					s.invite()
 					s.invite()
-					s.stir()
+					s.keepChangingSeats()
 				}
 			})
 		})
@@ -81,15 +81,15 @@ func (s *show) invite() {
 	})
 }
 
-// stir keeps changing the seats until all is healed. Changes often race, and
+// keepChangingSeats keeps changing the seats until all is healed. Changes often race, and
 // often make no sense.
-func (s *show) stir() {
+func (s *show) keepChangingSeats() {
 	c := s.cell
 	c.after(c.between(0, 1500*time.Millisecond), func() {
 		if c.healed {
 			return
 		}
-		s.stir()
+		s.keepChangingSeats()
 		who := pick(c.world, append([]room.Speaker{room.Host}, s.guests[max(0, len(s.guests)-3):]...))
 		for again := true; again; again = c.chance(0.4) {
 			switch {
@@ -108,7 +108,7 @@ func (s *show) stir() {
 // begin has the room's speakers speak, from when the ledger holds it.
 func (s *show) begin() {
 	s.cell.opened = append(s.cell.opened, s)
-	s.cell.outside.every(soundLength, func() {
+	s.cell.outside.every(audioDuration, func() {
 		for _, sp := range s.speakers {
 			sp.speak()
 		}

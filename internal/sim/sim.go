@@ -1,20 +1,22 @@
 // Package sim runs a whole cell in virtual time, from one seed, and checks the
-// promises while its nodes crash, pause, are cut off, lose messages and misread
-// the clock. Then it heals everything and demands progress.
+// promises while its nodes crash, pause, are cut off, lose messages, misread
+// the clock and run slowly. Then it heals everything and demands progress.
 //
-// The code that decides is the real code: the seats, control's desk, admission
-// and planner, the mirror, the mixer's rooms and their alignment, the publisher,
-// the index, and every transaction of the ledger. The drivers around them, etcd,
-// the disks, the relays and the codecs are models. Each model is as unhelpful as
-// its contract allows: speakers ignore kicks and mutes, and the stores give a
-// pack no time to be committed.
+// The code that decides is the real code: the seats, control's batcher, health
+// monitor, admission and planner, the retry budget, the mirror, capture times on
+// relay and mixer, the mixer's rooms, the publisher, the index, and every
+// transaction of the ledger. The drivers around them, etcd, the disks, the relays'
+// forwarding and the codecs are models. Each model is as unhelpful as its contract
+// allows: speakers ignore kicks and mutes, and the stores give a pack no time to be
+// committed.
 //
-// Read world.go and network.go for time and messages, a role's file for its
-// model, show.go for the clients, and the check files for what must hold.
+// Read world.go and network.go for time and messages, server.go and overloads.go
+// for slowness, a role's file for its model, show.go and client.go for the clients,
+// and the check files for what must hold.
 //
 // A seed replays exactly, so a failure is a command to run:
 //
-//	go test ./internal/sim -run Seeds -first 4711 -seeds 1 -v
+//	go test ./internal/sim -run Seeds/overloads -first 4711 -seeds 1 -v
 package sim
 
 import (
@@ -47,7 +49,7 @@ const (
 	// troubleTime is long enough for a feed to fold its index, and for outages that
 	// are too long to fill.
 	troubleTime = 14 * time.Second
-	// recoveryTime covers a restart, late messages, a verdict and a keyframe, and is
+	// recoveryTime covers a restart, late messages, a change of a node's state and a keyframe, and is
 	// what the scenarios allow after the loss of a whole role.
 	recoveryTime = 10 * time.Second
 )
@@ -148,17 +150,17 @@ type cell struct {
 	profile   feed.Profile
 	healed    bool
 
-	hosts   []*host // The nodes.
-	etcd    *etcd
-	outside *process // The clients.
-	desks   map[*host]*controlNode
-	relays  map[uint64]*relay      // By run.
-	nodes   map[string]ledger.Node // As the ledger holds them.
-	disks   []*disk
-	shows   map[room.ID]*show
-	opened  []*show
-	frames  []*frame // Payloads and parts are only handles of these.
-	cuts    []*cut
+	hosts    []*host // The nodes.
+	etcd     *etcd
+	outside  *process // The clients.
+	controls map[*host]*controlNode
+	relays   map[uint64]*relay      // By run.
+	nodes    map[string]ledger.Node // As the ledger holds them.
+	disks    []*disk
+	shows    map[room.ID]*show
+	opened   []*show
+	frames   []*frame // Payloads and parts are only handles of these.
+	cuts     []*cut
 
 	// kv and bucket are how a task reaches the ledger and the stores. Tests plant
 	// bugs here.
@@ -166,10 +168,10 @@ type cell struct {
 	bucket func(*task) bucket.Bucket
 	// And here: in how clients retry, whether control sheds, how long a slow ledger is
 	// waited for, and how a heartbeat reaches a monitor.
-	client         client
-	sheds          bool
-	ledgerPatience time.Duration
-	hear           func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool
+	client            client
+	sheds             bool
+	slowLedgerTimeout time.Duration
+	hear              func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool
 
 	transcript io.Writer
 	digest     *xxhash.Digest
@@ -179,8 +181,8 @@ type cell struct {
 func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 	c := &cell{
 		world: newWorld(seed), trouble: trouble, transcript: transcript, digest: xxhash.New(),
-		desks: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{}, nodes: map[string]ledger.Node{},
-		client: relentlessClient, ledgerPatience: etcdTimeout, hear: (*health.Monitor).Hear,
+		controls: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{}, nodes: map[string]ledger.Node{},
+		client: relentlessClient, slowLedgerTimeout: etcdTimeout, hear: (*health.Monitor).Hear,
 	}
 	c.nodeRooms = 1 + c.IntN(2)
 	c.admission.NodeRooms = c.nodeRooms
@@ -271,13 +273,13 @@ func (c *cell) witness(u ledger.Update) {
 
 func (c *cell) note(format string, args ...any) {
 	if c.transcript != nil {
-		_, _ = fmt.Fprintf(c.transcript, "%7.3f  %s\n", c.now.Sub(dawn).Seconds(), fmt.Sprintf(format, args...))
+		_, _ = fmt.Fprintf(c.transcript, "%7.3f  %s\n", c.now.Sub(startTime).Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
 func (c *cell) breach(p Promise, format string, args ...any) {
 	if c.result.Breach == nil {
-		c.result.Breach = &Breach{p, c.now.Sub(dawn), fmt.Sprintf(format, args...)}
+		c.result.Breach = &Breach{p, c.now.Sub(startTime), fmt.Sprintf(format, args...)}
 		c.note("BROKEN: %v", c.result.Breach)
 	}
 }

@@ -31,7 +31,7 @@ type speaker struct {
 	good bool
 	// up and down are the queues on its link now. They come and go until all is healed.
 	up, down time.Duration
-	// Its own clock is offset ahead of the true time at dawn, and gains ppm.
+	// Its own clock is offset ahead of the true time at startTime, and gains ppm.
 	offset time.Duration
 	ppm    int64
 
@@ -87,7 +87,7 @@ func (sp *speaker) delay(queue time.Duration) (time.Duration, bool) {
 
 // ownTime returns what the speaker's clock shows at a true time.
 func (sp *speaker) ownTime(t clock.Time) clock.Time {
-	return t.Add(sp.offset + t.Sub(dawn)/1e6*time.Duration(sp.ppm))
+	return t.Add(sp.offset + t.Sub(startTime)/1e6*time.Duration(sp.ppm))
 }
 
 func (sp *speaker) timestamp(kind media.Kind, t clock.Time) uint32 {
@@ -98,7 +98,7 @@ func (sp *speaker) timestamp(kind media.Kind, t clock.Time) uint32 {
 	return sp.rtpBase[kind] + uint32(codec.Ticks(sp.ownTime(t)))
 }
 
-// report sends both tracks' sender reports, with an echo of the relay's.
+// report sends both tracks' sender reports, and a receiver report, which gives the relay the RTT.
 func (sp *speaker) report() {
 	now := sp.show.cell.now
 	sp.reportAt, sp.reportGap = now.Add(sp.reportGap), min(2*sp.reportGap, time.Second)
@@ -120,7 +120,7 @@ func frameInterval(p feed.Profile, kind media.Kind) time.Duration {
 	if kind == media.Video {
 		return p.FrameTime(1)
 	}
-	return soundLength
+	return audioDuration
 }
 
 // speak sends what has been captured by now.
@@ -173,7 +173,7 @@ func (sp *speaker) send(f *frame) {
 		if f.key {
 			sp.stream.wantsKeyframe, sp.lastKeyframe = false, f.captured
 		}
-		p.Video, packets = true, picturePackets
+		p.Video, packets = true, videoPackets
 	}
 	for i := range packets {
 		p.Key, p.Marker, p.Seq = f.key && i == 0, i == packets-1, sp.seq[f.kind]

@@ -46,11 +46,11 @@ func (d *disk) write(writer *process, id feed.PackID, data []byte, synced func()
 }
 
 // bootStore starts the collector, which is the ledger's real code under the
-// rashest timing that it allows.
+// most aggressive timing that it allows.
 func (c *cell) bootStore(d *disk, p *process) {
 	d.io = &server{owner: p}
-	roomy := func() heartbeat.Report { return heartbeat.Report{DiskFree: 1 << 40, DiskSize: 1 << 40} }
-	c.register(p, roomy, func(ledger.Node) {
+	emptyDisk := func() heartbeat.Report { return heartbeat.Report{DiskFree: 1 << 40, DiskSize: 1 << 40} }
+	c.register(p, emptyDisk, func(ledger.Node) {
 		p.spawn(func(t *task) {
 			for {
 				t.sleep(c.between(0, 2*collectInterval))

@@ -10,22 +10,24 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// dawn is when every simulation starts: some day in 2027.
-const dawn = clock.Time(1_800_000_000 * time.Second)
+// startTime is when every simulation starts: some day in 2027.
+const startTime = clock.Time(1_800_000_000 * time.Second)
 
 // A world is virtual time and chance. It runs one event at a time, in order of
 // time and then of scheduling, so a seed decides everything.
 type world struct {
 	*rand.Rand
 	now       clock.Time
-	agenda    agenda
+	events    eventQueue
 	scheduled uint64
 	processes []*process
 	// workTakesTime says that servers have a finite speed. Otherwise all work is free.
 	workTakesTime bool
 }
 
-func newWorld(seed uint64) *world { return &world{Rand: rand.New(rand.NewPCG(seed, 0)), now: dawn} }
+func newWorld(seed uint64) *world {
+	return &world{Rand: rand.New(rand.NewPCG(seed, 0)), now: startTime}
+}
 
 type event struct {
 	at    clock.Time
@@ -34,15 +36,15 @@ type event struct {
 	do    func()
 }
 
-type agenda []event
+type eventQueue []event
 
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
+func (a eventQueue) Len() int      { return len(a) }
+func (a eventQueue) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a eventQueue) Less(i, j int) bool {
 	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
 }
-func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
-func (a *agenda) Pop() any {
+func (a *eventQueue) Push(e any) { *a = append(*a, e.(event)) }
+func (a *eventQueue) Pop() any {
 	last := (*a)[len(*a)-1]
 	*a = (*a)[:len(*a)-1]
 	return last
@@ -50,7 +52,7 @@ func (a *agenda) Pop() any {
 
 func (w *world) schedule(owner *process, d time.Duration, do func()) {
 	w.scheduled++
-	heap.Push(&w.agenda, event{w.now.Add(max(0, d)), w.scheduled, owner, do})
+	heap.Push(&w.events, event{w.now.Add(max(0, d)), w.scheduled, owner, do})
 }
 
 // after runs do when d has passed, whatever becomes of any process.
@@ -59,13 +61,13 @@ func (w *world) after(d time.Duration, do func()) { w.schedule(nil, d, do) }
 // runFor lets d pass.
 func (w *world) runFor(d time.Duration) {
 	end := w.now.Add(d)
-	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		e := heap.Pop(&w.agenda).(event)
+	for len(w.events) > 0 && w.events[0].at <= end {
+		e := heap.Pop(&w.events).(event)
 		w.now = e.at
 		switch p := e.owner; {
 		case p != nil && p.dead:
 		case p != nil && p.paused:
-			p.overslept = append(p.overslept, e.do)
+			p.deferred = append(p.deferred, e.do)
 		default:
 			e.do()
 		}
@@ -88,13 +90,13 @@ func (w *world) between(least, most time.Duration) time.Duration {
 
 func pick[T any](w *world, from []T) T { return from[w.IntN(len(from))] }
 
-// A process is one life of a node. Its events wait while it is paused, and are
+// A process is one incarnation of a node. Its events wait while it is paused, and are
 // dropped once it is dead.
 type process struct {
 	world        *world
 	host         *host
 	dead, paused bool
-	overslept    []func()
+	deferred     []func()
 	tasks        []*task
 	cpu          server
 }
@@ -122,10 +124,10 @@ func (p *process) every(interval time.Duration, do func()) {
 }
 
 func (p *process) resume() {
-	for _, do := range p.overslept {
+	for _, do := range p.deferred {
 		p.after(0, do)
 	}
-	p.paused, p.overslept = false, nil
+	p.paused, p.deferred = false, nil
 }
 
 func (p *process) kill() {
