@@ -46,7 +46,7 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	ids := openSeated(w, 120)
 	w.Node("relay-0").Dead = true
 	w.Pass(1100 * time.Millisecond)
-	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
+	w.Want(ByRelay, Counts{"relay-1": 60, "relay-2": 60})
 	w.Pass(5 * time.Second)
 	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
 	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate <= 1.05*6*placement.Handovers) {

@@ -16,9 +16,6 @@ const (
 	// formerPrimaryTime is how long after a move a room's relays are left alone by rebalancing. The
 	// speakers may take 4 s to leave the old primary, and a mixer that dies may need what only that holds.
 	formerPrimaryTime = 8 * time.Second
-	// standbyDelay is how long a room goes without a standby after a death, so that the
-	// handshakes do not come on top of the keyframes.
-	standbyDelay = time.Second
 	// A node is handed up to handovers rooms a second for each of its cores, or of its share of
 	// them, up to pacedCores. One costs a relay about 6 ms of handshakes, so a node that is over
 	// half busy is handed fewer, down to fewestHandovers when it is full.
@@ -97,7 +94,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	switch {
 	case r.Ended || primary == nil:
 	case standby == nil:
-		return s.settled(r, standbyDelay) && s.fillStandby(r) || mixed
+		return s.settled(r, 0) && s.fillStandby(r) || mixed
 	case !s.settled(r, settleTime):
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
