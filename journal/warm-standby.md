@@ -35,7 +35,7 @@ We did not run the reconnect with a storm of 12,000 speakers: it had already los
   every 300 ms, with a keyframe each time.
 - **The wait includes a round trip after a move**, or a speaker on a 900 ms link never stays anywhere.
 - **Pacing must yield to need.** New standbys are offered to over 1.5 s. We saw gaps of 3.6 s when the primary died
-  soon after a change of standby, and put them down to that. A speaker with nowhere to send now waits a fifth as long.
+  soon after a change of standby, and put them down to that. A speaker with nowhere to send then waited a fifth as long. [Turns](cold-failover.md) have since replaced both waits.
 
 ## A standby is not spare while speakers are on it
 

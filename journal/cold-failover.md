@@ -1,0 +1,88 @@
+# Failover with no warm standby: handshakes in turns, not resumption
+
+**The rule.** Control names new relays quickly, and paces the connections to them. A placement carries the length of a *turn*,
+which is the time that the relay needs for one speaker of every room that is connecting to it. A room's speakers offer in successive turns, in
+the order of their seats. Displaced speakers get the relay's whole share of the cores, standbys at an empty relay 60% of it, and
+standbys at a loaded relay 9% or less. The relay enforces the same order in a queue before the DTLS handshake. A feed with no relay goes on after 600 ms.
+
+## The problem
+
+In `cold.yaml` a relay with 12,000 speakers dies 3 s after the other two have restarted. At 108a10a announcements stopped for 9.7 s, and speakers made
+88,000 requests. There were two paces, and both were wrong for it. Standbys were named at 440 connections a second, however idle the relays were, so 3 s
+gave hardly a tenth of the rooms one. The other rooms then got a new primary at once, and all their speakers offered within 300 ms.
+
+## The two sides
+
+**Handshakes in turns** is the rule above.
+
+**Resumption** is in commit `3e60dd2`. After its handshake a speaker fetches a ticket, in which the relay has sealed the SRTP secret and its
+fingerprint under the cell's key. When that relay has been replaced, the speaker makes an ICE restart whose offer carries the ticket. The new relay
+answers with the old fingerprint, and with SSRCs that hold the epoch of its post, which a seat may use once. So no nonce repeats. Standbys are made slowly.
+
+**Stock Chromium can resume.** We expected that it could not. In that commit's `e2e/resume_test.go` it decoded the new relay's first frame 115, 216 and
+320 ms after the ICE restart, its own video went on into the feed, and its DTLS state never changed. We did not try added candidates again, as they had never moved a connection.
+
+Both ran on a virtual machine of 8 cores, with 300 rooms, one run each. The handshakes' pace was still being tuned, as the next section tells.
+
+| | handshakes in turns | resumption |
+|---|---|---|
+| the relays restart 3 s before the death: viewers' hold | **800 ms** | 1,600 ms |
+| longest gap between speakers, and between announcements | 3,423 and 1,235 ms | 3,045 and 1,195 ms |
+| audio frames that fell in the excused time | 72,659 | 85,173 |
+| verdict | passed | passed |
+| they restart 0.1 s before it (`colder.yaml`): viewers' hold | 2,400 ms, with a stall of 215 | **1,800 ms** |
+| longest gap between speakers, and between announcements | 3,500 and 2,472 ms | **3,185 and 1,433 ms** |
+| cores of relays and lab, over the 5 s after the death | 4.1 | **3.0** |
+| verdict | invalid: the lab was 21 ms late | passed |
+
+With 400 rooms and 0.1 s, both runs were invalid: resumption missed 0.14% of the audio, and handshakes, at about half its pace, 2.6%.
+
+**We kept the handshakes, although resumption wins when there is no warning at all.** It saves only DTLS. The offer still goes through control, because
+only the relay knows the room's port, and the speakers still wait for control to notice the death. For that gain every call would lose forward secrecy,
+since the cell's secret and a ticket open a recording of it. Every connection would cost one more request, the new relay would have no replay window and would have to guess each
+stream's rollover counter (the experiment assumed 0), and it helps no client that does not edit its SDP. Handshakes are needed anyway, and a standby made in time needs no control at all.
+
+## What a connection costs
+
+From CPU profiles of 400 rooms, in ms. The two columns come from different machines and leave out the scheduler and the collector, so they are rough.
+
+| | before | after | what changed |
+|---|---|---|---|
+| relay: DTLS | 0.6 | 0.45 | P-256 in place of X25519: both ends together fell from 0.99 to 0.88 ms in `BenchmarkHandshake` |
+| relay: the offer | 0.5 | 0.3 | The SDP is no longer escaped as JSON. A control node has at most 32 offers at a relay, so no burst opens new TLS connections. |
+| control | 0.8 | 0.55 | the same |
+| the lab's speaker | 1.15 | 0.95 | P-256. It has since stopped parsing 17 of the answer's 18 sections. |
+
+That is a quarter less, where we had hoped for half. Public-key arithmetic is now 55% of pion's handshake, so a DTLS stack of our own could save at most
+0.2 ms at each end, and we did not write one.
+
+**No round trip was saved.** If the relay were the DTLS client, media would start one RTT sooner. But the DTLS server picks the SRTP profile, and Chromium as the server
+picked `AES128_CM_HMAC_SHA1_80` over GCM, which would take every packet of the call off the relay's fast path. The browser's client does now prepare its offer while it waits for its turn.
+
+## What went wrong on the way
+
+- **Faster was worse.** At 2,100 connections a second, 400 rooms filled the 8 cores, the lab ran 432 ms late, and a tenth of the frames were lost. At 740 the same file passed, with no hold at all. In the first
+  of those runs the relays also had a priority that the lab's one worker lacked. The workers now always take the same.
+- **A relay's fill was a poor measure of its leisure.** It follows `--node-rooms` and admission's estimates, and after a failover it let new standbys come at full pace, on top of the
+  recovery. The pace now goes by how much less than the average a relay carries.
+- **A promotion first started the turns again**, which wasted those of the speakers who were connected already. It now scales what is left of each wait.
+
+## The relay's priority
+
+The lab used to give relays nice -10 in large runs. A relay now takes it by itself where it may: its deadlines are tens of milliseconds, and those of the other roles are
+near a second. We did not measure the storm without it. It has a cost: handshakes run at that priority too, so on a full machine only their pace protects the ledger.
+
+## Runs of the final design
+
+RUNS
+
+## Size
+
+| | at 108a10a | now |
+|---|---|---|
+| lines that pace connections, in control, the relay and the Go speaker | about 70 | about 310 |
+| a connection's states at the relay | pending, handshaking, secure, proven | the same, and queued |
+| named durations in the servers | 1 (`mourning`) | 2 (`connectCost`, `handshakeCost`) |
+| rules for when a speaker offers | a random wait, and a fifth of it when stranded | its turn, which may be shortened |
+
+This mechanism grew. Before, nothing but a limit of 1,024 pending connections stood between a storm and the relay.
