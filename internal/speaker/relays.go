@@ -106,7 +106,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 		standby.offerBy(now)
 	default:
 		// We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-		standby.shortenTurns(now, 2*silence)
+		standby.shortenTurns(now, 3*silence)
 	}
 	return next
 }

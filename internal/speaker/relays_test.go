@@ -162,7 +162,7 @@ func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
 		s.place(epoch, api.Relays{Primary: a, Standby: b, TurnMS: 4000})
 		expect("to a new standby", 4*time.Second)
 		s.chooseRelay(epoch)
-		expect("with the primary silent", 2*silence)
+		expect("with the primary silent", 3*silence)
 		s.place(epoch, api.Relays{Primary: b, TurnMS: 10})
 		expect("with the standby promoted", 10*ms)
 	}

@@ -103,7 +103,9 @@ func (s *sweep) schedule(moved []*cell.Room) {
 		switch left := p.ConnectBy.Sub(s.now); {
 		case post.Epoch == p.Version:
 			p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
-		case left > 0 && turn < p.Turn: // A standby has been promoted while its speakers still connect.
+		case turn < p.Turn && left > turn*time.Duration(r.Seated):
+			// A standby has been promoted while its speakers still connect. If they are nearly done they
+			// keep their pace, since the cell is never busier than just after a death.
 			p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
 		}
 	}

@@ -113,7 +113,7 @@ func TestAPromotionShortensTheTurnsOfThoseWhoStillConnect(t *testing.T) {
 	shortened := 0
 	for id, was := range before {
 		r, _ := w.Mirror.Room(id)
-		if p := r.Placement; was.ConnectBy > p.Since {
+		if p := r.Placement; was.ConnectBy.Sub(p.Since) > was.Turn {
 			if shortened++; p.Relay != was.Standby || p.Turn > was.Turn/2 || p.ConnectBy >= was.ConnectBy {
 				t.Fatalf("the placement went from %+v to %+v", was, p)
 			}

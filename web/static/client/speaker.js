@@ -253,7 +253,7 @@ export class Speaker extends EventTarget {
     const unreachedMs = primary?.unreachedMs(now) ?? 0;
     if (!active && unreachedMs > SILENCE_MS) standby?.offerWithin(0);
     // We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-    if (stranded) standby?.shortenTurns(2 * SILENCE_MS);
+    if (stranded) standby?.shortenTurns(3 * SILENCE_MS);
     // At the start, the standby may merely have won the race to connect, unless it had a head start or the primary is out of reach.
     const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
