@@ -65,16 +65,29 @@ picked `AES128_CM_HMAC_SHA1_80` over GCM, which would take every packet of the c
   of those runs the relays also had a priority that the lab's one worker lacked. The workers now always take the same.
 - **A relay's fill was a poor measure of its leisure.** It follows `--node-rooms` and admission's estimates, and after a failover it let new standbys come at full pace, on top of the
   recovery. The pace now goes by how much less than the average a relay carries.
-- **A promotion first started the turns again**, which wasted those of the speakers who were connected already. It now scales what is left of each wait.
+- **A promotion first started the turns again**, which wasted those of the speakers who were connected already. It now scales what is left of each wait,
+  unless they are nearly done.
 
 ## The relay's priority
 
 The lab used to give relays nice -10 in large runs. A relay now takes it by itself where it may: its deadlines are tens of milliseconds, and those of the other roles are
 near a second. We did not measure the storm without it. It has a cost: handshakes run at that priority too, so on a full machine only their pace protects the ledger.
 
-## Runs of the final design
+## The runs
 
-RUNS
+The full file ran on 32 virtual cores that builds and tests were using too.
+
+| `cold.yaml` | lab's lag, ms | announcements apart, ms | stall, ms | requests | verdict |
+|---|---|---|---|---|---|
+| two early builds, while other work held about half of the cores | 10,000 and 144 | 56,202 and 21,615 | 40,434 and 18,905 | 257,000 and 40,000 | invalid: both fell behind in the ramp. The first, from before the new capture times, also broke `content`. |
+| with precedence over that work, before the ledger's retries had budgets | 8 | 4,438 | 2,834 | 24,004 | **failed**: one viewer was held for 3,029 ms. All else held. |
+
+In the valid run that failed, the mixers cut every part within 750 ms, and the speakers lost almost nothing. But the death's keyframes and the last handshakes filled the
+machine, and the ledger completed no failover for 2.5 s.
+
+`small-cold.yaml` has 400 rooms on 8 virtual cores, whose speed varied by a third from run to run. On the way here it passed three times (announcements at most 1,221 to
+1,261 ms apart, no stall), and was invalid five times, with the lab 37 to 76 ms late, announcements up to 2,373 ms apart and stalls of up to 911 ms. With 500 rooms it was invalid, at 21 ms.
+`colder.yaml` failed once, by two speakers' audio, and was invalid once. A storm of 440 rooms passed twice.
 
 ## Size
 
