@@ -99,10 +99,10 @@ func observe(now time.Duration, self string, roles map[ledger.Role][]*track) {
 	for _, tracks := range roles {
 		s.observeSilence(self, tracks)
 	}
-	s.observeBacklogs()
 	for i, sig := range signals {
 		s.observeSignal(i, sig)
 	}
+	s.observeBacklogs()
 }
 
 // observeAlone is for an observer that hears no other control node. With an etcd of the operator's, both
@@ -163,9 +163,11 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 }
 
 // observeBacklogs finds the mixers whose backlogs come from an outage: at some time since one began, no other
-// mixer was keeping up with its saves. Any other backlog is the mixer's own doing, and excuses no slowness.
+// mixer was well and keeping up with its saves. Any other backlog is the mixer's own doing, and excuses no slowness.
 func (s *survey) observeBacklogs() {
-	keepingUp := slices.ContainsFunc(s.current[ledger.Mixer], func(t *track) bool { return t.report.SaveLatency > 0 && !t.report.Backlog })
+	keepingUp := slices.ContainsFunc(s.current[ledger.Mixer], func(t *track) bool {
+		return t.report.SaveLatency > 0 && !t.report.Backlog && !t.observed.strained
+	})
 	for _, t := range s.roles[ledger.Mixer] {
 		t.afterOutage = t.report.Backlog && (t.afterOutage || !keepingUp)
 		t.observed.afterOutage = t.afterOutage

@@ -72,6 +72,9 @@ type Status struct {
 	since time.Duration
 	// recorded is the state that the ledger had at the last decision.
 	recorded ledger.State
+	// symptom is the last observation's, and symptomSince when that began.
+	symptom      string
+	symptomSince time.Duration
 	// ofCPU says that its last symptom was a lack of CPU.
 	ofCPU bool
 	// holdDown is the recovery from the latest degradation, which last showed at degradedAt.
@@ -89,10 +92,14 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		s.holdDown, s.degradedAt = holdDown(last, now), now
 	}
 
-	looks, patience := ledger.Up, confirmation
+	if o.symptom != last.symptom {
+		s.symptom, s.symptomSince = o.symptom, now
+	}
+
+	looks := ledger.Up
 	switch {
 	case o.silent:
-		looks, patience, s.Reason = ledger.Down, 0, "its heartbeats stopped" // The timeout was its confirmation.
+		looks, s.Reason = ledger.Down, "its heartbeats stopped"
 	case o.unknown, o.overdue, recorded == ledger.Draining:
 		looks = recorded
 	case o.symptom != "" && (!o.backlog || recorded != ledger.Down):
@@ -101,26 +108,37 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		looks = recorded
 	}
 	s.trend = cmp.Compare(severity[looks], severity[recorded])
-	switch {
-	case s.trend < 0 && recorded == ledger.Degraded:
-		patience = s.holdDown
-	case s.trend < 0:
-		patience = Recovery
-	case o.backlog && (o.silent || o.cutOff):
-		patience = BacklogGrace
-	case o.afterOutage:
-		patience = feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
-	case o.doubtful && !o.silent:
-		patience = Recovery
-	}
 	if s.trend != last.trend || recorded != last.recorded {
 		s.since = now
+	}
+	patience := o.confirmation()
+	if s.trend < 0 && recorded == ledger.Degraded {
+		patience = s.holdDown
+	} else if s.trend < 0 {
+		patience = Recovery
 	}
 	if now-s.since >= patience {
 		s.State = looks
 	}
-	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
+	// A mixer that was degraded before or during an outage must not lose its backlog any sooner for that.
+	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != "" &&
+		(!o.afterOutage || now-s.symptomSince >= patience)
 	return s
+}
+
+// confirmation returns for how long a node must look this bad before that is acted on.
+func (o observation) confirmation() time.Duration {
+	switch {
+	case o.backlog && (o.silent || o.cutOff):
+		return BacklogGrace
+	case o.silent:
+		return 0 // The timeout was its confirmation.
+	case o.afterOutage:
+		return feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
+	case o.doubtful:
+		return Recovery
+	}
+	return confirmation
 }
 
 // holdDown returns for how long a node that is degraded now must look well.

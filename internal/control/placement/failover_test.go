@@ -74,6 +74,24 @@ func TestAMixerThatSavesNothingIsNoProofThatTheStoresAreFast(t *testing.T) {
 	w.Want(ByMixer, Counts{"mixer-0": 1})
 }
 
+// All mixers are cut from two stores, but one still saves by way of the third, and is the first to find the others again.
+func TestAMixerThatWasDegradedInAnOutageKeepsItsBacklog(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, Pairs)
+	slow, quick := &w.Node("mixer-0").Report, &w.Node("mixer-1").Report
+	slow.Unreachable, quick.Unreachable = []string{"store-0", "store-1"}, []string{"store-0", "store-1"}
+	w.Pass(500 * ms)
+	slow.SaveLatency, quick.SaveLatency = time.Second, 5*ms
+	w.Pass(2 * time.Second)
+	slow.Backlog = true
+	w.Pass(5 * time.Second)
+	quick.Unreachable = nil
+	w.Pass(time.Second)
+	slow.Unreachable = nil
+	w.Pass(5 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-0": 5, "mixer-1": 5})
+}
+
 func TestAnOverloadedRelayShedsOnlyWhatItMust(t *testing.T) {
 	w := NewWorld(t, Config{Off: true}, 2, 1)
 	w.Open(400, api.NewRoom{Speakers: 1, Relay: "relay-0"})
