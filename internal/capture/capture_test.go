@@ -373,3 +373,18 @@ func TestVideoThatWaitsInABrowsersPacerIsNotMisplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickEchoBeforeTheFirstPacketIsNotLost(t *testing.T) {
+	const ssrc = 1
+	began := epoch
+	report := func(written time.Duration) []Report {
+		return []Report{{SSRC: ssrc, Reading: rtc.Reading{NTP: rtc.NTPAt(began.Add(written)), Time: uint32(rtc.PCMU.Ticks(clock.Time(written)))}}}
+	}
+	c := NewConnection(began, rtc.PCMU, 0)
+	c.RTCP(began.Add(25*ms), report(0), &Echo{RTT: 50 * ms})
+	c.RTCP(began.Add(180*ms), report(60*ms), &Echo{RTT: 240 * ms})
+	_, stamp := c.Packet(began.Add(200*ms), rtc.Audio, rtc.Header{SSRC: ssrc, Seq: 1, Time: uint32(rtc.PCMU.Ticks(clock.Time(80 * ms)))}, false)
+	if stamp.Unbounded || stamp.Capture.Sub(began.Add(80*ms)).Abs() > stamp.Error {
+		t.Errorf("the first packet's stamp is %+v", stamp)
+	}
+}

@@ -121,10 +121,18 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 			c.report(now, t, r, sent)
 			continue
 		}
-		if c.early[0].SSRC != r.SSRC {
-			c.early[1] = c.early[0]
-		}
-		c.early[0] = earlyReport{r, sent, now}
+		c.keepEarly(earlyReport{r, sent, now})
+	}
+}
+
+// keepEarly remembers a report for a track that has not started. A recent one with a shorter RTT stays instead:
+// it has lowered minRTT, and the track would not converge until another echo happened to be as quick.
+func (c *Connection) keepEarly(r earlyReport) {
+	if c.early[0].SSRC != r.SSRC {
+		c.early[0], c.early[1] = c.early[1], c.early[0]
+	}
+	if old := &c.early[0]; old.SSRC != r.SSRC || r.sent.width() <= old.sent.width() || r.at.Sub(old.at) > settleTime {
+		*old = r
 	}
 }
 
