@@ -11,9 +11,9 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// evacuationsPerSweep is how many rooms of impaired nodes one planner gives one target in a sweep. A node
+// evacuationsPerSweep is how many rooms of impaired nodes one target is given in a sweep's interval. A node
 // that is only overloaded recovers after the first few have left, and keeps the rest.
-const evacuationsPerSweep = 25
+const evacuationsPerSweep = 40
 
 // failOver takes a room from nodes that are down or have restarted. With nowhere to go
 // it stays, since they may only be cut off from control, or come back.
@@ -63,12 +63,15 @@ func (s *sweep) failOverMixer(r *cell.Room) bool {
 // evacuate returns the rule that takes rooms from impaired nodes, for one sweep. Such a
 // node still does some of its work, so its rooms go only to nodes that are well.
 func (s *sweep) evacuate() func(*cell.Room) bool {
-	given := map[*cell.Node]int{}
+	var given map[string]int
 	give := func(target *cell.Node, r *cell.Room) bool {
-		if !s.isRefuge(target, r) || given[target] == evacuationsPerSweep {
+		if given == nil {
+			given = s.recentMoves()
+		}
+		if !s.isRefuge(target, r) || given[target.Name] >= evacuationsPerSweep {
 			return false
 		}
-		given[target]++
+		given[target.Name]++
 		return true
 	}
 	return func(r *cell.Room) (moved bool) {
@@ -85,6 +88,19 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 		}
 		return moved
 	}
+}
+
+// recentMoves counts, for each relay and mixer, its rooms that have moved within a sweep's interval.
+// It goes by the ledger, so all the planners share one pace.
+func (s *sweep) recentMoves() map[string]int {
+	moves := map[string]int{}
+	for _, r := range s.cell.Rooms() {
+		if p := &r.Placement; p.Version > 1 && s.now.Sub(p.Since).Abs() < sweepInterval {
+			moves[p.Relay.Node]++
+			moves[p.Mixer.Node]++
+		}
+	}
+	return moves
 }
 
 // isRefuge reports whether a node is well, and would still be on time with this room too, so that an

@@ -106,6 +106,22 @@ func TestAnOverloadedRelayShedsOnlyWhatItMust(t *testing.T) {
 	}
 }
 
+func TestAllPlannersShareThePaceOfAnEvacuation(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 2, 1)
+	w.Open(400, api.NewRoom{Speakers: 1, Relay: "relay-0"})
+	slowNetwork(w.Node("relay-0"))
+	for w.Actions[placement.Evacuated] == 0 {
+		w.Pass(PlanInterval)
+	}
+	for i := range 3 {
+		w.Planner = placement.NewPlanner(w.Cell, fmt.Sprint("control-", i+1), false)
+		w.Pass(PlanInterval)
+	}
+	w.Want(ByRelay, Counts{"relay-0": 360, "relay-1": 40})
+	w.Pass(3 * time.Second)
+	w.Want(ByRelay, Counts{"relay-1": 400})
+}
+
 func TestNoRoomsGoToANodeThatCannotCarryThem(t *testing.T) {
 	w := NewWorld(t, Config{NodeRooms: 20}, 6, 6)
 	w.Open(100, Pairs)
