@@ -81,13 +81,17 @@ The full file ran on 32 virtual cores that builds and tests were using too.
 |---|---|---|---|---|---|
 | two early builds, while other work held about half of the cores | 10,000 and 144 | 56,202 and 21,615 | 40,434 and 18,905 | 257,000 and 40,000 | invalid: both fell behind in the ramp. The first, from before the new capture times, also broke `content`. |
 | with precedence over that work, before the ledger's retries had budgets | 8 | 4,438 | 2,834 | 24,004 | **failed**: one viewer was held for 3,029 ms. All else held. |
+| with those budgets, and with turns that keep their pace through the death | 9 | 2,130 | 605 | 24,003 | **passed**, but missed the targets of 1,500 ms and no stall |
 
 In the valid run that failed, the mixers cut every part within 750 ms, and the speakers lost almost nothing. But the death's keyframes and the last handshakes filled the
-machine, and the ledger completed no failover for 2.5 s.
+machine, and the ledger completed no failover for 2.5 s. The run that passed had two changes, so we cannot say which helped. There was no time for a second or a third.
 
 `small-cold.yaml` has 400 rooms on 8 virtual cores, whose speed varied by a third from run to run. On the way here it passed three times (announcements at most 1,221 to
 1,261 ms apart, no stall), and was invalid five times, with the lab 37 to 76 ms late, announcements up to 2,373 ms apart and stalls of up to 911 ms. With 500 rooms it was invalid, at 21 ms.
 `colder.yaml` failed once, by two speakers' audio, and was invalid once. A storm of 440 rooms passed twice.
+
+The final code then passed `small-cold.yaml` three times of three on a quiet host, with announcements at most 1,112, 1,236 and 1,351 ms apart and no stall. It passed
+`colder.yaml` once, at 1,494 ms, with a hold of 2 s and no stall.
 
 ## Size
 
