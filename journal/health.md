@@ -28,11 +28,37 @@ Three things replace what the ledger gave for free.
 - **Whether this control node is behind.** Its peers' heartbeats carry their mirrors' revisions. It sends its speakers away only to a peer
   that has the ledger and spare CPU. Before, it stopped its pings whenever the ledger was silent, and all speakers reconnected just as an outage ended.
 
+## The runs
+
+On a machine of 8 cores, one run each unless a count is given. These are from 3a8470f and the commits just after it.
+
+| | result |
+|---|---|
+| `failover.yaml` | passed; no player stalled; announcements 1,247 ms apart at a mixer's death, and 1,154 ms when the leader died with it |
+| `zombies.yaml`, `outage.yaml` | passed; no node was degraded, and no live node was marked down unless it was paused or cut off |
+| `degraded`, `degraded-badly`, `degraded-control` (4), `narrow-leader`, `capped`, `blind`, `flapping`, `dominoes`, `frozen`, `relay-restarts`, `random-295`, `random-1406`, `small-failover`, `small-zombies` | passed |
+| `unwell.yaml` (new): a mixer cut from two stores, or two relays; 25% loss with no delay; two mixers of three killed | passed twice, with no stall; two more runs were invalid, and in one of those the feed lacked up to 400 ms of audio from the lossy relay after the excuse had ended |
+| `starved.yaml` (new): one mixer, then one relay, starved for 40 s | failed once, as below; then passed, with no stall |
+| `outage-of-stores.yaml` | lost a third of one group's audio once, as below; then passed 4 of 4 |
+| later runs on a host that stole 25 to 34% | `failover.yaml` and `degraded.yaml` were invalid, with stalls of 969 and 146 ms; in the first no node was degraded |
+| `sluggish.yaml`, 1,000 rooms, on a busy host of 32 cores | invalid; no node changed state during either fault, but before them two relays were late, and lost rooms |
+
+A control node also sends its speakers away when most heartbeats reach it 100 ms late, before any news is overdue. Without that rule `degraded-control.yaml`
+passed 3 runs of 3 as well, with the same delays. We kept it for the [late mute](a-late-mute.md), which is too rare for three runs to show.
+
 ## What we got wrong
 
 - **One comparison in time is not enough.** In a run of `sluggish.yaml` on a host with a load of over 300 and a stalled disk, all three relays were late by
   turns. Each was degraded while the others happened to be well, and rooms changed relay 561 times in 17 s. Now a symptom that the others have just had
-  must last 3 s, and the limit for a relay is 100 ms where it was 50.
+  must last 3 s, the limit for a relay is 100 ms where it was 50, and nodes on the same cores are no evidence against each other's lateness.
+- **A takeover looks like a fault of the node that takes over.** On busy hosts, a mixer that was given 47 rooms was degraded 1.3 s later, and lost 195. So trouble at *any*
+  other node of the role, or its death, now raises the confirmation to 3 s.
+- **An empty node is never late.** In `starved.yaml` a mixer and a relay were up again 3 s after their rooms had left, and rebalancing gave them 20 to 30 rooms each.
+  The second time, the mixer built a backlog before it showed a symptom, and the backlog protected it: viewers fell 10 s behind. Now a node that lacked
+  CPU stays degraded while its timers fire late, and only a backlog from an outage of all mixers excuses slowness.
+- **Degraded is not the end of the matter.** In `outage-of-stores.yaml` one mixer went on saving by way of the third store, so the others were degraded. When the stores
+  came back it was the first to be well, and was given their rooms before they had committed 8 s of backlog. A backlog's grace now applies to each move, not only to the state.
+- **Three planners made three paces.** A relay lost 290 rooms in 0.1 s. The pace is now counted from the placements in the ledger.
 - **A symptom can leave with the rooms.** In virtual time, two relays whose links both fill passed one room back and forth 36 times in two minutes.
   The recovery now doubles at each relapse, and the test allows 12.
 - **Both sides of a partition may be able to write,** if the ledger is in an etcd of the operator's. A test of something else showed a control node marking
@@ -42,7 +68,7 @@ Three things replace what the ledger gave for free.
 
 `random-1406.yaml` gives a relay 1 Mbit/s, which is enough until two more rooms open. Then the link chokes, after the fault's excuse has run out.
 But heartbeats queue behind the relay's batches for seconds before that. The first design needed a state of its own for this, with five durations, and
-still failed `narrow-relay.yaml`, whose rooms ask for that relay, in most runs. Now it is the same signal as any other delay.
+still failed `narrow-relay.yaml`, whose rooms ask for that relay, in most runs. Now it is the same signal as any other delay. `narrow-relay.yaml` passed 5 runs of 5.
 
 A link that fills with no warning still costs its feeds as much as a death. Speakers could send to both relays, which doubles every uplink, or send their last
 second again at each move, which no browser does. We built neither.
@@ -61,3 +87,13 @@ These findings of the first design still hold, and their tests remain.
 
 The states for a node that only lagged were tried in 0b4c1d7, b4fd776 and 1507217.
 
+## Size
+
+| | at 108a10a | now |
+|---|---|---|
+| lines that judge nodes, and control's own freshness | 289 | 793 |
+| lines that carry heartbeats | 107 | 372 |
+| ways to call a node slow or dead | 11 | 2 states, from 8 kinds of signal under one rule |
+| named durations | 15 | 12 |
+
+The code is longer. The ledger had done the signing, the delivery and the agreeing for nothing, and that was the defect.

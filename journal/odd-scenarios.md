@@ -88,7 +88,7 @@ and every relay, mixer and control node paused.
 listeners: a speaker's last before a planned move. It is in the feed, so a relay had it. By our reading it was repaired after the listeners' slots had gone over to the new stream, and they then had no number for it.
 Numbers kept free at each change would mend that, at the price of a hole that mostly never fills.
 
-**`narrow-relay.yaml`** does, in most runs. Its new rooms ask for a relay whose [link is about to fill](health.md#a-narrow-link).
+**`narrow-relay.yaml`** did, in most runs, until heartbeats left the ledger. Its new rooms ask for a relay whose [link is about to fill](health.md#a-narrow-link).
 
 **`degraded-badly.yaml`** may, now and then. At 47da469 one speaker's sound was missing at another for 1.1 s, while the leader was degraded.
 By our reading [a mute was told late](a-late-mute.md), which is now rarer. The file passed four runs before that change, and five after it.
