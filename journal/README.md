@@ -89,7 +89,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Reading the promises](reading-the-promises.md), where the definitions leave a choice.
 - [Mutants](mutants.md): seven planted bugs that the lab missed, and what it took to see each.
 - [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.
-- [The simulation](simulation.md), and what 20,000 seeds found.
+- [The simulation](simulation.md), and what its faults and overloads found.
 - [Odd and random scenarios](odd-scenarios.md).
 - [A late mute](a-late-mute.md): a control node with a bad link sends its speakers away sooner.
 - [The independent audit](audit.md).

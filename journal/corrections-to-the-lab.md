@@ -370,6 +370,18 @@ A reader who wrote none of these held each changed test to its old form, and the
 | The store's `holders` reads through the disk. | **Stands.** It still verifies a file's bytes. An emptied pack is now a mark, and another test checks that it has no file. |
 | `power_loss`, `wipe` and `rewind` hold a store's writes for 500 ms before the kill. | **Stands, though it is not the text word for word.** It is a slow disk or a cut on that one store, and then the fault, so the store is dead for 500 ms less than `for`. A system that keeps two synced copies survives both. With three stores the fault excuses nothing, so it can hide nothing. With one or two, a wipe's outage is counted from 500 ms before the store stops taking writes. |
 
+## The simulation's `absent`, judged at composition
+
+f91c60f made the simulation ask whether a speaker was on air when a part was composed, and no longer when it was committed. A reader who did not write that held it to the text:
+no part "whose first frame was captured at or after the acknowledgement" may hold the speaker.
+
+| we asked | second reading |
+|---|---|
+| Was the old check wrong? | **Yes.** It forbade a part that was captured before a kick and committed after it, which the text allows and a backlog needs. Put back, it failed 109 of 600 seeds. In none of them had the part begun after the kick or mute was written. |
+| Is the new one as strict as the text? | **Stands, and is stricter.** A part holds only frames that were captured before it was composed, and the write comes before its acknowledgement. So a part that the text forbids was composed with the speaker off air in the ledger. It also still refuses any frame from before an unmute. |
+| Does a literal check find more? | **No.** One that goes by each part's start time found nothing in 600 seeds. With the seat compare removed it failed 7 of 200 seeds, and the new check 30. |
+| Can it hide anything? | **Only under a wrong clock, as the old one could.** A mixer whose clock is ahead may date a part after a kick that follows its composition. What the part holds was still captured before that kick. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

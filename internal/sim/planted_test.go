@@ -203,11 +203,15 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			var tried, found atomic.Int64
-			each(*seeds, func(seed uint64) bool {
+			most := *seeds
+			if !*census {
+				most *= 5 // The rarest bugs show in about one seed of fifty.
+			}
+			each(most, func(seed uint64) bool {
 				c := newCell(tc.under, seed, nil)
 				tc.plant(c)
 				tried.Add(1)
-				if b := c.run().Breach; b != nil && b.Promise == tc.breaks && found.Add(1) == 1 {
+				if b := c.run().Breach; b != nil && b.Promise == tc.breaks && Run(tc.under, seed, nil).Breach == nil && found.Add(1) == 1 {
 					t.Logf("seed %d breaks %v", seed, b)
 				}
 				return *census || found.Load() == 0
