@@ -1,6 +1,6 @@
 # What does the simulation run, and what did it find?
 
-**The rule.** `internal/sim` runs a cell of twelve nodes for 27 s of virtual time in about 0.2 s, and a seed replays exactly. Each seed has 14 s of
+**The rule.** `internal/sim` runs a cell of twelve nodes for 27 s of virtual time in about 0.1 s, and a seed replays exactly. Each seed has 14 s of
 trouble. The never-excused promises are checked at every write, and 10 s after the trouble ends the cell must have recovered. `make test` runs 200
 seeds of each family. A few seeds in a thousand still fail: see [what is left](#what-is-left).
 

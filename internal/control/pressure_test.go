@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ func TestAClientCanOnlyShortenItsDeadline(t *testing.T) {
 	for header, want := range map[string]time.Duration{
 		"250": 250 * time.Millisecond, "": requestTimeout, "-1": requestTimeout, "60000": requestTimeout, "99999999999999999": requestTimeout,
 	} {
-		r := httptest.NewRequest("GET", "/v1/rooms", nil)
+		r := httptest.NewRequest(http.MethodGet, "/v1/rooms", nil)
 		if r.Header.Set(api.TimeoutHeader, header); timeoutOf(r) != want {
 			t.Errorf("%q gives %v, want %v", header, timeoutOf(r), want)
 		}
