@@ -191,12 +191,15 @@ func TestAFaultOfAnObserverAccusesNobody(t *testing.T) {
 }
 
 func TestMassSilenceIsBelievedLaterUnlessItIsOneZone(t *testing.T) {
-	r := newRig(t, 3, 3, 3)
-	r.delay(lost, "mixer-0 mixer-1", "")
-	r.want(1300 * ms)
-	r.want(300*ms, "mixer-0 down", "mixer-1 down")
+	for phase := time.Duration(0); phase < 200*ms; phase += step {
+		r := newRig(t, 3, 3, 3)
+		r.pass(phase)
+		r.delay(lost, "mixer-0 mixer-1", "")
+		r.want(1300 * ms)
+		r.want(300*ms, "mixer-0 down", "mixer-1 down")
+	}
 
-	r = newRig(t, 3, 3, 2)
+	r := newRig(t, 3, 3, 2)
 	r.delay(lost, "mixer-0 mixer-2", "")
 	r.want(520*ms, "mixer-0 down", "mixer-2 down")
 }

@@ -147,7 +147,7 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 		if t.State == ledger.Down {
 			continue
 		}
-		if live, zones[t.Zone] = live+1, true; t.observed.overdue {
+		if live, zones[t.Zone] = live+1, true; missed { // The others' agreement may still be on its way.
 			overdue, overdueZones[t.Zone] = overdue+1, true
 		}
 	}
