@@ -155,7 +155,7 @@ func (m *Member) serve(e *etcd) error {
 	if err != nil {
 		return err
 	}
-	reads := shed.NewQueue(1)
+	reads := shed.NewQueue(readsPerRound)
 	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls),
 		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {

@@ -9,14 +9,18 @@ import (
 	"kiteline.dev/kiteline/internal/shed"
 )
 
-// bulkRead is the number of keys from which a read takes its turn behind the commits.
-const bulkRead = 16
+const (
+	// bulkRead is the number of keys from which a read takes its turn behind the commits.
+	bulkRead = 16
+	// readsPerRound bulk reads take 2 to 3 ms of CPU.
+	readsPerRound = 2
+)
 
 // paceRead returns when request may run. Anything but a bulk read may at once.
 //
 // etcd confirms its leadership once for all the reads that are waiting, and then runs them together. On a member that is short of
 // CPU, the edges' polls would hold up the commits and Raft's heartbeats for long enough to cause an election. So
-// we wait for that confirmation here, and then start one read in each round of the scheduler. The database
+// we wait for that confirmation here, and then start only a few reads in each round of the scheduler. The database
 // already holds every write that was acknowledged before the request, so etcd is told not to confirm again.
 func (e *etcd) paceRead(ctx context.Context, turns *shed.Queue, request any) error {
 	t, ok := request.(*pb.TxnRequest)

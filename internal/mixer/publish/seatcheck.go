@@ -31,6 +31,10 @@ const checkInterval = 500 * time.Millisecond
 // clearedParts returns how many of the room's uncommitted parts are cleared.
 func (f *feedState) clearedParts() int { return int(max(f.cleared, f.head.Next) - f.head.Next) }
 
+// keepingUp reports whether the room's commits are slow but flowing. The one that is at the ledger will then
+// say as much as a check would, and checks of all such rooms would be a third of a slow ledger's reads.
+func (f *feedState) keepingUp() bool { return f.committing && len(f.parts) <= maxShare/2 }
+
 // fence returns the revision of the seats that must still stand for the room's first n
 // parts to be committed. The first part that is not cleared has the oldest.
 func (f *feedState) fence(n int) int64 {
@@ -50,7 +54,7 @@ func (p *Publisher) seatCheck(now clock.Time) Job {
 	job := new(checkJob)
 	for _, id := range slices.Sorted(maps.Keys(p.feeds)) {
 		f := p.feeds[id]
-		if f.head.Next < f.overdue && f.clearedParts() < len(f.parts) {
+		if f.head.Next < f.overdue && f.clearedParts() < len(f.parts) && !f.keepingUp() {
 			job.rooms, job.checks = append(job.rooms, id), append(job.checks, check{f, f.turn, f.next()})
 		}
 		f.overdue = f.next()
