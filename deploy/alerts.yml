@@ -89,6 +89,7 @@ groups:
       - alert: KitelineQueueOverflows
         expr: |
           rate(kiteline_control_queue_overflows_total[5m]) > 0
+            or rate(kiteline_control_shed_total[5m]) > 1
             or rate(kiteline_connections_evicted_total[5m]) > 0
             or rate(kiteline_mixer_parts_overflowed_total[5m]) > 0
             or rate(kiteline_relay_unsent_datagrams_total[5m]) > 0

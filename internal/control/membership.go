@@ -32,8 +32,6 @@ type nodeSnapshot struct {
 
 // readNodes asks the members for their states only if poll says so, since a silent one takes a while.
 func (s *server) readNodes(ctx context.Context, poll func(nodeSnapshot) bool) (c nodeSnapshot, _ *api.Error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.MembersKey), ledger.GetPrefix(ledger.NodesPrefix)}})
 	if err == nil {
 		c.list, err = ledger.DecodeMembers(res.Ops[0].Entry())
@@ -67,8 +65,6 @@ func (s *server) commit(ctx context.Context, c nodeSnapshot, further []ledger.Co
 			t.If = append(t.If, ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev))
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	if res, err := s.ledger.Do(ctx, t); err != nil {
 		return refuse(api.Unavailable, "%v", err)
 	} else if !res.OK {
@@ -309,8 +305,6 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 // intervals. Otherwise it returns the incarnation that has stopped. The node's state would prove
 // nothing: one that has just died is still up, and one that is cut off from control is down.
 func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *api.Error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	res, err := s.ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.NodeKey(name))}})
 	if err != nil {
 		return 0, refuse(api.Unavailable, "%v", err)
@@ -320,7 +314,7 @@ func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *
 	if n.Name == "" || succeeded {
 		return n.Run, nil
 	}
-	ctx, cancel = context.WithTimeout(ctx, 4*heartbeat.Interval(n.Role))
+	ctx, cancel := context.WithTimeout(ctx, 4*heartbeat.Interval(n.Role))
 	defer cancel()
 	_, err = node.FetchStamp(ctx, s.peers, n.Addr)
 	if err != nil && n.State != ledger.Down {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
@@ -27,6 +29,10 @@ var (
 // A request that has not started when its client would ask another node is refused. Refusing it sooner would save
 // nothing, and a client that ignores Retry-After would only come back sooner.
 func (s *server) underPressure(next http.Handler) http.Handler {
+	var refused [shed.Classes]prometheus.Counter
+	for class := range shed.Classes {
+		refused[class] = s.metrics.shed.WithLabelValues(class.String())
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/signals") { // A stream has no deadline.
 			ctx, cancel := context.WithTimeout(r.Context(), timeoutOf(r))
@@ -41,7 +47,7 @@ func (s *server) underPressure(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 			return
 		}
-		s.metrics.shed.WithLabelValues(class.String()).Inc()
+		refused[class].Inc()
 		allowAnyOrigin(w.Header())
 		w.Header().Set("Retry-After", headersOf(errOverloaded).Get("Retry-After"))
 		w.Header().Set("Content-Type", "application/json")
