@@ -196,9 +196,9 @@ func TestHedgesStopWhenNothingSucceeds(t *testing.T) {
 func TestABusyNodeMayPingLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, client := play(func(r *http.Request) (int, io.Reader) {
-			return 200, io.MultiReader(strings.NewReader(BusyPing+"\n\n"), silentAfter{r.Context()})
+			return 200, io.MultiReader(strings.NewReader(BusyPing+"4\n\n"), silentAfter{r.Context()})
 		})
-		if _, _ = (&follower{client: client}).listen(t.Context()); time.Since(n.start) != silence+PingInterval {
+		if _, _ = (&follower{client: client}).listen(t.Context()); time.Since(n.start) != silence+3*PingInterval {
 			t.Errorf("the stream was given up after %v", time.Since(n.start))
 		}
 	})

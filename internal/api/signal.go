@@ -25,8 +25,9 @@ const (
 	silence = 2500 * time.Millisecond
 )
 
-// BusyPing is the ping of a node that is short of CPU. Its next may take one PingInterval longer.
-const BusyPing = ":busy"
+// BusyPing begins the ping of a node that is short of CPU. The number that
+// follows is how many times PingInterval its next ping may take.
+const BusyPing = ":busy "
 
 // A Signal is one message of a room's signaling. Exactly one field is set.
 type Signal struct {
@@ -145,8 +146,9 @@ func (f *follower) listen(ctx context.Context) (heard bool, err error) {
 			}
 		case string(line) == Farewell:
 			return true, nil
-		case string(line) == BusyPing:
-			limit += PingInterval
+		case bytes.HasPrefix(line, []byte(BusyPing)):
+			intervals, _ := strconv.ParseUint(string(line[len(BusyPing):]), 10, 4)
+			limit += time.Duration(max(intervals, 1)-1) * PingInterval
 		}
 		watchdog.Reset(limit)
 	}

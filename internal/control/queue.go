@@ -81,10 +81,14 @@ func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock
 			if time.Since(began) >= longOutage {
 				yieldToMixers(ctx, kv)
 			}
+			lastRound = 0 // The ledger was away, which says nothing of its speed.
 		}
-		batch, lastRound = slices.DeleteFunc(batch, ticket.finish), time.Since(began)
+		took := time.Since(began)
+		batch = slices.DeleteFunc(batch, ticket.finish)
 		q.metrics.repeats.Add(float64(len(batch)))
-		time.Sleep(interval - time.Since(began))
+		// A ledger that is slow twice running is left to the commits for about half of the time.
+		time.Sleep(max(interval-took, min(took, lastRound)-api.HedgeAfter))
+		lastRound = took
 	}
 }
 

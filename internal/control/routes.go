@@ -92,7 +92,7 @@ func created(op huma.Operation) huma.Operation {
 func streamed(a huma.API, op huma.Operation) huma.Operation {
 	signal := a.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Signal](), true, "")
 	op.Responses = map[string]*huma.Response{"200": {
-		Description: "Server-sent events, each holding one Signal, and a comment at least every second, or within two after the comment :busy. An event called farewell is the last.",
+		Description: "Server-sent events, each holding one Signal, and a comment at least every second, or within N after the comment ':busy N'. An event called farewell is the last.",
 		Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: signal}},
 	}}
 	return op

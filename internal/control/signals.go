@@ -29,9 +29,12 @@ const (
 	maxStreams = 8
 )
 
+// pings[n] says that the next ping comes within 2^n times api.PingInterval. Pings can be a quarter of a node's
+// work, so each that is late doubles its stream's interval, and one that is on time resets it.
+//
 // A ping must not allocate. During a garbage collection, each goroutine that allocates first does
 // a minimum share of the marking, and thousands of streams would then hold up the ledger's goroutines.
-var pingText, busyPingText = []byte(":\n\n"), []byte(api.BusyPing + "\n\n")
+var pings = [...][]byte{[]byte(":\n\n"), []byte(api.BusyPing + "2\n\n"), []byte(api.BusyPing + "4\n\n"), []byte(api.BusyPing + "8\n\n")}
 
 // signals tells speakers what happens in their rooms.
 //
@@ -161,7 +164,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no")
-	ping := time.NewTimer(0)
+	ping, late := time.NewTimer(0), 0 // late is the number of late pings in a row.
 	defer ping.Stop()
 	for !s.behind.Load() {
 		var text []byte
@@ -183,10 +186,11 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				ping.Reset(4 * pingGrid)
 				continue
 			}
-			// Pings are a sixth of a control node's work, so a node that is late with them sends half as many.
-			if text = pingText; time.Since(due) > pingGrid/4 {
-				text, interval = busyPingText, 2*api.PingInterval
+			if late++; time.Since(due) <= pingGrid/4 {
+				late = 0
 			}
+			doublings := min(late, len(pings)-1)
+			text, interval = pings[doublings], api.PingInterval<<doublings
 		}
 		if len(text) == 0 {
 			continue

@@ -37,7 +37,7 @@ type latency struct{ Fastest, Slowest time.Duration }
 func estimate(took, lateness [latencySamples]time.Duration) latency {
 	return latency{
 		Fastest: slices.Min(took[:]) + wakeupsPerCommit*slices.Min(lateness[:]),
-		Slowest: slices.Max(took[:]) + slowerBy*wakeupsPerCommit*slices.Max(lateness[:]),
+		Slowest: slices.Max(took[:]) + slowerBy*wakeupsPerCommit*lateness[latencySamples-1],
 	}
 }
 

@@ -48,10 +48,10 @@ func (m *Member) openPeerPort() error {
 }
 
 func newPeerClient(config *tls.Config) *http.Client {
-	return &http.Client{Timeout: askTimeout, Transport: &http.Transport{
+	return &http.Client{Timeout: answerTTL, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
 		TLSClientConfig:     config,
-		TLSHandshakeTimeout: askTimeout,
+		TLSHandshakeTimeout: answerTTL,
 		MaxIdleConnsPerHost: 8, // Questions to a slow peer overlap, and must not cost it a handshake each.
 	}}
 }
@@ -87,6 +87,9 @@ func (m *Member) ask(ctx context.Context, addr string) status {
 	if addr == m.cfg.Self {
 		return m.status(m.current.Load())
 	}
+	// A starved leader must not take its own lateness for its peers' silence, or it would find no successor.
+	ctx, cancel := context.WithTimeout(ctx, askTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
+	defer cancel()
 	s := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
 	m.contacts.heard(addr, s)
 	m.streams.hear(time.Now(), addr, s.ID)

@@ -12,8 +12,8 @@ import (
 const (
 	// bulkRead is the number of keys from which a read takes its turn behind the commits.
 	bulkRead = 16
-	// readsPerRound bulk reads take 2 to 3 ms of CPU.
-	readsPerRound = 2
+	// readsPerRound bulk reads take about 5 ms of CPU. With fewer, edges learn of commits too late.
+	readsPerRound = 4
 )
 
 // paceRead returns when request may run. Anything but a bulk read may at once.

@@ -17,9 +17,8 @@ export const HOST = 1;
 const PATIENCE_MS = 3000;
 // Signaling is pinged every second, so this allows for one that TCP must send again.
 const SILENCE_MS = 2500;
-// A node that is short of CPU pings with this line, and may then take this much longer.
-const BUSY_PING = ":busy";
-const BUSY_EXTRA_MS = 1000;
+// A node that is short of CPU pings with the number of seconds that its next ping may take.
+const BUSY_PING = /^:busy (\d)$/;
 const MIN_BACKOFF_MS = 400;
 const MAX_BACKOFF_MS = 3000;
 
@@ -189,7 +188,8 @@ export class Control {
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
         clearTimeout(watchdog);
         const lines = (rest + chunk.value).split("\n");
-        watchdog = setTimeout(() => silent.abort(), SILENCE_MS + (lines.includes(BUSY_PING) ? BUSY_EXTRA_MS : 0));
+        const seconds = Math.max(1, ...lines.map((line) => Number(BUSY_PING.exec(line)?.[1] ?? 1)));
+        watchdog = setTimeout(() => silent.abort(), SILENCE_MS + 1000 * (seconds - 1));
         rest = lines.pop() ?? "";
         yield* lines;
       }
