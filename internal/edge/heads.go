@@ -242,29 +242,20 @@ func (h *heads) follow(ctx context.Context) {
 
 func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	ids, done := h.choose(alsoDue)
-	release := sync.OnceFunc(func() { close(done) })
-	defer release()
+	defer close(done)
 	if len(ids) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, blockLimit)
+	// A leader that answers its probes is as slow for every edge, and a new read would only queue behind this one.
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result := make(chan []room.ID, 1)
-	go func() { result <- h.read(ctx, ids) }()
-	for overdue := time.Tick(readTimeout); ; {
-		select {
-		case unread := <-result:
-			h.settle(unread)
-			return
-		case <-overdue:
-			// A leader that answers its probes is as slow for every edge. Otherwise viewers should try
-			// another now. Either way the read goes on, as a new one would only queue behind it.
-			if !h.leaderInReach() {
-				h.settle(ids)
-				release()
-			}
+	defer time.AfterFunc(readTimeout, func() {
+		for h.leaderInReach() && clock.Sleep(ctx, pollTick) {
+			continue
 		}
-	}
+		cancel()
+	}).Stop()
+	h.settle(h.read(ctx, ids))
 }
 
 // settle records which rooms a poll could not read. If there are any, the ledger is lost, and all waiters are told.
@@ -278,9 +269,7 @@ func (h *heads) settle(unread []room.ID) {
 		return
 	}
 	for _, id := range unread {
-		if w := h.rooms[id]; w != nil {
-			w.wanted = true // so that we notice its return with nobody waiting
-		}
+		h.rooms[id].wanted = true // so that we notice its return with nobody waiting
 	}
 	for _, w := range h.rooms {
 		w.wake()
