@@ -42,6 +42,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
+- [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6).
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.

@@ -55,6 +55,7 @@ type etcd struct {
 	peerHandler http.Handler
 	clients     *grpc.Server
 	serving     atomic.Bool
+	tickPeriod  atomic.Int64  // A time.Duration; see paceTicks.
 	unused      chan struct{} // Closed once neither we nor any client will read the database again.
 }
 

@@ -42,7 +42,12 @@ func estimate(took, lateness [latencySamples]time.Duration) latency {
 }
 
 // SetLateness tells the member how long ready work has lately waited for a CPU in its process.
-func (m *Member) SetLateness(d time.Duration) { m.lateness.Store(int64(d)) }
+func (m *Member) SetLateness(d time.Duration) {
+	m.lateness.Store(int64(d))
+	if in := m.current.Load(); in.voting() {
+		in.etcd.paceTicks(d)
+	}
+}
 
 // farBelow reports whether another member is slow, and this one far quicker.
 func (l latency) farBelow(other latency) bool {
