@@ -7,8 +7,8 @@ and any other extra try comes out of a budget. [control.md](../docs/control.md#u
 ## The problem
 
 `sluggish.yaml` takes 85% of the CPU of all three control nodes for 15 s. That leaves each 0.3 cores, in slices of 3 ms, for work that takes about 0.5 when CPU is plentiful.
-Nothing was committed in that time: announcements stopped for 21.7 s, and speakers made 66,000 requests. In the profile, two thirds of each node's CPU
-went to HTTP, nearly all of it for speakers who had heard no ping and were connecting again. Applying the log got under 3%.
+Nothing was committed in that time: announcements stopped for 21.7 s, and speakers made 66,000 requests. In the profile, over two thirds of each node's CPU
+went to accepting and answering HTTP requests, as speakers who had heard no ping connected again. Applying the log got 3% at most.
 
 Each time that we removed one loop, the next showed:
 
@@ -46,47 +46,56 @@ To check that, 2,000 connections for each node posted requests with a bad token 
 ## Figures
 
 The longest gap between announcements with all three nodes starved. The small cell has 330 rooms and one core for each control node, on a virtual machine
-whose host took 16 to 32% of a core at times; the lab was late there too, so those runs were invalid. The full-size runs shared their machine with builds.
+whose host took up to 39% of a core at times; the lab was late there too, so all but one of those runs were invalid. The full-size runs shared their machine with builds, and only the one that passed was valid.
 
 | after | small cell | `sluggish.yaml` |
 |---|---|---|
 | nothing | 16.6 s | 21.7 s |
 | the API's queue, budgets, patient calls, and direct heartbeats | 5.0 s with 250 rooms | 16.4 s |
-| no handover to a starved member, no slow-request log, `GOGC=300` | 8.1 s; 1.7 s with 250 rooms | 16.1 s |
+| no handover to a starved member | 1.7 s with 250 rooms | |
+| no slow-request log, `GOGC=300`, a slow leader is not left | 8.1 s | 16.1 s |
 | no chains of commits | 8.2 s, and 29 late mutes | |
 | paced reads, watches that overlap, edges that wait | 5.8 s | |
 | edges do not back off | 7.9 s | |
 | a player that is behind is answered at once | 2.1 s | |
 | fewer seat checks, two reads a round | 2.9 s | 11.6 s |
-@@LAST@@
+| slower pings, four reads a round, changes rest | 5.1 s, with four elections | 8.9 s; **the run passed** |
+| a slower Raft clock | 2.4 s | |
 
-`outage.yaml` on one machine of 8 cores lost 3% of the speakers' frames when control came back. @@OUTAGE@@
+**The target of 3 s is missed at full size.** With only the leader starved the gap was 1.4 to 1.9 s, and 6.1 s in one run whose machine had stalled just before.
+With all three, nothing fails or is repeated any more, but the leader is simply full. Applying the log gets a quarter of its CPU, the API and pings a fifth, and reads a seventh.
+By our reading every room then has a commit queued in etcd, reads wait behind that queue, and a room whose commit is refused goes through it twice.
+Next we would keep that queue in the mixers, with a window that follows the ledger's latency, and make a commit cheaper for each room.
+
+`outage.yaml` on one machine of 8 cores lost 3% of the speakers' frames when control came back. It has since passed there with 0.003% lost. Another run was invalid, as the lab was late, and had two speakers under 95%.
 
 Failover is no slower. With six trials each, before and after, the median pause was 249 and 247 ms for a silent leader (worst 380 and 597), 14 and 17 ms for a drained one,
 1.8 and 1.8 s for two restarts, and 0.53 and 0.52 s for three. In `narrow-leader.yaml` the longest gap was 2.1 and 2.2 s.
+
+etcd has no way to change its tick while it runs, so `ticks.go` reaches its ticker by reflection, and a test guards that.
 
 `GOGC=300` costs memory: three control nodes take 2.0 GB with 1,000 rooms, from 1.2.
 
 ## What did not work
 
-- **Edges that back off from a late feed**, for four times as long as a read takes. It saves reads, but a room whose commit had just been refused then waited twice.
-  Once the ledger paced its reads we took it out. One run with it was better than one without, but both still had the fault with players who were behind, and that decided them. It is in `6f96c1c`.
-- **A timeout for probes that only follows their RTT.** A garbage collection on a starved node is a sudden stall, and outran it.
+- **Edges that back off from a late feed**, for four times as long as a read takes. It saves reads, but makes the latest feeds later still.
+  Once the ledger paced its reads we took it out. The one run with it was better than the one without (5.8 and 7.9 s), but both were noisy and still had the fault with players who are behind, so this is not settled. It is in `6f96c1c`.
+- **A timeout for probes that only follows their RTT.** Clients still left the leader, as stalls come too suddenly for it.
 - **Dropping `gatherTime`**, which looked needless once parts waited for the ledger. A test showed that it also keeps one room's stuck write from holding up the others.
 
 ## Wrong guesses
 
 We expected etcd's own work to be the problem, and it was the API's. We expected presence polls to matter, and they are under 1% of the profile. We thought pings cheap: at 33 µs
-each they were a quarter of a node's CPU, and one small allocation in each made the streams' goroutines do most of every collection.
+each they were a quarter of a node's CPU, and one small allocation in each made the streams' goroutines help with every collection.
 
 ## Size
 
-| | before | after |
+| | just before this work | after |
 |---|---|---|
-| lines, without tests | | 740 more: `shed` 230, `retry` 90, and the rest in ten files |
+| lines, without tests | | about 790 more, of which `shed` has 220 and `retry` 90 |
 | named durations in `api`, `retry`, `shed`, `ledger`, `ledger/member`, `store/bucket`, `edge`, `publish` and control's API | 82 | 81 |
 | loops that hedge in the Go client | 2 | 1 |
-| places that set a deadline for an API request | 13 | 3 |
-| states | | new: a queue's credit, a budget's balance, a member's queueing delay, a room's `saved`, a stream's late pings |
+| places that set a deadline for an API request | 12 | 3 |
+| states | | new: a queue's credit, a budget's balance, a member's queueing delay, a room's `saved`, a stream's late pings, the period of Raft's clock |
 
 So this mechanism has not become smaller. At 108a10a there was no shedding to replace, and the timeouts that remain in the ledger's client and the edges are for real failures.
