@@ -12,8 +12,8 @@ No room opens while most relays or most mixers report that they are late. Nothin
 Admission must need no tuning, and must answer a flood of a thousand rooms in three seconds, which is faster than anything can be measured. A full cell must keep
 every promise with one relay dead and a quarter of the others' CPU taken. Yet it may refuse nothing in `main.yaml` with 640 rooms.
 
-In standard rooms of six for each surviving relay core, `main.yaml` needs 115. Under a starve of a quarter, a core kept every promise with 187 on our Xeon, and with 162, just, on a
-busy Zen 5. So the limit has to land between about 115 and 160, on hardware that we don't know.
+In standard rooms of six for each surviving relay core, `main.yaml` needs 123. Under a starve of a quarter, a core kept every promise with 187 on our Xeon in a quiet moment, but failed with 165
+when the machine was busy. On a busy Zen 5 it passed with 141, and failed two runs of three with 162. So the limit has to land between about 123 and 145, on hardware that we don't know.
 
 ## Side A: a price corrected by measured CPU
 
@@ -47,19 +47,23 @@ Both machines were shared with other work, which spoiled many runs. All are list
 |---|---|---|---|---|---|
 | A | half, 14 and 21 | Zen 5 | 87, 607 and 87, 616 | 0.55 to 0.61 | both invalid (the lab lagged 49 and 100 ms), with many breaches |
 | B, first fit | half, 14 and 21 | Zen 5 | 72, 366 and 66, 377 | 0.38 | passed; invalid (43 ms), with breaches |
-| B | half, 23 | Zen 5 | 114, 646 | 0.5 to 0.64 | invalid (61 ms), with many breaches |
+| B, 61% | half, 23 | Zen 5 | 114, 646 | 0.5 to 0.64 | invalid (61 ms), with many breaches |
 | A | `main` with 640, 7 | Xeon | 640, none refused | 1.0 to 1.4 of 2 | invalid (91 ms); the mixers were unevenly loaded and collapsed |
-| B | `main` with 640, 7 | Xeon | 640, none refused | 1.0 to 1.3 of 2 | **failed**: 6 s after the mixer's death another ran late, [its rooms drowned the next](#an-evacuation-undid-the-slack), and 65 guests were refused |
-| B | `squeeze`, 14 | Xeon | 310, 1,720 | 0.6 to 0.72 | all held through the death and the quarter, and 98% of the audio through the last fault; **failed** later, by an evacuation |
+| B, 61% | `main` with 640, 7 | Xeon | 640, none refused | 1.0 to 1.3 of 2 | **failed**: 6 s after the mixer's death another ran late, [its rooms drowned the next](#an-evacuation-undid-the-slack), and 65 guests were refused |
+| B, 61% | `squeeze`, 14 | Xeon | 310, 1,720 | 0.6 to 0.72 | all held through the death and the quarter, and 98% of the audio through the last fault; **failed** later, by an evacuation |
+| B, 61% | `squeeze`, 14 | Xeon | 1,867 speakers | 0.75 to 0.85 | **failed** under the quarter, on a busier machine |
+| B, 61% | `overload`, 10 | Xeon | 331, 1,831 | 0.7 to 0.8 | **failed** `speaker_delay` after the death: 97.1% of the video was in time |
+| B | `main` with 640, 7 | Xeon | 640, no room or guest refused | 1.0 to 1.3 of 2 | **failed** five promises, at the end of the ramp and at 65 s. The mixers were 90% busy, and builds were running on the same cores; we have not shown that those were the cause |
 
+Our first limit for relays was 61%, from the quiet moment above. The busy runs brought it to 52%, which is as low as `main.yaml` allows: it needs a benchmark of 237, and the best on the Xeon was 237 to 265.
 Guests are no longer refused because a node is degraded while another is down.
 
 ## How accurate the benchmark is
 
 | | relay: the benchmark's own time for a room | rooms a core, as registered | as measured in a full cell | mixer: registered | measured |
 |---|---|---|---|---|---|
-| Xeon (Emerald Rapids), shared with other work | 1.15 to 1.55 ms | 216 to 265 | 210 to 275 | 246 to 268 | about 235 |
-| Zen 5, whose host took up to 60% of a core | 2.0 to 2.8 ms | 156 to 181 | 160 to 220 | 220 to 239 | about 210 |
+| Xeon (Emerald Rapids), shared with other work | 1.15 to 1.55 ms | 204 to 265 | 210 to 275 | 244 to 268 | about 235 |
+| Zen 5, whose host took up to 60% of a core | 2.0 to 2.8 ms | 145 to 181 | 160 to 220 | 215 to 239 | about 210 |
 
 **Our first guess was that a room costs a fixed multiple of the benchmark. It does not.** The multiple was 4 on the Xeon and 2 on the Zen 5, so a factor that suited the Xeon
 admitted half of what the Zen 5 carries. More rooms in the benchmark changed nothing. `BenchmarkLoop`, with 120 rooms at 5% loss, was twice as slow on the Zen 5 too (4.4 against 2.1 µs a packet),
