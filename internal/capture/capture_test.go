@@ -146,7 +146,7 @@ func TestALatePacketKeepsItsPlaceAndMovesNothing(t *testing.T) {
 		seq     rtc.Seq
 		arrival time.Duration
 	}{{0, 40 * ms}, {2, 80 * ms}, {1, 900 * ms}, {1, 901 * ms}, {44, 920 * ms}} {
-		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; (got - want).Abs() > ms {
+		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
 			t.Errorf("packet %d is stamped %v, want %v", p.seq, got, want)
 		}
 	}
@@ -159,6 +159,7 @@ type move struct {
 	noReport bool
 	length   time.Duration // 10 s by default
 	jump     time.Duration // of the timestamps, half way through
+	stepped  bool          // the clock of the reports jumps with them
 	probed   time.Duration // the queue that the probes met
 }
 
@@ -193,7 +194,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 			var reports []Report
 			for kind := range line.tracks {
 				if !m.noReport {
-					reports = append(reports, report(rtc.Kind(kind), epoch.Add(age-90*time.Second), ticks(kind)))
+					reports = append(reports, report(rtc.Kind(kind), epoch.Add(age-90*time.Second+when(m.stepped && age >= length/2, m.jump)), ticks(kind)))
 				}
 			}
 			line.RTCP(now, reports, &Echo{RTT: now.Sub(epoch.Add(age)) + leg() + m.down(age)})
@@ -280,10 +281,10 @@ func TestAQueueThatNeverDrainsIsTakenForTheLink(t *testing.T) {
 func TestTimestampsThatJumpBehindAQueueMisplaceNothing(t *testing.T) {
 	const s, drained = time.Second, 14 * time.Second
 	queue := func(age time.Duration) time.Duration { return when(age >= 4*s && age < drained, 700*ms) }
-	for _, jump := range []time.Duration{300 * ms, 700 * ms, s, time.Minute} {
-		for seed := range uint64(100) {
+	for _, jump := range []time.Duration{300 * ms, 350 * ms, 700 * ms, s, time.Minute} {
+		for seed := range uint64(200) {
 			var placed [rtc.Kinds]bool
-			m := move{up: queue, down: empty, noReport: seed%2 == 0, length: 20 * s, jump: jump}
+			m := move{up: queue, down: empty, noReport: seed%2 == 0, length: 20 * s, jump: jump, stepped: seed >= 100}
 			m.play(seed, func(age time.Duration, kind rtc.Kind, miss time.Duration) {
 				if placed[kind] = age >= drained; miss.Abs() > 45*ms {
 					t.Fatalf("seed %d, a jump of %v: at %v, kind %d is stamped %v from its capture", seed, jump, age, kind, miss)

@@ -98,6 +98,13 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 	return false
 }
 
+// WantsReport reports whether to ask for a track's sender report. Until one comes, the track's packets have
+// no time on the sender's clock, so the mixer cannot place them by what it learned before a move.
+func (c *Connection) WantsReport(now clock.Time, kind rtc.Kind) bool {
+	t := &c.tracks[kind]
+	return !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
+}
+
 func (c *Connection) believed(now clock.Time) bool {
 	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.receives)
 }

@@ -256,7 +256,8 @@ func (c *cell) expectCalm(asked []clock.Time) {
 }
 
 func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
-	for before, within := range map[time.Duration]time.Duration{0: 2 * time.Second, 200 * ms: 2 * time.Second, time.Second: 2 * time.Second} {
+	const within = 1700 * ms // the way to the standby and back, a tick, and one requestSpacing
+	for _, before := range []time.Duration{0, 200 * ms, time.Second} {
 		c, guests := start(t, clean, clean)
 		c.run(4 * time.Second)
 		g := guests[1]

@@ -106,6 +106,11 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport(c.receivesMedia())
+		for kind, receiver := range c.receivers {
+			if c.capture.WantsReport(now, rtc.Kind(kind)) {
+				b = rtc.AppendReportRequest(b, rtc.RelaySSRC, receiver.SSRC())
+			}
+		}
 	}
 	if !c.listening {
 		return b

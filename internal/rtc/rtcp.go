@@ -7,7 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// RTCP's packet types, and the formats of its feedback (RFC 3550, 4585, 5104).
+// RTCP's packet types, and the formats of its feedback (RFC 3550, 4585, 5104, 6051).
 const (
 	typeSenderReport      = 200
 	typeReceiverReport    = 201
@@ -15,6 +15,7 @@ const (
 	typePayloadFeedback   = 206
 
 	formatNack        = 1
+	formatRapidResync = 5
 	formatTransportCC = 15
 	formatPictureLoss = 1
 	formatFullIntra   = 4
@@ -201,6 +202,11 @@ func AppendNack(dst []byte, from, ssrc uint32, missing []Seq) []byte {
 // AppendPLI appends a picture loss indication for the stream ssrc.
 func AppendPLI(dst []byte, from, ssrc uint32) []byte {
 	return finishMessage(be.AppendUint32(beginMessage(dst, typePayloadFeedback, formatPictureLoss, from), ssrc), len(dst))
+}
+
+// AppendReportRequest appends a request that the stream ssrc send a sender report at once (RFC 6051, section 3.2).
+func AppendReportRequest(dst []byte, from, ssrc uint32) []byte {
+	return finishMessage(be.AppendUint32(beginMessage(dst, typeTransportFeedback, formatRapidResync, from), ssrc), len(dst))
 }
 
 // AppendFIR appends a full intra request for the stream ssrc. A repeat of a request keeps its seq.

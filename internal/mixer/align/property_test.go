@@ -30,7 +30,7 @@ type client int
 
 const (
 	app      client = iota // sender reports with echoes: at once, then up to a second apart
-	browser                // echoes and video reports every second, audio reports every five, all apart
+	browser                // echoes and video reports every second, audio reports every five or on request, all apart
 	echoOnly               // no sender reports
 	whip                   // no RTCP at all
 )
@@ -83,6 +83,9 @@ type connection struct {
 	base  [rtc.Kinds]uint32
 	skew  time.Duration // of its relay's room clock
 	keyed bool
+
+	asked time.Duration // when its relay last requested sender reports
+	luck  *rand.Rand    // of those requests
 }
 
 var codecs = [rtc.Kinds]rtc.Codec{rtc.Audio: rtc.PCMU, rtc.Video: rtc.H264}
@@ -99,6 +102,7 @@ func (s *sender) leg(queues episodes, at time.Duration) time.Duration {
 func (s *sender) connect(from, to time.Duration) *connection {
 	random := s.rig.random
 	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
+	c.asked, c.luck = -time.Hour, rand.New(rand.NewPCG(uint64(c.base[0]), 0))
 	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay)
 	for range 30 {
 		if c.SentReport(false); s.client == app {
@@ -110,8 +114,7 @@ func (s *sender) connect(from, to time.Duration) *connection {
 		at = s.stall.after(at)
 		var reports []capture.Report
 		for _, kind := range kinds {
-			reading := rtc.Reading{NTP: rtc.NTPAt(s.clock(at)), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(at)))}
-			reports = append(reports, capture.Report{SSRC: uint32(kind), Reading: reading})
+			reports = append(reports, s.report(c, kind, at))
 		}
 		var echo *capture.Echo
 		up := s.leg(s.up, at)
@@ -146,6 +149,32 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	return c
 }
 
+func (s *sender) report(c *connection, kind rtc.Kind, at time.Duration) capture.Report {
+	reading := rtc.Reading{NTP: rtc.NTPAt(s.clock(at)), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(at)))}
+	return capture.Report{SSRC: uint32(kind), Reading: reading}
+}
+
+// requestReports plays a relay's requests for sender reports, which are 150 ms apart, and a browser's answers.
+func (s *sender) requestReports(c *connection, now time.Duration) {
+	if s.client != browser || now-c.asked < 150*ms {
+		return
+	}
+	for kind := range rtc.Kind(rtc.Kinds) {
+		if !c.WantsReport(origin.Add(now+c.skew), kind) {
+			continue
+		}
+		c.asked = now
+		at := s.stall.after(s.down.after(now) + s.delay + upTo(c.luck, 40*ms)) // the relay's tick, and jitter
+		arrives := s.up.after(at) + s.delay + upTo(c.luck, 20*ms)
+		if c.luck.Float64() >= 0.1 {
+			s.rig.schedule(sending{arrives: arrives, relay: func(*sending) bool {
+				c.RTCP(origin.Add(arrives+c.skew), []capture.Report{s.report(c, kind, at)}, nil)
+				return false
+			}})
+		}
+	}
+}
+
 // carry sends a packet over the connection that was in use when it was captured.
 func (s *sender) carry(p *sending, conns []*connection) {
 	n := 0
@@ -164,6 +193,7 @@ func (s *sender) carry(p *sending, conns []*connection) {
 	h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(p.truth.At)))}
 	p.relay = func(p *sending) bool {
 		p.Time, p.Stamp = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
+		s.requestReports(c, p.arrives)
 		return true
 	}
 }
@@ -265,14 +295,34 @@ func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
 			earliest, latest = min(earliest, s.earliest), max(latest, s.latest)
 			audio, video := s.missed()
 			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
-			// Those who echo seldom wait for an echo on each connection, and one in twenty is lost.
-			if limit := [...]time.Duration{showLength / 100, 6 * second, 6 * second, 400 * ms}[s.client]; lost > limit {
+			// Those who echo seldom wait for an echo when they join, and one in twenty is lost.
+			if limit := [...]time.Duration{showLength / 100, 4 * second, 4 * second, 240 * ms}[s.client]; lost > limit {
 				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
 			}
 			t.Logf("LOST %d %d", s.client, lost/ms)
 		}
 		if latest-earliest > 80*ms {
 			t.Errorf("audio was mixed from %v to %v after its capture", earliest, latest)
+		}
+	})
+}
+
+// A browser neither reports nor echoes on an idle standby, so its new relay begins with no bounds at all.
+func TestAMoveCostsABrowserAlmostNothing(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 8))
+		s := &sender{client: browser, offset: time.Hour, delay: upTo(random, 40*ms), moves: []time.Duration{12*second + upTo(random, second)}}
+		s.rig = newRig(t, []feed.Profile{feed.Standard, feed.Thin}[seed%2], &s.guest)
+		s.rig.random = random
+		conns := []*connection{s.connect(0, s.moves[0]), s.connect(s.moves[0], showLength)}
+		s.link = func(p *sending, _ *rand.Rand) { s.carry(p, conns) }
+		s.rig.runTo(10 * second)
+		audioBefore, videoBefore := s.missed()
+		s.rig.runTo(showLength)
+		audio, video := s.missed()
+		lost := max(time.Duration(audio-audioBefore)*20*ms, s.rig.profile.FrameTime(uint64(video-videoBefore)))
+		if t.Logf("MOVE %d", lost/ms); lost > 500*ms || s.lastMixed < showLength-second {
+			t.Errorf("the move cost %v, and the last frame mixed is of %v", lost, s.lastMixed)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -199,6 +200,12 @@ func (r *rig) advance(to time.Duration) {
 	for len(r.history) > 0 && r.history[0].arrives < to-4*second {
 		r.history = r.history[1:]
 	}
+}
+
+// schedule adds to what is on the way, while that is being delivered.
+func (r *rig) schedule(s sending) {
+	i := sort.Search(len(r.onTheWay), func(i int) bool { return r.onTheWay[i].arrives > s.arrives })
+	r.onTheWay = slices.Insert(r.onTheWay, i, s)
 }
 
 // send numbers what is sent without gaps, even across a stall, and starts just
