@@ -218,19 +218,23 @@ func (t *track) add(peer *webrtc.PeerConnection, codec, parameters string) (_ *w
 }
 
 // obey notes each request for a keyframe and passes it to the camera, until the line is closed.
-// Up to three FIRs in a row with one sequence number are one request.
+// Up to three FIRs with one sender and sequence number, within 2 RTT of the first, are one request.
 func obey(video *webrtc.RTPSender, v *voice, cam *camera) {
-	var last []rtcp.FIREntry
+	// Our links add no delay, so their RTT is the time that a busy machine takes to schedule the two ends.
+	const rtt = 20 * time.Millisecond
+	var first rtcp.FullIntraRequest
+	var firstAt time.Time
 	copies := 0
 	for messages, _, err := video.ReadRTCP(); err == nil; messages, _, err = video.ReadRTCP() {
 		for _, m := range messages {
 			switch m := m.(type) {
 			case *rtcp.PictureLossIndication:
 			case *rtcp.FullIntraRequest:
-				if copies++; slices.Equal(m.FIR, last) && copies <= 3 {
+				same := m.SenderSSRC == first.SenderSSRC && slices.Equal(m.FIR, first.FIR)
+				if copies++; same && copies <= 3 && time.Since(firstAt) <= 2*rtt {
 					continue
 				}
-				last, copies = m.FIR, 1
+				first, firstAt, copies = *m, time.Now(), 1
 			default:
 				continue
 			}

@@ -193,7 +193,7 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 	t.started, t.ssrc, t.ticks, t.seq = true, h.SSRC, int64(h.Time), -unknown
 	t.restart()
-	t.updated, t.wideAt = now, now
+	t.updated, t.wideAt, t.senderBefore = now, now, interval{-unknown, unknown}
 	for _, r := range c.early {
 		if r.SSRC == h.SSRC && r.at != 0 {
 			t.updated = r.at
@@ -268,8 +268,7 @@ func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
 		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
 	}
 	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged}
-	// At a discontinuity the sender's clock may have jumped too, which only new bounds can show.
-	if t.reported && (!s.Unbounded || t.jumpedAfter == -unknown || t.offset.width() <= longRTT) {
+	if t.reported && (t.converged || t.keptSenderClock()) {
 		s.Sender = senderTimeAt(media + t.toSender)
 	}
 	return s

@@ -15,6 +15,8 @@ type interval struct{ lo, hi clock.Time }
 
 func (i interval) width() time.Duration { return i.hi.Sub(i.lo) }
 
+func (i interval) overlaps(j interval) bool { return i.lo <= j.hi && j.lo <= i.hi }
+
 // A track is the clock of one RTP stream. Its media time is its timestamp, in nanoseconds.
 type track struct {
 	codec   rtc.Codec
@@ -36,6 +38,7 @@ type track struct {
 	exact          bool       // the last sender report came with an echo
 	toSender       clock.Time // from media time to the sender's clock
 	pairedToSender clock.Time // that, when the frames last agreed with an echo
+	senderBefore   interval   // senderOffset, as it was known before the last discontinuity
 
 	run    int        // how many frames in a row have had a transit near level
 	level  clock.Time // the first one's
@@ -84,8 +87,22 @@ func (t *track) bound(b interval) {
 	}
 }
 
+// senderOffset returns the bounds on the offset from the sender's clock to the room clock.
+func (t *track) senderOffset() interval {
+	return interval{t.offset.lo - t.toSender, t.offset.hi - t.toSender}
+}
+
+// keptSenderClock reports whether the sender's clock can be taken for the one that the mixer knows. At
+// a discontinuity it may have jumped too, so the new bounds on it must be narrow, and agree with the old.
+func (t *track) keptSenderClock() bool {
+	return t.jumpedAfter == -unknown || t.offset.width() <= longRTT && t.senderOffset().overlaps(t.senderBefore)
+}
+
 // restart forgets all that was known of the track's timestamps.
 func (t *track) restart() {
+	if t.converged && t.reported {
+		t.senderBefore = t.senderOffset()
+	}
 	t.offset, t.jumpedAfter, t.wideAt = interval{-unknown, unknown}, t.seq, t.updated
 	t.converged, t.reported, t.exact, t.run = false, false, false, 0
 }

@@ -142,7 +142,9 @@ func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues
 	case !continues && at.Sub(f.captured).Abs() > maxMixError:
 		c.breach(Content, "room %s: speaker %d's %s %d is mixed %v from its capture", s.id, who, f.kind, f.number, at.Sub(f.captured))
 	}
-	*last, f.mixed = f, true
+	if *last, f.mixed = f, true; !continues {
+		f.mixedAt = at
+	}
 
 	// The speaker must have been on air when the part was composed. That is stricter than the
 	// promise, which counts from the acknowledgement, and asks only about the part's first frame.
@@ -186,15 +188,26 @@ func (s *show) checkProgress() {
 		if !slices.ContainsFunc(seats.Seat[:], func(seat room.Seat) bool { return seat.Live() && seat.Speaker == sp.id }) {
 			continue
 		}
-		// When an estimate of capture time becomes earlier, two video frames may fall to one frame of the feed.
-		spare := [media.Kinds]int{media.Video: 1}
+		spared := false
 		for _, f := range slices.Concat(sp.sent[:]...) {
 			if f.mixed || f.captured >= until || until.Sub(f.captured) >= wholeFor || f.captured.Sub(sp.moved) <= moveLoss {
 				continue
 			}
-			if spare[f.kind]--; spare[f.kind] < 0 {
+			if spared || !s.crowdedOut(f) {
 				c.breach(Progress, "room %s: speaker %d's %s %d, of %v, is not in the feed", s.id, sp.id, f.kind, f.number, f.captured.Sub(startTime))
 			}
+			spared = true
 		}
 	}
+}
+
+// crowdedOut reports whether the feed had no place for a video frame, because the ones before and after it fill two
+// feed frames in a row. That happens when the estimate of a speaker's capture times becomes earlier.
+func (s *show) crowdedOut(f *frame) bool {
+	video := f.speaker.sent[media.Video]
+	i := slices.Index(video, f)
+	if i < 1 || i+1 == len(video) || !video[i-1].mixed || !video[i+1].mixed {
+		return false
+	}
+	return video[i+1].mixedAt.Sub(video[i-1].mixedAt) < s.cell.profile.FrameTime(3)/2
 }

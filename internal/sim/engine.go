@@ -27,6 +27,7 @@ type frame struct {
 	captured clock.Time
 	key      bool
 	mixed    bool // It is in a part that was committed.
+	mixedAt  clock.Time
 }
 
 // A cut is what a mixer put in one part, and the truth about that.

@@ -102,8 +102,9 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			}},
 		},
 		{
-			// The relay refuses such reports. If one got through, we would still never run backward.
-			name: "times 2 s ahead of the media (livekit#1740)", audio: 125, video: 38, worst: 2*second + inStep,
+			// The relay refuses such reports. If one got through, we would still never run backward,
+			// and would lose nothing but what it had mistimed. A misplaced frame counts as lost.
+			name: "times 2 s ahead of the media (livekit#1740)", audio: 200, video: 60, worst: 2*second + inStep,
 			guest: guest{link: func(s *sending, _ *rand.Rand) {
 				if during(s.truth.At) {
 					s.Capture = s.Capture.Add(2 * second)
@@ -167,6 +168,7 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 			}},
 		},
 		{
+			// The relay withholds the sender's time then: see capture's TestTimestampsThatJumpBehindAQueueMisplaceNothing.
 			name: "a relay that is unsure because the sender's times have jumped", audio: 200, video: 60, worst: inStep,
 			guest: guest{link: func(s *sending, _ *rand.Rand) {
 				if during(s.truth.At) {
@@ -210,7 +212,9 @@ func TestAGuestIsMixedAsWellAsTheirTroubleAllows(t *testing.T) {
 						r.takeOver()
 					}
 				}
-				if audio, video := g.missed(); audio > tt.audio || video > tt.video || g.worst > tt.worst || g.lastMixed < 30*second {
+				audio, video := g.missed()
+				audio, video = audio+g.misplaced[media.Audio], video+g.misplaced[media.Video]
+				if audio > tt.audio || video > tt.video || g.worst > tt.worst || g.lastMixed < 30*second {
 					t.Errorf("left out %d packets and %d frames, mixed some %v off, and the last at %v", audio, video, g.worst, g.lastMixed)
 				}
 				if audio, video := bystander.missed(); audio+video > 0 || bystander.lastMixed < 30*second {

@@ -321,7 +321,7 @@ func TestAMoveCostsABrowserAlmostNothing(t *testing.T) {
 		s.rig.runTo(showLength)
 		audio, video := s.missed()
 		lost := max(time.Duration(audio-audioBefore)*20*ms, s.rig.profile.FrameTime(uint64(video-videoBefore)))
-		if t.Logf("MOVE %d", lost/ms); lost > 500*ms || s.lastMixed < showLength-second {
+		if t.Logf("MOVE %d", lost/ms); lost > 400*ms || s.lastMixed < showLength-second {
 			t.Errorf("the move cost %v, and the last frame mixed is of %v", lost, s.lastMixed)
 		}
 	})

@@ -101,6 +101,7 @@ type guest struct {
 
 	made, packets, sent, mixed [media.Kinds]int64
 	last                       [media.Kinds]truth
+	misplaced                  [media.Kinds]int64 // of those mixed, the ones over a second from their capture
 	heardTo                    int
 	showing, wantsKey          bool
 	worst                      time.Duration // the furthest from its capture that anything was mixed
@@ -280,6 +281,9 @@ func (r *rig) count(seat int, kind media.Kind, t truth, at time.Duration) {
 	g.last[kind], g.worst = t, max(g.worst, (at-t.At).Abs())
 	if g.mixed[kind]++; kind == media.Audio {
 		g.earliest, g.latest = min(g.earliest, at-t.At), max(g.latest, at-t.At)
+	}
+	if (at - t.At).Abs() > second {
+		g.misplaced[kind]++
 	}
 	g.firstMixed, g.lastMixed = cmp.Or(g.firstMixed, t.At), t.At
 }
