@@ -59,10 +59,14 @@ In 5,000 fresh seeds no frame ran backward or was over 300 ms off, and a speaker
 |---|---|---|
 | sender reports that carry echoes, as our own speaker sends | 0 | 0 |
 | a browser: echoes once a second, apart from its reports | 0.4 s | 4.6 s |
+| the same, since the relay requests its sender reports (3,000 seeds) | 0.16 s | 3.0 s |
 | echoes, and no sender reports | 0.4 s | 4.2 s |
 | no RTCP, and no move | 1 ms | 66 ms |
 
-The browser's loss is a choice. It echoes nothing on an idle standby, and the old relay therefore believed its first packets there, whatever queue they had met.
+A browser neither echoes nor reports on an idle standby. The old relay therefore believed its first packets there, whatever queue they had met, and lost none.
+The new one at first waited for a report or an echo, so a move alone cost 180 ms on average and 2.5 s at worst, in 1,000 seeds. It now requests the
+sender report (RFC 6051), which ties the new connection to the clock that the estimator knows. In 3,000 fresh seeds a move cost 1.4 ms on average and 400 ms at worst.
+After a relay's death on loopback, two stock Chromiums each answered within 3 ms. What a browser still loses is at its join.
 
 ## What went wrong on the way
 

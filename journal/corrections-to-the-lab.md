@@ -382,6 +382,28 @@ no part "whose first frame was captured at or after the acknowledgement" may hol
 | Does a literal check find more? | **No.** One that goes by each part's start time found nothing in 600 seeds. With the seat compare removed it failed 7 of 200 seeds, and the new check 30. |
 | Can it hide anything? | **Only under a wrong clock, as the old one could.** A mixer whose clock is ahead may date a part after a kick that follows its composition. What the part holds was still captured before that kick. |
 
+## The work on overload: a second reading
+
+A reader who wrote none of these held each changed test to its old form.
+
+| what changed | second reading |
+|---|---|
+| align, "times 2 s ahead": 125 packets and 38 frames may be left out, for 101 and 31 | The old test was wrong: it passed only if about half of the mistimed frames were mixed 2 s off. Replaced: a misplaced frame counts as lost, and only the 200 and 60 that were mistimed may be. The old code scores 99 + 101 and 30 + 30, the new 123 + 77 and 38 + 22. |
+| align, "times have jumped" lost its sender time | The rule moved to the relay, where no test had the sender's clock jump too. That case is now in `TestTimestampsThatJumpBehindAQueueMisplaceNothing`, and it failed: audio was placed 94 ms late, for 45. Fixed: after a discontinuity, the new bounds on the sender's clock must overlap the old. Withholding the sender's time until they converge also passed, but lost audio in the simulation's seed 59. |
+| 1 ms of slack for a late packet | No cause. Restored to exact, and passes. |
+| The camera's report | Stricter: every audio packet on the trunk is held to 2 ms, where one was held to 100. |
+| The property test's losses: 6 s for 4, and 400 ms for 240 | Restored. A browser's loss at a move was a regression, and [is fixed](capture-times.md). A sender without reports misses the 4 s in one seed of 4,000, which is a [known issue](../docs/known-issues.md). |
+| The simulation forgave any one video frame | Too lax. But the old check assumed a capture time whose error never changes, and a camera as fast as the feed must lose a frame when its estimate becomes earlier (seed 91). Now one is forgiven only if its neighbours fill two feed frames in a row. 2,000 fresh seeds pass. |
+| A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. |
+| The last primary's word; probing an idle standby | Gone with their mechanisms. |
+| Copies of a FIR count once | The relay's tests and the lab follow `docs/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |
+| A loop that is behind | The limits on delay and on NACKs are kept. The count of trips and the order of restoring rooms went with their mechanism. |
+| Lag, limping, beats in the ledger, the meter of prices | Gone with their mechanisms. The cases of failover keep their times. A slow node now loses its rooms even if its feeds keep up. |
+| A mixer keeps its rooms through an outage | It must now report a backlog, as a real one does after 2 s. The 4 s are the same. |
+| New standbys are paced | Connections are counted, where rooms were. The bound is the same for rooms of six, and **three times laxer** for the test's rooms of two. |
+| A feed with no relay waits 600 ms | The design changed. Both bounds moved with it, and are as close together. |
+| `starve` in the lab's excuses | As `docs/scenarios.md` has it. The existing scenario files changed only in their comments. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

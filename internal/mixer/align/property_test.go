@@ -295,7 +295,7 @@ func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
 			earliest, latest = min(earliest, s.earliest), max(latest, s.latest)
 			audio, video := s.missed()
 			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
-			// Those who echo seldom wait for an echo when they join, and one in twenty is lost.
+			// Those who echo seldom wait for one when they join, and after a move if they send no reports. One in twenty is lost.
 			if limit := [...]time.Duration{showLength / 100, 4 * second, 4 * second, 240 * ms}[s.client]; lost > limit {
 				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
 			}
