@@ -394,6 +394,7 @@ A reader who wrote none of these held each changed test to its old form.
 | The camera's report | Stricter: every audio packet on the trunk is held to 2 ms, where one was held to 100. |
 | The property test's losses: 6 s for 4, and 400 ms for 240 | Restored. A browser's loss at a move was a regression, and [is fixed](capture-times.md). A sender without reports misses the 4 s in one seed of 4,000, which is a [known issue](../docs/known-issues.md). |
 | The simulation forgave any one video frame | Too lax. But the old check assumed a capture time whose error never changes, and a camera as fast as the feed must lose a frame when its estimate becomes earlier (seed 91). Now one is forgiven only if its neighbours fill two feed frames in a row. 2,000 fresh seeds pass. |
+| A planted bug had 1,000 seeds in which to be found, for 200 | No cause. Restored: 200 find all thirteen, the rarest three times. |
 | A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. |
 | The last primary's word; probing an idle standby | Gone with their mechanisms. |
 | Copies of a FIR count once | The relay's tests and the lab follow `docs/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |

@@ -203,11 +203,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			var tried, found atomic.Int64
-			most := *seeds
-			if !*census {
-				most *= 5 // The rarest bugs show in about one seed of fifty.
-			}
-			each(most, func(seed uint64) bool {
+			each(*seeds, func(seed uint64) bool {
 				c := newCell(tc.under, seed, nil)
 				tc.plant(c)
 				tried.Add(1)
