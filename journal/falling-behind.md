@@ -1,83 +1,105 @@
-# What should a relay do when it cannot keep up?
+# What does a relay give up when it lacks CPU?
+
+**The rule.** A loop sends listeners video only while no datagram has waited in its socket for over 40 ms. It serves its rooms oldest
+first, so the newest lose their video first. If its backlog grows even so, the kernel drops the incoming video of an eighth of the
+speakers after another, until it stops growing. Audio is never given up. The code is `internal/relay/shed.go`.
+
+| | at 108a10a | now |
+|---|---|---|
+| signals | a step's length, the loop's load, the gap between steps, whether the socket is empty | the age of the oldest unread datagram |
+| lines | 88: `shed.go`, and the slip in `pace.go` | 91, and 91 more for the socket filter |
+| states | two for shedding, two for the slip, `unread`, and a flag for each room | a level, its time and the last backlog, and a time for each room |
+| named durations | 5: `longestRead`, `lateStep`, `restoreEvery`, `promptStep`, `maxSlip` | 2: `maxLateness`, `readmitEvery` |
+
+It has fewer rules, and is not shorter. This file at 108a10a tells how the old mechanism came about.
 
 ## The problem
 
-Admission goes by a forecast, and the same rooms cost a relay anything from 4.6 to 6.0 ms a second here, from one minute to the next,
-according to what shares its core's cache and hyperthread. So a full relay will sometimes have too little time. What followed was out
-of all proportion: two seconds at 100% became seven in which nobody saw anybody, in every room of the loop, and the feeds lost a tenth
-of their frames.
+A host may take any share of a relay's core. The old relay let its ticks slip by up to 40 ms, and after a second of 100 ms steps
+stopped the video of an eighth of its rooms at a time. With three quarters of its core taken, a quarter of the audio was lost,
+and a third of the feeds' audio. There were three causes:
 
-## What we saw
+- **Listeners' video is only about half of the work.** Without it, 110 rooms still needed over a quarter of a core, and 60% of that was
+  reading. Most datagrams are video and its FEC, and when the socket overflowed, the kernel dropped audio with the rest.
+- **It acted after a second.** The socket holds about a quarter of one.
+- **Trunks starved beside the loop.** A trunk's writer loses Go's processor at each system call, and got it back only when the
+  loop yielded. In one profile it had 4% of the relay's CPU, and its backlog reached the limit of 8 MB.
 
-170 rooms on one core, of which another process took 80 ms in every 500. Each row is a second, as the loop tipped over.
+## What we tried
 
-| datagrams read | dropped by the socket | packets that we asked for again | forwarded |
+One relay on one core of an 8-core virtual machine, 110 rooms (629 speakers, 0.55 to 0.6 of the core), 5% loss, and `starve` with a
+share of 0.75 for 10 s. Each figure is one run, in percent of what was captured in those 10 s.
+
+| | audio within 1 s | audio in the feed | video in the feed | longest gap in video |
+|---|---|---|---|---|
+| the old mechanism | 72.6, 74.1 | 67.0, 69.2 | 9, 11 | 15.1, 15.9 s |
+| withhold listeners' video while late | 70.8 | 53.9 | 11 | 12.1 s |
+| **and drop incoming video in the kernel, and wait for trunks** | **100.0, 100.0** | **99.9, 100.0** | 46, 55 | 12.9, 12.6 s |
+
+**Withholding has no controller.** Before each room's tick the loop looks at the clock. A withheld room keeps its place in each stream, and
+gets its video in the first step that has time, so a stall of the machine costs delay and no keyframe. After 1 s the place is given up. No
+keyframe is requested until the room is served again.
+
+**Dropping is a classic BPF filter on the socket**, which needs no privilege. It matches payload types that no connection uses for audio, and a
+hash of the source address. We did not build dropping in user space: by the profile it would have saved under a third, because the read
+itself is the largest cost, and the socket would still have overflowed.
+
+**Nothing that is given up is asked for again.** A loop with a backlog sends no NACKs, since what seems lost is in its own socket. An earlier
+relay did, and within four seconds asked for 73,000 packets a second instead of 1,600, which doubled what it had to read. Listeners
+[do not guess at an overdue frame](sending.md#the-tick) for the same reason. While the filter is on, no video is NACKed. Retransmissions to a withheld
+room wait for its tick. [Handshakes for standbys](../internal/relay/handshakes.go) wait until the loop has caught up.
+
+**Speakers stay.** A step reads for 40 ms at most, so ticks go on. Without video a listener may get one datagram in a tick, and two lost in a
+row looked like a dead relay. Feedback that would travel alone is now backed by a keepalive. With two starved relays and 1,050 speakers, the
+subscriptions that moves caused fell from 20 and 16 a run to 2, 2, 6 and 0, counted from the least that any run had.
+
+**Lateness in the heartbeat includes withheld video**, or a loop that is punctual only by shedding would look healthy. With one relay of two starved
+(`scenarios/extra/starved-relay.yaml`), its rooms were moved and every promise held, in two runs of two.
+
+## How much a core carries
+
+With a quarter of the core taken, rooms of 5.7 speakers, and the share of video that was within 400 ms (99% is promised):
+
+| rooms | speakers | the old mechanism | now |
 |---|---|---|---|
-| 101,000 | 0 | 1,600 | 259,000 |
-| 114,000 | 23,000 | 8,000 | 226,000 |
-| 97,000 | 58,000 | 39,000 | 150,000 |
-| 89,000 | 96,000 | 73,000 | 119,000 |
+| 135 | 776 | 99.87 | 99.88 |
+| 155 | 891 | 90.5, 78.4, 83.9 | 99.2, 83.3, 96.3 |
+| 170 | 974 | | 88.3, 64.2 |
 
-**The relay caused its own flood.** A step read at most 8,192 datagrams, and then asked for all that was missing *by now*. Those packets
-were in its own socket. Every speaker sent them again, twice, which nearly doubled what there was to read.
+The same rooms cost up to a quarter more from one run to the next, with what else the host is doing. We first took the run at 99.2 for
+the limit, and admission was set by it. Two more runs corrected that, and it now stops at about 770 speakers a core. Past the limit audio holds up better than it did
+(at 155 rooms 99.2 to 99.8% within 400 ms, against 94.6 to 97.6).
 
-## What we did
+Audio alone has a limit too. With 867 speakers in large rooms and a fifth of a core, 69 and 83% of it arrived within 1 s.
 
-1. **A loop asks for nothing while datagrams wait**, and reads for up to 100 ms instead of up to a count. In the same test it then
-   stayed at 1,400 to 2,300 requests a second with no drops, at 85% of the core and the other process on top, after one bad second at the start.
-2. **Listeners no longer guess at an overdue picture**, unless pictures are 100 ms or more apart. The next one shows the loss almost as soon,
-   and a relay that stalls is not asked for every frame. With stalls of 80 ms, the busier of two relays resent 23% more than the other before,
-   and 6% more after; p99 was 330 and 334 ms. The larger gain was a surprise: it made [a longer tick](sending.md#the-tick) affordable.
-3. **If steps still take over 100 ms for about a second, the newest rooms lose their pictures**, an eighth of the rooms at a time, and get them back
-   oldest first. Their sound and their feeds go on. It breaks a promise for those rooms, but it is the fifth promise's order of preference.
+## Every full run of `squeeze.yaml`
+
+Other work shared the 32 cores in all of them, the relays' included. `content` held in each.
+
+| the relay | speakers for each surviving core | a quarter taken: video within 1 s | three quarters: audio within 1 s, and in the feed | verdict |
+|---|---|---|---|---|
+| withholding only | 870 | 99.9 | 55.1, 43.0 | failed: a relay was late for 4 s at 101 s, with no fault on it |
+| with the filter | 870 | 97.8 | 96.1, 83.9 | failed: the relays were late from 31 s to about 50 s |
+| the same, admitted to 61% of a core | 860 | 100.0 | 98.0, 94.0 | failed: one was late at 100 s, and its rooms overfilled the other |
+| the same | 930 | 22.4 | 69.6, 68.6 | failed: too full for the quarter |
+| **now, admitted to 52%** | 745 | 100.0 | **100.0, 99.9** | **passed** |
+
+We take the lateness without a fault for the other work, but did not prove it. That two runs met it at about 100 s may be chance; the last two did not.
+
+`BenchmarkLoop`, old and new at once on each of three cores, was at first 0.1 to 1.0% slower. With one test moved out of the loop over
+slots it is between 0.5% faster and 0.7% slower, in eight pairs.
 
 ## Wrong guesses
 
-- **"Shedding will cure it."** We built that first. It kept the feeds whole in four overloads of seven, but in the others it shed most of the
-  rooms and the loop stayed behind, because the trouble was on the way in.
-- **"Shed early."** After half a second, it turned a lapse that would have cost everyone a little into gaps of 8 s for some.
-- **"It is the collector."** A collection takes a full relay 20 ms of CPU, once in many seconds.
-
-## A reserve for a bad moment
-
-[`overload.yaml` still failed now and then](admission.md#side-a-a-price-corrected-by-measured-cpu). Two profiles of the same rooms, at a cheap moment and at a
-dear one, differ by 1.7 times, and mostly where the loop waits for memory: three times as long in the prefetches and in `recvmmsg`. The mixers beside
-it hardly change. So it is the host's caches or its placing of our cores, it strikes one relay at a time, and no meter can see it coming.
-
-Worse, a loop that reached 100% got *dearer*. Its steps grew to 100 ms, listeners asked again for what had not come, and it answered twice: 22 resends
-for 100 packets instead of 13. We wanted the opposite, a loop that gets cheaper just when it must, and pays with the 90 ms that the promise leaves.
-
-`BenchmarkLoop` on 5% links, all variants at once on one core. The ns are of the median of three cores, and the others agreed within 3 points.
-
-| tick, ms | a resend waits for a tick that is within | trips a packet | ns a packet |
-|---|---|---|---|
-| 80 | | 0.171 | 2,347 |
-| 80 | 40 ms | 0.156 | 2,387 |
-| 100 | 40 ms | 0.132 | 2,262 |
-| 120 | | 0.142 | 2,259 |
-| **120** | **40 ms** | **0.093** | **2,010** |
-| 140 | 60 ms | 0.074 | 1,998 |
-
-Neither a longer tick nor waiting gains much alone, which is why we had [dropped the second](prefetching.md). Together they save a seventh. The
-requests for what a tick lost come a round trip after it: just *after* the next tick if that is 80 ms later, and just *before* it if 120. So the gain
-depends on the link, and is less on one whose round trip is longer. Held there for a whole run, 200 rooms had a video p99 of 350 ms.
-
-**A loop's ticks now slip by as much as it is behind, up to 40 ms, and a resend for a room whose tick is overdue leaves with that tick.** That needs no
-threshold and no estimate, and acts within a few steps. And a request is not answered again before the first answer could have arrived.
-
-We could not measure the whole effect well. We had another process take a share of the relay's core for 8 s, so that it lacked up to a fifth of what it
-had just needed. But the host moved the cost by more than that within each run, and neither version's outcome followed the share.
-
-| | runs that kept every promise |
-|---|---|
-| before; short by 0 to 20% | 1 of 9 |
-| a tick that follows the load from 72 to 88%, with and without the rule against second answers; short by 7 to 17% | 1 of 9 |
-| **slipping by up to 40 ms**; short by 0 to 20% | 4 of 9, one of them at 20% |
-| slipping by up to 100 ms; short by 13 to 17% | 0 of 4. Answers waited so long that they were asked for again |
-| all of `overload.yaml`, and a quarter of both survivors' cores taken: before, and after | 1 of 3, and 1 of 3 |
-
-So the reserve is the benchmark's seventh, and these runs show no more than that it does no harm. Without shedding at all, three runs of five failed,
-and two of those damaged the feeds, so that stays.
-
-Short by a quarter or a third, a loop cannot even read all that comes, and the feeds suffer whatever it sheds. Shedding at every step that leaves
-datagrams unread lost 2.0 to 3.4 s of their pictures, against 1.2 to 5.1, in four runs each. That was no clear gain, and was not kept.
+- **"Withholding video will be enough."** It was no better than the old mechanism, and worse for the feeds. The first relay had taught us the same:
+  the trouble is on the way in.
+- **"A backlog that grows means that reading is too slow."** It also grows after any step that has sent video. Counting those could raise the level
+  on a loop that caught up at once, so only a backlog that follows another counts. Two runs each at 170 rooms could not show the difference: the filter
+  came on in one of two both before and after.
+- **"The slip is worth keeping."** Letting a late loop postpone whole ticks by 40 ms saves a seventh in the benchmark. At 165 rooms and a quarter taken, video
+  within 400 ms was 89, 98 and 92% with it, and 96, 87 and 98% without. Postponing only while the filter is on gave 51 and 81% of the audio at a fifth of a
+  core, against 69 and 83. Each was one more term in `stage.serve`, and was not committed. In one pair of runs with half of the core taken the old relay was
+  the better: 4,700 video frames were late, against 35,200 of about 900,000.
+- **"Take video back faster."** With 100 ms in place of 250 for each eighth, the longest gap was 11.8 s against 11.6.
+- **"Wait for every trunk that has a backlog."** A dead subscriber has one for 3 s, which would have cost the loop a fifth of its time just after a failover.
+  It now waits only for a writer whose write is recent.
