@@ -91,7 +91,10 @@ machine, and the ledger completed no failover for 2.5 s. The run that passed had
 `colder.yaml` failed once, by two speakers' audio, and was invalid once. A storm of 440 rooms passed twice.
 
 The final code then passed `small-cold.yaml` three times of three on a quiet host, with announcements at most 1,112, 1,236 and 1,351 ms apart and no stall. It passed
-`colder.yaml` once, at 1,494 ms, with a hold of 2 s and no stall.
+`colder.yaml` once, at 1,494 ms, with a hold of 2 s and no stall, and a storm of 440 rooms once.
+
+The full `storm.yaml` ran once, and **failed** at the mixer's death, with holds of up to 5.1 s. At the relay's death, which is this mechanism's part, it kept every promise, with a longest gap of
+1,246 ms between speakers and no stall.
 
 ## Size
 
