@@ -38,9 +38,9 @@ On a machine of 8 cores, one run each unless a count is given. These are from 3a
 | `zombies.yaml`, `outage.yaml` | passed; no node was degraded, and no live node was marked down unless it was paused or cut off |
 | `degraded`, `degraded-badly`, `degraded-control` (4), `narrow-leader`, `capped`, `blind`, `flapping`, `dominoes`, `frozen`, `relay-restarts`, `random-295`, `random-1406`, `small-failover`, `small-zombies` | passed |
 | `unwell.yaml` (new): a mixer cut from two stores, or two relays; 25% loss with no delay; two mixers of three killed | passed twice, with no stall; two more runs were invalid, and in one of those the feed lacked up to 400 ms of audio from the lossy relay after the excuse had ended |
-| `starved.yaml` (new): one mixer, then one relay, starved for 40 s | failed once, as below; then passed, with no stall |
+| `starved.yaml` (new): one mixer, then one relay, starved for 40 s | failed once, as below; then passed twice |
 | `outage-of-stores.yaml` | lost a third of one group's audio once, as below; then passed 4 of 4 |
-| later runs on an overloaded host | `failover.yaml`, `outage.yaml` and `degraded.yaml` were invalid and broke promises; in the first two no node was degraded |
+| later runs on an overloaded host | `failover.yaml`, `outage.yaml`, `zombies.yaml` and `degraded.yaml` were invalid and broke promises, with 27 to 42% of the cores stolen; in the first three no node was degraded. The last passed when it was next run |
 | `sluggish.yaml`, 1,000 rooms, on a busy host of 32 cores | invalid; no node changed state during either fault, but before them two relays were late, and lost rooms |
 
 A control node also sends its speakers away when most heartbeats reach it 100 ms late, before any news is overdue. Without that rule `degraded-control.yaml`
