@@ -54,9 +54,14 @@ Both machines were shared with other work, which spoiled many runs. All are list
 | B, 61% | `squeeze`, 14 | Xeon | 1,867 speakers | 0.75 to 0.85 | **failed** under the quarter, on a busier machine |
 | B, 61% | `overload`, 10 | Xeon | 331, 1,831 | 0.7 to 0.8 | **failed** `speaker_delay` after the death: 97.1% of the video was in time |
 | B | `main` with 640, 7 | Xeon | 640, no room or guest refused | 1.0 to 1.3 of 2 | **failed** five promises, at the end of the ramp and at 65 s. The mixers were 90% busy, and builds were running on the same cores; we have not shown that those were the cause |
+| B | `squeeze`, 14 | Xeon | | | **passed**, with 100% of the audio within 1 s in the last fault |
+| B | `overload`, 1711 | Xeon | 330, 1,623 | 0.75 to 0.97 | **failed** `speaker_delay` after the death: 95.5% of the flood's video was in time. A packet cost twice the usual, with browser tests running on the same cores |
 
 Our first limit for relays was 61%, from the quiet moment above. The busy runs brought it to 52%, which is as low as `main.yaml` allows: it needs a benchmark of 237, and the best on the Xeon was 237 to 265.
 Guests are no longer refused because a node is degraded while another is down.
+
+We did not run `overload.yaml` with admission off this time. With 331 rooms and 1,831 speakers it failed above, and at an earlier commit it passed with 250 rooms and failed with 290. So the 330 rooms and
+1,623 speakers that are admitted are very likely over the 55% that was asked for. Side A was not run at full size with the new shedding, so the two sides have no clean comparison of outcomes.
 
 ## How accurate the benchmark is
 
