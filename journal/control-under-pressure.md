@@ -46,7 +46,7 @@ To check that, 2,000 connections for each node posted requests with a bad token 
 ## Figures
 
 The longest gap between announcements with all three nodes starved. The small cell has 330 rooms and one core for each control node, on a virtual machine
-whose host took up to 39% of a core at times; the lab was late there too, so all but one of those runs were invalid. The full-size runs shared their machine with builds, and only the one that passed was valid.
+whose host took up to 39% of a core at times; the lab was late there too, so all but one of those runs were invalid. The full-size runs shared their machine with builds, and only the two that passed were valid.
 
 | after | small cell | `sluggish.yaml` |
 |---|---|---|
@@ -60,14 +60,15 @@ whose host took up to 39% of a core at times; the lab was late there too, so all
 | a player that is behind is answered at once | 2.1 s | |
 | fewer seat checks, two reads a round | 2.9 s | 11.6 s |
 | slower pings, four reads a round, changes rest | 5.1 s, with four elections | 8.9 s; **the run passed** |
-| a slower Raft clock | 2.4 s | |
+| a slower Raft clock | 2.4 s | 5.9 s; **the run passed** |
 
 **The target of 3 s is missed at full size.** With only the leader starved the gap was 1.4 to 1.9 s, and 6.1 s in one run whose machine had stalled just before.
-With all three, nothing fails or is repeated any more, but the leader is simply full. Applying the log gets a quarter of its CPU, the API and pings a fifth, and reads a seventh.
+With all three, players still fall up to 17 s behind. Nothing fails or is repeated any more, but the leader is simply full. Applying the log gets a quarter of its CPU, the API and pings a fifth, and reads a seventh.
 By our reading every room then has a commit queued in etcd, reads wait behind that queue, and a room whose commit is refused goes through it twice.
 Next we would keep that queue in the mixers, with a window that follows the ledger's latency, and make a commit cheaper for each room.
 
-`outage.yaml` on one machine of 8 cores lost 3% of the speakers' frames when control came back. It has since passed there with 0.003% lost. Another run was invalid, as the lab was late, and had two speakers under 95%.
+`outage.yaml` on one machine of 8 cores lost 3% of the speakers' frames when control came back. It has since passed there with 0.003% lost. Two later runs were invalid, as the lab was late, and had one and two speakers under 95%.
+On that machine `zombies.yaml` passed once and was invalid once, with no breach. `failover.yaml` ran once, and was invalid with one speaker under 95%.
 
 Failover is no slower. With six trials each, before and after, the median pause was 249 and 247 ms for a silent leader (worst 380 and 597), 14 and 17 ms for a drained one,
 1.8 and 1.8 s for two restarts, and 0.53 and 0.52 s for three. In `narrow-leader.yaml` the longest gap was 2.1 and 2.2 s.
