@@ -56,6 +56,10 @@ Both machines were shared with other work, which spoiled many runs. All are list
 | B | `main` with 640, 7 | Xeon | 640, no room or guest refused | 1.0 to 1.3 of 2 | **failed** five promises, at the end of the ramp and at 65 s. The mixers were 90% busy, and builds were running on the same cores; we have not shown that those were the cause |
 | B | `squeeze`, 14 | Xeon | | | **passed**, with 100% of the audio within 1 s in the last fault |
 | B | `overload`, 1711 | Xeon | 330, 1,623 | 0.75 to 0.97 | **failed** `speaker_delay` after the death: 95.5% of the flood's video was in time. A packet cost twice the usual, with browser tests running on the same cores |
+| B | `overload`, 1712 | Xeon | 318, 1,645 | 0.88 to 0.95 | **failed** `speaker_delay`: 98.84% of the flood's video was in time, where 99% is due. Little else of ours was running |
+
+**So `overload.yaml` has not passed with side B.** In the last two runs the relays benchmarked about 260 rooms a core and carried about 150. The profile of seed 1712 has the usual shape, with everything slower,
+so we suspect the host's memory or its other hardware threads; we have not ruled out a change in the relay. The relays were already dear before the death, which side A would have seen and side B cannot.
 
 Our first limit for relays was 61%, from the quiet moment above. The busy runs brought it to 52%, which is as low as `main.yaml` allows: it needs a benchmark of 237, and the best on the Xeon was 237 to 265.
 Guests are no longer refused because a node is degraded while another is down.
@@ -67,19 +71,19 @@ We did not run `overload.yaml` with admission off this time. With 331 rooms and 
 
 | | relay: the benchmark's own time for a room | rooms a core, as registered | as measured in a full cell | mixer: registered | measured |
 |---|---|---|---|---|---|
-| Xeon (Emerald Rapids), shared with other work | 1.15 to 1.55 ms | 204 to 265 | 210 to 275 | 244 to 268 | about 235 |
+| Xeon (Emerald Rapids), shared with other work | 1.15 to 1.55 ms | 204 to 265 | 150 to 275 | 244 to 268 | about 235 |
 | Zen 5, whose host took up to 60% of a core | 2.0 to 2.8 ms | 145 to 181 | 160 to 220 | 215 to 239 | about 210 |
 
 **Our first guess was that a room costs a fixed multiple of the benchmark. It does not.** The multiple was 4 on the Xeon and 2 on the Zen 5, so a factor that suited the Xeon
 admitted half of what the Zen 5 carries. More rooms in the benchmark changed nothing. `BenchmarkLoop`, with 120 rooms at 5% loss, was twice as slow on the Zen 5 too (4.4 against 2.1 µs a packet),
 so the benchmark's small size is not the cause. The Xeon loses its lead only with other processes at the far end of the sockets. We take that to be cache misses between cores, and have not shown that.
-So a room is priced at twice the benchmark plus 1.5 ms. That is a fit to two machines. It errs towards refusing on one with fast memory, and a quarter is the largest error that we have seen.
+So a room is priced at twice the benchmark plus 1.5 ms. That is a fit to two machines. It errs towards refusing on one with fast memory, and in most runs it was within a quarter. In the last two of `overload.yaml` it promised 1.7 times what the relays carried.
 
 The same fastest round was up to a third slower from one second to the next on the Xeon, as if the core's other hardware thread came and went. That is why a machine's best figure counts.
 
 ## Why B
 
-Neither side is clearly more accurate. A adapts to any hardware, and to rooms that cost more than their price; B's weakness is just there, since its brake acts only when the reserve is already gone.
+A is the more accurate when the host changes. It adapts to any hardware, and to rooms that cost more than their price; B's weakness is just there, since its brake acts only when the reserve is already gone.
 For that an operator has `--rooms-per-core`. We chose B because its answer does not depend on what has happened:
 
 - The limits follow from the ledger alone. A control node that is slow, or has just started, gives the same answer as the others.
@@ -94,7 +98,7 @@ For that an operator has `--rooms-per-core`. We chose B because its answer does 
 | lines in control, disks aside | 625 | 829, of which 235 are for shared machines and links |
 | lines in the nodes | about 100 | about 620: the two benchmarks, and finding CPUs, quotas and links |
 
-So there are fewer rules, and more lines.
+So there are fewer rules, and more lines. The choice was made before the two failures of `overload.yaml` at 52%, and they weaken it. The next thing to try is a brake on the relays' measured CPU, for guests as well as rooms.
 
 ## Shared machines and links
 
