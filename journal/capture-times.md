@@ -72,6 +72,8 @@ After a relay's death on loopback, two stock Chromiums each answered within 3 ms
 
 - **Silence is not proof that a sender never echoes.** A WHIP encoder has to be believed, and the draft believed anyone who ignored 20 reports. A queue that began just after
   a quick handshake then had a frame mixed 3.9 s late. No test in virtual time had that case; the throttled link did. A sender with media to receive now gets ten times as long.
+  That in turn kept the audit's pion speakers, which report on our media and never echo, out of the feed, and the audit stopped at its start. A reception report without an echo
+  now ends the longer wait. Ending it for a sender with no RTCP at all was tried too, and mixed a frame 3.95 s late behind a queue.
 - **The estimator cannot vouch for itself.** The first rule of order compared placed times, which rest on the sender's clock. When that clock stepped back at a move,
   343 of the sweep's trips ran backward. Measuring a run's start by its relay's own estimate left 3, and a margin of 250 ms for 200 left none.
 - **The midpoint is not always best.** When every echo has met a queue, it put stamps up to 85 ms early. So for 5 s no more than 200 ms of width is halved, as before.

@@ -398,6 +398,7 @@ A reader who wrote none of these held each changed test to its old form.
 | A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. |
 | The last primary's word; probing an idle standby | Gone with their mechanisms. |
 | Copies of a FIR count once | The relay's tests and the lab follow `docs/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |
+| The audit itself, which had not changed | It stopped at its start, because its speakers were not in the feed. [Fixed](capture-times.md#what-went-wrong-on-the-way) in the relay. |
 | A loop that is behind | The limits on delay and on NACKs are kept. The count of trips and the order of restoring rooms went with their mechanism. |
 | Lag, limping, beats in the ledger, the meter of prices | Gone with their mechanisms. The cases of failover keep their times. A slow node now loses its rooms even if its feeds keep up. |
 | A mixer keeps its rooms through an outage | It must now report a backlog, as a real one does after 2 s. The 4 s are the same. |

@@ -389,3 +389,20 @@ func TestAQuickEchoBeforeTheFirstPacketIsNotLost(t *testing.T) {
 		t.Errorf("the first packet's stamp is %+v", stamp)
 	}
 }
+
+// A pion client echoes only if its program reads the receivers' RTCP.
+func TestAListenerThatReportsWithoutEchoesIsSoonMixed(t *testing.T) {
+	line := newPipeline()
+	for age := time.Duration(0); age < 30*time.Second; age += 20 * ms {
+		if age%(80*ms) == 0 {
+			line.SentReport(true)
+		}
+		if age%time.Second == 980*ms {
+			line.NoEcho()
+		}
+		s := line.packet(epoch.Add(age+40*ms), rtc.Audio, rtc.Seq(age/ms), uint32(8*age/ms))
+		if miss := s.Capture.Sub(epoch.Add(age)); age > 2*time.Second && (s.Unbounded || miss.Abs() > 25*ms) {
+			t.Fatalf("the packet of %v is stamped %+v, %v from its capture", age, s, miss)
+		}
+	}
+}

@@ -28,8 +28,8 @@ const (
 	believedFrames = 50
 
 	// A sender is taken for one that does not echo when it has ignored ignoredReports of ours, and the connection is
-	// handshakeMultiple times as old as its handshake was long. If it receives media, it should echo, and a queue is
-	// the likelier cause. Then it takes ignoredByReceiver reports, which is about 20 s of probing.
+	// handshakeMultiple times as old as its handshake was long. If a queue may be the cause
+	// (see mayYetEcho), it takes ignoredByReceiver reports, which is about 20 s of probing.
 	ignoredReports    = 20
 	ignoredByReceiver = 200
 	handshakeMultiple = 10
@@ -65,6 +65,7 @@ type Connection struct {
 	steady   int        // how many frames in a row have had a steady delay
 	ignored  int        // our reports since the last echo
 	receives bool       // the sender has media to receive
+	deaf     bool       // it has reported on that media without an echo, so it does not read our reports
 	echoDue  clock.Time // no first echo is overdue before this
 }
 
@@ -106,8 +107,17 @@ func (c *Connection) WantsReport(now clock.Time, kind rtc.Kind) bool {
 }
 
 func (c *Connection) believed(now clock.Time) bool {
-	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.receives)
+	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetEcho())
 }
+
+// mayYetEcho reports whether a queue could explain why a sender has not echoed. Our reports travel with
+// our media, so no queue explains a sender that has reported on the media and has never named a report.
+func (c *Connection) mayYetEcho() bool {
+	return c.receives && (c.echoed || !c.deaf)
+}
+
+// NoEcho notes a reception report on our media that names none of our sender reports.
+func (c *Connection) NoEcho() { c.deaf = true }
 
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
 func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {

@@ -185,6 +185,8 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 		case rtc.ReceiverReport:
 			if rtt, ok := m.Reception.RoundTrip(now); ok && (echo.Held < 0 || m.Reception.Held() < echo.Held) {
 				echo = capture.Echo{RTT: rtt, Held: m.Reception.Held()}
+			} else if m.Reception.LastReport == 0 {
+				c.capture.NoEcho()
 			}
 		case rtc.Nack:
 			c.askedToResend(now, m.SSRC, m.Seq)
