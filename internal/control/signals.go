@@ -67,6 +67,15 @@ func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals 
 // close ends every stream, so that its speaker resumes it at another node.
 func (s *signals) close() { close(s.closed) }
 
+func (s *signals) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
 // follow wakes the streams of each room that changes, until ctx ends.
 func (s *signals) follow(ctx context.Context) {
 	changes := s.mirror.Subscribe()
@@ -191,6 +200,9 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			}
 			doublings := min(late, len(pings)-1)
 			text, interval = pings[doublings], api.PingInterval<<doublings
+		}
+		if s.isClosed() {
+			return // A select that is late finds both news and the close, and may take either.
 		}
 		if len(text) == 0 {
 			continue

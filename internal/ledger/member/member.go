@@ -32,6 +32,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -150,19 +151,22 @@ func (m *Member) open() (err error) {
 	}
 	m.tls.VerifyConnection = mesh.RefuseNewerFormat
 	// The client port stays closed until the member votes, but a port that is taken
-	// should be reported now.
-	l, err := m.listen(clientPortOffset)
-	if err != nil {
-		return err
+	// should be reported now. Listening on it to find out would open it for an instant.
+	if conn, err := net.DialTimeout("tcp", m.listenAddr(clientPortOffset), askTimeout); err == nil {
+		_ = conn.Close()
+		return fmt.Errorf("listen on %s: %w", m.listenAddr(clientPortOffset), syscall.EADDRINUSE)
 	}
-	_ = l.Close()
 	return m.openPeerPort()
 }
 
 // listen opens the port at an offset from the member's mesh port.
 func (m *Member) listen(offset int) (net.Listener, error) {
+	return connlimit.Listen(m.listenAddr(offset))
+}
+
+func (m *Member) listenAddr(offset int) string {
 	_, port, _ := net.SplitHostPort(shiftPort(m.cfg.Self, offset))
-	return connlimit.Listen(net.JoinHostPort(m.cfg.Listen, port))
+	return net.JoinHostPort(m.cfg.Listen, port)
 }
 
 // Leads reports whether this member is the leader.
