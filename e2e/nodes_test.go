@@ -242,6 +242,17 @@ func (n *manualNode) awaitLog(text string) {
 	})
 }
 
+// backUp stops some nodes, copies their folders, and starts them again.
+func backUp(t *testing.T, nodes ...*manualNode) (copies []string) {
+	stopNodes(nodes...)
+	for _, n := range nodes {
+		copies = append(copies, copyDir(t, n.dir))
+	}
+	startNodes(nodes...)
+	awaitReady(nodes...)
+	return copies
+}
+
 // copyDir copies a stopped node's folder to a new one, as a backup does.
 func copyDir(t *testing.T, from string) (to string) {
 	to = filepath.Join(t.TempDir(), filepath.Base(from))

@@ -231,13 +231,7 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 
 	t.Log("The control disks are rolled back, the mixer dies with them, and a store is absent.")
 	known := c.openShow(1)
-	stopNodes(controls...)
-	var backups []string
-	for _, n := range controls {
-		backups = append(backups, copyDir(t, n.dir))
-	}
-	startNodes(controls...)
-	awaitReady(controls...)
+	backups := backUp(t, controls...)
 	unknown := c.openShow(1)
 	c.deleteRecording(keyed) // from the catalog
 	delete(kept, keyed)

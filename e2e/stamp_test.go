@@ -55,13 +55,7 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 	others := c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)
 	id := c.openShow(3)
 
-	stopNodes(controls...)
-	var backups []string
-	for _, n := range controls {
-		backups = append(backups, copyDir(t, n.dir))
-	}
-	startNodes(controls...)
-	awaitReady(controls...)
+	backups := backUp(t, controls...)
 	must(c.operator.Change(t.Context(), id, room.Kick, 2))
 	c.letRun(id, 4)
 	before := c.announced(id)

@@ -16,7 +16,7 @@ each datagram on its own.
 That is on a Xeon, where [the final code](runs/bench.md) costs about the same. On a Zen 3 the baseline fails `forward.yaml` at 8.3 to 8.6 µs, where 464c375 takes 2.9 to 3.1.
 [runs/bench.md](runs/bench.md) has each run.
 
-## The five trade-offs
+## The trade-offs
 
 | | kept | against | the loser is in |
 |---|---|---|---|
@@ -25,6 +25,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 3 [Repair](repair.md) | parity up, resends down: p99 256 ms for 21% more bytes | resends alone: 338 ms for 22%. Parity both ways: 236 ms for 58% | `115fd28` |
 | 4 [Sending](sending.md) | padded trains, a tick of 10 to 80 ms: 3.7 µs a packet or less | single datagrams: 7.7 µs. A tick of at most 50 ms: a tenth more CPU, for 20 ms less at p99 | `7ce7194`, `d97e446` |
 | 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
+| 6 [Admission](admission.md), provisionally | a benchmark and a brake: no state to go wrong, but about 520 rooms of `main.yaml` on an EPYC, and too many on a Xeon | a price corrected by measured CPU: 640 rooms, with no slack planned | `0b07b85` |
 | 7 [Failover with no warm standby](cold-failover.md) | handshakes in turns: a hold of 0.8 s after 3 s of warning, and 2.0 s with none | resumption, which Chromium can do: 1.6 and 1.8 s, and no forward secrecy | `3e60dd2` |
 
 ## Order and ownership

@@ -67,6 +67,10 @@ Guests are no longer refused because a node is degraded while another is down.
 We did not run `overload.yaml` with admission off this time. With 331 rooms and 1,831 speakers it failed above, and at an earlier commit it passed with 250 rooms and failed with 290. So the 330 rooms and
 1,623 speakers that are admitted are very likely over the 55% that was asked for. Side A was not run at full size with the new shedding, so the two sides have no clean comparison of outcomes.
 
+On a quiet EPYC we then ran `main.yaml` with 640 rooms on both sides alternately, three times each. Side A (7da4592) admitted all and passed each time, with the relays at 4.0 to 4.2
+of their 6 surviving cores. Side B (8d0d92b) stopped at 515 to 532, with the relays at 3.3 to 3.5, and broke nothing else. So one setting is too careful on the EPYC and too bold on the Xeon,
+and **the choice below is provisional**. Untried: the benchmark as a ceiling, lowered by the CPU that the relays are measured to use.
+
 ## How accurate the benchmark is
 
 | | relay: the benchmark's own time for a room | rooms a core, as registered | as measured in a full cell | mixer: registered | measured |
