@@ -185,9 +185,9 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	store.start()
 	awaitReady(store)
 
-	t.Log("a peer of a newer format")
+	t.Log("a peer of a newer format, or of one from before stamps")
 	secret := must(mesh.ReadSecret(c.secretFile()))
-	for version, accepted := range map[int]bool{format.Version: true, format.Version + 1: false} {
+	for version, accepted := range map[int]bool{format.OldestPeer - 1: false, format.Version: true, format.Version + 1: false} {
 		config := must(mesh.NewIdentityAt(version, secret, "peer")).TLS()
 		if _, err := node.FetchStamp(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
 			t.Errorf("a peer of format %d gets %v from a store", version, err)

@@ -11,8 +11,12 @@ import "fmt"
 // Raise it with any change that an older binary would misread.
 //
 //	1  Builds before disks were stamped. Their disks and ledgers are adopted as they are.
-//	2  Stamps and marks. Packs carry committed heads and records of deletion.
+//	2  Stamps and marks. Packs carry committed heads and records of deletion. Heartbeats
+//	   are datagrams, and trunks carry the bounds of each capture time.
 const Version = 2
+
+// OldestPeer is the oldest format of a node that this binary works with.
+const OldestPeer = 2
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {

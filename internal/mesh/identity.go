@@ -111,7 +111,7 @@ func (id *Identity) TLS() *tls.Config {
 		RootCAs:          cell,
 		ClientCAs:        cell,
 		ClientAuth:       tls.RequireAndVerifyClientCert,
-		VerifyConnection: RefuseNewerFormat,
+		VerifyConnection: CheckPeerFormat,
 		// Small first records help a browser paint early. Between nodes they only cost CPU.
 		DynamicRecordSizingDisabled: true,
 	}
@@ -120,14 +120,18 @@ func (id *Identity) TLS() *tls.Config {
 // formatWarnings keeps a peer that tries again and again from filling the log.
 var formatWarnings = rate.Sometimes{Interval: 10 * time.Second}
 
-// RefuseNewerFormat ends the handshake with a peer whose messages this binary might misread.
+// CheckPeerFormat ends the handshake with a peer whose messages this binary might misread, and
+// with one of format 1, which checks no format itself and would misread ours.
 // It is for the field VerifyConnection of a [tls.Config] that requires the peer's certificate.
-func RefuseNewerFormat(state tls.ConnectionState) error {
-	peer, version := state.PeerCertificates[0].Subject, 0
+func CheckPeerFormat(state tls.ConnectionState) error {
+	peer, version := state.PeerCertificates[0].Subject, 1
 	for _, unit := range peer.OrganizationalUnit {
 		_, _ = fmt.Sscanf(unit, formatUnit, &version) // Format 1 had no such unit.
 	}
 	err := format.Check("the peer "+peer.CommonName, version)
+	if version < format.OldestPeer {
+		err = fmt.Errorf("the peer %s has format %d, which is too old for this cell; run a newer kiteline there", peer.CommonName, version)
+	}
 	if err != nil {
 		formatWarnings.Do(func() { slog.Error("refusing a peer", "err", err) })
 	}

@@ -149,7 +149,7 @@ func (m *Member) open() (err error) {
 	if m.tls, err = m.tlsFiles.ServerConfig(); err != nil {
 		return err
 	}
-	m.tls.VerifyConnection = mesh.RefuseNewerFormat
+	m.tls.VerifyConnection = mesh.CheckPeerFormat
 	// The client port stays closed until the member votes, but a port that is taken
 	// should be reported now. Listening on it to find out would open it for an instant.
 	if conn, err := net.DialTimeout("tcp", m.listenAddr(clientPortOffset), askTimeout); err == nil {
