@@ -41,7 +41,8 @@ server sees no more than a store that is slow for a moment and then dead, and th
 A missing fence does no harm until a stale mixer commits, and a client sees less than the ledger does.
 
 - **Seats.** A part is composed some 0.8 s after its first frame, so the mixer must miss a kick for that long and still own the room.
-  `stale-seats.yaml` cuts a cell's only mixer from control. That broke `absent` 13 times.
+  `stale-seats.yaml` cuts a cell's only mixer from control. That broke `absent` 13 times. Once a slow ledger came to hold back new packs, the seat check
+  refused all stale parts after that 4 s cut, and hid the mutant that lacks only the commit's compare. A slow control disk did not expose it either. Four more cuts of about 2 s do.
 - **Epoch.** An edge ignores a head that goes backward, and the successor's next commit overwrites it. So a late commit shows only if it
   lands after the successor's claim and before its first commit. Half of those still have the same bytes, since both mixers open a segment with a keyframe.
 
