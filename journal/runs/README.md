@@ -1,6 +1,49 @@
 # The last runs
 
-a24906b is the final code; only documents and scenario files came after. Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed all three of its valid runs.** Six of our own failed.
+The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
+the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
+
+## At b400bbc
+
+Only documents and one scenario of our own came after.
+
+| scenario | machine | verdict | p99, audio / video | longest hold | steal |
+|---|---|---|---|---|---|
+| outage, three runs | Xeon, 32 cores | passed | 239 to 240 | 19,338 to 19,444 | 0% |
+| main, 400 rooms | the same | passed, with no stall | 288 / 297 | 533 | 1% |
+| failover, three runs | EPYC, 8 cores | passed, with no stall | 207 to 211 | 533 to 534 | 0 to 12% |
+| failover | the same | **invalid**: the lab lagged 722 ms, and seven promises missed time limits | over 10,000 | 5,800 | 54% |
+| zombies, three runs | the same | passed | 208 to 211 | 8,198 to 8,921 | 0 to 12% |
+| zombies | the same | **invalid**: the lab lagged 26 ms; every promise held | 224 / 226 | 10,045 | 9% |
+| disks, three runs | the same | passed | 97 to 98 | 1,689 to 2,121 | 0 to 3% |
+
+In each run of `outage.yaml` the recordings lacked at most 45 of 927,000 audio packets and 1 of 1,121,000 video frames. `cold`, `squeeze` and `sluggish` have passed once or twice each on the commits just before,
+and `overload` has not passed: see [cold-failover.md](../cold-failover.md), [falling-behind.md](../falling-behind.md), [control-under-pressure.md](../control-under-pressure.md) and [admission.md](../admission.md).
+`steady`, `forward`, `lossy` and `crowd` have not been run since a24906b.
+
+## Two builds, run alternately
+
+On a quiet EPYC with 32 cores, three runs each, each build with its own lab. 7da4592 has stamps, recovery and the backlog, and none of the work on overload.
+
+| scenario | build | verdicts | figures |
+|---|---|---|---|
+| outage | 108a10a | passed by the old definitions, which excused the recording | a third of the frames were not judged; announcements 17.0 to 17.4 s apart; edges 1.6 cores |
+| | 7da4592 | 3 passed | 99.997% of the audio and all the video recorded; announcements 20.3 to 20.4 s apart, as rooms drain in turn; edges 1.3 cores |
+| main, 640 rooms | 7da4592 | 3 passed | video p99 331 to 334; relays 4.0 to 4.2 cores |
+| | 8d0d92b | **3 failed** `capacity` | refused from room 515 to 532 on; video p99 313 to 317; relays 3.3 to 3.5 cores |
+| storm | 7da4592 | 3 passed | stalls of 693 to 1,424; speaker gap 1,270 to 1,307 |
+| | 510f9ea | 1 passed, **1 failed** (one bystander had 94.7%), **1 invalid** (20% steal) | in the valid runs, stalls of 0 and 460; speaker gap 1,441 and 1,689 |
+
+## Other runs on the way
+
+- On 8 cores, `outage.yaml` was invalid twice at 271308e: when control returned, speakers lost up to 16 s. `failover` passed twice; `zombies` and `disks` each passed once and were invalid once.
+- At 510f9ea and at 51133ab, `failover`, `zombies` and `disks` passed three runs each on 8 cores, but for one `failover` at 51133ab that was invalid (42% steal).
+- `extra/small-zombies` **failed** twice and `extra/small-disks` once, each with the ledger stalled for 4 to 28 s, while the machine's load was far above its cores. Two of those stalls fell in the same half minute, in
+  separate cells, so we suspect the shared disk or cores, and have not shown it. On a machine of their own they then passed 9 of 9 and 7 of 7.
+
+## At a24906b
+
+Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed all three of its valid runs.** Six of our own failed.
 [bench.md](bench.md) has the baseline beside it, [odd-scenarios.md](../odd-scenarios.md) the random files, and [earlier.md](earlier.md) older runs.
 [many-machines.md](../many-machines.md) explains the `peak-*.json` files.
 
@@ -106,7 +149,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 
 `make bench` gave 2.48 µs a packet, which is 0.70 of the bare loop's, 0.36 MiB a speaker, and a mixer at 1.33 times its fixed work. A room among 400 cost 0.54 of one among 100.
 
-## The commits just before
+### The commits just before
 
 | commit | runs |
 |---|---|
@@ -114,7 +157,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. 
 | 62fc3c4 | **`failover` [failed](../capture-times.md).** `zombies`, `disks`, `lossy` and three of `capped` passed. Of 62 small runs, 50 passed and the two with two stores failed. Ten were invalid, since by mistake another load had their cores; `content` broke in one. Run again, nine of those passed, and in one the machine stopped for seconds. |
 | 1789423 | `failover`, `zombies`, `disks`, `lossy`, `moves` and two of `capped` passed. Of 59 small runs, 55 passed; `narrow-relay` and the two with two stores failed, and `flapping` was invalid and then passed. Four large runs met that same other load: three were invalid, and `overload-mixers` failed. |
 
-## How many rooms, and what stops it
+### How many rooms, and what stops it
 
 At [a1a48f6](earlier.md), `main.yaml` passed three times out of three with **730 rooms, 45.6 for each allotted core**. The target was 400, and the goal 800. Asked for 800 (at 5d77e24), admission refused from room 745 on, and all else held.
 The mixers that were left were then 90% busy, [four fifths of it with the fixed work](../mixer-cpu.md#is-800-rooms-within-reach), and the relays half. We chose 730 from that; `kitelab capacity` has not been run on this file, and the final code only with 400.
