@@ -140,7 +140,7 @@ type seats struct {
 func (c *cell) openRoom(profile string) (*room, error) {
 	var resp response
 	if !eventually(func() bool {
-		resp = c.insist(request{method: "POST", path: "/rooms", token: c.admin, body: fmt.Sprintf(`{"profile":%q}`, profile)})
+		resp = c.insist(request{method: "POST", path: "/rooms", token: c.admin, body: fmt.Sprintf(`{"engine":"synthetic","profile":%q}`, profile)})
 		return resp.status == http.StatusCreated
 	}) {
 		return nil, fmt.Errorf("opening a room: %d %s", resp.status, resp.body)

@@ -62,7 +62,7 @@ func (s *season) press(ctx context.Context) {
 // show asks for a room, and if it gets one, watches a part of it and ends it.
 func (s *season) show() {
 	l := &life{}
-	b := &brief{life: l, open: request{"POST", "/rooms", s.admin, crand.Text(), `{"profile":"thin","speakers":1}`}}
+	b := &brief{life: l, open: request{"POST", "/rooms", s.admin, crand.Text(), `{"engine":"synthetic","profile":"thin","speakers":1}`}}
 	note(&s.rec.Lives, l)
 	heard := func(resp response) { note(&l.Answers, gist(resp)) }
 	opened := s.ask(b.open, rand.IntN(4) == 0, heard)

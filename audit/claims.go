@@ -19,7 +19,7 @@ func (c *cell) flood() {
 	for i := range 60 {
 		group.Go(func() {
 			asked := now()
-			resp := request{method: "POST", path: "/rooms", token: c.admin, body: `{"profile":"thin","speakers":1}`}.send(context.Background(), c.api(i))
+			resp := request{method: "POST", path: "/rooms", token: c.admin, body: `{"engine":"synthetic","profile":"thin","speakers":1}`}.send(context.Background(), c.api(i))
 			note(&c.rec.Openings, opening{resp.status, now() - asked, resp.header.Get("Retry-After") != "" && decode[refusal](resp).Reason != ""})
 			if resp.status == 201 {
 				note(&ids, decode[struct{ ID string }](resp).ID)

@@ -222,7 +222,7 @@ func floodTheDecoders(t *testing.T, c *manualCell) {
 	if lines := bytes.Count(must(os.ReadFile(mixer.logFile())), []byte("dropping some")); lines != 2 {
 		t.Errorf("the mixer has logged the attack %d times", lines)
 	}
-	if _, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 2}); err != nil {
+	if _, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: 2}); err != nil {
 		t.Errorf("admission is closed: %v", err)
 	}
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
@@ -17,7 +18,7 @@ func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
 	// 80% of the link is 10 MB/s, and a room of four takes 1.4 MB/s: half at the relay, and half at the other roles.
 	for range 7 {
 		eventually(t, "a room to be admitted", func() bool {
-			_, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 4})
+			_, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: 4})
 			return err == nil
 		})
 	}

@@ -52,14 +52,14 @@ func (n *manualNode) awaitFull() {
 func (c *cell) awaitRefusal(reason string) {
 	c.t.Helper()
 	c.awaitOutput("capacity", "0 more would be admitted.*New rooms are refused: "+reason)
-	c.awaitOutput("room create", "at capacity.*"+reason)
+	c.awaitOutput("room create --engine synthetic", "at capacity.*"+reason)
 }
 
 func (c *cell) openQuietRoom() (id room.ID) {
 	c.t.Helper()
 	var refusal string
 	eventually(c.t, "a room to be admitted", func() bool {
-		r, err := c.operator.CreateRoom(c.t.Context(), api.NewRoom{Speakers: 1})
+		r, err := c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: 1})
 		if id = r.ID; err != nil && err.Error() != refusal {
 			refusal = err.Error()
 			c.t.Log(refusal)

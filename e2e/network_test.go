@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
@@ -40,7 +41,7 @@ func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
 	talk := must(time.ParseDuration(cmp.Or(os.Getenv("KITELINE_TALK"), "5s")))
 	settings := scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
 	c := startCell(t)
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: feed.Standard})).ID
+	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard})).ID
 	var browsers []*browser
 	for seed := range uint64(2) {
 		browsers = append(browsers, c.joinWith(c.behind(settings, seed, false), must(c.operator.Invite(t.Context(), id)).Token))

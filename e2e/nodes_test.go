@@ -129,7 +129,7 @@ func (c *cell) openShow(speakers int) room.ID {
 	var r api.CreatedRoom
 	eventually(c.t, "a room to be admitted", func() bool {
 		var err error
-		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Profile: feed.Standard, Speakers: speakers})
+		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: speakers})
 		return err == nil
 	})
 	pool := must(speaker.NewPool(feed.Standard, speakers))

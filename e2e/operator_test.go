@@ -43,7 +43,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 	c := startCell(t, "control=--webhook="+receiver.URL)
 
 	var r api.CreatedRoom
-	if out := must(c.verb("room create --speakers 2 --json")); json.Unmarshal([]byte(out), &r) != nil {
+	if out := must(c.verb("room create --engine synthetic --speakers 2 --json")); json.Unmarshal([]byte(out), &r) != nil {
 		t.Fatalf("room create printed %s", out)
 	}
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), r.ID, "Ada"))
@@ -106,7 +106,7 @@ func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
 			})
 		})
 	}
-	r := must(c.operator.Via(1).CreateRoom(t.Context(), api.NewRoom{Relay: "relay-1", Mixer: "mixer-0"}))
+	r := must(c.operator.Via(1).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Relay: "relay-1", Mixer: "mixer-0"}))
 	must(c.operator.As(r.HostToken).Via(0).JoinAs(t.Context(), r.ID, "Ada"))
 	eventually(t, "the new room's first segment", func() bool {
 		status, _ := request(t, http.MethodGet, c.file(r.ID, "0.m4s"), "", "")

@@ -373,7 +373,7 @@ func TestAnOutageOfTheCellFreesNoSeatAndEndsNoRoom(t *testing.T) {
 	open := func() (r api.CreatedRoom) {
 		eventually(t, "a room on two relays", func() bool {
 			var err error
-			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{})
+			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})
 			return err == nil && r.Standby != ""
 		})
 		return r

@@ -141,7 +141,7 @@ func (c *cell) openWithKey(key string) (answer struct {
 ) {
 	c.t.Helper()
 	eventually(c.t, "an answer to the opening of a room", func() bool {
-		r := must(http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.API[0]+"/v1/rooms", nil))
+		r := must(http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.API[0]+"/v1/rooms", strings.NewReader(`{"engine": "synthetic"}`)))
 		r.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, "Idempotency-Key": {key}}
 		res := must(http.DefaultClient.Do(r))
 		defer res.Body.Close()

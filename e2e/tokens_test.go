@@ -59,7 +59,7 @@ func (c *manualCell) openHostileRoom(t *testing.T) *hostileRoom {
 	r := &hostileRoom{T: t, cell: c}
 	eventually(t, "a room to be admitted", func() bool {
 		var err error
-		r.CreatedRoom, err = c.operator.CreateRoom(t.Context(), api.NewRoom{})
+		r.CreatedRoom, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})
 		return err == nil
 	})
 	r.guest = must(c.operator.Invite(t.Context(), r.ID))

@@ -14,6 +14,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
@@ -55,7 +56,7 @@ func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	for _, profile := range []feed.Profile{feed.Standard, feed.Thin} {
-		id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: profile})).ID
+		id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: profile})).ID
 		c.letRun(id, 1)
 		c.end(id)
 		ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")

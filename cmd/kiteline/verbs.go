@@ -163,7 +163,7 @@ func (c *roomDeleteCmd) Run(ctx context.Context) error {
 type roomCreateCmd struct {
 	operator
 	Profile  feed.Profile `enum:"standard,thin" default:"standard" help:"The media rates: ${enum}."`
-	Engine   room.Engine  `enum:"synthetic,real" default:"synthetic" help:"How to mix: ${enum}. Cameras and microphones need real."`
+	Engine   room.Engine  `enum:"real,synthetic" default:"real" help:"How to mix: ${enum}. Synthetic is for load tests, and shows a camera as a silhouette."`
 	Speakers int          `placeholder:"N" help:"How many speakers to hold capacity for, with the host."`
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`

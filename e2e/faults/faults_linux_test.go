@@ -28,6 +28,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 var segment *network.Network
@@ -96,7 +97,7 @@ var tests = []test{
 		b.takes(120*time.Millisecond, func() { _ = b.get("/live/nosuchroom/index.m3u8", time.Minute) })
 	}},
 	{`do: slow_disk, node: ["control:0", "control:1", "control:2"], by: 100ms`, func(b bench) {
-		b.takes(100*time.Millisecond, func() { _, _ = b.operator.CreateRoom(b.Context(), api.NewRoom{}) })
+		b.takes(100*time.Millisecond, func() { _, _ = b.operator.CreateRoom(b.Context(), api.NewRoom{Engine: room.Synthetic}) })
 	}},
 	{`do: starve, node: "mixer:0", share: 0.75`, func(b bench) {
 		if got := shareOf(mixerCore); got > 0.35 {

@@ -143,7 +143,7 @@ func (s *stage) openRooms() []show {
 
 func (s *stage) openRoom(i int) show {
 	ctx, start := s.Context(), time.Now()
-	created, err := s.operator.Via(i%3).CreateRoom(ctx, api.NewRoom{Profile: feed.Thin, Speakers: speakers})
+	created, err := s.operator.Via(i%3).CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: speakers})
 	if s.openings.add(start, err); err != nil {
 		return show{}
 	}

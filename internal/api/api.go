@@ -19,7 +19,7 @@ const KeyHeader = "Idempotency-Key"
 // NewRoom asks for a room. The zero value is a fine request.
 type NewRoom struct {
 	Profile  feed.Profile `json:"profile,omitempty" enum:"standard,thin" doc:"The media rates. The default is standard."`
-	Engine   room.Engine  `json:"engine,omitempty" enum:"synthetic,real" doc:"Real mixes cameras and microphones, at far greater cost. The default is synthetic."`
+	Engine   room.Engine  `json:"engine,omitempty" enum:"synthetic,real" doc:"Real, the default, mixes cameras and microphones. Synthetic is for load tests: it costs far less, and shows a camera as a silhouette."`
 	Speakers int          `json:"speakers,omitempty" minimum:"0" maximum:"9" doc:"How many speakers are expected, with the host. Capacity is held for them until they have come. The default is 4."`
 	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
 	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`

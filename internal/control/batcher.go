@@ -223,7 +223,7 @@ func missing(f ledger.File) *api.Error {
 // terms fills in what a request for a room leaves open.
 func terms(ask api.NewRoom) room.Placement {
 	return room.Placement{
-		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Synthetic),
+		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Real),
 		Booking: room.Booking{Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer},
 	}
 }
@@ -238,7 +238,8 @@ func (u *update) admit(ask api.NewRoom) (room.Placement, *api.Error) {
 	r := cell.NewRoom(ledger.Room{ID: u.ID, Placement: p})
 	switch role := placement.Assign(u.cell, r); {
 	case role == ledger.Mixer && p.Engine == room.Real:
-		return p, refuse(api.AtCapacity, "no mixer that is up has the real engine; a mixer's log says what it lacks")
+		return p, refuse(api.AtCapacity, `no mixer that is up can mix cameras and microphones: a mixer's log says what it lacks, `+
+			`such as a codec library. For a test with synthetic media, ask for {"engine": "synthetic"}`)
 	case role != "":
 		return p, refuse(api.AtCapacity, "no %s is up; start one", role)
 	}

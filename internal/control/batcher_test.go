@@ -45,7 +45,7 @@ func (f *fickle) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error) 
 func TestAChangeHappensOnceAndHasOneAnswer(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		w := NewWorld(t, Config{}, 1, 1)
-		id := w.Open(1, api.NewRoom{Speakers: 3})[0]
+		id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 3})[0]
 		before, _ := w.Mirror.Room(id)
 		kv := &fickle{KV: w.KV, t: rt}
 

@@ -18,7 +18,7 @@ import (
 // test until it has a line here.
 func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 	table := map[string]struct{ body, allowed string }{
-		"POST /v1/rooms":                    {"", "operator"},
+		"POST /v1/rooms":                    {synthetic, "operator"},
 		"GET /v1/rooms":                     {"", "operator"},
 		"DELETE /v1/rooms/{room}/recording": {"", "operator"},
 		"GET /v1/recordings":                {"", "operator"},

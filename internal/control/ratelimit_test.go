@@ -48,7 +48,7 @@ func TestRevokedTokensShareOneLimitAndLeaveGuestsTheirs(t *testing.T) {
 
 func TestAnAskerGetsNoTURNCredentialsUntilAccepted(t *testing.T) {
 	f := newFront(t, Config{TURN: []string{"turn:turn.example.com"}, TURNSecret: "shared"})
-	r := must(f.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	r := must(f.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
 	asker := must(f.operator.As(r.AudienceToken).Ask(t.Context(), r.ID, "Ann"))
 	before := must(f.operator.As(asker.Token).Room(t.Context(), r.ID)).ICEServers
 	must(f.operator.Change(t.Context(), r.ID, room.Accept, asker.Speaker))

@@ -87,7 +87,7 @@ func must[T any](v T, err error) T {
 // show opens a room with a seated host and seated guests, and returns their
 // tokens by speaker.
 func (f *front) show(guests int) (room.ID, []string) {
-	r := must(f.operator.CreateRoom(f.Context(), api.NewRoom{}))
+	r := must(f.operator.CreateRoom(f.Context(), api.NewRoom{Engine: room.Synthetic}))
 	tokens := []string{"", r.HostToken}
 	for range guests {
 		tokens = append(tokens, must(f.operator.As(r.HostToken).Invite(f.Context(), r.ID)).Token)
@@ -182,18 +182,31 @@ func TestBadInputIsRefusedClearlyAndHarmsNothing(t *testing.T) {
 	}
 }
 
+// synthetic asks for the only kind of room that the front's mixer can take.
+const synthetic = `{"engine": "synthetic"}`
+
+func TestARoomIsRealUnlessItAsksToBeSynthetic(t *testing.T) {
+	f := newFront(t, Config{})
+	for _, ask := range []string{"", "{}", `{"speakers": 3}`} {
+		res, body := f.raw("POST /v1/rooms", token.ForOperator(secret, time.Hour), "", ask)
+		if res.StatusCode != http.StatusServiceUnavailable || !strings.Contains(body, "no mixer that is up can mix cameras") {
+			t.Errorf("with no real engine in the cell, %q got %d %s", ask, res.StatusCode, body)
+		}
+	}
+}
+
 func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
 	f := newFront(t, Config{NodeRooms: 1})
 	operator := token.ForOperator(secret, time.Hour)
 	for range 2 {
-		if res, body := f.raw("POST /v1/rooms", operator, "key", ""); res.StatusCode != http.StatusCreated {
+		if res, body := f.raw("POST /v1/rooms", operator, "key", synthetic); res.StatusCode != http.StatusCreated {
 			t.Fatalf("got %d %s", res.StatusCode, body)
 		}
 	}
 	if rooms := must(f.operator.Rooms(t.Context())); len(rooms) != 1 || rooms[0].Relay != "relay-0" || rooms[0].Mixer != "mixer-0" {
 		t.Errorf("the rooms are %+v", rooms)
 	}
-	res, body := f.raw("POST /v1/rooms", operator, "", "{}")
+	res, body := f.raw("POST /v1/rooms", operator, "", synthetic)
 	if res.StatusCode != http.StatusServiceUnavailable || res.Header.Get("Retry-After") != "5" || !strings.Contains(body, "at capacity (relay)") {
 		t.Errorf("got %d %v %s", res.StatusCode, res.Header, body)
 	}
@@ -202,7 +215,7 @@ func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
 func TestARoomInTheCatalogIsStillKnown(t *testing.T) {
 	f := newFront(t, Config{})
 	operator, ctx := token.ForOperator(secret, time.Hour), t.Context()
-	f.raw("POST /v1/rooms", operator, "key", "")
+	f.raw("POST /v1/rooms", operator, "key", synthetic)
 	id := must(f.operator.Rooms(ctx))[0].ID
 	must(f.kv.Do(ctx, ledger.Retire(id)))
 	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), (&feed.Head{Ended: true}).Encode())}}))
@@ -222,7 +235,7 @@ func TestARoomInTheCatalogIsStillKnown(t *testing.T) {
 		{"DELETE /v1/rooms/" + string(id) + "/recording", "", `"deleted":false`},
 		{"GET /v1/rooms/unknown", "", string(api.NotFound)},
 	} {
-		if _, body := f.raw(step.request, operator, step.key, ""); !strings.Contains(body, step.want) {
+		if _, body := f.raw(step.request, operator, step.key, synthetic); !strings.Contains(body, step.want) {
 			t.Errorf("%s: got %s, want %s", step.request, body, step.want)
 		}
 	}

@@ -78,7 +78,7 @@ func (c *cell) probeControl() {
 }
 
 func (c *cell) probeAdmission() {
-	c.newShow("probe").probe(Admission, control.Request{Open: &api.NewRoom{Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
+	c.newShow("probe").probe(Admission, control.Request{Open: &api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
 		if r.Refusal != nil {
 			c.breach(Admission, "a room that fits is refused: %v", r.Refusal)
 		}

@@ -56,7 +56,7 @@ func (c *cell) openRooms() {
 			at = c.between(0, troubleTime)
 		}
 		c.after(at, func() {
-			s.ask(control.Request{Open: &api.NewRoom{Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
+			s.ask(control.Request{Open: &api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
 				if r.Refusal == nil {
 					s.change(room.Join, room.Host, room.Host)
 					s.invite()

@@ -61,7 +61,7 @@ func (d *demo) open(ctx context.Context, count int) (err error) {
 }
 
 func (d *demo) openRoom(ctx context.Context) error {
-	r, err := d.operator.CreateRoom(ctx, api.NewRoom{Profile: feed.Standard, Speakers: demoSpeakers})
+	r, err := d.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: demoSpeakers})
 	if err != nil {
 		return err
 	}

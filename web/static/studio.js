@@ -63,7 +63,7 @@ function showLevel(stream) {
 async function takeSeat() {
   if (!media?.active) await openDevices();
   if (!control.room) {
-    const { host_token: token } = await control.request("POST", "/v1/rooms", { engine: "real" });
+    const { host_token: token } = await control.request("POST", "/v1/rooms", {});
     // From here on the page holds only the host's token, and a reload returns to this room.
     link.set("token", token);
     history.replaceState(null, "", `#${link}`);

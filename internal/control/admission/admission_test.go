@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	sixes = api.NewRoom{Speakers: 6}
+	sixes = api.NewRoom{Engine: room.Synthetic, Speakers: 6}
 	// sixesPerCore is how many such rooms fill a relay's core, at typical speed.
 	sixesPerCore = 1 / admission.SixOnRelay
 )
@@ -284,7 +284,7 @@ func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
 		w := NewWorld(t, Config{}, c.relays, c.mixers)
 		first := w.Open(c.earlier, sixes)
 		w.Pass(c.wait)
-		flood(w, c.flood, api.NewRoom{Speakers: c.speakers})
+		flood(w, c.flood, api.NewRoom{Engine: room.Synthetic, Speakers: c.speakers})
 		if fill := w.Admission.Fill(); fill > c.most {
 			t.Errorf("%+v: the flood filled the cell to %.3f", c, fill)
 		}
@@ -301,7 +301,7 @@ func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
 
 func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 	w := NewWorld(t, Config{}, 4, 4)
-	ids := w.Open(int(sixesPerCore), api.NewRoom{Speakers: 6, Relay: "relay-0"})
+	ids := w.Open(int(sixesPerCore), api.NewRoom{Engine: room.Synthetic, Speakers: 6, Relay: "relay-0"})
 	for _, id := range ids {
 		w.Seat(id)
 	}

@@ -260,7 +260,7 @@ func ByPair(p room.Placement) string { return p.Relay.Node + " " + p.Standby.Nod
 type Counts = map[string]int
 
 // Pairs asks for a room of two speakers.
-var Pairs = api.NewRoom{Speakers: 2}
+var Pairs = api.NewRoom{Engine: room.Synthetic, Speakers: 2}
 
 // Want fails the test unless the rooms tally up as given.
 func (w *World) Want(of func(room.Placement) string, want Counts) {

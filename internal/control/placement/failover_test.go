@@ -10,6 +10,7 @@ import (
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 const ms = time.Millisecond
@@ -68,7 +69,7 @@ func TestADegradedNodeLosesItsRoomsUntilItHeals(t *testing.T) {
 
 func TestAMixerThatSavesNothingIsNoProofThatTheStoresAreFast(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
-	w.Open(1, api.NewRoom{Mixer: "mixer-0"})
+	w.Open(1, api.NewRoom{Engine: room.Synthetic, Mixer: "mixer-0"})
 	w.Node("mixer-0").Report.SaveLatency = time.Second
 	w.Pass(5 * time.Second)
 	w.Want(ByMixer, Counts{"mixer-0": 1})
@@ -94,7 +95,7 @@ func TestAMixerThatWasDegradedInAnOutageKeepsItsBacklog(t *testing.T) {
 
 func TestAnOverloadedRelayShedsOnlyWhatItMust(t *testing.T) {
 	w := NewWorld(t, Config{Off: true}, 2, 1)
-	w.Open(400, api.NewRoom{Speakers: 1, Relay: "relay-0"})
+	w.Open(400, api.NewRoom{Engine: room.Synthetic, Speakers: 1, Relay: "relay-0"})
 	for range 100 {
 		if w.Node("relay-0").Report.Lateness = 0; w.Tally(ByRelay)["relay-0"] > 340 {
 			w.Node("relay-0").Report.Lateness = 200 * ms
@@ -108,7 +109,7 @@ func TestAnOverloadedRelayShedsOnlyWhatItMust(t *testing.T) {
 
 func TestAllPlannersShareThePaceOfAnEvacuation(t *testing.T) {
 	w := NewWorld(t, Config{Off: true}, 2, 1)
-	w.Open(400, api.NewRoom{Speakers: 1, Relay: "relay-0"})
+	w.Open(400, api.NewRoom{Engine: room.Synthetic, Speakers: 1, Relay: "relay-0"})
 	slowNetwork(w.Node("relay-0"))
 	for w.Actions[placement.Evacuated] == 0 {
 		w.Pass(PlanInterval)
@@ -205,7 +206,7 @@ func TestASymptomThatProvesNothingMovesARoomRarely(t *testing.T) {
 
 func TestARelayWhoseTrunksStallLosesItsRooms(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 1)
-	w.Open(1, api.NewRoom{Relay: "relay-0"})
+	w.Open(1, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
 	w.Pass(time.Second)
 	w.Node("mixer-0").Report.Unreachable = []string{"relay-0"}
 	for _, wait := range []time.Duration{time.Second, 2 * placement.SettleTime} {
@@ -216,7 +217,7 @@ func TestARelayWhoseTrunksStallLosesItsRooms(t *testing.T) {
 
 func TestADegradedRelayStaysOnAsTheStandbyForAMoment(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 1)
-	w.Open(1, api.NewRoom{Relay: "relay-0"})
+	w.Open(1, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
 	w.Pass(5 * time.Second)
 	slowNetwork(w.Node("relay-0"))
 	for _, want := range []string{"relay-1 relay-0", "relay-1 relay-2"} {
@@ -227,7 +228,7 @@ func TestADegradedRelayStaysOnAsTheStandbyForAMoment(t *testing.T) {
 
 func TestARoomWhosePrimaryDiesDoesNotWaitForADegradedStandby(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 1)
-	w.Open(1, api.NewRoom{Relay: "relay-0"})
+	w.Open(1, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
 	slowNetwork(w.Node("relay-1"))
 	w.Node("relay-1").Report.Shelters = true
 	w.Pass(2 * placement.SettleTime)
@@ -255,7 +256,7 @@ func TestEachMoveHasItsReason(t *testing.T) {
 
 func TestAnEvacuationDoesNotOverloadTheLastGoodRelay(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 3)
-	w.Open(240, api.NewRoom{Speakers: 6})
+	w.Open(240, api.NewRoom{Engine: room.Synthetic, Speakers: 6})
 	w.Node("relay-0").Dead = true
 	w.Pass(10 * time.Second)
 	before := w.Cell.Node("relay-2").Rooms

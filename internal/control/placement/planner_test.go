@@ -238,7 +238,7 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 
 func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
-	w.Open(10, api.NewRoom{Speakers: 2})
+	w.Open(10, api.NewRoom{Engine: room.Synthetic, Speakers: 2})
 	before := w.Tally(ByMixer)["mixer-0"]
 	w.Node("mixer-0").Report.Backlog = true
 	w.Pass(time.Second)
@@ -288,7 +288,7 @@ func TestADrainingNodeWithNoRoomsIsGivenNoneEvenIfItIsTheLast(t *testing.T) {
 
 func TestARelayIsDrainedByWayOfTheStandby(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 2)
-	id := w.Open(1, api.NewRoom{Relay: "relay-0", Mixer: "mixer-0"})[0]
+	id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0", Mixer: "mixer-0"})[0]
 	w.Pass(placement.SettleTime)
 	w.Drain("relay-0")
 	w.Drain("mixer-0")
@@ -345,7 +345,7 @@ func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
 
 func TestARequestedNodeOutweighsBalanceButNotDeath(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
-	w.Open(30, api.NewRoom{Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})
+	w.Open(30, api.NewRoom{Engine: room.Synthetic, Speakers: 2, Relay: "relay-1", Mixer: "mixer-1"})
 	w.Pass(10 * time.Second)
 	w.Want(ByRelay, Counts{"relay-1": 30})
 	w.Want(ByMixer, Counts{"mixer-1": 30})
@@ -379,7 +379,7 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 // BenchmarkTheTarget times what holds the cell's lock, with the nodes and rooms of peak.yaml.
 func BenchmarkTheTarget(b *testing.B) {
 	w := NewWorld(b, Config{Off: true}, 30, 10)
-	w.Rush(20_000, api.NewRoom{Speakers: 6})
+	w.Rush(20_000, api.NewRoom{Engine: room.Synthetic, Speakers: 6})
 	w.Pass(placement.SettleTime)
 	b.Run("a heartbeat", func(b *testing.B) {
 		for b.Loop() {

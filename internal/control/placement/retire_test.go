@@ -15,7 +15,7 @@ import (
 
 func TestOnlyFullStoresCutAnEndedRoomsFeedShort(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
-	ids := w.Open(2, api.NewRoom{Speakers: 1})
+	ids := w.Open(2, api.NewRoom{Engine: room.Synthetic, Speakers: 1})
 	w.Ask(w.Changing(ids[0], room.End, 0))
 	want := func(when string, ended bool) {
 		t.Helper()
