@@ -325,7 +325,7 @@ func (a *rawSpeaker) sendRTCP(messages []byte) {
 func (a *rawSpeaker) sendFrame(now time.Time, kind rtc.Kind, payloads ...[]byte) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	formats := rtc.Formats{Media: [rtc.Kinds]uint8{rawOpusType, rtc.SpeakerFormats.Media[rtc.Video]}, Sound: rtc.Opus}
+	formats := rtc.Formats{Media: [rtc.Kinds]uint8{rawOpusType, rtc.SpeakerFormats.Media[rtc.Video]}, AudioCodec: rtc.Opus}
 	h := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Type: formats.Media[kind], Time: uint32(formats.Codec(kind).Ticks(clock.Time(now.UnixNano())))}
 	for i, payload := range payloads {
 		a.seq[kind]++

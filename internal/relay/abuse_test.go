@@ -69,16 +69,16 @@ var abuses = []struct {
 	{"an endless frame", func(a *abuser) []byte { return a.rtp(rtc.Video, a.n, false, []byte{nalKey}) }},
 	{"new SSRCs", func(a *abuser) []byte { return a.cipher.SealRTP(nil, rtc.Header{SSRC: uint32(a.n)}, []byte{1}, 0) }},
 	{"FEC", func(a *abuser) []byte {
-		var parity rtc.Parity
+		var parity rtc.FEC
 		parity.Add(rtc.Header{Seq: rtc.Seq(a.n * 200), Type: 96}, []byte{nalKey})
 		if a.n == 0 {
 			return a.rtp(rtc.Video, 0, false, []byte{nalKey})
 		}
-		return a.cipher.SealRTP(nil, rtc.Header{Seq: rtc.Seq(a.n), SSRC: rtc.ParitySSRC, Type: 98}, parity.Take(), 0)
+		return a.cipher.SealRTP(nil, rtc.Header{Seq: rtc.Seq(a.n), SSRC: rtc.FECSSRC, Type: 98}, parity.Take(), 0)
 	}},
 	{"RED", func(a *abuser) []byte {
 		h := rtc.Header{Seq: rtc.Seq(a.n * 2), Time: uint32(rtc.PCMU.Ticks(a.now)), SSRC: rtc.AudioSSRC, Type: 97}
-		return a.cipher.SealRTP(nil, h, rtc.AppendRedundant(nil, 0, make([]byte, 2+a.n%150*2), make([]byte, 1+a.n%150*2), 8), 0)
+		return a.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, make([]byte, 2+a.n%150*2), make([]byte, 1+a.n%150*2), 8), 0)
 	}},
 	{"audio of growing sizes", func(a *abuser) []byte {
 		return a.rtp(rtc.Audio, a.n, false, make([]byte, a.n%125*2+int(a.addr.Port())*11))
@@ -137,7 +137,7 @@ func newAbusedRoom(t testing.TB) *abusedRoom {
 	for range room.MaxSeats {
 		c.join(clean)
 	}
-	n.core.carry(epoch, charge{room: testRoom, seats: c.seats.Seat, primary: true})
+	n.core.carry(epoch, assignment{room: testRoom, seats: c.seats.Seat, primary: true})
 	for _, g := range c.guests {
 		a := &abuser{addr: netip.AddrPortFrom(socket.Addr().Addr(), uint16(g.id)), ours: rtc.NewCredentials()}
 		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id)})

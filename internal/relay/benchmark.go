@@ -69,7 +69,7 @@ func newBenchmark() (b *benchmark, err error) {
 	mixer := newSubscriber(b)
 	b.core.attach(mixer)
 	for i := range benchmarkRooms {
-		ch := charge{room: room.ID(fmt.Sprint(i)), primary: true}
+		ch := assignment{room: room.ID(fmt.Sprint(i)), primary: true}
 		for seat := range benchmarkSpeakers {
 			ch.seats[seat] = room.Seat{Speaker: room.Speaker(seat + 1), Since: 1}
 		}

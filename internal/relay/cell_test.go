@@ -92,7 +92,7 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 // announce tells both relays what the ledger says.
 func (c *cell) announce() {
 	for i, r := range c.relays {
-		ch := charge{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin}
+		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin}
 		if !c.alone {
 			ch.peer = relayNames[1-i]
 		}
@@ -289,8 +289,8 @@ type end struct {
 	credentials rtc.Credentials
 	cipher      *rtc.Cipher
 	seq         [rtc.Kinds]rtc.Seq
-	parity      rtc.Parity
-	paritySeq   rtc.Seq
+	parity      rtc.FEC
+	fecSeq      rtc.Seq
 	firSeq      uint16
 	firAt       clock.Time
 	firCopies   int
@@ -418,8 +418,8 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 
 func (e *end) protect(h rtc.Header, payload []byte, full bool) {
 	if e.parity.Add(h, payload); full {
-		e.paritySeq++
-		h = rtc.Header{Type: rtc.SpeakerFormats.Parity, Seq: e.paritySeq, Time: h.Time, SSRC: rtc.ParitySSRC, CSRC: rtc.VideoSSRC}
+		e.fecSeq++
+		h = rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: e.fecSeq, Time: h.Time, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}
 		e.send(e.cipher.SealRTP(nil, h, e.parity.Take(), 0))
 	}
 }
@@ -468,7 +468,7 @@ func (e *end) receiveFeedback(data []byte) {
 	for m := range rtc.Messages(messages) {
 		switch {
 		case m.Type == rtc.KeyframeRequest:
-			e.askedForKeyframe(m)
+			e.receiveKeyframeRequest(m)
 		case m.Type == rtc.Nack:
 			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
 			if packet := e.sent[key]; packet != nil {
@@ -482,8 +482,8 @@ func (e *end) receiveFeedback(data []byte) {
 	}
 }
 
-// askedForKeyframe counts requests as the promise does: up to three copies of a FIR within 2 RTT are one.
-func (e *end) askedForKeyframe(m rtc.Message) {
+// receiveKeyframeRequest counts requests as the promise does: up to three copies of a FIR within 2 RTT are one.
+func (e *end) receiveKeyframeRequest(m rtc.Message) {
 	g, now := e.guest, e.guest.cell.now
 	if e.firCopies++; m.FIR && m.Seq == e.firSeq && e.firCopies <= 3 && now.Sub(e.firAt) <= 2*(g.up.delay+g.down.delay) {
 		return

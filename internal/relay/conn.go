@@ -63,7 +63,7 @@ type conn struct {
 	elsewhere bool       // the other relay has had media since
 	listening bool
 
-	mediaLimit, feedbackLimit, setupLimit allowance
+	mediaLimit, feedbackLimit, setupLimit tokenBucket
 
 	receivers [rtc.Kinds]*rtc.Receiver
 	arrivals  rtc.Arrivals
@@ -78,7 +78,7 @@ type conn struct {
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
-	c.downlink = &downlink{slots: offer.Slots, width: width{pictures: room.Slots}}
+	c.downlink = &downlink{slots: offer.Slots, width: width{videos: room.Slots}}
 	for kind := range c.receivers {
 		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
 	}
@@ -91,7 +91,7 @@ func (c *conn) core() *core { return c.stage.core }
 // where they send, and at the primary if they send nothing.
 func (c *conn) listens(now clock.Time) bool {
 	ready := c.proven || now.Sub(c.secured) > keysDoubt
-	ours := c.stage.charge.primary || now.Sub(c.mediaAt) < standbyLife
+	ours := c.stage.assignment.primary || now.Sub(c.mediaAt) < standbyLife
 	return ready && ours && !c.elsewhere && now.Sub(c.heard) < deliveryLife
 }
 
@@ -134,7 +134,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 			seat.requests.see(now)
 		}
 	}
-	c.stage.planRepair(c.seat, kind, receiver.Due())
+	c.stage.scheduleNACKs(c.seat, kind, receiver.Due())
 	if !c.listening {
 		c.stage.hurry()
 	}
@@ -147,7 +147,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
-	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Resent)
+	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
 
 	seat := &c.stage.seats[c.seat]
 	if !seat.onAir(packet.Capture) {
@@ -183,15 +183,15 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 				reports = append(reports, capture.Report{SSRC: m.SSRC, Reading: m.Reading})
 			}
 		case rtc.ReceiverReport:
-			if rtt, ok := m.Reception.RoundTrip(now); ok && (echo.Held < 0 || m.Reception.Held() < echo.Held) {
+			if rtt, ok := m.Reception.RTT(now); ok && (echo.Held < 0 || m.Reception.Held() < echo.Held) {
 				echo = capture.Echo{RTT: rtt, Held: m.Reception.Held()}
 			} else if m.Reception.LastReport == 0 {
 				c.capture.NoEcho()
 			}
 		case rtc.Nack:
-			c.askedToResend(now, m.SSRC, m.Seq)
+			c.receiveNACK(now, m.SSRC, m.Seq)
 		case rtc.KeyframeRequest:
-			c.askedForKeyframe(now, m.SSRC)
+			c.receiveKeyframeRequest(now, m.SSRC)
 		}
 	}
 	if echo.Held < 0 {

@@ -57,14 +57,14 @@ type core struct {
 	asking       []*conn // listeners who wait for resends
 
 	lastStream  trunk.Stream
-	requestPace allowance
+	requestPace tokenBucket
 	counts      [counts]uint64
 
 	// Memory that all the rooms take turns with.
 	spare    sparePages
 	outbox   outbox
 	feedback []byte
-	sound    []byte
+	audio    []byte
 	missing  []rtc.Seq
 	senders  []sender
 }
@@ -85,11 +85,11 @@ func (c *core) nextStream(since uint64) trunk.Stream {
 }
 
 // carry starts a room, or brings it up to date.
-func (c *core) carry(now clock.Time, ch charge) {
+func (c *core) carry(now clock.Time, ch assignment) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
 		s = &stage{core: c}
-		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].charge.opened > ch.opened })
+		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].assignment.opened > ch.opened })
 		c.stages, c.stagesByRoom[ch.room] = slices.Insert(c.stages, i, s), s
 	}
 	s.update(now, ch)
@@ -98,7 +98,7 @@ func (c *core) carry(now clock.Time, ch charge) {
 // drop lets a room go.
 func (c *core) drop(id room.ID) {
 	if s := c.stagesByRoom[id]; s != nil {
-		s.update(s.ticked, charge{room: id})
+		s.update(s.ticked, assignment{room: id})
 		s.gone = true
 		delete(c.stagesByRoom, id)
 		c.stages = slices.DeleteFunc(c.stages, func(other *stage) bool { return other == s })
@@ -147,7 +147,7 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	c.close(seat.conn)
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
-	conn.capture = capture.NewConnection(now, conn.formats.Sound, now.Sub(conn.greeted))
+	conn.capture = capture.NewConnection(now, conn.formats.AudioCodec, now.Sub(conn.greeted))
 	conn.stage.hurry()
 	c.pending--
 }
@@ -255,16 +255,16 @@ func (c *core) detach(s *subscriber) {
 func (c *core) step(now clock.Time) {
 	for _, conn := range c.asking {
 		if now < conn.stage.due && conn.stage.withheld == 0 { // Otherwise the retransmissions share the tick's GSO batches.
-			conn.resend(now)
-			conn.depart(now, nil)
+			conn.retransmit(now)
+			conn.sendQueued(now, nil)
 		}
 	}
 	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
 	late := c.shedder.behind()
 	for _, s := range c.stages {
 		// A packet that seems lost may be among those still unread, and to NACK them all would double the backlog.
-		if now >= s.repairs && c.shedder.backlog == 0 {
-			s.askForRepairs(now)
+		if now >= s.nextNACK && c.shedder.backlog == 0 {
+			s.sendNACKs(now)
 		}
 		if now >= s.due || s.withheld != 0 && !late {
 			late = late || c.driver.late()

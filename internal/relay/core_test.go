@@ -243,7 +243,7 @@ func (c *cell) insist(d time.Duration, relays ...int) {
 }
 
 func (c *cell) appoint(relay int, primary bool, peer string) {
-	c.relays[relay].core.carry(c.now, charge{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
+	c.relays[relay].core.carry(c.now, assignment{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
 }
 
 func (c *cell) expectCalm(asked []clock.Time) {
@@ -390,7 +390,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 		for _, g := range guests[1:] {
 			g.active.sendRTCP(rtc.AppendPLI(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
 		}
-		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].picture.id)
+		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].video.id)
 		c.run(50 * ms)
 	}
 	expectCalm(t, guests[0])
@@ -544,7 +544,7 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 		}
 		mixer.Close()
 	}
-	if pages := len(c.relays[primary].core.stages[0].seats[0].picture.history.pages); pages*pageSize > 300<<10 {
+	if pages := len(c.relays[primary].core.stages[0].seats[0].video.history.pages); pages*pageSize > 300<<10 {
 		t.Errorf("a history has grown to %d pages", pages)
 	}
 }
@@ -682,9 +682,9 @@ func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
 	c.run(10 * time.Second)
 	until := c.now
 	c.run(time.Second)
-	sound, picture := listener.share(talker, false, since, until, time.Second), listener.share(talker, true, since, until, time.Second)
-	if sound < 0.95 || picture < 0.7 {
-		t.Errorf("the listener got %.0f%% of the talker's sound and %.0f%% of their picture", 100*sound, 100*picture)
+	audio, video := listener.share(talker, false, since, until, time.Second), listener.share(talker, true, since, until, time.Second)
+	if audio < 0.95 || video < 0.7 {
+		t.Errorf("the listener got %.0f%% of the talker's sound and %.0f%% of their picture", 100*audio, 100*video)
 	}
 
 	listener.down.kbps = 0
@@ -740,8 +740,8 @@ func TestAFloodIsHeldToItsShare(t *testing.T) {
 	}
 	c.expectAll(since, 125*ms, guests[:2]...)
 	// Three honest speakers make about 1,500 in this time, and the flood 8,400 more.
-	if counts[countForwarded] > 3000 || counts[countResent] > 400 || counts[countFlood] == 0 {
-		t.Errorf("forwarded %d packets, resent %d and dropped %d", counts[countForwarded], counts[countResent], counts[countFlood])
+	if counts[countForwarded] > 3000 || counts[countRetransmitted] > 400 || counts[countFlood] == 0 {
+		t.Errorf("forwarded %d packets, resent %d and dropped %d", counts[countForwarded], counts[countRetransmitted], counts[countFlood])
 	}
 }
 
@@ -812,16 +812,16 @@ func TestALateAnswerIsNotGivenTwice(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[primary].core
 	conn := core.byAddr[guests[0].ends[primary].addr]
-	old := uint16(conn.downlink.pictures[0].newest - 20)
+	old := uint16(conn.downlink.videos[0].newest - 20)
 	answers := func(after time.Duration) uint64 {
-		before := core.counts[countResent]
+		before := core.counts[countRetransmitted]
 		c.run(after)
-		conn.askedToResend(c.now, rtc.SlotSSRC(0, rtc.Video), old)
+		conn.receiveNACK(c.now, rtc.SlotSSRC(0, rtc.Video), old)
 		c.run(stepEvery)
-		return core.counts[countResent] - before
+		return core.counts[countRetransmitted] - before
 	}
 	trip := 2 * clean.delay
-	conn.askedToResend(c.now.Add(-trip), rtc.SlotSSRC(0, rtc.Video), old) // it has waited in the socket
+	conn.receiveNACK(c.now.Add(-trip), rtc.SlotSSRC(0, rtc.Video), old) // it has waited in the socket
 	if n := answers(trip * 3 / 4); n != copies {
 		t.Errorf("a request, and another that crossed its answer, got %d copies", n)
 	}

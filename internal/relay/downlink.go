@@ -18,13 +18,13 @@ const (
 
 // A downlink is the outward half of a connection: one listener's slots.
 type downlink struct {
-	slots    [rtc.Kinds]int // how many the listener offered
-	sounds   [room.Slots]soundSlot
-	pictures [room.Slots]pictureSlot
-	ticked   clock.Time
+	slots  [rtc.Kinds]int // how many the listener offered
+	audios [room.Slots]audioSlot
+	videos [room.Slots]videoSlot
+	ticked clock.Time
 
-	resends resends
-	width   width
+	retransmissions retransmissions
+	width           width
 }
 
 // deliver puts in the outbox what the other seats have for this listener.
@@ -36,33 +36,33 @@ func (c *conn) deliver(now clock.Time) {
 	sent, withheld, shed := 0, c.stage.withheld != 0, c.stage.shed(now)
 	for slot := range room.Slots {
 		source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]
-		if len(source.sounds) > 0 && slot < d.slots[rtc.Audio] {
-			sent += c.deliverSound(now, slot, source)
+		if len(source.audios) > 0 && slot < d.slots[rtc.Audio] {
+			sent += c.deliverAudio(now, slot, source)
 		}
-		if picture := &d.pictures[slot]; d.width.hides(slot) || shed {
-			picture.from, picture.notBefore = nil, now
-		} else if !withheld && slot < d.slots[rtc.Video] && picture.follow(source.picture) {
-			sent += c.deliverPicture(now, slot, quota)
+		if video := &d.videos[slot]; d.width.hides(slot) || shed {
+			video.from, video.notBefore = nil, now
+		} else if !withheld && slot < d.slots[rtc.Video] && video.follow(source.video) {
+			sent += c.deliverVideo(now, slot, quota)
 		}
 	}
-	d.resends.earn(sent)
+	d.retransmissions.earn(sent)
 	d.width.sent += sent
 	c.core().counts[countForwarded] += uint64(sent)
 }
 
-func (c *conn) deliverSound(now clock.Time, slot int, source *seat) (sent int) {
+func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 	var p trunk.Packet
-	for _, sound := range source.sounds {
-		if !sound.from.get(rtc.Audio, sound.seq, &p) {
+	for _, audio := range source.audios {
+		if !audio.from.get(rtc.Audio, audio.seq, &p) {
 			continue
 		}
 		if _, ok := c.formats.SlotType(codecOf(&p)); !ok {
 			continue
 		}
-		if h, ok := c.downlink.sounds[slot].forward(now, sound.from, &p); ok {
-			next := parcel{header: c.address(h, slot, &p), payload: p.Payload}
+		if h, ok := c.downlink.audios[slot].forward(now, audio.from, &p); ok {
+			next := outgoing{header: c.address(h, slot, &p), payload: p.Payload}
 			c.core().outbox.add(next)
-			if h.Seq <= soundLeadIn { // Its loss would leave no hole, and the listener has had their one guess.
+			if h.Seq <= audioLeadIn { // Its loss would leave no hole, and the listener has had their one guess.
 				c.core().outbox.add(next)
 			}
 			sent++
@@ -71,14 +71,14 @@ func (c *conn) deliverSound(now clock.Time, slot int, source *seat) (sent int) {
 	return sent
 }
 
-func (c *conn) deliverPicture(now clock.Time, slot, quota int) (sent int) {
+func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 	var p trunk.Packet
 	for ; sent < quota; sent++ {
-		h, record := c.downlink.pictures[slot].take(now, &p)
+		h, record := c.downlink.videos[slot].take(now, &p)
 		if record == nil {
 			return sent
 		}
-		c.core().outbox.add(parcel{header: c.address(h, slot, &p), payload: p.Payload, record: record})
+		c.core().outbox.add(outgoing{header: c.address(h, slot, &p), payload: p.Payload, record: record})
 	}
 	c.stage.hurry()
 	return sent
@@ -97,13 +97,13 @@ func (d *downlink) stop() {
 	}
 	d.ticked = 0
 	for slot := range room.Slots {
-		d.sounds[slot].from, d.pictures[slot].from = nil, nil
+		d.audios[slot].from, d.videos[slot].from = nil, nil
 	}
 }
 
-func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {
+func (c *conn) receiveKeyframeRequest(now clock.Time, ssrc uint32) {
 	if slot, kind, ok := rtc.SlotOf(ssrc); ok && kind == rtc.Video && !c.downlink.width.congested {
-		c.downlink.pictures[slot].rewind(now)
+		c.downlink.videos[slot].rewind(now)
 	}
 }
 
@@ -111,10 +111,10 @@ func (c *conn) askedForKeyframe(now clock.Time, ssrc uint32) {
 // has one, whose echo gives us the round trip.
 func (d *downlink) appendReports(now clock.Time, b []byte) []byte {
 	for slot := range room.Slots {
-		if s := &d.sounds[slot]; s.from != nil || slot == 0 {
+		if s := &d.audios[slot]; s.from != nil || slot == 0 {
 			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Audio), s.reading(now, s.codec))
 		}
-		if s := &d.pictures[slot]; s.from != nil {
+		if s := &d.videos[slot]; s.from != nil {
 			b = rtc.AppendSenderReport(b, rtc.SlotSSRC(slot, rtc.Video), s.reading(now, rtc.H264))
 		}
 	}

@@ -53,7 +53,7 @@ func (p *path) measure(rtt time.Duration) {
 // forget starts afresh, on a new network.
 func (p *path) forget() { p.samples = 0 }
 
-func (p *path) roundTrip() time.Duration {
+func (p *path) rtt() time.Duration {
 	if p.samples == 0 {
 		return capture.DefaultRTT
 	}
@@ -73,7 +73,7 @@ type reports struct {
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
 func (c *conn) tick(now clock.Time) {
-	c.resend(now)
+	c.retransmit(now)
 	if c.listening = c.listens(now); c.listening {
 		c.deliver(now)
 	} else {
@@ -83,17 +83,17 @@ func (c *conn) tick(now clock.Time) {
 	// At a long tick, two or three lost datagrams in a row look like a dead relay. A speaker who moves for that costs
 	// both relays a keyframe and a subscription, so feedback that would travel alone is backed by a keepalive.
 	if c.listening && c.core().outbox.empty() && now.Sub(c.reports.anything) >= 2*keepalive {
-		c.core().outbox.add(parcel{payload: emptyReport, feedback: true})
+		c.core().outbox.add(outgoing{payload: emptyReport, feedback: true})
 	}
-	c.depart(now, feedback)
+	c.sendQueued(now, feedback)
 	if c.listening {
 		c.requestKeyframe(now)
 	}
 }
 
-// depart sends what is in the outbox, and feedback if there is any.
-func (c *conn) depart(now clock.Time, feedback []byte) {
-	if c.core().outbox.depart(c.addr, c.cipher, feedback) {
+// sendQueued sends what is in the outbox, and feedback if there is any.
+func (c *conn) sendQueued(now clock.Time, feedback []byte) {
+	if c.core().outbox.sendQueued(c.addr, c.cipher, feedback) {
 		c.reports.anything = now
 	}
 }
@@ -148,19 +148,19 @@ func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 	return rtc.AppendReceiverReport(b, rtc.RelaySSRC, receptions...)
 }
 
-// askForRepairs asks the speaker for missing packets, without waiting for the
+// sendNACKs asks the speaker for missing packets, without waiting for the
 // room's tick.
-func (c *conn) askForRepairs(now clock.Time) {
+func (c *conn) sendNACKs(now clock.Time) {
 	core := c.core()
 	b := core.feedback[:0]
 	for kind, receiver := range c.receivers {
-		core.missing = receiver.Missing(now, c.path.roundTrip(), core.missing[:0])
+		core.missing = receiver.Missing(now, c.path.rtt(), core.missing[:0])
 		if rtc.Kind(kind) == rtc.Video && core.shedder.dropped() > 0 {
 			core.missing = core.missing[:0] // Most of these are packets that we had dropped.
 		}
-		core.counts[countRepairAsked] += uint64(len(core.missing))
+		core.counts[countNACKed] += uint64(len(core.missing))
 		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
-		c.stage.planRepair(c.seat, rtc.Kind(kind), receiver.Due())
+		c.stage.scheduleNACKs(c.seat, rtc.Kind(kind), receiver.Due())
 	}
-	c.depart(now, b)
+	c.sendQueued(now, b)
 }

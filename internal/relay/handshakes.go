@@ -24,7 +24,7 @@ const (
 // so the pace and the order hold even if every speaker connects at once.
 type handshakeQueue struct {
 	waiting []*conn
-	budget  allowance
+	budget  tokenBucket
 }
 
 // receiveDTLS passes a datagram to the connection's handshake, or keeps it until that has started.
@@ -80,7 +80,7 @@ func (c *core) startHandshakes(now clock.Time) {
 	slices.SortStableFunc(q.waiting, func(a, b *conn) int { return a.priority() - b.priority() })
 	started := 0
 	for _, conn := range q.waiting {
-		if c.shedder.behind() && !conn.stage.charge.primary || !q.budget.take(now, handshakeCost, handshakeBurst*handshakeCost) {
+		if c.shedder.behind() && !conn.stage.assignment.primary || !q.budget.take(now, handshakeCost, handshakeBurst*handshakeCost) {
 			break
 		}
 		conn.handshake, conn.greeted = c.driver.accept(conn), now
@@ -95,7 +95,7 @@ func (c *core) startHandshakes(now clock.Time) {
 
 // priority orders the handshakes that wait. The lowest goes first.
 func (c *conn) priority() int {
-	if c.stage.charge.primary {
+	if c.stage.assignment.primary {
 		return c.rank
 	}
 	return len(c.stage.seats) + c.rank

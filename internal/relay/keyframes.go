@@ -105,7 +105,7 @@ func (c *conn) requestKeyframe(now clock.Time) {
 		if limit.asked = now; c.formats.FIR {
 			c.fir = fir{c.fir.seq + 1, firCopies, now}
 		} else {
-			c.depart(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC()))
+			c.sendQueued(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC()))
 		}
 	}
 	c.sendFIR(now)
@@ -121,7 +121,7 @@ func (c *conn) sendFIR(now clock.Time) {
 			return
 		}
 		if elapsed <= rtt {
-			c.depart(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC(), f.seq))
+			c.sendQueued(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC(), f.seq))
 		}
 	}
 }

@@ -37,11 +37,11 @@ const (
 const maxDTLSDatagram = 8192
 
 // An allowance is a token bucket whose tokens are time. The zero value is full.
-type allowance struct {
+type tokenBucket struct {
 	spent clock.Time
 }
 
-func (a *allowance) take(now clock.Time, cost, burst time.Duration) bool {
+func (a *tokenBucket) take(now clock.Time, cost, burst time.Duration) bool {
 	spent := max(a.spent, now.Add(-burst)).Add(cost)
 	if spent > now {
 		return false

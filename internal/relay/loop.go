@@ -242,7 +242,7 @@ func (l *loop) write(datagrams []rtc.Datagram) {
 }
 
 func (l *loop) accept(c *conn) handshake {
-	id := c.stage.charge.room
+	id := c.stage.assignment.room
 	send := func(flight []byte) {
 		l.post(func(clock.Time) { l.core.outbox.send(c.addr, flight) })
 	}

@@ -13,10 +13,10 @@ const (
 	countMuted
 	countStale
 	countForwarded
-	countResent
-	countResendRefused
+	countRetransmitted
+	countRetransmitRefused
 	countUnsent
-	countRepairAsked
+	countNACKed
 	countKeyframeAsked
 	countNarrowed
 	countShed
@@ -31,26 +31,26 @@ const (
 )
 
 var countNames = [counts]struct{ name, help string }{
-	countReceived:        {"received_datagrams", "Datagrams taken from speakers."},
-	countGarbage:         {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
-	countFlood:           {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
-	countMuted:           {"muted_packets", "Packets dropped because their seat was muted."},
-	countStale:           {"stale_datagrams", "Datagrams dropped because they waited through a pause of the process."},
-	countForwarded:       {"forwarded_packets", "Media packets sent to listeners for the first time."},
-	countResent:          {"resent_packets", "Media packets sent to listeners again."},
-	countResendRefused:   {"refused_resends", "Resends refused because the listener was over its share, or congested."},
-	countUnsent:          {"unsent_datagrams", "Datagrams that the kernel would not take."},
-	countRepairAsked:     {"repair_requests", "Packets that speakers were asked to resend."},
-	countKeyframeAsked:   {"keyframe_requests", "Keyframe requests sent to speakers."},
-	countNarrowed:        {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
-	countShed:            {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
-	countVideoDropped:    {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
-	countReplayed:        {"replays", "Subscriptions started with a replay."},
-	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
-	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
-	countOfferRefused:    {"refused_offers", "Offers refused because their speaker made too many, or too many connections were being set up."},
-	countHandshakeFailed: {"failed_handshakes", "DTLS handshakes that failed or timed out."},
-	countBridgeRefused:   {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},
+	countReceived:          {"received_datagrams", "Datagrams taken from speakers."},
+	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
+	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
+	countMuted:             {"muted_packets", "Packets dropped because their seat was muted."},
+	countStale:             {"stale_datagrams", "Datagrams dropped because they waited through a pause of the process."},
+	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
+	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},
+	countRetransmitRefused: {"refused_resends", "Resends refused because the listener was over its share, or congested."},
+	countUnsent:            {"unsent_datagrams", "Datagrams that the kernel would not take."},
+	countNACKed:            {"repair_requests", "Packets that speakers were asked to resend."},
+	countKeyframeAsked:     {"keyframe_requests", "Keyframe requests sent to speakers."},
+	countNarrowed:          {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
+	countShed:              {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
+	countVideoDropped:      {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
+	countReplayed:          {"replays", "Subscriptions started with a replay."},
+	countTrunkStalled:      {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
+	countPeerDropped:       {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
+	countOfferRefused:      {"refused_offers", "Offers refused because their speaker made too many, or too many connections were being set up."},
+	countHandshakeFailed:   {"failed_handshakes", "DTLS handshakes that failed or timed out."},
+	countBridgeRefused:     {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},
 }
 
 type counters [counts]prometheus.Counter

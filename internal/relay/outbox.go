@@ -12,15 +12,15 @@ const (
 	// flushAt is how many sealed bytes we gather before a system call. They stay in
 	// the core's cache until the kernel has copied them.
 	flushAt = 64 << 10
-	// maxCars is how many datagrams of the largest size the kernel takes as one train.
-	maxCars = rtc.MaxTrain / rtc.MaxDatagram
+	// maxGSOSegments is how many datagrams of the largest size the kernel takes as one train.
+	maxGSOSegments = rtc.MaxGSOBytes / rtc.MaxDatagram
 	// sortWindow is how many packets are sorted into trains at a time. Sorting takes the square of
 	// their number if their sizes all differ. A full room's tick has about 60 at most, unless it is abused.
 	sortWindow = 96
 )
 
 // A parcel is one datagram on its way to one listener: an RTP packet, or feedback.
-type parcel struct {
+type outgoing struct {
 	header   rtc.Header
 	payload  []byte // in a history
 	padding  uint8
@@ -30,7 +30,7 @@ type parcel struct {
 	record *sentPacket
 }
 
-func (p *parcel) size() int {
+func (p *outgoing) size() int {
 	if p.feedback {
 		return len(p.payload) + rtc.RTCPOverhead
 	}
@@ -38,12 +38,12 @@ func (p *parcel) size() int {
 }
 
 // fits reports whether the parcel has a size, or can be padded to it.
-func (p *parcel) fits(size int) bool {
+func (p *outgoing) fits(size int) bool {
 	short := size - p.size()
 	return short == 0 || p.record != nil && short > 0 && short <= rtc.MaxPadding
 }
 
-func (p *parcel) padTo(size int) {
+func (p *outgoing) padTo(size int) {
 	if short := size - p.size(); short > 0 {
 		p.padding, p.record.padding = uint8(short), uint8(short)
 	}
@@ -52,7 +52,7 @@ func (p *parcel) padTo(size int) {
 // blocked reports whether a parcel must wait for one before it. The packets of one
 // SSRC are added together, and leave in order: a browser that gets a keyframe's
 // slice before its parameters cannot decode it.
-func blocked(before []parcel, p *parcel) bool {
+func blocked(before []outgoing, p *outgoing) bool {
 	return len(before) > 0 && before[len(before)-1].header.SSRC == p.header.SSRC
 }
 
@@ -65,46 +65,46 @@ func blocked(before []parcel, p *parcel) bool {
 // tick's packets mostly leave as one train of video and one of sound.
 type outbox struct {
 	write     func([]rtc.Datagram)
-	parcels   []parcel
+	queued    []outgoing
 	sealed    []byte
 	datagrams []rtc.Datagram
 }
 
-func (o *outbox) add(p parcel) { o.parcels = append(o.parcels, p) }
+func (o *outbox) add(p outgoing) { o.queued = append(o.queued, p) }
 
-func (o *outbox) empty() bool { return len(o.parcels) == 0 }
+func (o *outbox) empty() bool { return len(o.queued) == 0 }
 
-// depart seals the parcels, and the RTCP in feedback, for one listener. It reports
+// sendQueued seals the parcels, and the RTCP in feedback, for one listener. It reports
 // whether there was anything to send.
-func (o *outbox) depart(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) bool {
+func (o *outbox) sendQueued(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) bool {
 	if len(feedback) > 0 {
-		o.add(parcel{payload: feedback, feedback: true})
+		o.add(outgoing{payload: feedback, feedback: true})
 	}
 	if o.empty() {
 		return false
 	}
-	for parcels := range slices.Chunk(o.parcels, sortWindow) {
-		for len(parcels) > 0 {
-			parcels = o.couple(parcels, to, cipher)
+	for queued := range slices.Chunk(o.queued, sortWindow) {
+		for len(queued) > 0 {
+			queued = o.sealBatch(queued, to, cipher)
 		}
 	}
-	o.parcels = o.parcels[:0]
+	o.queued = o.queued[:0]
 	if len(o.sealed) >= flushAt {
 		o.flush()
 	}
 	return true
 }
 
-// couple makes one train: all that can have its size, and one smaller parcel as its tail.
+// sealBatch makes one train: all that can have its size, and one smaller parcel as its tail.
 // It returns the parcels that are left.
-func (o *outbox) couple(parcels []parcel, to netip.AddrPort, cipher *rtc.Cipher) []parcel {
-	start, size := len(o.sealed), trainSize(parcels)
-	cars, rest := 0, parcels[:0]
-	for i := range parcels {
-		if p := &parcels[i]; cars < maxCars-1 && !blocked(rest, p) && p.fits(size) {
+func (o *outbox) sealBatch(queued []outgoing, to netip.AddrPort, cipher *rtc.Cipher) []outgoing {
+	start, size := len(o.sealed), segmentSize(queued)
+	segments, rest := 0, queued[:0]
+	for i := range queued {
+		if p := &queued[i]; segments < maxGSOSegments-1 && !blocked(rest, p) && p.fits(size) {
 			p.padTo(size)
 			o.seal(cipher, p)
-			cars++
+			segments++
 		} else {
 			rest = append(rest, *p)
 		}
@@ -117,12 +117,12 @@ func (o *outbox) couple(parcels []parcel, to netip.AddrPort, cipher *rtc.Cipher)
 	return rest
 }
 
-// trainSize returns the largest size that the largest free parcel can share with another.
-func trainSize(parcels []parcel) int {
-	engine := &parcels[largestFree(parcels, math.MaxInt)]
-	size := engine.size()
-	for i := range parcels {
-		if other := parcels[i].size(); other > size && engine.fits(other) {
+// segmentSize returns the largest size that the largest free parcel can share with another.
+func segmentSize(queued []outgoing) int {
+	largest := &queued[largestFree(queued, math.MaxInt)]
+	size := largest.size()
+	for i := range queued {
+		if other := queued[i].size(); other > size && largest.fits(other) {
 			size = other
 		}
 	}
@@ -130,17 +130,17 @@ func trainSize(parcels []parcel) int {
 }
 
 // largestFree returns the largest parcel of at most limit that is not blocked, or -1.
-func largestFree(parcels []parcel, limit int) int {
+func largestFree(queued []outgoing, limit int) int {
 	best, bestSize := -1, 0
-	for i := range parcels {
-		if size := parcels[i].size(); size > bestSize && size <= limit && !blocked(parcels[:i], &parcels[i]) {
+	for i := range queued {
+		if size := queued[i].size(); size > bestSize && size <= limit && !blocked(queued[:i], &queued[i]) {
 			best, bestSize = i, size
 		}
 	}
 	return best
 }
 
-func (o *outbox) seal(cipher *rtc.Cipher, p *parcel) {
+func (o *outbox) seal(cipher *rtc.Cipher, p *outgoing) {
 	if p.feedback {
 		o.sealed = cipher.SealRTCP(o.sealed, p.payload)
 	} else {

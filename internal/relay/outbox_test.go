@@ -10,9 +10,9 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// depart sends video packets of the given sizes, a list for each SSRC, and checks
+// sendQueued sends video packets of the given sizes, a list for each SSRC, and checks
 // that each SSRC's arrive whole and in order. It returns the number of trains.
-func depart(t rapid.TB, sizes [][]int) (trains int) {
+func sendQueued(t rapid.TB, sizes [][]int) (trains int) {
 	client, server := rtc.NewCiphers(rtc.Secret{})
 	got := make([][]int, len(sizes))
 	out := outbox{write: func(datagrams []rtc.Datagram) {
@@ -20,7 +20,7 @@ func depart(t rapid.TB, sizes [][]int) (trains int) {
 			trains++
 			for data := range slices.Chunk(d.Data, d.Segment) {
 				p, ok := client.OpenRTP(data)
-				if !ok || int(p.Seq) != len(got[p.SSRC]) || len(d.Data) > min(rtc.MaxTrain, rtc.MaxSegments*d.Segment) {
+				if !ok || int(p.Seq) != len(got[p.SSRC]) || len(d.Data) > min(rtc.MaxGSOBytes, rtc.MaxSegments*d.Segment) {
 					t.Fatalf("packet %d of SSRC %d is broken, out of order or in too long a train", p.Seq, p.SSRC)
 				}
 				got[p.SSRC] = append(got[p.SSRC], len(p.Payload))
@@ -29,10 +29,10 @@ func depart(t rapid.TB, sizes [][]int) (trains int) {
 	}}
 	for ssrc, list := range sizes {
 		for seq, size := range list {
-			out.add(parcel{header: rtc.Header{SSRC: uint32(ssrc), Seq: rtc.Seq(seq)}, payload: make([]byte, size), record: new(sentPacket)})
+			out.add(outgoing{header: rtc.Header{SSRC: uint32(ssrc), Seq: rtc.Seq(seq)}, payload: make([]byte, size), record: new(sentPacket)})
 		}
 	}
-	out.depart(netip.AddrPort{}, server, nil)
+	out.sendQueued(netip.AddrPort{}, server, nil)
 	if out.flush(); !slices.EqualFunc(got, sizes, slices.Equal) {
 		t.Fatalf("sent %v, got %v", sizes, got)
 	}
@@ -41,7 +41,7 @@ func depart(t rapid.TB, sizes [][]int) (trains int) {
 
 func TestTrainsKeepEachStreamInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		depart(t, rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, rtc.MaxPayload), 0, 25), 0, 8).Draw(t, "sizes"))
+		sendQueued(t, rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, rtc.MaxPayload), 0, 25), 0, 8).Draw(t, "sizes"))
 	})
 }
 
@@ -55,7 +55,7 @@ func TestATickNeedsFewTrains(t *testing.T) {
 		{[][]int{{950, 951}, {1100, 1100}, {160, 160}, {160}}, 2},
 		{[][]int{{30, 1100, 1100, 1101}, {950, 950}}, 2},
 	} {
-		if got := depart(t, test.sizes); got != test.trains {
+		if got := sendQueued(t, test.sizes); got != test.trains {
 			t.Errorf("%v left in %d trains, want %d", test.sizes, got, test.trains)
 		}
 	}

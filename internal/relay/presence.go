@@ -71,7 +71,7 @@ func (c *core) reportPresence() presence.Report {
 	for _, s := range c.stages {
 		p := &s.presence
 		if p.vacant || p.silent != [room.MaxSeats]room.Speaker{} {
-			r.Silent[s.charge.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
+			r.Silent[s.assignment.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
 		}
 		r.Receiving, r.Expecting = r.Receiving || p.receiving, r.Expecting || p.expecting
 	}

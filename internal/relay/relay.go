@@ -69,7 +69,7 @@ type relay struct {
 	mu    sync.Mutex
 	rooms map[room.ID]*posting
 	// offers limits each speaker who has made an offer lately.
-	offers map[seated]allowance
+	offers map[seated]tokenBucket
 }
 
 // seated names one speaker of one room.
@@ -139,7 +139,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
-	r.offers = map[seated]allowance{}
+	r.offers = map[seated]tokenBucket{}
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -243,7 +243,7 @@ func (r *relay) update(id room.ID) *loop {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state, _ := r.node.Mirror.Room(id)
-	ch, ours := r.chargeOf(id, state)
+	ch, ours := r.assignmentOf(id, state)
 	p, primary := r.rooms[id], state.Placement.Relay.Node
 	switch {
 	case p == nil && !ours:
@@ -262,9 +262,9 @@ func (r *relay) update(id room.ID) *loop {
 	return p.loop
 }
 
-func (r *relay) chargeOf(id room.ID, state ledger.Room) (ch charge, ours bool) {
+func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours bool) {
 	n, placement := r.node, state.Placement
-	ch = charge{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	ch.thin = placement.Profile == feed.Thin
 	post, other := placement.Standby, placement.Relay
 	if ch.primary {
@@ -299,7 +299,7 @@ func (r *relay) sweep() int {
 			delete(r.rooms, id)
 		}
 	}
-	maps.DeleteFunc(r.offers, func(_ seated, a allowance) bool { return now.Sub(a.spent).Abs() > offerBurst })
+	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
 }
 
@@ -333,11 +333,11 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
 		return "", err
 	}
-	sound := rtc.PCMU
+	audio := rtc.PCMU
 	if state, _ := r.node.Mirror.Room(o.Room); state.Placement.Engine == room.Real {
-		sound = rtc.Opus
+		audio = rtc.Opus
 	}
-	offer, err := rtc.ParseOffer(o.SDP, sound)
+	offer, err := rtc.ParseOffer(o.SDP, audio)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
 	}

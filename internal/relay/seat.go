@@ -15,8 +15,8 @@ const (
 	maxStreams = 4
 	// captureError is how far a capture time may be off, on a good link.
 	captureError = 20 * time.Millisecond
-	// replayedSound is the age up to which replayed sound is still worth hearing.
-	replayedSound = 200 * time.Millisecond
+	// replayedAudio is the age up to which replayed sound is still worth hearing.
+	replayedAudio = 200 * time.Millisecond
 )
 
 // A seat is one speaker as this relay sees them. While they move between relays
@@ -24,20 +24,20 @@ const (
 // so both relays come to the same choice without a word.
 type seat struct {
 	room.Seat
-	conn     *conn // the one that has keys
-	pending  *conn // the one that is being set up, and will replace it
-	streams  []*stream
-	spellAt  clock.Time // when we learned of the spell
-	requests requestLimit
-	contact  contact
+	conn       *conn // the one that has keys
+	pending    *conn // the one that is being set up, and will replace it
+	streams    []*stream
+	onAirSince clock.Time // when we learned of the spell
+	requests   requestLimit
+	contact    contact
 
-	picture *stream    // the one with the latest whole keyframe
-	sound   *stream    // the one with the latest sound
-	soundAt clock.Time // when that was captured
-	sounds  []sound    // since the last tick
+	video   *stream    // the one with the latest whole keyframe
+	audio   *stream    // the one with the latest sound
+	audioAt clock.Time // when that was captured
+	audios  []audio    // since the last tick
 }
 
-type sound struct {
+type audio struct {
 	from *stream
 	seq  int64
 }
@@ -45,7 +45,7 @@ type sound struct {
 // onAir reports whether something was captured within the seat's spell. What was
 // said while muted may still be on its way at an unmute.
 func (s *seat) onAir(capture clock.Time) bool {
-	return s.Live() && capture >= s.spellAt.Add(captureError)
+	return s.Live() && capture >= s.onAirSince.Add(captureError)
 }
 
 // accept takes a packet of one of the seat's streams, and reports whether
@@ -56,19 +56,19 @@ func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool
 	}
 	if p.Video {
 		grew := from.extendChain(now)
-		if grew && (s.picture == nil || from.chain.key.capture > s.picture.chain.key.capture) {
-			s.picture = from
+		if grew && (s.video == nil || from.chain.key.capture > s.video.chain.key.capture) {
+			s.video = from
 		}
-		from.keyframe.observe(now, p, s.picture == from, grew)
+		from.keyframe.observe(now, p, s.video == from, grew)
 		return grew
 	}
-	if p.Capture > s.soundAt {
-		s.sound, s.soundAt = from, p.Capture
+	if p.Capture > s.audioAt {
+		s.audio, s.audioAt = from, p.Capture
 	}
-	if s.sound != from || replay && now.Sub(p.Capture) > replayedSound {
+	if s.audio != from || replay && now.Sub(p.Capture) > replayedAudio {
 		return false
 	}
-	s.sounds = append(s.sounds, sound{from, p.Seq})
+	s.audios = append(s.audios, audio{from, p.Seq})
 	return true
 }
 
@@ -88,8 +88,8 @@ func (s *seat) endStreams(over func(*stream) bool) {
 			return false
 		}
 		st.end()
-		if s.picture == st {
-			s.picture = nil
+		if s.video == st {
+			s.video = nil
 		}
 		return true
 	})

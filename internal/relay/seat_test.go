@@ -10,7 +10,7 @@ import (
 
 func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
 	const unmuted = clock.Time(time.Hour)
-	s := seat{Seat: room.Seat{Speaker: room.Host, Since: 3}, spellAt: unmuted}
+	s := seat{Seat: room.Seat{Speaker: room.Host, Since: 3}, onAirSince: unmuted}
 	if s.onAir(unmuted.Add(-100 * time.Millisecond)) {
 		t.Error("what was still on its way at the unmute is on air")
 	}

@@ -89,13 +89,13 @@ func TestALoopThatIsLateForAMomentOnlyDelaysVideo(t *testing.T) {
 func TestTheNewestRoomsLoseTheirVideoFirst(t *testing.T) {
 	r := newCell(t).relays[primary]
 	for _, opened := range []clock.Time{3, 1, 4, 2} {
-		r.core.carry(epoch, charge{room: room.ID(rune('0' + opened)), opened: opened, primary: true})
+		r.core.carry(epoch, assignment{room: room.ID(rune('0' + opened)), opened: opened, primary: true})
 	}
 	r.punctual = 2
 	r.core.step(epoch)
 	for _, s := range r.core.stages {
-		if withheld := s.withheld != 0; withheld != (s.charge.opened > 2) {
-			t.Errorf("room %s had its video withheld: %v", s.charge.room, withheld)
+		if withheld := s.withheld != 0; withheld != (s.assignment.opened > 2) {
+			t.Errorf("room %s had its video withheld: %v", s.assignment.room, withheld)
 		}
 	}
 }
@@ -104,9 +104,9 @@ func TestALoopSendsNoNACKsWhileDatagramsWait(t *testing.T) {
 	c, _ := start(t, lossy, lossy)
 	core := c.relays[primary].core
 	for _, core.shedder.backlog = range []time.Duration{ms, 0} {
-		core.counts[countRepairAsked] = 0
-		if c.run(time.Second); (core.counts[countRepairAsked] == 0) != (core.shedder.backlog > 0) {
-			t.Errorf("with a backlog of %v, it asked for %d packets", core.shedder.backlog, core.counts[countRepairAsked])
+		core.counts[countNACKed] = 0
+		if c.run(time.Second); (core.counts[countNACKed] == 0) != (core.shedder.backlog > 0) {
+			t.Errorf("with a backlog of %v, it asked for %d packets", core.shedder.backlog, core.counts[countNACKed])
 		}
 	}
 }

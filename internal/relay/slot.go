@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// maxSoundGap is the longest run of missing sound that a listener gets to see
+	// maxAudioGap is the longest run of missing sound that a listener gets to see
 	// as a hole. A longer one is closed up, as nothing will fill it.
-	maxSoundGap = 50
-	// soundLeadIn is how many packets a slot's first may have overtaken.
-	soundLeadIn = 3
+	maxAudioGap = 50
+	// audioLeadIn is how many packets a slot's first may have overtaken.
+	audioLeadIn = 3
 
 	// maxCatchUp is how many packets a listener may be sent to bring them from a
 	// held keyframe to the present. Past it a new keyframe costs less.
@@ -54,9 +54,9 @@ func (n *numbering) reading(now clock.Time, codec rtc.Codec) rtc.Reading {
 	return rtc.Reading{NTP: rtc.NTPAt(now), Time: uint32(codec.Ticks(now)) + n.skew, Packets: uint32(n.newest), Bytes: n.bytes}
 }
 
-// A soundSlot passes sound on as it comes, holes and all, since a late packet
+// A audioSlot passes sound on as it comes, holes and all, since a late packet
 // holds up no other. It adds a fixed offset to the numbers of each source.
-type soundSlot struct {
+type audioSlot struct {
 	numbering
 	from       *stream
 	codec      rtc.Codec
@@ -67,14 +67,14 @@ type soundSlot struct {
 
 // forward returns the header with which to pass p on, unless p is from before the
 // slot took up its stream.
-func (s *soundSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
+func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
 	onRoomClock := uint32(codecOf(p).Ticks(p.Capture))
-	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxSoundGap {
+	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
 		s.from, s.codec, s.first = from, codecOf(p), s.newest+1
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
 		// Before a slot's first packet, numbers can be kept free without making a hole.
 		if s.newest == 0 && !from.get(rtc.Audio, p.Seq-1, &trunk.Packet{}) {
-			s.seqOffset += soundLeadIn
+			s.seqOffset += audioLeadIn
 		}
 	}
 	h := s.header(p)
@@ -85,12 +85,12 @@ func (s *soundSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	return h, h.Seq >= s.first
 }
 
-func (s *soundSlot) header(p *trunk.Packet) rtc.Header {
+func (s *audioSlot) header(p *trunk.Packet) rtc.Header {
 	return rtc.Header{Seq: rtc.Seq(p.Seq + s.seqOffset), Time: uint32(p.Time) + s.timeOffset, Marker: p.Marker}
 }
 
 // again finds a packet that the listener asks for.
-func (s *soundSlot) again(wire uint16, p *trunk.Packet) (rtc.Header, bool) {
+func (s *audioSlot) again(wire uint16, p *trunk.Packet) (rtc.Header, bool) {
 	seq := s.newest.Widen(wire)
 	if s.from == nil || seq < s.first || seq > s.newest || !s.from.get(rtc.Audio, int64(seq)-s.seqOffset, p) {
 		return rtc.Header{}, false
@@ -99,15 +99,15 @@ func (s *soundSlot) again(wire uint16, p *trunk.Packet) (rtc.Header, bool) {
 }
 
 // holds reports whether a packet could be sent again.
-func (s *soundSlot) holds(wire uint16) bool {
+func (s *audioSlot) holds(wire uint16) bool {
 	var p trunk.Packet
 	_, ok := s.again(wire, &p)
 	return ok
 }
 
-// A pictureSlot reads its source's chain, from a keyframe on, and numbers what it
+// A videoSlot reads its source's chain, from a keyframe on, and numbers what it
 // sends without gaps.
-type pictureSlot struct {
+type videoSlot struct {
 	numbering
 	from      *stream
 	next      int64      // the next of its packets to send
@@ -131,7 +131,7 @@ type sentPacket struct {
 }
 
 // follow points the slot at a source, and reports whether there is anything to send.
-func (s *pictureSlot) follow(source *stream) bool {
+func (s *videoSlot) follow(source *stream) bool {
 	if source == nil {
 		s.from = nil
 		return false
@@ -145,7 +145,7 @@ func (s *pictureSlot) follow(source *stream) bool {
 
 // start opens with the source's last keyframe if that will do, and otherwise
 // wishes for a new one.
-func (s *pictureSlot) start(source *stream) bool {
+func (s *videoSlot) start(source *stream) bool {
 	c := &source.chain
 	var p trunk.Packet
 	if c.key.seq < c.start || c.key.capture < s.notBefore || c.end-c.key.seq > maxCatchUp || !source.get(rtc.Video, c.key.seq, &p) {
@@ -168,7 +168,7 @@ func (s *pictureSlot) start(source *stream) bool {
 }
 
 // take sets p to the next packet to send, and returns its header and its record.
-func (s *pictureSlot) take(now clock.Time, p *trunk.Packet) (rtc.Header, *sentPacket) {
+func (s *videoSlot) take(now clock.Time, p *trunk.Packet) (rtc.Header, *sentPacket) {
 	for s.next < s.from.chain.end {
 		if !s.from.get(rtc.Video, s.next, p) {
 			s.from = nil
@@ -191,7 +191,7 @@ func (s *pictureSlot) take(now clock.Time, p *trunk.Packet) (rtc.Header, *sentPa
 }
 
 // again finds a packet that the listener asks for, and its padding.
-func (s *pictureSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding uint8, ok bool) {
+func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding uint8, ok bool) {
 	seq, from := s.newest.Widen(wire), s.sending
 	if seq < s.switched {
 		from = s.before
@@ -205,7 +205,7 @@ func (s *pictureSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding
 }
 
 // rewind answers a listener who has lost the chain, from what we hold if possible.
-func (s *pictureSlot) rewind(now clock.Time) {
+func (s *videoSlot) rewind(now clock.Time) {
 	if s.from != nil && now.Sub(s.rewound) >= rewindSpacing {
 		s.from, s.rewound = nil, now
 	}

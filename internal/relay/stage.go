@@ -24,7 +24,7 @@ const (
 )
 
 // A charge is what the ledger says of a room, as far as it concerns this relay.
-type charge struct {
+type assignment struct {
 	room    room.ID
 	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
@@ -45,8 +45,8 @@ type link interface {
 type stage struct {
 	due      clock.Time // of the next tick
 	withheld clock.Time // since when its listeners have been sent no video because the loop is late; otherwise 0
-	repairs  clock.Time // none of repairAt is sooner
-	repairAt [room.MaxSeats][rtc.Kinds]clock.Time
+	nextNACK clock.Time // none of nackAt is sooner
+	nackAt   [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
 
@@ -54,7 +54,7 @@ type stage struct {
 	inherited clock.Time
 
 	core          *core
-	charge        charge
+	assignment    assignment
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
@@ -62,22 +62,22 @@ type stage struct {
 
 	link       link
 	linkNeeded clock.Time
-	// soundLink takes the link's place on a standby that needs none. What the feed has not
+	// audioLink takes the link's place on a standby that needs none. What the feed has not
 	// committed is otherwise only on the primary and the mixer, and both may die at once.
-	soundLink link
+	audioLink link
 }
 
 // update applies the ledger's word. All that is held of a speaker ends with
 // their spell on air, whatever they go on sending.
-func (s *stage) update(now clock.Time, to charge) {
-	if to.peer != s.charge.peer {
+func (s *stage) update(now clock.Time, to assignment) {
+	if to.peer != s.assignment.peer {
 		unlink(&s.link)
-		unlink(&s.soundLink)
+		unlink(&s.audioLink)
 	}
-	if to.epoch > max(s.charge.epoch, firstEpoch) {
+	if to.epoch > max(s.assignment.epoch, firstEpoch) {
 		s.inherited = now
 	}
-	s.charge = to
+	s.assignment = to
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
@@ -94,7 +94,7 @@ func (s *stage) update(now clock.Time, to charge) {
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
-			seat.spellAt = now
+			seat.onAirSince = now
 		}
 		if !next.Live() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
@@ -136,7 +136,7 @@ func (s *stage) hurry() {
 	}
 }
 
-func (s *stage) thin() bool { return s.charge.thin }
+func (s *stage) thin() bool { return s.assignment.thin }
 
 // attendance counts the speakers who are connected, and those of them who listen here.
 func (s *stage) attendance() (connected, listening int) {
@@ -153,7 +153,7 @@ func (s *stage) attendance() (connected, listening int) {
 // shelters reports whether we are the standby, and most of the speakers have come to us.
 func (s *stage) shelters() bool {
 	connected, listening := s.attendance()
-	return !s.charge.primary && 2*listening > connected
+	return !s.assignment.primary && 2*listening > connected
 }
 
 // receiveRun takes packets from the other relay.
@@ -198,29 +198,29 @@ func (s *stage) tick(now clock.Time) {
 	}
 	for i := range s.seats {
 		seat := &s.seats[i]
-		seat.sounds = seat.sounds[:0]
+		seat.audios = seat.audios[:0]
 		s.forwardKeyframeRequests(now, seat)
 	}
 }
 
-// planRepair notes when one of a seat's receivers next has packets to ask for.
-func (s *stage) planRepair(seat int, kind rtc.Kind, at clock.Time) {
-	s.repairAt[seat][kind], s.repairs = at, min(s.repairs, at)
+// scheduleNACKs notes when one of a seat's receivers next has packets to ask for.
+func (s *stage) scheduleNACKs(seat int, kind rtc.Kind, at clock.Time) {
+	s.nackAt[seat][kind], s.nextNACK = at, min(s.nextNACK, at)
 }
 
-// askForRepairs has the connections whose time has come ask for what they miss.
+// sendNACKs has the connections whose time has come ask for what they miss.
 // Mostly the packet has arrived meanwhile, and no connection need be looked at.
-func (s *stage) askForRepairs(now clock.Time) {
-	s.repairs = never
-	for i := range s.repairAt {
-		at := &s.repairAt[i]
+func (s *stage) sendNACKs(now clock.Time) {
+	s.nextNACK = never
+	for i := range s.nackAt {
+		at := &s.nackAt[i]
 		if slices.Min(at[:]) <= now {
 			*at = [rtc.Kinds]clock.Time{never, never}
 			if c := s.seats[i].conn; c != nil {
-				c.askForRepairs(now)
+				c.sendNACKs(now)
 			}
 		}
-		s.repairs = min(s.repairs, slices.Min(at[:]))
+		s.nextNACK = min(s.nextNACK, slices.Min(at[:]))
 	}
 }
 
@@ -248,10 +248,10 @@ func (s *stage) tidy(now clock.Time) {
 	if now.Sub(s.linkNeeded) > peerLinger {
 		unlink(&s.link)
 	}
-	if s.link != nil || s.charge.primary {
-		unlink(&s.soundLink)
+	if s.link != nil || s.assignment.primary {
+		unlink(&s.audioLink)
 	} else {
-		s.follow(&s.soundLink, trunk.Sound, now.Add(-time.Second))
+		s.follow(&s.audioLink, trunk.AudioOnly, now.Add(-time.Second))
 	}
 }
 
@@ -259,13 +259,13 @@ func (s *stage) tidy(now clock.Time) {
 // did not before.
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
-	unlink(&s.soundLink)
+	unlink(&s.audioLink)
 	s.follow(&s.link, trunk.Peer, since)
 }
 
 func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
-	if *l == nil && s.charge.peer != "" {
-		*l = s.core.driver.follow(s.charge.peer, s.charge.room, scope, since.Add(s.core.lead))
+	if *l == nil && s.assignment.peer != "" {
+		*l = s.core.driver.follow(s.assignment.peer, s.assignment.room, scope, since.Add(s.core.lead))
 	}
 }
 

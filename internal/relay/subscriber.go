@@ -120,7 +120,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 			switch {
 			case !st.local && r.Scope == trunk.Local: // for the replay alone: ours may be the last copy
 				sub.cursors = append(sub.cursors, cursor{st, st.history.seek(r.Since)})
-			case st == seat.picture || st.chain.capture >= r.Since:
+			case st == seat.video || st.chain.capture >= r.Since:
 				sub.follow(st, st.replayFrom(r.Since))
 			default: // another stream had taken over by then
 				sub.follow(st, st.history.seek(r.Since))
@@ -132,7 +132,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
 	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
-	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.Sound
+	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.AudioOnly
 }
 
 func (s *subscriber) end(sub *subscription) {
@@ -225,10 +225,10 @@ func (s *subscription) export(to *subscriber, replay bool) {
 			if records, c.at = st.history.after(c.at); records == nil {
 				break
 			}
-			spare := s.scope == trunk.Sound || !s.covers(st)
+			spare := s.scope == trunk.AudioOnly || !s.covers(st)
 			if spare {
-				core.sound = trunk.AppendSound(core.sound[:0], records)
-				records = core.sound
+				core.audio = trunk.AppendAudio(core.audio[:0], records)
+				records = core.audio
 			}
 			if len(records) > 0 {
 				run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Spare: spare, Records: records}

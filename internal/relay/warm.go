@@ -38,7 +38,7 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 		prefetch.Of(s.receivers[s.kind()])
 		prefetch.Of(s.stream)
 		prefetch.Of(&s.stage.due)
-		prefetch.Of(&s.stage.repairAt[s.seat])
+		prefetch.Of(&s.stage.nackAt[s.seat])
 		prefetch.Of(&s.stage.seats[s.seat])
 	}
 	for _, s := range senders {
@@ -61,20 +61,20 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 func (s *stage) warm() {
 	for i := range s.seats {
 		prefetch.Of(s.seats[i].conn)
-		prefetch.Of(s.seats[i].picture)
+		prefetch.Of(s.seats[i].video)
 	}
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && c.listening {
 			prefetch.Of(c.cipher)
 			prefetch.Of(c.downlink)
-			s.seats[i].picture.warm(rtc.Video)
+			s.seats[i].video.warm(rtc.Video)
 		}
 	}
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && c.listening {
 			c.cipher.WarmToSeal()
 			c.downlink.warm()
-			s.seats[i].picture.warmLastFrame()
+			s.seats[i].video.warmLastFrame()
 		}
 	}
 }
@@ -96,8 +96,8 @@ func (s *stream) warmLastFrame() {
 }
 
 func (d *downlink) warm() {
-	for i := range d.pictures {
-		if p := &d.pictures[i]; p.from != nil {
+	for i := range d.videos {
+		if p := &d.videos[i]; p.from != nil {
 			prefetch.Of(&p.sent[(p.newest+1)%sentSize])
 		}
 	}

@@ -35,7 +35,7 @@ const (
 // A width is how many pictures a listener's downlink can carry, and which.
 // Sound is never held back.
 type width struct {
-	pictures  int
+	videos    int
 	tried     int   // how many of them are on trial
 	hidden    uint8 // a bit for each slot
 	signs     int
@@ -51,7 +51,7 @@ func (w *width) hides(slot int) bool { return w.hidden&(1<<slot) != 0 }
 
 // reportEvery spaces our sender reports, whose echoes prompt the reviews.
 func (w *width) reportEvery() time.Duration {
-	if w.signs > 0 || w.pictures < room.Slots {
+	if w.signs > 0 || w.videos < room.Slots {
 		return watchEvery
 	}
 	return senderReportEvery
@@ -68,10 +68,10 @@ func (w *width) review(now clock.Time, queue time.Duration, offered int) {
 	}
 	w.reviewed, w.congested = now, w.signs >= signsNeeded || w.signs > 0 && w.tried > 0
 
-	shown, since := min(w.pictures, offered), now.Sub(w.changed)
+	shown, since := min(w.videos, offered), now.Sub(w.changed)
 	switch {
 	case w.congested && w.tried > 0:
-		w.set(now, w.pictures-w.tried, 0)
+		w.set(now, w.videos-w.tried, 0)
 		w.calm = min(maxCalm, 2*w.calm)
 	case w.congested:
 		w.set(now, shown/2, 0)
@@ -85,8 +85,8 @@ func (w *width) review(now clock.Time, queue time.Duration, offered int) {
 	}
 }
 
-func (w *width) set(now clock.Time, pictures, tried int) {
-	w.pictures, w.tried, w.changed = pictures, tried, now
+func (w *width) set(now clock.Time, videos, tried int) {
+	w.videos, w.tried, w.changed = videos, tried, now
 	w.signs, w.sent, w.resent = 0, 0, 0
 }
 
@@ -99,8 +99,8 @@ func (c *conn) reviewWidth(now clock.Time) {
 	var talked [room.Slots]clock.Time
 	offered := make([]int, 0, room.Slots)
 	for slot := range room.Slots {
-		if source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]; source.picture != nil {
-			offered, talked[slot] = append(offered, slot), source.soundAt
+		if source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]; source.video != nil {
+			offered, talked[slot] = append(offered, slot), source.audioAt
 		}
 		if !w.hides(slot) {
 			talked[slot] = talked[slot].Add(showBias)
@@ -112,7 +112,7 @@ func (c *conn) reviewWidth(now clock.Time) {
 	}
 	slices.SortStableFunc(offered, func(a, b int) int { return cmp.Compare(talked[b], talked[a]) })
 	w.hidden = 0
-	for _, slot := range offered[min(w.pictures, len(offered)):] {
+	for _, slot := range offered[min(w.videos, len(offered)):] {
 		w.hidden |= 1 << slot
 	}
 }

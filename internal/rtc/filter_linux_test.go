@@ -20,8 +20,8 @@ func TestTheKernelDropsTheVideoOfSomeSendersAndNothingElse(t *testing.T) {
 	types.Add(SpeakerFormats)
 	types.Add(Formats{Media: [Kinds]uint8{Audio: ambiguous, Video: 102}})
 	types.Add(Formats{Media: [Kinds]uint8{Video: ambiguous}})
-	video := [][2]byte{{0x80, SpeakerFormats.Media[Video]}, {0x90, 0x80 | 102}, {0x81, SpeakerFormats.Parity}}
-	others := [][2]byte{{0x80, pcmuType}, {0x80, SpeakerFormats.Redundant}, {0x80, ambiguous}, {0x81, 205}, {0, 1}, {22, 102}}
+	video := [][2]byte{{0x80, SpeakerFormats.Media[Video]}, {0x90, 0x80 | 102}, {0x81, SpeakerFormats.FEC}}
+	others := [][2]byte{{0x80, pcmuType}, {0x80, SpeakerFormats.RED}, {0x80, ambiguous}, {0x81, 205}, {0, 1}, {22, 102}}
 
 	relay, batch, senders := listen(), NewBatch(16), make([]*Socket, 100)
 	for i := range senders {

@@ -31,12 +31,12 @@ const pcmuType = 0
 // without are 0 if they were not offered.
 type Formats struct {
 	// Media is the payload types in which the speaker sends, and Sound the codec of the first.
-	Media [Kinds]uint8
-	Sound Codec
+	Media      [Kinds]uint8
+	AudioCodec Codec
 	// These are for the uplink only.
-	Redundant   uint8 // the payload type of redundant audio
-	Parity      uint8 // the payload type of FlexFEC for video
-	Resend      uint8 // the payload type of RTX for video
+	RED         uint8 // the payload type of redundant audio
+	FEC         uint8 // the payload type of FlexFEC for video
+	RTX         uint8 // the payload type of RTX for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
@@ -48,15 +48,15 @@ func (f Formats) Codec(kind Kind) Codec {
 	if kind == Video {
 		return H264
 	}
-	return f.Sound
+	return f.AudioCodec
 }
 
 // KindOf returns the kind of the speaker's stream that a payload type belongs to.
 func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
 	switch agreed := payloadType != pcmuType; {
-	case payloadType == f.Media[Audio], agreed && payloadType == f.Redundant:
+	case payloadType == f.Media[Audio], agreed && payloadType == f.RED:
 		return Audio, true
-	case agreed && (payloadType == f.Media[Video] || payloadType == f.Parity || payloadType == f.Resend):
+	case agreed && (payloadType == f.Media[Video] || payloadType == f.FEC || payloadType == f.RTX):
 		return Video, true
 	}
 	return 0, false

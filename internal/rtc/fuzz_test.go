@@ -28,11 +28,11 @@ func FuzzDatagram(f *testing.F) {
 // FuzzPackets is a seated speaker's garbage, which has the right keys.
 func FuzzPackets(f *testing.F) {
 	media, second := Header{Seq: 1, SSRC: 1, Type: 96}, Header{Seq: 2, SSRC: 1, Type: 96}
-	var parity Parity
+	var parity FEC
 	parity.Add(media, []byte("one"))
 	parity.Add(second, []byte("two"))
 	f.Add(clearPacket(Header{Type: 98}, parity.Take()).raw, clearPacket(media, []byte("one")).raw,
-		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRedundant(nil, 0, []byte("now"), []byte("then"), 4)).raw)
+		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRED(nil, 0, []byte("now"), []byte("then"), 4)).raw)
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
 		var arrivals Arrivals
 		r, now, seen := NewReceiver(Video, SpeakerFormats), epoch, map[Seq]bool{}
@@ -53,7 +53,7 @@ func FuzzPackets(f *testing.F) {
 				StartsKeyframe(p.Payload)
 			})
 			missing := r.Missing(now, 50*ms, nil)
-			if !slices.IsSorted(missing) || len(missing) > maxHoles+1 {
+			if !slices.IsSorted(missing) || len(missing) > maxGaps+1 {
 				t.Errorf("asked for %v", missing)
 			}
 			AppendNack(AppendReceiverReport(arrivals.AppendFeedback(nil, 1, 2), 1, r.Report(now)), 1, 2, missing)
@@ -65,7 +65,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendNack(AppendReceiverReport(AppendSenderReport(nil, 1, Reading{}), 1, Reception{}), 1, 2, []Seq{1, 3}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for m := range Messages(b) {
-			if trip, ok := m.Reception.RoundTrip(epoch); ok && trip < 0 {
+			if trip, ok := m.Reception.RTT(epoch); ok && trip < 0 {
 				t.Errorf("a round trip of %v", trip)
 			}
 		}

@@ -17,13 +17,13 @@ const (
 	// fails, going or coming, and to wait a round trip to learn that breaks the
 	// promise of delay. Of two, both fail once in a hundred.
 	repeatAfter = 4 * time.Millisecond
-	// LongTrip is the round trip past which only two or three rounds of repair fit in
+	// LongRTT is the round trip past which only two or three rounds of repair fit in
 	// Patience. Such links lose packets in bursts, which would take both copies, so
 	// there the second follows half a round trip after the first.
-	LongTrip = 180 * time.Millisecond
+	LongRTT = 180 * time.Millisecond
 
-	// maxHoles bounds the record of missing packets; the oldest are forgotten.
-	maxHoles = 128
+	// maxGaps bounds the record of missing packets; the oldest are forgotten.
+	maxGaps = 128
 	// outageGap is the longest run of losses that is asked for after a silence of
 	// more than Patience. Behind a longer one, a keyframe costs less than the resends.
 	outageGap = 20
@@ -56,26 +56,26 @@ const (
 // newest did not end its frame, or else when the next frame is overdue. A wrong
 // guess costs one request, which the sender ignores.
 type losses struct {
-	codec    Codec
-	started  bool
-	began    clock.Time
-	first    Seq // the earliest that has come
-	oldest   Seq // the earliest that we have had or asked for
-	newest   Seq
-	tail     hole       // the suspicion about newest+1
-	holes    []hole     // in rising order
-	holesDue clock.Time // none of them is due before this
+	codec   Codec
+	started bool
+	began   clock.Time
+	first   Seq // the earliest that has come
+	oldest  Seq // the earliest that we have had or asked for
+	newest  Seq
+	tail    gap        // the suspicion about newest+1
+	gaps    []gap      // in rising order
+	gapsDue clock.Time // none of them is due before this
 
 	cadence     cadence
 	reorderWait time.Duration
-	roundTrip   time.Duration
+	rtt         time.Duration
 
 	// originals counts the expected packets that came without repair.
 	expected, originals int64
 }
 
 // A hole is a packet that is missing, or may be.
-type hole struct {
+type gap struct {
 	seq     Seq
 	noticed clock.Time
 	asked   clock.Time // the first time, or 0
@@ -86,10 +86,10 @@ type hole struct {
 }
 
 // confirm turns a guess into a certainty, to be asked for no later than due.
-func (h *hole) confirm(due clock.Time) { h.guess, h.due = false, min(h.due, due) }
+func (h *gap) confirm(due clock.Time) { h.guess, h.due = false, min(h.due, due) }
 
 func newLosses(codec Codec) losses {
-	return losses{codec: codec, holesDue: never, tail: hole{due: never}, reorderWait: firstReorderWait}
+	return losses{codec: codec, gapsDue: never, tail: gap{due: never}, reorderWait: firstReorderWait}
 }
 
 func (l *losses) waitLonger() { l.reorderWait = min(maxReorderWait, l.reorderWait+reorderStepUp) }
@@ -106,7 +106,7 @@ func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
 	// An answer can't come in half a round trip. After a guess, the packet may also
 	// be the first of a new talk spurt.
 	waited := now.Sub(was.asked)
-	repair = was.asked != 0 && waited > l.roundTrip/2 && (!was.guess || waited < 2*l.roundTrip)
+	repair = was.asked != 0 && waited > l.rtt/2 && (!was.guess || waited < 2*l.rtt)
 	if !repair && h.Seq >= l.first {
 		l.originals++
 	}
@@ -121,7 +121,7 @@ func (l *losses) rebuilt(now clock.Time, h Header) (fresh bool) {
 	was, ok := l.take(now, h)
 	if ok {
 		i, _ := l.find(h.Seq)
-		l.holes = slices.Insert(l.holes, i, hole{seq: h.Seq, noticed: now, asked: was.asked, due: never, rebuilt: true})
+		l.gaps = slices.Insert(l.gaps, i, gap{seq: h.Seq, noticed: now, asked: was.asked, due: never, rebuilt: true})
 		l.trim(now)
 	}
 	return ok && !was.rebuilt
@@ -129,44 +129,44 @@ func (l *losses) rebuilt(now clock.Time, h Header) (fresh bool) {
 
 // take removes and returns what was known of a packet, unless it is a duplicate
 // or was given up.
-func (l *losses) take(now clock.Time, h Header) (was hole, ok bool) {
+func (l *losses) take(now clock.Time, h Header) (was gap, ok bool) {
 	if !l.started {
 		l.start(now, h.Seq)
 	}
 	if h.Seq > l.newest {
 		return l.advance(now, h), true
 	}
-	if h.Seq < l.first && l.newest-h.Seq < maxHoles-leadIn && now.Sub(l.began) < Patience {
+	if h.Seq < l.first && l.newest-h.Seq < maxGaps-leadIn && now.Sub(l.began) < Patience {
 		l.reachBack(now, h.Seq)
 	}
 	i, ok := l.find(h.Seq)
 	if ok {
-		was = l.holes[i]
-		l.holes = slices.Delete(l.holes, i, i+1)
+		was = l.gaps[i]
+		l.gaps = slices.Delete(l.gaps, i, i+1)
 		l.review()
 	}
 	return was, ok
 }
 
 // due returns when the next request is.
-func (l *losses) due() clock.Time { return min(l.holesDue, l.tail.due) }
+func (l *losses) due() clock.Time { return min(l.gapsDue, l.tail.due) }
 
-// review keeps holesDue exact, since most holes are filled before they are due, and
+// review keeps gapsDue exact, since most holes are filled before they are due, and
 // to wake for each would cost more than this does.
 func (l *losses) review() {
-	l.holesDue = never
-	for i := range l.holes {
-		l.holesDue = min(l.holesDue, l.holes[i].due)
+	l.gapsDue = never
+	for i := range l.gaps {
+		l.gapsDue = min(l.gapsDue, l.gaps[i].due)
 	}
 }
 
 // find returns where a hole is, or would be. It looks from the newest, which most packets fill.
 func (l *losses) find(seq Seq) (int, bool) {
-	i := len(l.holes)
-	for i > 0 && l.holes[i-1].seq >= seq {
+	i := len(l.gaps)
+	for i > 0 && l.gaps[i-1].seq >= seq {
 		i--
 	}
-	return i, i < len(l.holes) && l.holes[i].seq == seq
+	return i, i < len(l.gaps) && l.gaps[i].seq == seq
 }
 
 func (l *losses) start(now clock.Time, seq Seq) {
@@ -179,10 +179,10 @@ func (l *losses) start(now clock.Time, seq Seq) {
 // shuffles, so the first to come may be far from the first that was sent.
 func (l *losses) reachBack(now clock.Time, seq Seq) {
 	for ; l.oldest > max(0, seq-leadIn); l.oldest-- {
-		l.holes = slices.Insert(l.holes, 0, hole{seq: l.oldest - 1, noticed: now, due: now.Add(l.reorderWait), guess: true})
+		l.gaps = slices.Insert(l.gaps, 0, gap{seq: l.oldest - 1, noticed: now, due: now.Add(l.reorderWait), guess: true})
 	}
-	for i := range l.holes {
-		if h := &l.holes[i]; h.guess && h.seq > seq {
+	for i := range l.gaps {
+		if h := &l.gaps[i]; h.guess && h.seq > seq {
 			h.confirm(now.Add(l.reorderWait))
 		}
 	}
@@ -195,24 +195,24 @@ func (l *losses) reachBack(now clock.Time, seq Seq) {
 // insist turns the guess at the packet before the first into a certainty.
 func (l *losses) insist(now clock.Time) {
 	if i, ok := l.find(l.first - 1); ok {
-		l.holes[i].confirm(now.Add(l.reorderWait))
+		l.gaps[i].confirm(now.Add(l.reorderWait))
 		l.review()
 	}
 }
 
 // advance makes h the newest packet, opens holes for those that it skipped, and
 // returns what was suspected of it.
-func (l *losses) advance(now clock.Time, h Header) (was hole) {
+func (l *losses) advance(now clock.Time, h Header) (was gap) {
 	if h.Seq == l.newest+1 {
 		was = l.tail
 	} else {
-		l.openHoles(now, h.Seq)
+		l.openGaps(now, h.Seq)
 	}
 	l.cadence.observe(now, l.codec, h.Time, h.Seq == l.newest+1)
 	l.expected += int64(h.Seq - l.newest)
 	l.newest = h.Seq
 
-	l.tail = hole{seq: h.Seq + 1, noticed: now, due: l.cadence.overdue(now), guess: true}
+	l.tail = gap{seq: h.Seq + 1, noticed: now, due: l.cadence.overdue(now), guess: true}
 	if l.codec == H264 && l.cadence.interval() < slowFrames {
 		l.tail.due = never
 	}
@@ -223,23 +223,23 @@ func (l *losses) advance(now clock.Time, h Header) (was hole) {
 	return was
 }
 
-// openHoles notes the packets that a later one has skipped. The first of them was
+// openGaps notes the packets that a later one has skipped. The first of them was
 // the tail, and keeps its turn, or the requests that are still under way for it.
-func (l *losses) openHoles(now clock.Time, before Seq) {
+func (l *losses) openGaps(now clock.Time, before Seq) {
 	due := now.Add(l.reorderWait)
 	if before-l.newest > outageGap && now.Sub(l.tail.noticed) > Patience {
 		due = never
 	}
-	for seq := max(l.newest+1, before-maxHoles); seq < before; seq++ {
-		h := hole{seq: seq, noticed: now, due: due}
+	for seq := max(l.newest+1, before-maxGaps); seq < before; seq++ {
+		h := gap{seq: seq, noticed: now, due: due}
 		switch {
 		case seq != l.tail.seq || due == never:
 		case l.tail.asks == 0:
 			h.due = min(due, l.tail.due)
-		case now.Sub(l.tail.asked) < l.roundTrip:
-			h.asked, h.asks, h.due = l.tail.asked, l.tail.asks, min(l.tail.due, l.tail.asked.Add(l.roundTrip+l.reorderWait))
+		case now.Sub(l.tail.asked) < l.rtt:
+			h.asked, h.asks, h.due = l.tail.asked, l.tail.asks, min(l.tail.due, l.tail.asked.Add(l.rtt+l.reorderWait))
 		}
-		l.holes, l.holesDue = append(l.holes, h), min(l.holesDue, h.due)
+		l.gaps, l.gapsDue = append(l.gaps, h), min(l.gapsDue, h.due)
 	}
 	l.waitLess()
 	l.trim(now)
@@ -247,19 +247,19 @@ func (l *losses) openHoles(now clock.Time, before Seq) {
 
 // trim gives up the holes that are too old or too many.
 func (l *losses) trim(now clock.Time) {
-	n := max(0, len(l.holes)-maxHoles)
-	for n < len(l.holes) && now.Sub(l.holes[n].noticed) > Patience {
+	n := max(0, len(l.gaps)-maxGaps)
+	for n < len(l.gaps) && now.Sub(l.gaps[n].noticed) > Patience {
 		n++
 	}
-	l.holes = slices.Delete(l.holes, 0, n)
+	l.gaps = slices.Delete(l.gaps, 0, n)
 }
 
 // missing appends the packets that are due to be asked for.
-func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
-	l.roundTrip = roundTrip
+func (l *losses) missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
+	l.rtt = rtt
 	l.trim(now)
-	for i := range l.holes {
-		dst = l.ask(now, &l.holes[i], dst)
+	for i := range l.gaps {
+		dst = l.ask(now, &l.gaps[i], dst)
 	}
 	l.review()
 	return l.ask(now, &l.tail, dst)
@@ -267,7 +267,7 @@ func (l *losses) missing(now clock.Time, roundTrip time.Duration, dst []Seq) []S
 
 // ask appends h if it is due, and plans the next request: in pairs, a round trip
 // apart. A guess gets one pair.
-func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
+func (l *losses) ask(now clock.Time, h *gap, dst []Seq) []Seq {
 	if h.due > now {
 		return dst
 	}
@@ -281,14 +281,14 @@ func (l *losses) ask(now clock.Time, h *hole, dst []Seq) []Seq {
 	case h.guess || now.Sub(h.noticed) > Patience:
 		h.due = never
 	default:
-		h.due = now.Add(l.roundTrip + l.reorderWait - l.withinPair())
+		h.due = now.Add(l.rtt + l.reorderWait - l.withinPair())
 	}
 	return append(dst, h.seq)
 }
 
 func (l *losses) withinPair() time.Duration {
-	if l.roundTrip > LongTrip {
-		return l.roundTrip / 2
+	if l.rtt > LongRTT {
+		return l.rtt / 2
 	}
 	return repeatAfter
 }

@@ -33,16 +33,16 @@ func (r *Receiver) SSRC() uint32 { return r.ssrc }
 // media packet that is new with it. Those are valid only during the call.
 // It reports whether p was repair: parity, a resend or a duplicate.
 func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repair bool) {
-	if r.formats.Parity != 0 && p.Type == r.formats.Parity {
+	if r.formats.FEC != 0 && p.Type == r.formats.FEC {
 		if r.recovery == nil {
 			r.recovery = new(recovery)
 		}
-		r.recovery.addParity(p.Payload, r.losses.newest)
+		r.recovery.addFEC(p.Payload, r.losses.newest)
 		r.rebuild(now, deliver)
 		return true
 	}
-	if r.formats.Resend != 0 && p.Type == r.formats.Resend {
-		r.receiveResend(now, p, deliver)
+	if r.formats.RTX != 0 && p.Type == r.formats.RTX {
+		r.receiveRTX(now, p, deliver)
 		return true
 	}
 	if !r.losses.started {
@@ -51,9 +51,9 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	if p.SSRC != r.ssrc {
 		return true
 	}
-	if r.formats.Redundant != 0 && p.Type == r.formats.Redundant {
+	if r.formats.RED != 0 && p.Type == r.formats.RED {
 		var earlier Packet
-		if earlier, p = splitRedundant(p); earlier.Payload != nil && r.losses.rebuilt(now, earlier.Header) {
+		if earlier, p = splitRED(p); earlier.Payload != nil && r.losses.rebuilt(now, earlier.Header) {
 			deliver(earlier)
 		}
 	}
@@ -61,7 +61,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	if !fresh {
 		return repair
 	}
-	p.Resent = repair
+	p.Retransmitted = repair
 	deliver(p)
 	if r.recovery != nil {
 		r.recovery.addMedia(p)
@@ -70,16 +70,16 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	return repair
 }
 
-// receiveResend unwraps RTX (RFC 4588). We take it for the sake of a browser's
+// receiveRTX unwraps RTX (RFC 4588). We take it for the sake of a browser's
 // padding, which otherwise goes among its video, and when lost is a hole that
 // nothing can fill.
-func (r *Receiver) receiveResend(now clock.Time, p Packet, deliver func(Packet)) {
+func (r *Receiver) receiveRTX(now clock.Time, p Packet, deliver func(Packet)) {
 	if len(p.Payload) < 2 || !r.losses.started {
 		return
 	}
 	h := Header{Seq: r.losses.newest.Widen(be.Uint16(p.Payload)), Time: p.Time, SSRC: r.ssrc, Type: r.formats.Media[Video], Marker: p.Marker}
 	if fresh, _ := r.losses.arrived(now, h); fresh {
-		deliver(Packet{Header: h, Payload: p.Payload[2:], Resent: true})
+		deliver(Packet{Header: h, Payload: p.Payload[2:], Retransmitted: true})
 	}
 }
 
@@ -107,11 +107,11 @@ func (r *Receiver) NoOpening(now clock.Time, seq Seq) {
 // Missing appends the packets to ask for now, in rising order. Call it every
 // tick: it returns at once when nothing is due. The caller must send each
 // call's requests in a datagram of its own, as they are repeated on purpose.
-func (r *Receiver) Missing(now clock.Time, roundTrip time.Duration, dst []Seq) []Seq {
+func (r *Receiver) Missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	if now < r.losses.due() {
 		return dst
 	}
-	return r.losses.missing(now, roundTrip, dst)
+	return r.losses.missing(now, rtt, dst)
 }
 
 // Due returns the earliest time at which Missing may have something to ask for.

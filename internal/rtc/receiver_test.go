@@ -33,7 +33,7 @@ func requests(end time.Duration, arrivals ...arrival) string {
 	return requestsOver(100*ms, end, arrivals...)
 }
 
-func requestsOver(roundTrip, end time.Duration, arrivals ...arrival) string {
+func requestsOver(rtt, end time.Duration, arrivals ...arrival) string {
 	var asked []string
 	r := NewReceiver(Video, SpeakerFormats)
 	for t := time.Duration(0); t < end; t += ms {
@@ -41,7 +41,7 @@ func requestsOver(roundTrip, end time.Duration, arrivals ...arrival) string {
 			a := arrivals[0]
 			r.Receive(epoch.Add(t), clearPacket(Header{Seq: a.seq, Time: 9000 * a.frame, Marker: a.last, SSRC: 1}, nil), func(Packet) {})
 		}
-		if missing := r.Missing(epoch.Add(t), roundTrip, nil); len(missing) > 0 {
+		if missing := r.Missing(epoch.Add(t), rtt, nil); len(missing) > 0 {
 			asked = append(asked, fmt.Sprintf("%d:%v", t/ms, missing))
 		}
 	}
@@ -97,9 +97,9 @@ func TestParityRebuildsASingleLoss(t *testing.T) {
 		r := NewReceiver(Video, SpeakerFormats)
 		seq := Seq(rapid.IntRange(65500, 65540).Draw(t, "first"))
 		r.Receive(epoch, clearPacket(Header{Seq: seq, SSRC: 1}, nil), func(Packet) {})
-		r.Receive(epoch, clearPacket(Header{Type: SpeakerFormats.Parity}, nil), func(Packet) {})
+		r.Receive(epoch, clearPacket(Header{Type: SpeakerFormats.FEC}, nil), func(Packet) {})
 
-		var parity Parity
+		var parity FEC
 		for frame := range uint32(4) {
 			var wire []Packet
 			want, got := map[Header]string{}, map[Header]string{}
@@ -110,7 +110,7 @@ func TestParityRebuildsASingleLoss(t *testing.T) {
 				parity.Add(h, payload)
 				wire, want[h] = append(wire, clearPacket(h, payload)), string(payload)
 			}
-			wire = append(wire, clearPacket(Header{Type: SpeakerFormats.Parity, SSRC: 2, CSRC: 1}, parity.Take()))
+			wire = append(wire, clearPacket(Header{Type: SpeakerFormats.FEC, SSRC: 2, CSRC: 1}, parity.Take()))
 			wire = rapid.Permutation(wire).Draw(t, "order")[1:]
 			for _, p := range append(wire, wire[0]) {
 				r.Receive(epoch, p, func(p Packet) {
@@ -162,7 +162,7 @@ func TestALostOpeningIsAskedForUntilItComes(t *testing.T) {
 }
 
 func TestRTXFillsAHoleAndItsPaddingIsIgnored(t *testing.T) {
-	r := NewReceiver(Video, Formats{Media: [Kinds]uint8{Video: 96}, Resend: 99})
+	r := NewReceiver(Video, Formats{Media: [Kinds]uint8{Video: 96}, RTX: 99})
 	var got []string
 	for _, p := range []Packet{
 		clearPacket(Header{Seq: 700, SSRC: 2, Type: 99}, nil),
@@ -183,8 +183,8 @@ func TestRedundancyFillsAHoleAndStillCountsAsLoss(t *testing.T) {
 	sound := func(seq Seq) []byte { return bytes.Repeat([]byte{byte(seq)}, 160) }
 	var got []Seq
 	for _, seq := range []Seq{1, 2, 4, 6, 5} {
-		payload := AppendRedundant(nil, 0, sound(seq), sound(seq-1), 160)
-		h := Header{Seq: seq, Time: 160 * uint32(seq), SSRC: 1, Type: SpeakerFormats.Redundant}
+		payload := AppendRED(nil, 0, sound(seq), sound(seq-1), 160)
+		h := Header{Seq: seq, Time: 160 * uint32(seq), SSRC: 1, Type: SpeakerFormats.RED}
 		r.Receive(epoch, clearPacket(h, payload), func(p Packet) {
 			if p.Type != 0 || p.Time != 160*uint32(p.Seq) || !bytes.Equal(p.Payload, sound(p.Seq)) {
 				t.Errorf("packet %d came up as %+v", p.Seq, p)

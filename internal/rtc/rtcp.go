@@ -62,9 +62,9 @@ type Reception struct {
 	LastReport, SinceReport uint32
 }
 
-// RoundTrip returns the round trip that r shows, if it shows one. The time now
+// RTT returns the round trip that r shows, if it shows one. The time now
 // must be on the clock that stamped our sender reports.
-func (r Reception) RoundTrip(now clock.Time) (time.Duration, bool) {
+func (r Reception) RTT(now clock.Time) (time.Duration, bool) {
 	trip := int32(NTPAt(now).short() - r.LastReport - r.SinceReport)
 	return time.Duration(trip) * time.Second >> 16, r.LastReport != 0 && trip >= 0
 }

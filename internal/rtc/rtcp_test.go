@@ -54,7 +54,7 @@ func TestAReportShowsTheRoundTrip(t *testing.T) {
 	theirClock := epoch.Add(-90 * time.Second)
 	r.NoteReport(theirClock, Message{SSRC: 1, Reading: Reading{NTP: NTPAt(epoch)}})
 	report := r.Report(theirClock.Add(700 * time.Millisecond))
-	if trip, ok := report.RoundTrip(epoch.Add(790 * time.Millisecond)); !ok || trip.Round(time.Millisecond) != 90*time.Millisecond {
+	if trip, ok := report.RTT(epoch.Add(790 * time.Millisecond)); !ok || trip.Round(time.Millisecond) != 90*time.Millisecond {
 		t.Errorf("round trip = %v, %v; want 90ms", trip, ok)
 	}
 	if at := epoch.Add(123456789); NTPAt(at).Time().Sub(at).Abs() > 1 {

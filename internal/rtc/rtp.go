@@ -61,8 +61,8 @@ type Packet struct {
 	// its place in the numbering.
 	Payload []byte
 	Padding int
-	// Resent is set by a Receiver on what came in answer to a request.
-	Resent bool
+	// Retransmitted is set by a Receiver on what came in answer to a request.
+	Retransmitted bool
 
 	raw []byte
 }

@@ -134,15 +134,15 @@ func (f Formats) list(kind Kind, r role, h264 string) []format {
 	switch {
 	case kind == Video && r == uplink:
 		return offered(picture,
-			format{f.Parity, "flexfec/90000", "repair-window=200000"}, format{f.Resend, "rtx/90000", fmt.Sprint("apt=", picture.payloadType)})
+			format{f.FEC, "flexfec/90000", "repair-window=200000"}, format{f.RTX, "rtx/90000", fmt.Sprint("apt=", picture.payloadType)})
 	case kind == Video:
 		return offered(picture)
 	case r == downlink:
 		return offered(pcmu, format{f.SlotOpus, opus, opusParameters})
-	case f.Sound == Opus:
+	case f.AudioCodec == Opus:
 		return offered(format{f.Media[Audio], opus, opusParameters})
 	}
-	return offered(pcmu, format{f.Redundant, "red/8000", "0/0"})
+	return offered(pcmu, format{f.RED, "red/8000", "0/0"})
 }
 
 func (w *writer) section(mid string, kind Kind, formats []format) {

@@ -90,9 +90,9 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	case s.role == refused:
 		return nil
 	case s.kind == Audio:
-		return o.chooseSound(s, sound)
+		return o.chooseAudio(s, sound)
 	}
-	return o.choosePicture(s)
+	return o.chooseVideo(s)
 }
 
 // assign makes the first section of a kind that can send the uplink, and the next that can receive the slots.
@@ -111,7 +111,7 @@ func (o *Offer) assign(m *sdp.MediaDescription) section {
 	return s
 }
 
-func (o *Offer) chooseSound(s section, preferred Codec) error {
+func (o *Offer) chooseAudio(s section, preferred Codec) error {
 	f := &o.Formats
 	pcmu := s.lists(pcmuType)
 	opus, _ := s.findFormat("opus/48000/2")
@@ -122,16 +122,16 @@ func (o *Offer) chooseSound(s section, preferred Codec) error {
 		}
 		f.SlotOpus = opus
 	case s.role == uplink && opus != 0 && (preferred == Opus || !pcmu):
-		f.Sound, f.Media[Audio] = Opus, opus
+		f.AudioCodec, f.Media[Audio] = Opus, opus
 	case pcmu:
-		f.Redundant, _ = s.findFormat("red/8000")
+		f.RED, _ = s.findFormat("red/8000")
 	default:
 		return errors.New("every audio section of the offer must list PCMU, or, if it only sends, Opus")
 	}
 	return nil
 }
 
-func (o *Offer) choosePicture(s section) error {
+func (o *Offer) chooseVideo(s section) error {
 	f := &o.Formats
 	if o.h264 == "" {
 		// Constrained Baseline is what every listener can decode.
@@ -142,8 +142,8 @@ func (o *Offer) choosePicture(s section) error {
 	}
 	if s.role == uplink {
 		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
-		f.Parity, _ = s.findFormat("flexfec/90000")
-		f.Resend, _ = s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
+		f.FEC, _ = s.findFormat("flexfec/90000")
+		f.RTX, _ = s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
 	}
 	return nil
 }

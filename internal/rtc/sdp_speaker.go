@@ -11,14 +11,14 @@ import (
 
 // The SSRCs on which our own speakers send.
 const (
-	AudioSSRC  = 0x4b4c0100
-	VideoSSRC  = 0x4b4c0101
-	ParitySSRC = 0x4b4c0102
+	AudioSSRC = 0x4b4c0100
+	VideoSSRC = 0x4b4c0101
+	FECSSRC   = 0x4b4c0102
 )
 
 // SpeakerFormats are what our own speakers offer. They send at a fixed rate, so
 // they have no use for transport-cc.
-var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, Redundant: 97, Parity: 98, FIR: true}
+var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, RED: 97, FEC: 98, FIR: true}
 
 // SpeakerOffer returns the offer of one of our own speakers: a section to send
 // each kind, then a pair for every slot.
@@ -44,7 +44,7 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 			w.line("a=ssrc:%d cname:%s", AudioSSRC+uint32(kind), ours.Ufrag)
 		}
 		if r == uplink && kind == Video {
-			w.line("a=ssrc:%d cname:%s\r\na=ssrc-group:FEC-FR %d %[1]d", ParitySSRC, ours.Ufrag, VideoSSRC)
+			w.line("a=ssrc:%d cname:%s\r\na=ssrc-group:FEC-FR %d %[1]d", FECSSRC, ours.Ufrag, VideoSSRC)
 		}
 	}
 	return w.String()

@@ -48,7 +48,7 @@ func TestWhichSoundASpeakerSends(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", c.name, err)
 		}
-		if _, ok := offer.Formats.SlotType(Opus); offer.Formats.Sound != c.want || ok != c.slotsTakeOpus {
+		if _, ok := offer.Formats.SlotType(Opus); offer.Formats.AudioCodec != c.want || ok != c.slotsTakeOpus {
 			t.Errorf("%s: agreed on %+v", c.name, offer.Formats)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 const (
 	// MaxSegments bounds the segments of one Datagram, as the kernel does.
 	MaxSegments = 64
-	// MaxTrain bounds its bytes.
-	MaxTrain = 65000
+	// MaxGSOBytes bounds its bytes.
+	MaxGSOBytes = 65000
 
 	// socketBuffer is asked for each way, and is capped by net.core.rmem_max. A
 	// loop that is busy sending must not lose what arrives meanwhile.

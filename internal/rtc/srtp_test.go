@@ -93,7 +93,7 @@ func TestAnyChangedByteIsRefused(t *testing.T) {
 func TestAPacketCostsNoAllocation(t *testing.T) {
 	client, server := NewCiphers(testSecret())
 	receiver := NewReceiver(Video, SpeakerFormats)
-	payload, buffer, messages, missing := make([]byte, 950), make([]byte, 0, MaxDatagram), make([]byte, 0, 200), make([]Seq, 0, maxHoles)
+	payload, buffer, messages, missing := make([]byte, 950), make([]byte, 0, MaxDatagram), make([]byte, 0, 200), make([]Seq, 0, maxGaps)
 	h, now, nacks := Header{SSRC: 1, Type: 96}, epoch, 0
 	step := func() {
 		h.Seq, h.Time, now = h.Seq+2, h.Time+6000, now.Add(Patience/15)

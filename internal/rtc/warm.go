@@ -17,6 +17,6 @@ func (c *Cipher) WarmToSeal() { c.sealRTP.memory.Ask() }
 
 // Warm prefetches what the next packet will be checked against.
 func (r *Receiver) Warm() {
-	prefetch.Slice(r.losses.holes)
+	prefetch.Slice(r.losses.gaps)
 	prefetch.Of(r.recovery)
 }

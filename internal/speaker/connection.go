@@ -68,7 +68,7 @@ type standing struct {
 	offerAt                         clock.Time    // never, once the offer has gone
 	turn                            time.Duration // the length of the turns by which offerAt was set, if it was
 	checkAt                         clock.Time
-	roundTrip                       time.Duration
+	rtt                             time.Duration
 	steadySince, promotedAt, leftAt clock.Time
 }
 
@@ -211,10 +211,10 @@ func (c *connection) check(now clock.Time) {
 func (c *connection) checked(now, asked clock.Time) {
 	s, trip := c.speaker, now.Sub(asked)
 	if c.handshake == nil {
-		c.roundTrip = trip
+		c.rtt = trip
 		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
 	}
-	c.roundTrip += (trip - c.roundTrip) / 4
+	c.rtt += (trip - c.rtt) / 4
 
 	if now.Sub(c.heard) > unsteadyGap {
 		c.steadySince = now
@@ -267,9 +267,9 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 	for m := range rtc.Messages(messages) {
 		switch m.Type {
 		case rtc.Nack:
-			c.resend(m)
+			c.retransmit(m)
 		case rtc.KeyframeRequest:
-			if c.uplink.firs.isNew(now, m, c.roundTrip) {
+			if c.uplink.firs.isNew(now, m, c.rtt) {
 				s.Observer.AskedForKeyframe(s.loop.wall)
 				s.studio.camera.RequestKeyframe()
 			}

@@ -152,13 +152,13 @@ func (s *speaker) play(t *track, stamp synthetic.Stamp) {
 	}
 }
 
-// askForRepair sends the requests that are due, in one datagram.
-func (c *connection) askForRepair(now clock.Time) {
+// sendNACKs sends the requests that are due, in one datagram.
+func (c *connection) sendNACKs(now clock.Time) {
 	d, l := &c.downlink, c.speaker.loop
 	l.plain = l.plain[:0]
 	for i, due := range d.dues.at[:d.dues.tracks] {
 		if t := d.tracks[i]; due <= now {
-			l.missing = t.receiver.Missing(now, c.roundTrip, l.missing[:0])
+			l.missing = t.receiver.Missing(now, c.rtt, l.missing[:0])
 			l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
 			d.dues.at[i] = t.receiver.Due()
 		}

@@ -159,7 +159,7 @@ func (l *loop) turn() {
 	}
 	for n, due := range l.repairs {
 		if due <= l.now {
-			l.ports.all[n].conn.askForRepair(l.now)
+			l.ports.all[n].conn.sendNACKs(l.now)
 		}
 	}
 	l.woken = l.woken[:0]

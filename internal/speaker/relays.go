@@ -124,13 +124,13 @@ func outOfReachAt(primary, standby *connection) clock.Time {
 	if primary == nil || standby == nil || !primary.bound || primary.handshake != nil {
 		return never
 	}
-	return primary.heard.Add(standby.roundTrip + silence)
+	return primary.heard.Add(standby.rtt + silence)
 }
 
 // silentAt returns when the active relay counts as silent. It can't know of a
 // move before our first packet reaches it.
 func (s *speaker) silentAt() clock.Time {
-	return max(s.active.fed, s.movedAt.Add(s.active.roundTrip)).Add(silence)
+	return max(s.active.fed, s.movedAt.Add(s.active.rtt)).Add(silence)
 }
 
 // mayTake reports whether c is worth moving to. One that we left must have been

@@ -107,7 +107,7 @@ func joins(seed uint64, trip time.Duration, a, b route) (relay string, at time.D
 			case since == r.offer:
 				c.bound, c.heard, c.steadySince, next = true, l.now, l.now, l.now
 			case since == r.offer+r.check:
-				c.handshake, c.roundTrip, c.heard, next = new(rtc.Handshake), trip, l.now, l.now
+				c.handshake, c.rtt, c.heard, next = new(rtc.Handshake), trip, l.now, l.now
 			case since == r.offer+r.check+r.handshake:
 				c.cipher, c.heard, next = new(rtc.Cipher), l.now, l.now
 			}

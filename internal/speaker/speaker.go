@@ -152,7 +152,7 @@ func (s *speaker) hear(signal api.Signal) {
 		}
 	}
 	if s.live() && !wasLive && s.active != nil {
-		s.studio.keyAt = s.loop.now.Add(airLead - s.active.roundTrip/2)
+		s.studio.keyAt = s.loop.now.Add(airLead - s.active.rtt/2)
 	}
 }
 

@@ -35,7 +35,7 @@ type studio struct {
 	rtpStart [rtc.Kinds]uint32
 
 	// pictures and packets count the moments of capture so far, used or not.
-	pictures, packets time.Duration
+	videos, packets time.Duration
 
 	// Talk has a source of its own, so that it does not depend on how the run goes.
 	random  *rand.Rand
@@ -89,12 +89,12 @@ func (st *studio) turn() {
 
 // capture sends every frame that is due, and returns when the next is.
 func (s *speaker) capture(now clock.Time) clock.Time {
-	return min(s.capturePictures(now), s.captureSound(now))
+	return min(s.captureVideo(now), s.captureAudio(now))
 }
 
-func (s *speaker) capturePictures(now clock.Time) clock.Time {
-	for st := &s.studio; ; st.pictures++ {
-		age := st.pictures * time.Second / st.frameRate
+func (s *speaker) captureVideo(now clock.Time) clock.Time {
+	for st := &s.studio; ; st.videos++ {
+		age := st.videos * time.Second / st.frameRate
 		captured := st.trueTime(age)
 		if captured > now {
 			return captured
@@ -105,13 +105,13 @@ func (s *speaker) capturePictures(now clock.Time) clock.Time {
 		}
 		if s.Stubborn || s.live() {
 			shot, payloads := st.camera.Capture(int64(captured))
-			s.active.sendPicture(st.rtpTime(rtc.Video, age), payloads)
+			s.active.sendVideo(st.rtpTime(rtc.Video, age), payloads)
 			s.Observer.Sent(Frame{s.Speaker, rtc.Video, shot.Index}, s.loop.wallAt(captured), s.loop.wall)
 		}
 	}
 }
 
-func (s *speaker) captureSound(now clock.Time) clock.Time {
+func (s *speaker) captureAudio(now clock.Time) clock.Time {
 	for st := &s.studio; ; st.packets++ {
 		age := st.packets * st.packetTime
 		captured := st.trueTime(age)
@@ -126,7 +126,7 @@ func (s *speaker) captureSound(now clock.Time) clock.Time {
 		}
 		if st.talking && (s.Stubborn || s.live()) {
 			st.sound = st.microphone.Capture(st.sound[:0], uint32(st.packets), int64(captured))
-			s.active.sendSound(st.rtpTime(rtc.Audio, age), st.sound)
+			s.active.sendAudio(st.rtpTime(rtc.Audio, age), st.sound)
 			s.Observer.Sent(Frame{s.Speaker, rtc.Audio, uint32(st.packets)}, s.loop.wallAt(captured), s.loop.wall)
 		}
 	}

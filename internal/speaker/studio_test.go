@@ -21,7 +21,7 @@ func TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt(t *testing.T) {
 		s := newSpeaker(context.Background(), nil, l, cfg)
 		c := newConnection(s, room.Post{}, never)
 		c.cipher, _ = rtc.NewCiphers(rtc.Secret{})
-		c.roundTrip = trip
+		c.rtt = trip
 		s.move(epoch, c)
 
 		var keyframes []time.Duration
@@ -29,7 +29,7 @@ func TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt(t *testing.T) {
 			if l.now, s.up = epoch.Add(age), (Traffic{}); age == told {
 				s.hear(api.Signal{Seats: &room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}})
 			}
-			if s.capturePictures(l.now); s.up.Packets > parityGroup {
+			if s.captureVideo(l.now); s.up.Packets > fecGroup {
 				keyframes = append(keyframes, age.Round(frame))
 			}
 		}

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// parityGroup is how many packets one parity packet covers: a delta frame of
+	// fecGroup is how many packets one parity packet covers: a delta frame of
 	// the standard profile. A group never spans frames, so it waits for nothing.
-	parityGroup = 2
+	fecGroup = 2
 
 	// Parity and redundancy are sent while the uplink loses more than protectAbove.
 	// Below that, resends alone keep the promise of delay.
@@ -33,12 +33,12 @@ const (
 
 // An uplink is what one connection sends.
 type uplink struct {
-	streams   [rtc.Kinds]stream
-	parity    rtc.Parity
-	paritySeq rtc.Seq
+	streams [rtc.Kinds]stream
+	parity  rtc.FEC
+	fecSeq  rtc.Seq
 
-	lastSound     []byte
-	lastSoundTime uint32
+	lastAudio     []byte
+	lastAudioTime uint32
 
 	loss     float64
 	reported rtc.Reception // the relay's last word on our video
@@ -88,7 +88,7 @@ func (u *uplink) learn(r rtc.Reception) {
 	u.reported = r
 }
 
-func (c *connection) sendPicture(rtpTime uint32, payloads [][]byte) {
+func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 	u, s := &c.uplink, c.speaker
 	protect := u.protected() && (len(payloads) > 1 || u.copies())
 	for i, payload := range payloads {
@@ -98,34 +98,34 @@ func (c *connection) sendPicture(rtpTime uint32, payloads [][]byte) {
 		if !protect {
 			continue
 		}
-		if u.parity.Add(h, payload); last || (i+1)%parityGroup == 0 {
-			c.sendParity(rtpTime)
+		if u.parity.Add(h, payload); last || (i+1)%fecGroup == 0 {
+			c.sendFEC(rtpTime)
 		}
 	}
 }
 
-func (c *connection) sendParity(rtpTime uint32) {
+func (c *connection) sendFEC(rtpTime uint32) {
 	u, l := &c.uplink, c.speaker.loop
 	payload := u.parity.Take()
-	h := rtc.Header{Type: rtc.SpeakerFormats.Parity, Seq: u.paritySeq, Time: rtpTime, SSRC: rtc.ParitySSRC, CSRC: rtc.VideoSSRC}
-	u.paritySeq++
+	h := rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: u.fecSeq, Time: rtpTime, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}
+	u.fecSeq++
 	l.sealed = c.cipher.SealRTP(l.sealed[:0], h, payload, 0)
 	c.send(l.sealed)
 	c.speaker.up.Repair += len(payload)
 }
 
-func (c *connection) sendSound(rtpTime uint32, sound []byte) {
+func (c *connection) sendAudio(rtpTime uint32, sound []byte) {
 	u, s := &c.uplink, c.speaker
-	follows := len(u.lastSound) > 0 && rtpTime == u.lastSoundTime+uint32(len(u.lastSound))
+	follows := len(u.lastAudio) > 0 && rtpTime == u.lastAudioTime+uint32(len(u.lastAudio))
 	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, sound
 	if follows && u.protected() {
-		s.loop.plain = rtc.AppendRedundant(s.loop.plain[:0], h.Type, sound, u.lastSound, rtpTime-u.lastSoundTime)
-		h.Type, payload = rtc.SpeakerFormats.Redundant, s.loop.plain
+		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, sound, u.lastAudio, rtpTime-u.lastAudioTime)
+		h.Type, payload = rtc.SpeakerFormats.RED, s.loop.plain
 	}
 	c.sendMedia(rtc.Audio, h, payload)
 	s.up.Media += len(sound)
 	s.up.Repair += len(payload) - len(sound)
-	u.lastSound, u.lastSoundTime = append(u.lastSound[:0], sound...), rtpTime
+	u.lastAudio, u.lastAudioTime = append(u.lastAudio[:0], sound...), rtpTime
 }
 
 // sendMedia gives a packet its place in its stream, and returns the whole header.
@@ -143,7 +143,7 @@ func (c *connection) sendMedia(kind rtc.Kind, h rtc.Header, payload []byte) rtc.
 	return h
 }
 
-func (c *connection) resend(nack rtc.Message) {
+func (c *connection) retransmit(nack rtc.Message) {
 	kind := nack.SSRC - rtc.AudioSSRC
 	if kind >= rtc.Kinds {
 		return

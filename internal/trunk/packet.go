@@ -132,8 +132,8 @@ func Shift(records []byte, by time.Duration) {
 	}
 }
 
-// AppendSound appends to b those of some whole records that are audio.
-func AppendSound(b, records []byte) []byte {
+// AppendAudio appends to b those of some whole records that are audio.
+func AppendAudio(b, records []byte) []byte {
 	for len(records) > 0 {
 		size := RecordHeader + int(le.Uint16(records))
 		if records[2]&flagVideo == 0 {

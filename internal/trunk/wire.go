@@ -22,8 +22,8 @@ const (
 	// Peer is Local for the other relay, whose speakers are waiting: packets are
 	// sent as they come, where a mixer gets them in larger and cheaper batches.
 	Peer
-	// Sound is the sound of Local, in rare batches, for the standby to keep.
-	Sound
+	// AudioOnly is the sound of Local, in rare batches, for the standby to keep.
+	AudioOnly
 )
 
 // A Verb is what a subscriber asks for.
@@ -71,7 +71,7 @@ func ReadRequest(r io.Reader) (Request, error) {
 		Verb: Verb(h[0]), Scope: Scope(h[1]), ID: le.Uint32(h[2:]),
 		Since: clock.Time(le.Uint64(h[6:])), Stream: Stream(le.Uint64(h[14:])), Room: room.ID(name),
 	}
-	if req.Verb < Subscribe || req.Verb > Keyframe || req.Scope > Sound {
+	if req.Verb < Subscribe || req.Verb > Keyframe || req.Scope > AudioOnly {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil

@@ -5,33 +5,33 @@ import (
 	"math/bits"
 )
 
-// Parity is FlexFEC (RFC 8627) with a flexible mask of 15 bits: the exclusive or
+// FEC is FlexFEC (RFC 8627) with a flexible mask of 15 bits: the exclusive or
 // of a few packets, from which any one of them can be rebuilt. Its payload is
 //
 //	flags and type (2) | length (2) | time (4) | first seq (2) | mask (2) | body
 //
 // where the first eight bytes and the body are the exclusive or of the packets'.
 const (
-	parityHead = 12
-	maskBits   = 15
-	firstBit   = 1 << (maskBits - 1)
+	fecHeader = 12
+	maskBits  = 15
+	firstBit  = 1 << (maskBits - 1)
 	// flagsMask is the part of the first byte that parity protects. The rest is RTP's version.
 	flagsMask = 0x3f
 )
 
 // A Parity gathers the parity of a run of packets. The zero value is empty.
-type Parity struct {
+type FEC struct {
 	payload []byte
 	first   Seq
 	count   int
 }
 
 // Add covers one more packet. At most 15 may follow each other before Take.
-func (p *Parity) Add(h Header, payload []byte) {
+func (p *FEC) Add(h Header, payload []byte) {
 	if p.count == 0 {
 		p.first, p.payload = h.Seq, p.payload[:0]
 	}
-	if short := parityHead + len(payload) - len(p.payload); short > 0 {
+	if short := fecHeader + len(payload) - len(p.payload); short > 0 {
 		p.payload = append(p.payload, make([]byte, short)...)
 	}
 	var header [headerSize + 4]byte
@@ -42,7 +42,7 @@ func (p *Parity) Add(h Header, payload []byte) {
 }
 
 // Take returns the parity packet's payload, valid until the next Add, and starts anew.
-func (p *Parity) Take() []byte {
+func (p *FEC) Take() []byte {
 	p.count = 0
 	p.payload[0] &= flagsMask // in place of the version: not a resend, flexible mask
 	return p.payload
@@ -54,16 +54,16 @@ func fold(parity, header, body []byte) {
 	copy(head[:], header)
 	be.PutUint16(head[2:], uint16(len(body)))
 	be.PutUint64(parity, be.Uint64(parity)^be.Uint64(head[:]))
-	subtle.XORBytes(parity[parityHead:], parity[parityHead:], body)
+	subtle.XORBytes(parity[fecHeader:], parity[fecHeader:], body)
 }
 
 // recovery rebuilds lost packets from parity. Jitter may bring parity before the
 // packets that it covers, so it keeps the last few of both.
 type recovery struct {
-	media    [16]kept // by sequence number
-	parities [4]kept  // enough for a keyframe and the frame after it
-	turn     int      // the place of the newest parity
-	scratch  []byte
+	media      [16]kept // by sequence number
+	fecPackets [4]kept  // enough for a keyframe and the frame after it
+	turn       int      // the place of the newest parity
+	scratch    []byte
 }
 
 type kept struct {
@@ -79,20 +79,20 @@ func (r *recovery) addMedia(p Packet) {
 	}
 }
 
-func (r *recovery) addParity(payload []byte, near Seq) {
+func (r *recovery) addFEC(payload []byte, near Seq) {
 	// The other forms of FlexFEC, and longer masks, are not worth having at these rates.
-	if len(payload) < parityHead || payload[0]>>6 != 0 || payload[10]>>7 != 0 {
+	if len(payload) < fecHeader || payload[0]>>6 != 0 || payload[10]>>7 != 0 {
 		return
 	}
-	r.turn = (r.turn + 1) % len(r.parities)
-	k := &r.parities[r.turn]
+	r.turn = (r.turn + 1) % len(r.fecPackets)
+	k := &r.fecPackets[r.turn]
 	k.seq, k.bytes = near.Widen(be.Uint16(payload[8:])), append(k.bytes[:0], payload...)
 }
 
 // rebuild returns a packet that is the only one missing under some parity.
 func (r *recovery) rebuild(ssrc uint32) (Packet, bool) {
-	for i := range r.parities {
-		parity := &r.parities[i]
+	for i := range r.fecPackets {
+		parity := &r.fecPackets[i]
 		if len(parity.bytes) == 0 {
 			continue
 		}
@@ -133,12 +133,12 @@ func (r *recovery) solve(parity []byte, first, lost Seq, ssrc uint32) (Packet, b
 			continue
 		}
 		raw := r.slot(first + i).bytes
-		if len(raw)-headerSize > len(parity)-parityHead {
+		if len(raw)-headerSize > len(parity)-fecHeader {
 			return Packet{}, false
 		}
 		fold(parity, raw, raw[headerSize:])
 	}
-	end := parityHead + int(be.Uint16(parity[2:]))
+	end := fecHeader + int(be.Uint16(parity[2:]))
 	if end > len(parity) {
 		return Packet{}, false
 	}

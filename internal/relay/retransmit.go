@@ -19,13 +19,13 @@ const (
 
 	// A listener earns a copy for every copyCost packets, and may be maxDebt ahead.
 	// At 15% loss they need one for every three. Pictures get none of the last quarter.
-	copyCost       = 2
-	maxDebt        = 128 * copyCost
-	maxPictureDebt = maxDebt * 3 / 4
+	copyCost     = 2
+	maxDebt      = 128 * copyCost
+	maxVideoDebt = maxDebt * 3 / 4
 )
 
-// resends is one listener's requests for lost packets.
-type resends struct {
+// retransmissions is one listener's requests for lost packets.
+type retransmissions struct {
 	waiting  []request // maxDebt bounds them
 	debt     int
 	answered [16]request // at is when the answer left, or never if it is waiting
@@ -38,9 +38,9 @@ type request struct {
 	seq  uint16
 }
 
-func (r *resends) earn(packets int) { r.debt = max(0, r.debt-packets) }
+func (r *retransmissions) earn(packets int) { r.debt = max(0, r.debt-packets) }
 
-func (r *resends) answeredSince(t clock.Time, q request) bool {
+func (r *retransmissions) answeredSince(t clock.Time, q request) bool {
 	for _, old := range &r.answered {
 		if old.seq == q.seq && old.ssrc == q.ssrc && old.at > t {
 			return true
@@ -51,7 +51,7 @@ func (r *resends) answeredSince(t clock.Time, q request) bool {
 
 // copies returns how many answer one request.
 func (p *path) copies() int {
-	if p.roundTrip() > rtc.LongTrip {
+	if p.rtt() > rtc.LongRTT {
 		return 1
 	}
 	return copies
@@ -66,9 +66,9 @@ func (p *path) sameRequest() time.Duration {
 	return max(sameRequest, p.least)
 }
 
-func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
+func (c *conn) receiveNACK(now clock.Time, ssrc uint32, seq uint16) {
 	d, core, q := c.downlink, c.core(), request{now, ssrc, seq}
-	r := &d.resends
+	r := &d.retransmissions
 	slot, kind, ok := rtc.SlotOf(ssrc)
 	n := c.path.copies()
 	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-c.path.sameRequest()), q) {
@@ -76,7 +76,7 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	}
 	// A hole in a speaker's sound is the fault of that speaker's link. To charge for
 	// it would let one bad uplink use up the resends of everyone who listens.
-	if kind == rtc.Audio && !d.sounds[slot].holds(seq) {
+	if kind == rtc.Audio && !d.audios[slot].holds(seq) {
 		return
 	}
 	r.turn++
@@ -84,8 +84,8 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 	*answer = q
 	d.width.resent += n
 	// Resending pictures into a full queue would only push out something newer.
-	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || c.stage.shed(now) || r.debt >= maxPictureDebt) {
-		core.counts[countResendRefused]++
+	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || c.stage.shed(now) || r.debt >= maxVideoDebt) {
+		core.counts[countRetransmitRefused]++
 		return
 	}
 	if len(r.waiting) == 0 {
@@ -99,21 +99,21 @@ func (c *conn) askedToResend(now clock.Time, ssrc uint32, seq uint16) {
 // A listener guesses at a packet that is overdue, which may be one that we sent
 // late or not at all. To answer those would make a late loop later.
 func (c *conn) crossed(q request, slot int, kind rtc.Kind) bool {
-	n := &c.downlink.sounds[slot].numbering
+	n := &c.downlink.audios[slot].numbering
 	if kind == rtc.Video {
-		n = &c.downlink.pictures[slot].numbering
+		n = &c.downlink.videos[slot].numbering
 	}
 	return !n.sentBy(q.at.Add(-c.path.least*3/4), q.seq)
 }
 
-// resend puts the answers to the listener's requests in the outbox.
-func (c *conn) resend(now clock.Time) {
-	r := &c.downlink.resends
+// retransmit puts the answers to the listener's requests in the outbox.
+func (c *conn) retransmit(now clock.Time) {
+	r := &c.downlink.retransmissions
 	if len(r.waiting) == 0 {
 		return
 	}
 	for _, q := range r.waiting {
-		c.resendOne(q)
+		c.retransmitOne(q)
 	}
 	r.waiting = r.waiting[:0]
 	for i := range r.answered {
@@ -121,22 +121,22 @@ func (c *conn) resend(now clock.Time) {
 	}
 }
 
-func (c *conn) resendOne(q request) {
+func (c *conn) retransmitOne(q request) {
 	var p trunk.Packet
-	var again parcel
+	var again outgoing
 	var ok bool
 	slot, kind, _ := rtc.SlotOf(q.ssrc)
 	if kind == rtc.Audio {
-		again.header, ok = c.downlink.sounds[slot].again(q.seq, &p)
+		again.header, ok = c.downlink.audios[slot].again(q.seq, &p)
 	} else {
-		again.header, again.padding, ok = c.downlink.pictures[slot].again(q.seq, &p)
+		again.header, again.padding, ok = c.downlink.videos[slot].again(q.seq, &p)
 	}
 	if !ok {
 		return
 	}
 	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
 	for range c.path.copies() {
-		c.core().counts[countResent]++
+		c.core().counts[countRetransmitted]++
 		c.core().outbox.add(again)
 	}
 }
