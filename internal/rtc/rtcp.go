@@ -81,6 +81,7 @@ const (
 	ReceiverReport                         // Reception
 	Nack                                   // Seq
 	KeyframeRequest                        // a picture loss or a full intra request
+	TransportCC                            // Body, for ParseTransportFeedback
 )
 
 // A Message is one thing that RTCP says about the stream SSRC.
@@ -92,6 +93,7 @@ type Message struct {
 	Sender    uint32
 	Reading   Reading
 	Reception Reception
+	Body      []byte
 }
 
 // Messages yields what an opened RTCP datagram says: a Message for each report
@@ -117,6 +119,8 @@ func readMessages(b []byte, yield func(Message) bool) {
 			more = readReceptions(body[4:], count, yield)
 		case kind == typeTransportFeedback && count == formatNack && len(body) >= 8:
 			more = readNacks(be.Uint32(body[4:]), body[8:], yield)
+		case kind == typeTransportFeedback && count == formatTransportCC && len(body) >= 8:
+			more = yield(Message{Type: TransportCC, SSRC: be.Uint32(body[4:]), Body: body[8:]})
 		case kind == typePayloadFeedback && count == formatPictureLoss && len(body) >= 8:
 			more = yield(Message{Type: KeyframeRequest, SSRC: be.Uint32(body[4:])})
 		case kind == typePayloadFeedback && count == formatFullIntra && len(body) >= 16:
