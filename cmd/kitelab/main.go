@@ -19,6 +19,7 @@ import (
 type cli struct {
 	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
+	Browsers browsersCmd `cmd:"" help:"Measure what real Chromiums see and hear of each other, through lossy links."`
 	Check    checkCmd    `cmd:"" help:"Merge the records of the shards of a run, and judge them."`
 	Inspect  inspectCmd  `cmd:"" help:"Print who and what is in a segment, and verify it."`
 	Random   randomCmd   `cmd:"" help:"Print a small scenario with rooms, links and faults drawn from a seed."`

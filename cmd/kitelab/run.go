@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,21 +30,40 @@ type setup struct {
 }
 
 func (s setup) options() (opts lab.Options, err error) {
-	opts = lab.Options{Dir: s.Dir, Binary: s.Kiteline, Loopback: s.Loopback}
+	opts = lab.Options{Dir: s.Dir, Loopback: s.Loopback}
 	if opts.Scenario, err = s.scenario(); err != nil {
 		return opts, err
 	}
-	if opts.Binary == "" {
+	opts.Binary, err = findKiteline(s.Kiteline)
+	return opts, err
+}
+
+// findKiteline returns the binary that --kiteline names, or else the one beside this one.
+func findKiteline(binary string) (string, error) {
+	if binary == "" {
 		self, err := os.Executable()
 		if err != nil {
-			return opts, err
+			return "", err
 		}
-		opts.Binary = filepath.Join(filepath.Dir(self), "kiteline")
+		binary = filepath.Join(filepath.Dir(self), "kiteline")
 	}
-	if _, err := exec.LookPath(opts.Binary); err != nil {
-		return opts, fmt.Errorf("there is no kiteline to test; run `make build`, or name one with --kiteline: %w", err)
+	if _, err := exec.LookPath(binary); err != nil {
+		return "", fmt.Errorf("there is no kiteline to test; run `make build`, or name one with --kiteline: %w", err)
 	}
-	return opts, nil
+	return binary, nil
+}
+
+// addFlags files each --flag under its role.
+func addFlags(flags map[scenario.Role][]string, given []string) error {
+	for _, text := range given {
+		name, flag, _ := strings.Cut(text, "=")
+		role := scenario.Role(name)
+		if !slices.Contains(scenario.Roles, role) || flag == "" {
+			return fmt.Errorf("--flag takes ROLE=FLAG, with one of the roles %v, not %q", scenario.Roles, text)
+		}
+		flags[role] = append(flags[role], flag)
+	}
+	return nil
 }
 
 func (s setup) scenario() (*scenario.Scenario, error) {
@@ -54,13 +74,8 @@ func (s setup) scenario() (*scenario.Scenario, error) {
 	if s.Seed != nil {
 		loaded.Seed = *s.Seed
 	}
-	for _, given := range s.Flag {
-		name, flag, _ := strings.Cut(given, "=")
-		role := scenario.Role(name)
-		if loaded.Cluster[role] == 0 || flag == "" {
-			return nil, fmt.Errorf("--flag takes ROLE=FLAG, with one of the roles %v, not %q", scenario.Roles, given)
-		}
-		loaded.Flags[role] = append(loaded.Flags[role], flag)
+	if err := addFlags(loaded.Flags, s.Flag); err != nil {
+		return nil, err
 	}
 	if s.Rooms == nil {
 		return loaded, nil

@@ -95,3 +95,6 @@ func (p *Path) flight() time.Duration {
 	}
 	return p.settings.Delay + time.Duration(p.random.Int64N(int64(p.settings.Jitter)))
 }
+
+// SetKbps changes the path's cap. Zero lifts it. What is already queued leaves at the old rate.
+func (p *Path) SetKbps(kbps float64) { p.settings.Kbps = kbps }
