@@ -65,11 +65,11 @@ var mutants = []mutant{
 		// The same cut on the way into the mix, where no speaker can see it.
 		name: "cut-packets-to-mixer", scenario: "plain.yaml", breaks: "mix_complete",
 		file: "internal/mixer/align/stream.go",
-		old:  "decoded, err := s.videoDecoder.Decode(s.payloads)",
+		old:  "decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)",
 		new: `for i := 1; i < len(s.payloads); i++ {
 			s.payloads[i] = s.payloads[i][:1]
 		}
-		decoded, err := s.videoDecoder.Decode(s.payloads)`,
+		decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)`,
 	},
 	{
 		// Every feed is saved and served with an init section that is not fMP4.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/media/real/codec"
@@ -28,8 +29,19 @@ func main() {
 	}
 }
 
+// load opens OpenH264 and libvpx, or with --x264=PRESET, FFmpeg.
+func load() (codec.Library, error) {
+	for _, arg := range os.Args {
+		if preset, ok := strings.CutPrefix(arg, "--x264="); ok {
+			codec.Preset = preset
+			return codec.LoadFFmpeg()
+		}
+	}
+	return codec.LoadOpenH264()
+}
+
 func run(abandoned *time.Timer) error {
-	lib, err := codec.Load()
+	lib, err := load()
 	if err != nil {
 		return err
 	}
@@ -38,5 +50,5 @@ func run(abandoned *time.Timer) error {
 			return fmt.Errorf("%w; if you trust every speaker, start the mixer with --no-codec-sandbox", err)
 		}
 	}
-	return lib.Serve(os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
+	return codec.Serve(lib, os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
 }

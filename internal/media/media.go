@@ -53,8 +53,8 @@ var ErrOverLimit = errors.New("over a limit")
 type VideoDecoder interface {
 	// Decode takes the RTP payloads of one whole frame, and keeps none of them.
 	// The caller gives frames in order with none left out, starting at a
-	// keyframe, and after an error starts at a keyframe again.
-	Decode(payloads [][]byte) (Picture, error)
+	// keyframe, and after an error starts at a keyframe again. The codec may change at any keyframe.
+	Decode(codec Codec, payloads [][]byte) (Picture, error)
 }
 
 // An AudioDecoder follows one microphone.
@@ -62,6 +62,13 @@ type AudioDecoder interface {
 	// Decode takes one RTP payload, of Opus or else of G.711, and does not keep it.
 	// Packets may be missing. With an error, the length of the sound says how much work was done.
 	Decode(payload []byte, opus bool) (Sound, error)
+}
+
+// A Concealer is an AudioDecoder that can fill in for Opus packets that never came.
+type Concealer interface {
+	// Conceal returns so many samples to follow the last packet that was decoded. If they reach up to
+	// the next packet, then next is its payload, whose in-band FEC supplies their end; otherwise it is nil.
+	Conceal(samples int, next []byte) (Sound, error)
 }
 
 // An Encoder writes one feed.

@@ -146,7 +146,12 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
-	packet.Key = packet.Video && rtc.StartsKeyframe(p.Payload)
+	if codec, ok := c.formats.Camera.Find(p.Type); ok && packet.Video {
+		packet.Key = rtc.StartsKeyframe(codec, p.Payload)
+		if packet.VP8 = codec == rtc.VP8; packet.VP8 {
+			packet.Payload = rtc.AppendPlainVP8(c.core().vp8[:0], p.Payload)
+		}
+	}
 	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
 
 	seat := &c.stage.seats[c.seat]

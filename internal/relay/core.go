@@ -67,6 +67,7 @@ type core struct {
 	audio    []byte
 	missing  []rtc.Seq
 	senders  []sender
+	vp8      [rtc.MaxDatagram]byte
 }
 
 // newCore returns a core that numbers its streams from seed on, which must be far

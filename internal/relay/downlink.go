@@ -56,7 +56,7 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		if !audio.from.get(rtc.Audio, audio.seq, &p) {
 			continue
 		}
-		if _, ok := c.formats.SlotType(codecOf(&p)); !ok {
+		if _, ok := c.formats.SlotType(p.Codec()); !ok {
 			continue
 		}
 		if h, ok := c.downlink.audios[slot].forward(now, audio.from, &p); ok {
@@ -74,7 +74,7 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 	var p trunk.Packet
 	for ; sent < quota; sent++ {
-		h, record := c.downlink.videos[slot].take(now, &p)
+		h, record := c.downlink.videos[slot].take(now, &c.formats.SlotVideo, &p)
 		if record == nil {
 			return sent
 		}
@@ -86,7 +86,7 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 
 func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
 	h.SSRC = rtc.SlotSSRC(slot, kindOf(p))
-	h.Type, _ = c.formats.SlotType(codecOf(p))
+	h.Type, _ = c.formats.SlotType(p.Codec())
 	return h
 }
 

@@ -333,14 +333,15 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
 		return "", err
 	}
-	audio := rtc.PCMU
+	audio, video := rtc.PCMU, rtc.H264
 	if state, _ := r.node.Mirror.Room(o.Room); state.Placement.Engine == room.Real {
-		audio = rtc.Opus
+		audio, video = rtc.Opus, rtc.VP8
 	}
 	offer, err := rtc.ParseOffer(o.SDP, audio)
 	if err != nil {
 		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
 	}
+	offer.PreferredVideo = video
 	l := r.update(o.Room)
 	if l == nil {
 		return "", trunk.ErrNotHere

@@ -68,9 +68,9 @@ type audioSlot struct {
 // forward returns the header with which to pass p on, unless p is from before the
 // slot took up its stream.
 func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
-	onRoomClock := uint32(codecOf(p).Ticks(p.Capture))
+	onRoomClock := uint32(p.Codec().Ticks(p.Capture))
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
-		s.from, s.codec, s.first = from, codecOf(p), s.newest+1
+		s.from, s.codec, s.first = from, p.Codec(), s.newest+1
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
 		// Before a slot's first packet, numbers can be kept free without making a hole.
 		if s.newest == 0 && !from.get(rtc.Audio, p.Seq-1, &trunk.Packet{}) {
@@ -167,14 +167,15 @@ func (s *videoSlot) start(source *stream) bool {
 	return true
 }
 
-// take sets p to the next packet to send, and returns its header and its record.
-func (s *videoSlot) take(now clock.Time, p *trunk.Packet) (rtc.Header, *sentPacket) {
+// take sets p to the next packet to send, and returns its header and its record. It passes over
+// the frames of a codec that the listener lacks. A source changes its codec only at a keyframe.
+func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Packet) (rtc.Header, *sentPacket) {
 	for s.next < s.from.chain.end {
 		if !s.from.get(rtc.Video, s.next, p) {
 			s.from = nil
 			break
 		}
-		if s.next++; len(p.Payload) == 0 && !p.Marker {
+		if s.next++; len(p.Payload) == 0 && !p.Marker || !formats.Has(p.Codec()) {
 			continue
 		}
 		if !s.midFrame {

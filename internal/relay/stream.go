@@ -81,16 +81,6 @@ func kindOf(p *trunk.Packet) rtc.Kind {
 	return rtc.Audio
 }
 
-func codecOf(p *trunk.Packet) rtc.Codec {
-	switch {
-	case p.Video:
-		return rtc.H264
-	case p.Opus:
-		return rtc.Opus
-	}
-	return rtc.PCMU
-}
-
 // entry returns where the position of packet seq is kept, or nil if that is out of reach.
 func (x *index) entry(seq int64) *position {
 	if size := int64(len(x.at)); seq <= x.newest && seq > x.newest-size {

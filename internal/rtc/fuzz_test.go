@@ -50,7 +50,10 @@ func FuzzPackets(f *testing.F) {
 					t.Errorf("packet %d came up twice", p.Seq)
 				}
 				seen[p.Seq] = true
-				StartsKeyframe(p.Payload)
+				StartsKeyframe(H264, p.Payload)
+				if StartsKeyframe(VP8, p.Payload) != StartsKeyframe(VP8, AppendPlainVP8(nil, p.Payload)) {
+					t.Errorf("the plain form of VP8 payload %x is read differently", p.Payload)
+				}
 			})
 			missing := r.Missing(now, 50*ms, nil)
 			if !slices.IsSorted(missing) || len(missing) > maxGaps+1 {

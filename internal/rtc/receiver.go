@@ -41,7 +41,8 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		r.rebuild(now, deliver)
 		return true
 	}
-	if r.formats.RTX != 0 && p.Type == r.formats.RTX {
+	if c, ok := r.formats.Camera.Find(p.Type); ok && p.Type == r.formats.Camera[c].RTX {
+		p.Type = r.formats.Camera[c].Type
 		r.receiveRTX(now, p, deliver)
 		return true
 	}
@@ -77,7 +78,7 @@ func (r *Receiver) receiveRTX(now clock.Time, p Packet, deliver func(Packet)) {
 	if len(p.Payload) < 2 || !r.losses.started {
 		return
 	}
-	h := Header{Seq: r.losses.newest.Widen(be.Uint16(p.Payload)), Time: p.Time, SSRC: r.ssrc, Type: r.formats.Media[Video], Marker: p.Marker}
+	h := Header{Seq: r.losses.newest.Widen(be.Uint16(p.Payload)), Time: p.Time, SSRC: r.ssrc, Type: p.Type, Marker: p.Marker}
 	if fresh, _ := r.losses.arrived(now, h); fresh {
 		deliver(Packet{Header: h, Payload: p.Payload[2:], Retransmitted: true})
 	}

@@ -162,7 +162,7 @@ func TestALostOpeningIsAskedForUntilItComes(t *testing.T) {
 }
 
 func TestRTXFillsAHoleAndItsPaddingIsIgnored(t *testing.T) {
-	r := NewReceiver(Video, Formats{Media: [Kinds]uint8{Video: 96}, RTX: 99})
+	r := NewReceiver(Video, Formats{Media: [Kinds]uint8{Video: 96}, Camera: VideoFormats{H264: {96, 99}}})
 	var got []string
 	for _, p := range []Packet{
 		clearPacket(Header{Seq: 700, SSRC: 2, Type: 99}, nil),

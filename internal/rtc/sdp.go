@@ -124,19 +124,14 @@ type format struct {
 	name, parameters string
 }
 
-// list returns the formats of a section, the preferred one first.
-func (f Formats) list(kind Kind, r role, h264 string) []format {
+// listAudio returns the formats of an audio section, the preferred one first.
+func (f Formats) listAudio(r role) []format {
 	const opus, opusParameters = "opus/48000/2", "minptime=10;useinbandfec=1"
-	pcmu, picture := format{pcmuType, "PCMU/8000", ""}, format{f.Media[Video], "H264/90000", h264}
+	pcmu := format{pcmuType, "PCMU/8000", ""}
 	offered := func(first format, optional ...format) []format {
 		return append([]format{first}, slices.DeleteFunc(optional, func(f format) bool { return f.payloadType == 0 })...)
 	}
 	switch {
-	case kind == Video && r == uplink:
-		return offered(picture,
-			format{f.FEC, "flexfec/90000", "repair-window=200000"}, format{f.RTX, "rtx/90000", fmt.Sprint("apt=", picture.payloadType)})
-	case kind == Video:
-		return offered(picture)
 	case r == downlink:
 		return offered(pcmu, format{f.SlotOpus, opus, opusParameters})
 	case f.AudioCodec == Opus:

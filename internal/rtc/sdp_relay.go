@@ -40,9 +40,11 @@ type Offer struct {
 	Formats     Formats
 	// Slots is how many slots the speaker has for each kind.
 	Slots [Kinds]int
+	// PreferredVideo is the video codec that the answer lists first. The caller may change it.
+	PreferredVideo Codec
 
-	sections []section
-	h264     string // the chosen format's parameters
+	sections   []section
+	parameters [downlink + 1]videoParameters // by role
 }
 
 // A section is one m-line, as it will be answered.
@@ -65,7 +67,7 @@ func ParseOffer(text string, sound Codec) (*Offer, error) {
 	if d.attribute("setup") == "passive" {
 		return nil, errors.New("the offer must let the speaker start DTLS: use a=setup:actpass")
 	}
-	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264}
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, sound); err != nil {
 			return nil, err
@@ -127,23 +129,6 @@ func (o *Offer) chooseAudio(s section, preferred Codec) error {
 		f.RED, _ = s.findFormat("red/8000")
 	default:
 		return errors.New("every audio section of the offer must list PCMU, or, if it only sends, Opus")
-	}
-	return nil
-}
-
-func (o *Offer) chooseVideo(s section) error {
-	f := &o.Formats
-	if o.h264 == "" {
-		// Constrained Baseline is what every listener can decode.
-		f.Media[Video], o.h264 = s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id=42e0")
-	}
-	if o.h264 == "" || !s.lists(f.Media[Video]) {
-		return errors.New("every video section of the offer must list H.264 Constrained Baseline with packetization-mode=1")
-	}
-	if s.role == uplink {
-		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
-		f.FEC, _ = s.findFormat("flexfec/90000")
-		f.RTX, _ = s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", f.Media[Video]))
 	}
 	return nil
 }
@@ -227,7 +212,10 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 			w.line("a=mid:%s", s.mid())
 			continue
 		}
-		formats := o.Formats.list(s.kind, s.role, o.h264)
+		formats := o.Formats.listAudio(s.role)
+		if s.kind == Video {
+			formats = o.Formats.listVideo(s.role, o.PreferredVideo, &o.parameters[s.role])
+		}
 		w.section(s.mid(), s.kind, formats)
 		w.transport(ours, "passive")
 		if s.mid() == mids[0] {
@@ -259,7 +247,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	if s.role == uplink {
 		w.line("a=recvonly")
-		echo("rtcp-fb", fmt.Sprint(formats[0].payloadType, " transport-cc"))
+		for _, f := range formats {
+			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
+		}
 		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
 		return
 	}

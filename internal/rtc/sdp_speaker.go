@@ -18,7 +18,10 @@ const (
 
 // SpeakerFormats are what our own speakers offer. They send at a fixed rate, so
 // they have no use for transport-cc.
-var SpeakerFormats = Formats{Media: [Kinds]uint8{Audio: 0, Video: 96}, RED: 97, FEC: 98, FIR: true}
+var SpeakerFormats = Formats{
+	Media: [Kinds]uint8{Audio: 0, Video: 96}, Camera: VideoFormats{H264: {Type: 96}}, SlotVideo: VideoFormats{H264: {Type: 96}},
+	RED: 97, FEC: 98, FIR: true,
+}
 
 // SpeakerOffer returns the offer of one of our own speakers: a section to send
 // each kind, then a pair for every slot.
@@ -34,7 +37,11 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 		if i < Kinds {
 			r, direction = uplink, "sendonly"
 		}
-		w.section(mid, kind, SpeakerFormats.list(kind, r, h264))
+		formats := SpeakerFormats.listAudio(r)
+		if kind == Video {
+			formats = SpeakerFormats.listVideo(r, H264, &videoParameters{H264: h264})
+		}
+		w.section(mid, kind, formats)
 		w.transport(ours, "actpass")
 		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
 		if kind == Video {

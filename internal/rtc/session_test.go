@@ -63,7 +63,8 @@ func TestABadOfferSaysWhatIsWrong(t *testing.T) {
 		{"actpass", "passive", "actpass"},
 		{"a=mid", "a=other", "a=mid"},
 		{"SAVPF 0", "SAVPF 8", "PCMU"},
-		{"H264", "VP8", "H.264"},
+		{"H264", "VP9", "no video codec in common"},
+		{"42e01f", "f4001f", "Baseline, Main or High"},
 		{"m=audio", "m=audio 9 RTP/AVP 0\r\nm=audio", "sections"},
 	} {
 		if _, err := ParseOffer(strings.ReplaceAll(good, c.old, c.new), PCMU); err == nil || !strings.Contains(err.Error(), c.want) {

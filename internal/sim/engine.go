@@ -71,7 +71,7 @@ type videoDecoder struct {
 	last *frame
 }
 
-func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
+func (d *videoDecoder) Decode(_ media.Codec, payloads [][]byte) (media.Picture, error) {
 	c := d.show.cell
 	f := lookUp(c.frames, payloads[0])
 	if len(payloads) != videoPackets || !f.key && (d.last == nil || d.last.number != f.number-1) {

@@ -18,6 +18,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -42,7 +43,8 @@ func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(
 
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
-	Video  bool  // H.264 as in RFC 6184; otherwise audio
+	Video  bool  // otherwise audio
+	VP8    bool  // of video, which is otherwise H.264 (RFC 6184); see rtc.AppendPlainVP8
 	Opus   bool  // of audio, which is otherwise PCMU
 	Marker bool  // RTP's marker bit: in video, the last packet of a frame
 	Key    bool  // the first packet of a keyframe
@@ -50,6 +52,19 @@ type Packet struct {
 	Time   int64 // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
+}
+
+// Codec returns the codec of the packet's payload.
+func (p *Packet) Codec() media.Codec {
+	switch {
+	case p.VP8:
+		return media.VP8
+	case p.Video:
+		return media.H264
+	case p.Opus:
+		return media.Opus
+	}
+	return media.PCMU
 }
 
 // SoundRate returns the ticks in a second of the Time of an audio packet.
@@ -74,6 +89,7 @@ const (
 	flagKey
 	flagOpus
 	flagUnbounded
+	flagVP8
 )
 
 // Append appends the packet's record to b. A relay keeps its history in this
@@ -95,6 +111,9 @@ func (p *Packet) Append(b []byte) []byte {
 	if p.Opus {
 		flags |= flagOpus
 	}
+	if p.VP8 {
+		flags |= flagVP8
+	}
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
 	b = le.AppendUint64(b, uint64(p.Seq))
 	b = le.AppendUint64(b, uint64(p.Time))
@@ -114,7 +133,7 @@ func (p *Packet) Read(b []byte) int {
 		return 0
 	}
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
-	p.Opus = b[2]&flagOpus != 0
+	p.Opus, p.VP8 = b[2]&flagOpus != 0, b[2]&flagVP8 != 0
 	p.Unbounded = b[2]&flagUnbounded != 0
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))

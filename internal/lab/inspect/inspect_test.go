@@ -18,7 +18,7 @@ import (
 func part(t *testing.T) []byte {
 	engine := synthetic.NewEngine(feed.Thin)
 	_, payloads := synthetic.NewCamera(feed.Thin, 7).Capture(0)
-	picture, err1 := engine.NewVideoDecoder().Decode(payloads)
+	picture, err1 := engine.NewVideoDecoder().Decode(media.H264, payloads)
 	sound, err2 := engine.NewAudioDecoder().Decode(synthetic.NewMicrophone(feed.Thin, 7).Capture(nil, 5, 0), false)
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)

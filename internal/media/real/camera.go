@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/pion/rtp/codecs"
-
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -61,9 +59,13 @@ func newCamera() *camera { return &camera{id: cameras.Add(1)} }
 // fail has the next call of Decode return err.
 func (c *camera) fail(err error) { c.trouble.Store(&err) }
 
-func (c *camera) Decode(payloads [][]byte) (media.Picture, error) {
-	frame, err := c.depacketize(payloads)
-	// A keyframe mends a broken chain. But an excess is reported even then, or the mixer might never log it.
+func (c *camera) Decode(codec media.Codec, payloads [][]byte) (media.Picture, error) {
+	read := readH264
+	if codec == media.VP8 {
+		read = readVP8
+	}
+	frame, err := read(payloads, c.geometry)
+	// A keyframe repairs a broken chain. But an excess is reported even then, or the mixer might never log it.
 	if trouble := c.trouble.Swap(nil); err == nil && trouble != nil && (!frame.key || errors.Is(*trouble, media.ErrOverLimit)) {
 		err = *trouble
 	}
@@ -73,7 +75,7 @@ func (c *camera) Decode(payloads [][]byte) (media.Picture, error) {
 		return nil, err
 	case frame.key:
 		c.last, c.geometry = &picture{accessUnit: frame, camera: c, bytes: len(frame.data)}, frame.geometry
-	case c.last == nil:
+	case c.last == nil || frame.geometry.codec != codec:
 		return nil, errNeedsKey
 	case c.last.depth == maxChain || c.last.bytes > maxChainBytes:
 		return nil, errLongChain
@@ -81,18 +83,4 @@ func (c *camera) Decode(payloads [][]byte) (media.Picture, error) {
 		c.last = &picture{accessUnit: frame, camera: c, previous: c.last, depth: c.last.depth + 1, bytes: c.last.bytes + len(frame.data)}
 	}
 	return c.last, nil
-}
-
-// depacketize joins a frame's RTP payloads, and holds the result to the limits.
-func (c *camera) depacketize(payloads [][]byte) (accessUnit, error) {
-	var packets codecs.H264Packet
-	var data []byte
-	for _, payload := range payloads {
-		whole, err := packets.Unmarshal(payload)
-		if err != nil {
-			return accessUnit{}, err
-		}
-		data = append(data, whole...)
-	}
-	return inspect(data, c.geometry)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -26,6 +27,8 @@ type encoder struct {
 	codec *codec
 	// decoded is the last picture that the codec has of each camera on stage.
 	decoded map[*camera]*picture
+	// charged is the work that each camera has been charged for the current job, in macroblocks.
+	charged map[*camera]int
 	sound   soundTrack
 }
 
@@ -80,7 +83,8 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
-	j := job.Job{Format: formatOf(e.profile)}
+	j := job.Job{Format: formatOf(e.profile), Budgets: map[uint64]time.Duration{}}
+	clear(e.charged)
 	cast := map[uint64]media.Tile{} // by camera
 	for i, tiles := range c.Frames {
 		scene := e.stage(c, tiles)
@@ -90,10 +94,19 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 			cast[cameraOf(tile).id] = tile
 		}
 	}
+	for id, tile := range cast {
+		j.Budgets[id] = budget(tile.Usage, len(c.Frames[len(c.Frames)-1]), e.charged[cameraOf(tile)])
+	}
 	frames, outcome, err := e.codec.run(j)
 	for _, id := range outcome.refused {
 		if tile, ok := cast[id]; ok {
 			cameraOf(tile).fail(errNeedsKey)
+		}
+	}
+	for id, tile := range cast {
+		surcharge(tile.Usage, e.charged[cameraOf(tile)], outcome.decoding[id])
+		if outcome.decoding[id] > j.Budgets[id] {
+			cameraOf(tile).fail(overLimit("the video takes too much CPU time to decode; lower its bitrate, resolution or frame rate"))
 		}
 	}
 	if tile, ok := cast[outcome.culprit]; ok && err != nil {
@@ -148,5 +161,9 @@ func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile,
 		p.camera.fail(err)
 		return held, last
 	}
-	return job.Tile{Camera: p.camera.id, Frames: frames, Reset: reset}, p
+	if e.charged == nil {
+		e.charged = map[*camera]int{}
+	}
+	e.charged[p.camera] += cost
+	return job.Tile{Camera: p.camera.id, Codec: p.geometry.codec, Frames: frames, Reset: reset}, p
 }

@@ -28,8 +28,8 @@ func TestAFrameThatIsOverALimitNeverReachesTheCodec(t *testing.T) {
 		"NALU count":            v.Skips(60),
 	} {
 		c := newCamera()
-		must(c.Decode(hostile.Payloads(v.Keyframe())))
-		if _, err := c.Decode(hostile.Payloads(frame)); !errors.Is(err, media.ErrOverLimit) || !strings.Contains(err.Error(), want) {
+		must(c.Decode(media.H264, hostile.Payloads(v.Keyframe())))
+		if _, err := c.Decode(media.H264, hostile.Payloads(frame)); !errors.Is(err, media.ErrOverLimit) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v; want an error about %q", err, want)
 		}
 	}
@@ -49,7 +49,7 @@ func TestRealEncodersFitTheLimits(t *testing.T) {
 		frames := bytes.Split(stream, []byte{0, 0, 0, 1, 9})[1:]
 		e, cam, usage := new(encoder), newCamera(), new(media.Usage)
 		for n := range 10 * 30 { // at 30 frames/s
-			tile := media.Tile{Picture: must(cam.Decode(hostile.Payloads(frames[n%30][1:]))), Usage: usage}
+			tile := media.Tile{Picture: must(cam.Decode(media.H264, hostile.Payloads(frames[n%30][1:]))), Usage: usage}
 			if n < 2*30 {
 				continue // as for a mixer that takes over, and has this much to catch up
 			}
@@ -71,7 +71,7 @@ func TestASavedUpChainCostsOnlyItsOwnTileUntilItsNextKeyframe(t *testing.T) {
 	}
 	s := newShow(film(t, "color=red:640x360", 30), [][][]byte{nil})
 	for _, frame := range grey {
-		s.pictures[1] = must(s.decoders[1].Decode(frame))
+		s.pictures[1] = must(s.decoders[1].Decode(media.H264, frame))
 	}
 	s.run(3)
 	s.films[1] = film(t, "color=blue:640x360", 30)
@@ -84,7 +84,7 @@ func TestNoConnectionOrCodecRenewsASpeakersShare(t *testing.T) {
 	v, usage, decoded := hostile.FullHD(), new(media.Usage), 0
 	keyframe := hostile.Payloads(v.Keyframe())
 	for n := range parts * perPart {
-		tile := media.Tile{Picture: must(newCamera().Decode(keyframe)), Usage: usage}
+		tile := media.Tile{Picture: must(newCamera().Decode(media.H264, keyframe)), Usage: usage}
 		if _, shown := new(encoder).advance(tile, feed.Part(n/perPart), 1); shown != nil {
 			decoded += 3 * maxPicture // with the setting up of two frame buffers
 		}

@@ -43,10 +43,12 @@ var spent atomic.Int64
 // CPUTime returns what all of this process's codecs have used.
 func CPUTime() time.Duration { return time.Duration(spent.Load()) }
 
-// An outcome says which cameras gave trouble in a job.
+// An outcome says what each camera cost in a job, and which gave trouble.
 type outcome struct {
 	refused []uint64
 	culprit uint64 // was being decoded when the codec died or hung
+	// decoding is the CPU time that each camera's frames took, by the codec's own account.
+	decoding map[uint64]time.Duration
 }
 
 func startCodec(program string, args ...string) (*codec, error) {
@@ -102,6 +104,7 @@ type transcript struct {
 
 func newTranscript(j job.Job) *transcript {
 	t := &transcript{scenes: j.Scenes, repliesLeft: len(j.Scenes), bytesLeft: maxPartVideo}
+	t.decoding = map[uint64]time.Duration{}
 	for _, scene := range j.Scenes {
 		for _, tile := range scene.Tiles {
 			t.repliesLeft += len(tile.Frames) + 1
@@ -114,7 +117,8 @@ func (t *transcript) add(reply job.Reply) error {
 	if t.repliesLeft--; t.repliesLeft < 0 {
 		return errors.New("it sent more replies than the job has steps")
 	}
-	t.culprit = reply.Decoding
+	t.decoding[t.culprit] += min(max(0, reply.CPU-t.cpu), stepLimit)
+	t.culprit, t.cpu = reply.Decoding, reply.CPU
 	if reply.Refused != 0 && !slices.Contains(t.refused, reply.Refused) {
 		t.refused = append(t.refused, reply.Refused)
 	}
@@ -122,7 +126,7 @@ func (t *transcript) add(reply job.Reply) error {
 		if t.scenes[len(t.frames)].Key && !reply.Frame.Key {
 			return errors.New("it did not make the keyframe that it was asked for")
 		}
-		t.frames, t.cpu, t.bytesLeft = append(t.frames, reply.Frame), reply.CPU, t.bytesLeft-len(reply.Frame.Data)
+		t.frames, t.bytesLeft = append(t.frames, reply.Frame), t.bytesLeft-len(reply.Frame.Data)
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (s *show) run(parts int, spans ...media.Span) {
 		for n := profile.FirstFrame(s.next); n < profile.FirstFrame(s.next+1); n++ {
 			var tiles []media.Tile
 			for seat, film := range s.films {
-				if p, err := s.decoders[seat].Decode(film[int(n)%len(film)]); err == nil {
+				if p, err := s.decoders[seat].Decode(media.H264, film[int(n)%len(film)]); err == nil {
 					s.pictures[seat] = p
 				} else {
 					s.refusals[seat] = err
@@ -266,7 +266,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte{0x67, 0x42, 0xC0, 0x1F, 0xDA, 0x02, 0x80, 0xF6, 0x80}, []byte{0x65, 0x88})
 	f.Add([]byte{0xFC, 0xFF, 0xFE}, []byte{0x7C, 0x85, 0x01})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		_, _ = newCamera().Decode([][]byte{first, second})
+		_, _ = newCamera().Decode(media.H264, [][]byte{first, second})
 		var m microphone
 		for _, packet := range [][]byte{first, second} {
 			if sound, _ := m.Decode(packet, len(first)%2 == 1); len(sound.PCM) > longestPacket {

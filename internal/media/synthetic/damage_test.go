@@ -12,7 +12,7 @@ func TestEveryByteOfACamerasFrameCounts(t *testing.T) {
 	for _, p := range profiles {
 		shot, payloads := NewCamera(p, 1).Capture(1)
 		decodes := func(payloads [][]byte) bool {
-			decoded, err := NewEngine(p).NewVideoDecoder().Decode(payloads)
+			decoded, err := NewEngine(p).NewVideoDecoder().Decode(media.H264, payloads)
 			return err == nil && decoded.(*picture).Stamp == shot.Stamp
 		}
 		if !decodes(payloads) {

@@ -53,7 +53,7 @@ var (
 	errDamaged     = errors.New("a frame's bytes are not those that its camera made")
 )
 
-func (d *videoDecoder) Decode(payloads [][]byte) (media.Picture, error) {
+func (d *videoDecoder) Decode(_ media.Codec, payloads [][]byte) (media.Picture, error) {
 	shot, checksumAt := readOpening(payloads[0])
 	if checksumAt != 0 && !checksumOf(payloads).Intact(0) {
 		return nil, errDamaged

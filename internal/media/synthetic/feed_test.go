@@ -44,7 +44,7 @@ func (s *studio) compose(t testing.TB, part feed.Part, speakers int) *media.Comp
 			for n := 0; n < advance || tile.Picture == nil; n++ {
 				_, payloads := s.cameras[seat].Capture(int64(c.At))
 				var err error
-				if tile.Picture, err = s.decoders[seat].Decode(payloads); err != nil {
+				if tile.Picture, err = s.decoders[seat].Decode(media.H264, payloads); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -171,7 +171,7 @@ func TestADeltaFrameNeedsTheFrameBefore(t *testing.T) {
 			camera.Capture(0)
 		}
 		_, payloads := camera.Capture(0)
-		if _, err := decoder.Decode(payloads); (err != nil) != wantErr {
+		if _, err := decoder.Decode(media.H264, payloads); (err != nil) != wantErr {
 			t.Errorf("frame %d: %v", i, err)
 		}
 	}
@@ -221,7 +221,7 @@ func FuzzDecoders(f *testing.F) {
 	engine := NewEngine(feed.Thin)
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		c := media.Composition{Frames: make([][]media.Tile, 3)}
-		if p, err := engine.NewVideoDecoder().Decode([][]byte{payload}); err == nil {
+		if p, err := engine.NewVideoDecoder().Decode(media.H264, [][]byte{payload}); err == nil {
 			c.Frames[0] = []media.Tile{{Picture: p}}
 		}
 		if s, err := engine.NewAudioDecoder().Decode(payload, false); err == nil {

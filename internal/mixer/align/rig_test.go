@@ -57,7 +57,7 @@ func decodeTruth(b []byte) truth {
 	return truth{int64(binary.LittleEndian.Uint64(b)), time.Duration(binary.LittleEndian.Uint64(b[8:])), len(b) > 16}
 }
 
-func (c *codec) Decode(payloads [][]byte) (media.Picture, error) {
+func (c *codec) Decode(_ media.Codec, payloads [][]byte) (media.Picture, error) {
 	if len(payloads) != 2 || len(payloads[0]) < 16 {
 		return nil, errors.New("not a whole frame")
 	}

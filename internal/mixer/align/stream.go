@@ -215,7 +215,7 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 			s.payloads = append(s.payloads, p.Payload)
 		}
 	}
-	decoded, err := s.videoDecoder.Decode(s.payloads)
+	decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)
 	if errors.Is(err, media.ErrOverLimit) {
 		to.exceed(media.Video, err, report)
 		return false

@@ -1,6 +1,6 @@
 // Package codec is the inside of kitecodec: it decodes one room's cameras, draws
-// them on a stage and encodes that. It is the only code that calls C, and the
-// mixer expects it to die now and then.
+// them on a canvas and encodes that. It is the only code that calls C, and the
+// mixer expects it to crash now and then.
 package codec
 
 import (
@@ -12,13 +12,31 @@ import (
 	"syscall"
 	"time"
 
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
+// A Library is one set of video codecs.
+type Library interface {
+	newEncoder(job.Format) (encoder, error)
+	newDecoder(media.Codec) (decoder, error)
+}
+
+type encoder interface {
+	canvas() *image.YCbCr
+	encode(key bool) (job.Frame, error)
+}
+
+type decoder interface {
+	decode(frame []byte) (ok bool)
+	picture() *image.YCbCr
+	close()
+}
+
 // Serve does the jobs that come from in until it ends. It calls busy before each
 // job, and idle after.
-func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error {
-	s := studio{lib: lib, replies: out, cameras: map[uint64]*camera{}}
+func Serve(lib Library, in io.Reader, out io.Writer, busy, idle func()) error {
+	c := compositor{lib: lib, replies: out, decoders: map[uint64]decoder{}}
 	for jobs := gob.NewDecoder(in); ; idle() {
 		var j job.Job
 		if err := jobs.Decode(&j); errors.Is(err, io.EOF) {
@@ -27,51 +45,49 @@ func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error 
 			return err
 		}
 		busy()
-		if err := s.do(j); err != nil {
+		if err := c.do(j); err != nil {
 			return err
 		}
 	}
 }
 
-type studio struct {
-	lib     *Library
-	replies io.Writer
-	encoder *encoder
-	stage   *image.YCbCr
-	tiles   []job.Tile // as they are on the stage
-	cameras map[uint64]*camera
+// A compositor holds what lasts from one job to the next.
+type compositor struct {
+	lib      Library
+	replies  io.Writer
+	encoder  encoder
+	tiles    []job.Tile               // as they are on the canvas
+	decoders map[uint64]decoder       // by camera
+	budgets  map[uint64]time.Duration // what is left of the job's, by camera
 }
 
-type camera struct {
-	decoder *decoder
-	// picture is a copy, since a frame that fails to decode spoils the decoder's own.
-	picture image.YCbCr
-}
-
-func (s *studio) do(j job.Job) (err error) {
-	if s.encoder == nil {
-		if s.encoder, err = s.lib.newEncoder(j.Format); err != nil {
+func (c *compositor) do(j job.Job) (err error) {
+	if c.encoder == nil {
+		if c.encoder, err = c.lib.newEncoder(j.Format); err != nil {
 			return err
 		}
-		s.stage = image.NewYCbCr(image.Rect(0, 0, j.Format.Width, j.Format.Height), image.YCbCrSubsampleRatio420)
-		fill(s.stage, s.stage.Rect, backdrop)
+		c.clear()
 	}
+	c.budgets = j.Budgets
 	for _, scene := range j.Scenes {
-		if err := s.draw(scene.Tiles); err != nil {
+		if err := c.draw(scene.Tiles); err != nil {
 			return err
 		}
-		frame, err := s.encoder.encode(s.stage, scene.Key)
+		frame, err := c.encoder.encode(scene.Key)
 		if err != nil {
 			return err
 		}
-		if err := s.reply(job.Reply{Frame: frame, CPU: cpuTime()}); err != nil {
+		if err := c.reply(job.Reply{Frame: frame}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *studio) reply(r job.Reply) error { return r.Write(s.replies) }
+func (c *compositor) reply(r job.Reply) error {
+	r.CPU = cpuTime()
+	return r.Write(c.replies)
+}
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
@@ -79,62 +95,63 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// draw repaints the tiles that have a new picture, or all if any has moved.
-func (s *studio) draw(tiles []job.Tile) error {
-	moved := !slices.EqualFunc(tiles, s.tiles, func(a, b job.Tile) bool { return a.Camera == b.Camera && a.Place == b.Place })
-	if s.tiles = tiles; moved {
-		fill(s.stage, s.stage.Rect, backdrop)
-		s.dismiss()
+func (c *compositor) clear() {
+	canvas := c.encoder.canvas()
+	fill(canvas, canvas.Rect, backdrop)
+}
+
+// draw repaints the tiles that have a new picture, or all of them if any has moved.
+func (c *compositor) draw(tiles []job.Tile) error {
+	moved := !slices.EqualFunc(tiles, c.tiles, func(a, b job.Tile) bool { return a.Camera == b.Camera && a.Place == b.Place })
+	if c.tiles = tiles; moved {
+		c.clear()
+		c.closeUnused()
 	}
 	for _, tile := range tiles {
-		if err := s.decode(tile); err != nil {
+		if err := c.decode(tile); err != nil {
 			return err
 		}
-		if c := s.cameras[tile.Camera]; c != nil && (moved || len(tile.Frames) > 0) {
-			fit(s.stage, tile.Place, &c.picture)
+		if d := c.decoders[tile.Camera]; d != nil && (moved || len(tile.Frames) > 0) {
+			fit(c.encoder.canvas(), tile.Place, d.picture())
 		}
 	}
 	return nil
 }
 
-// dismiss forgets the cameras that are no longer on the stage.
-func (s *studio) dismiss() {
-	for id, c := range s.cameras {
-		if !slices.ContainsFunc(s.tiles, func(t job.Tile) bool { return t.Camera == id }) {
-			c.decoder.close()
-			delete(s.cameras, id)
+// closeUnused closes the decoders of the cameras that have no tile any more.
+func (c *compositor) closeUnused() {
+	for id, d := range c.decoders {
+		if !slices.ContainsFunc(c.tiles, func(t job.Tile) bool { return t.Camera == id }) {
+			d.close()
+			delete(c.decoders, id)
 		}
 	}
 }
 
-func (s *studio) decode(tile job.Tile) (err error) {
+// decode gives a tile's frames to its decoder, until one fails or the camera's budget runs out.
+func (c *compositor) decode(tile job.Tile) (err error) {
 	if len(tile.Frames) == 0 {
 		return nil
 	}
-	c := s.cameras[tile.Camera]
-	if c == nil {
-		c = new(camera)
-		s.cameras[tile.Camera] = c
-	} else if tile.Reset {
-		c.decoder.close()
-		c.decoder = nil
-	}
-	if c.decoder == nil {
-		if c.decoder, err = s.lib.newDecoder(); err != nil {
+	d := c.decoders[tile.Camera]
+	if d == nil || tile.Reset {
+		if d != nil {
+			d.close()
+		}
+		if d, err = c.lib.newDecoder(tile.Codec); err != nil {
 			return err
 		}
+		c.decoders[tile.Camera] = d
 	}
-	var decoded *image.YCbCr
 	for _, frame := range tile.Frames {
-		if err := s.reply(job.Reply{Decoding: tile.Camera}); err != nil {
+		if err := c.reply(job.Reply{Decoding: tile.Camera}); err != nil {
 			return err
 		}
-		if decoded = c.decoder.decode(frame); decoded == nil {
-			return s.reply(job.Reply{Refused: tile.Camera})
+		began := cpuTime()
+		ok := c.budgets[tile.Camera] > 0 && d.decode(frame)
+		if c.budgets[tile.Camera] -= cpuTime() - began; !ok {
+			return c.reply(job.Reply{Refused: tile.Camera})
 		}
 	}
-	y, cb, cr := append(c.picture.Y[:0], decoded.Y...), append(c.picture.Cb[:0], decoded.Cb...), append(c.picture.Cr[:0], decoded.Cr...)
-	c.picture = *decoded
-	c.picture.Y, c.picture.Cb, c.picture.Cr = y, cb, cr
-	return s.reply(job.Reply{}) // whatever happens next is not this camera's doing
+	return c.reply(job.Reply{}) // Whatever happens next is not this camera's doing.
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/ebitengine/purego"
 
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
@@ -17,23 +18,24 @@ import (
 // which its releases 2.3 and 2.4 have.
 var libraryNames = map[string]string{"linux": "libopenh264.so.7", "darwin": "libopenh264.7.dylib"}
 
-// A Library is OpenH264, loaded.
-type Library struct {
+// OpenH264 is that library and libvpx, loaded.
+type OpenH264 struct {
+	libvpx
 	createEncoder, createDecoder func(**object) int32
 	destroyDecoder               func(*object)
 }
 
-// Load opens OpenH264. Nothing in this package needs a file after that.
-func Load() (*Library, error) {
+// LoadOpenH264 opens OpenH264. Nothing in this package needs a file after that.
+func LoadOpenH264() (*OpenH264, error) {
 	handle, err := purego.Dlopen(libraryNames[runtime.GOOS], purego.RTLD_NOW)
 	if err != nil {
 		return nil, fmt.Errorf("OpenH264 2.3 or 2.4 is not installed (on Debian, `apt-get install libopenh264-7`): %w", err)
 	}
-	lib := new(Library)
+	lib := new(OpenH264)
 	purego.RegisterLibFunc(&lib.createEncoder, handle, "WelsCreateSVCEncoder")
 	purego.RegisterLibFunc(&lib.createDecoder, handle, "WelsCreateDecoder")
 	purego.RegisterLibFunc(&lib.destroyDecoder, handle, "WelsDestroyDecoder")
-	return lib, nil
+	return lib, lib.load()
 }
 
 // An object is an encoder or a decoder, which opens with the table of its methods.
@@ -73,7 +75,8 @@ func (o *object) turnOff(setter int, option uintptr) bool {
 	return o.call(setter, option, uintptr(unsafe.Pointer(new(int32)))) == 0
 }
 
-type encoder struct {
+type openEncoder struct {
+	picture *image.YCbCr
 	*object
 	frameRate int
 	frames    int64
@@ -90,8 +93,8 @@ type encoder struct {
 	}
 }
 
-func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
-	e := &encoder{frameRate: f.FrameRate}
+func (lib *OpenH264) newEncoder(f job.Format) (encoder, error) {
+	e := &openEncoder{picture: image.NewYCbCr(image.Rect(0, 0, f.Width, f.Height), image.YCbCrSubsampleRatio420), frameRate: f.FrameRate}
 	settings := struct {
 		usage, width, height, bitRate, rateControl int32
 		frameRate                                  float32
@@ -108,7 +111,10 @@ func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
 	return e, nil
 }
 
-func (e *encoder) encode(p *image.YCbCr, key bool) (job.Frame, error) {
+func (e *openEncoder) canvas() *image.YCbCr { return e.picture }
+
+func (e *openEncoder) encode(key bool) (job.Frame, error) {
+	p := e.picture
 	source := struct {
 		format        int32
 		strides       [4]int32
@@ -136,13 +142,17 @@ func (e *encoder) encode(p *image.YCbCr, key bool) (job.Frame, error) {
 	return frame, nil
 }
 
-type decoder struct {
+type openDecoder struct {
+	copied
 	*object
-	lib *Library
+	lib *OpenH264
 }
 
-func (lib *Library) newDecoder() (*decoder, error) {
-	d := &decoder{lib: lib}
+func (lib *OpenH264) newDecoder(codec media.Codec) (decoder, error) {
+	if codec == media.VP8 {
+		return lib.newVP8Decoder()
+	}
+	d := &openDecoder{lib: lib}
 	var settings [4]uint64 // all zero: plain H.264, and errors reported, not concealed
 	if lib.createDecoder(&d.object) != 0 || !d.turnOff(setDecoderOption, optionDecoderTrace) ||
 		d.call(initialize, uintptr(unsafe.Pointer(&settings))) != 0 {
@@ -151,13 +161,12 @@ func (lib *Library) newDecoder() (*decoder, error) {
 	return d, nil
 }
 
-// decode returns a picture that lies in the decoder's memory until the next
-// call, or nil. It passes one NAL unit at a time, and stops at the first error. So slices that
+// decode passes one NAL unit at a time, and stops at the first error. So slices that
 // are really separate pictures cost two pictures' work at most, which is half of what they cost in one call.
-func (d *decoder) decode(frame []byte) *image.YCbCr {
+func (d *openDecoder) decode(frame []byte) bool {
 	var units h264.AnnexB
 	if units.Unmarshal(frame) != nil {
-		return nil
+		return false
 	}
 	var planes [3]*byte
 	var info struct {
@@ -174,20 +183,16 @@ func (d *decoder) decode(frame []byte) *image.YCbCr {
 		}
 		unit = append([]byte{0, 0, 0, 1}, unit...)
 		if d.call(method, uintptr(unsafe.Pointer(&unit[0])), uintptr(len(unit)), uintptr(unsafe.Pointer(&planes)), uintptr(unsafe.Pointer(&info))) != 0 {
-			return nil
+			return false
 		}
 	}
-	if info.ready != 1 || info.width < 2 || info.height < 2 {
-		return nil
+	if info.ready == 1 {
+		d.keep(planes, int(info.width), int(info.height), int(info.strides[0]), int(info.strides[1]))
 	}
-	w, h, luma, chroma := int(info.width)&^1, int(info.height)&^1, int(info.strides[0]), int(info.strides[1])
-	return &image.YCbCr{
-		Y: unsafe.Slice(planes[0], luma*h), Cb: unsafe.Slice(planes[1], chroma*h/2), Cr: unsafe.Slice(planes[2], chroma*h/2),
-		YStride: luma, CStride: chroma, SubsampleRatio: image.YCbCrSubsampleRatio420, Rect: image.Rect(0, 0, w, h),
-	}
+	return true
 }
 
-func (d *decoder) close() {
+func (d *openDecoder) close() {
 	d.call(uninitialize)
 	d.lib.destroyDecoder(d.object)
 }

@@ -5,6 +5,8 @@ package job
 import (
 	"image"
 	"time"
+
+	"kiteline.dev/kiteline/internal/media"
 )
 
 // IdleLife is how long a codec waits for a job before it exits. A room sends two
@@ -14,10 +16,15 @@ const IdleLife = 5 * time.Second
 // NoSandbox is the argument with which a codec stays out of its sandbox.
 const NoSandbox = "--no-sandbox"
 
-// A Job is the pictures of one part.
+// MaxMacroblocks is the size of the largest picture that a codec is given: 1080p, either way up.
+const MaxMacroblocks = 120 * 68
+
+// A Job is the video of one part.
 type Job struct {
 	Format Format // the same in all of a codec's jobs
 	Scenes []Scene
+	// Budgets has the CPU time that each camera's decoding may take. Once that is spent, its frames are refused.
+	Budgets map[uint64]time.Duration
 }
 
 // Format describes the feed's video.
@@ -32,8 +39,9 @@ type Scene struct {
 // A Tile is a camera's place in a scene.
 type Tile struct {
 	Camera uint64
+	Codec  media.Codec
 	// Frames are decoded in order, and the last is shown. With none, the camera's
-	// picture is held. Each is in the form of Annex B.
+	// picture is held. H.264 is in the form of Annex B.
 	Frames [][]byte
 	// Reset has the frames go to a new decoder, which knows no earlier parameter sets.
 	Reset bool

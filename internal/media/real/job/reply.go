@@ -13,11 +13,11 @@ type Reply struct {
 	// Decoding names the camera whose frame is next. If nothing follows, that
 	// camera is to blame.
 	Decoding uint64
-	// Refused names a camera whose frames did not decode. Its last picture stays.
+	// Refused names a camera whose frames did not decode, or were over its budget. Its last picture stays.
 	Refused uint64
 	// Frame is a scene, encoded, unless it has no data.
 	Frame Frame
-	// CPU comes with a Frame, and is all that the codec has used so far.
+	// CPU is all that the codec has used so far.
 	CPU time.Duration
 }
 

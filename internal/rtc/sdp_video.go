@@ -1,0 +1,87 @@
+package rtc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// h264Profiles are the starts of the profile-level-ids that we accept, the most widely decodable first:
+// Constrained Baseline, Baseline, Main and High.
+var h264Profiles = [...]string{"42e0", "42", "4d", "64"}
+
+var errNoVideoCodec = errors.New("no video codec in common: the offer's video sections must list VP8, " +
+	"or H.264 with packetization-mode=1 in the Baseline, Main or High profile")
+
+// videoParameters holds the a=fmtp of each video codec, which an answer repeats.
+type videoParameters [Codecs]string
+
+// chooseVideo agrees on every video codec that a section lists. The slots get those that they all list, under one number.
+func (o *Offer) chooseVideo(s section) error {
+	f := &o.Formats
+	agreed := &f.Camera
+	if s.role == downlink {
+		agreed = &f.SlotVideo
+	}
+	for _, codec := range VideoCodecs {
+		payloadType, parameters := s.findVideo(codec)
+		switch {
+		case payloadType == 0 || s.slot > 0 && payloadType != agreed[codec].Type:
+			agreed[codec] = VideoFormat{}
+		case s.role == uplink:
+			rtx, _ := s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", payloadType))
+			agreed[codec], o.parameters[s.role][codec] = VideoFormat{payloadType, rtx}, parameters
+		default:
+			agreed[codec].Type, o.parameters[s.role][codec] = payloadType, parameters
+		}
+	}
+	first := slices.IndexFunc(VideoCodecs[:], agreed.Has)
+	if first < 0 {
+		return errNoVideoCodec
+	}
+	if s.role == uplink {
+		f.Media[Video] = agreed[VideoCodecs[first]].Type
+		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
+		f.FEC, _ = s.findFormat("flexfec/90000")
+	}
+	return nil
+}
+
+// findVideo returns a section's payload type for a video codec, or 0, and its parameters.
+func (s section) findVideo(codec Codec) (payloadType uint8, parameters string) {
+	if codec == VP8 {
+		return s.findFormat("VP8/90000")
+	}
+	for _, profile := range h264Profiles {
+		if payloadType, parameters = s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id="+profile); payloadType != 0 {
+			return payloadType, parameters
+		}
+	}
+	// A format that names no profile is Baseline (RFC 6184, section 8.1).
+	if named, _ := s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id="); named != 0 {
+		return 0, ""
+	}
+	return s.findFormat("H264/90000", "packetization-mode=1")
+}
+
+// listVideo returns the formats of a video section. A browser sends the first codec of an answer unless its page chooses another.
+func (f Formats) listVideo(r role, first Codec, parameters *videoParameters) (formats []format) {
+	agreed, order := f.SlotVideo, VideoCodecs
+	if r == uplink {
+		agreed = f.Camera
+	}
+	if order[0] != first {
+		slices.Reverse(order[:])
+	}
+	for _, c := range order {
+		v := agreed[c]
+		formats = append(formats, format{v.Type, c.String() + "/90000", parameters[c]})
+		if v.RTX != 0 {
+			formats = append(formats, format{v.RTX, "rtx/90000", fmt.Sprint("apt=", v.Type)})
+		}
+	}
+	if r == uplink {
+		formats = append(formats, format{f.FEC, "flexfec/90000", "repair-window=200000"})
+	}
+	return slices.DeleteFunc(formats, func(f format) bool { return f.payloadType == 0 })
+}

@@ -1,0 +1,92 @@
+package rtc
+
+// VideoCodecs are the video codecs that a relay forwards.
+var VideoCodecs = [...]Codec{H264, VP8}
+
+// A VideoFormat is the payload types of one video codec and of its RTX. Each is 0 if it was not agreed.
+type VideoFormat struct{ Type, RTX uint8 }
+
+// VideoFormats has a format for each video codec, for one direction of a connection.
+type VideoFormats [Codecs]VideoFormat
+
+// Has reports whether a codec was agreed.
+func (v *VideoFormats) Has(c Codec) bool { return v[c].Type != 0 }
+
+// Find returns the codec that a payload type carries, itself or as RTX.
+func (v *VideoFormats) Find(payloadType uint8) (_ Codec, ok bool) {
+	for _, c := range VideoCodecs {
+		if payloadType != 0 && (payloadType == v[c].Type || payloadType == v[c].RTX) {
+			return c, true
+		}
+	}
+	return 0, false
+}
+
+// StartsKeyframe reports whether a video payload opens a keyframe.
+func StartsKeyframe(c Codec, payload []byte) bool {
+	switch {
+	case len(payload) == 0:
+		return false
+	case c == VP8:
+		const deltaBit = 1 // of the frame tag, which opens the first partition
+		n := vp8DescriptorSize(payload)
+		return payload[0]&(vp8Start|vp8Partition) == vp8Start && n < len(payload) && payload[n]&deltaBit == 0
+	}
+	return hasSPS(payload)
+}
+
+// hasSPS reports whether an H.264 payload (RFC 6184) holds a sequence parameter set.
+// WebRTC senders put one before every keyframe.
+func hasSPS(payload []byte) bool {
+	const typeMask, sps, stapA = 0x1f, 7, 24
+	if payload[0]&typeMask != stapA {
+		return payload[0]&typeMask == sps
+	}
+	for b := payload[1:]; len(b) > 2; b = b[min(len(b), 2+int(be.Uint16(b))):] {
+		if b[2]&typeMask == sps {
+			return true
+		}
+	}
+	return false
+}
+
+// The fields of the first byte of a VP8 payload descriptor (RFC 7741, section 4.2).
+const (
+	vp8Extended  = 0x80
+	vp8Start     = 0x10
+	vp8Partition = 0x07
+)
+
+// vp8DescriptorSize returns where the VP8 data begins in a payload that is not empty.
+// In a payload that is cut short, that may be past its end.
+func vp8DescriptorSize(payload []byte) int {
+	const hasPictureID, hasTL0PICIDX, hasTIDOrKeyIndex, longPictureID = 0x80, 0x40, 0x30, 0x80
+	if payload[0]&vp8Extended == 0 || len(payload) < 3 {
+		return 1 + int(payload[0]>>7)
+	}
+	n, fields := 2, payload[1]
+	if fields&hasPictureID != 0 {
+		if n++; payload[2]&longPictureID != 0 {
+			n++
+		}
+	}
+	if fields&hasTL0PICIDX != 0 {
+		n++
+	}
+	if fields&hasTIDOrKeyIndex != 0 {
+		n++
+	}
+	return n
+}
+
+// AppendPlainVP8 appends a VP8 payload to dst without the optional fields of its descriptor.
+//
+// Those fields number one encoder's pictures and temporal layers. A receiver that is given them relies on
+// them, and discards frames when they jump, as they would whenever a slot changes its source. Without them it
+// orders frames by RTP sequence number, as it does H.264's, and a slot keeps those numbers continuous.
+func AppendPlainVP8(dst, payload []byte) []byte {
+	if len(payload) == 0 {
+		return dst
+	}
+	return append(append(dst, payload[0]&^vp8Extended), payload[min(len(payload), vp8DescriptorSize(payload)):]...)
+}
