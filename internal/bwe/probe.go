@@ -1,0 +1,78 @@
+package bwe
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+const (
+	// Probes go on until the estimate is headroom times what the listener could use, so that a keyframe is not held up.
+	headroom = 2
+	// A probe has succeeded if the link delivered passGain times the estimate.
+	passGain = 1.2
+	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 67 ms of queue, once.
+	maxProbeDoublings = 2
+)
+
+// A probe is one Window in which padding tops the traffic up to probeGain times the estimate.
+type probe struct {
+	offset        uint32 // of its first byte, as in a sentPacket
+	delivery      line   // of arrival time against bytes sent
+	settled, lost float64
+	rising        bool // the last probe succeeded, and this one follows at once
+}
+
+func (p *probe) arrived(offset uint32, arrival time.Duration) {
+	p.delivery.add(8*float64(offset-p.offset), arrival.Seconds())
+}
+
+func (e *Estimator) inProbe(sent clock.Time) bool {
+	return e.probeStart != 0 && sent >= e.probeStart && sent < e.probeStart.Add(Window)
+}
+
+func (e *Estimator) wantsProbe() bool {
+	return e.Limited() && !e.congested && e.rate < headroom*e.demand.All
+}
+
+// rising reports whether the estimate is in the middle of a climb.
+func (e *Estimator) rising() bool {
+	return e.transport != nil && e.transport.probe.rising && e.wantsProbe()
+}
+
+// Padding returns how many bytes a probe needs now, from a caller who will be back after a tick. Media that is not yet
+// charged counts towards them. It must be called at every tick while the link is Limited.
+func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
+	if e.transport == nil {
+		return 0
+	}
+	if e.probeStart != 0 && now.Sub(e.probeStart) > probeInterval<<maxProbeDoublings/2 {
+		e.finishProbe(now) // No later packet has shown that its feedback is complete.
+	}
+	if p := &e.transport.probe; e.probeStart == 0 && now >= e.nextProbe && e.wantsProbe() {
+		e.probeStart, e.idle = now, now
+		*p = probe{offset: uint32(e.sent), rising: p.rising}
+	}
+	if !e.inProbe(now) {
+		return 0
+	}
+	elapsed := min(Window, now.Add(tick).Sub(e.probeStart))
+	return e.bytesUntil(now, e.probeStart.Add(time.Duration(probeGain*float64(elapsed))))
+}
+
+func (e *Estimator) finishProbe(now clock.Time) {
+	p, random := &e.transport.probe, e.transport.loss.explained()
+	p.rising = false
+	if p.delivery.n < minSamples || p.delivery.slope() <= 0 || p.lost > p.settled*(2*random+lossMargin) {
+		e.probeFailed(now, maxProbeDoublings)
+		return
+	}
+	// A receiver that stalls reports its packets closer together than they were sent.
+	delivered := min(1/p.delivery.slope(), probeGain*e.rate)
+	if delivered < passGain*e.rate {
+		e.rate = max(minRate, (e.rate+max(delivered, e.rate/probeGain))/2)
+		e.probeFailed(now, maxProbeDoublings)
+		return
+	}
+	e.rate, e.probeStart, e.failures, p.rising = delivered, 0, 0, true
+}

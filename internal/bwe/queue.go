@@ -1,0 +1,131 @@
+package bwe
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+const (
+	// minSamples is how many packets a measurement needs.
+	minSamples = 8
+	// The minimum delay rises by one part in maxDrift of the time that passes, which is more than two clocks differ.
+	maxDrift = 1000
+	// A queue is draining if it shrinks by drainSlope seconds each second.
+	drainSlope = 0.1
+)
+
+// A queueDetector finds a standing queue in one-way delays: a Window in which every packet waited. Jitter and our own
+// bursts make no such run, since some packet always gets through promptly. Nor does a stall, whose packets arrive together.
+type queueDetector struct {
+	minDelay time.Duration // arrival less send time, so it includes the offset between the two clocks
+	jitter   time.Duration // the mean time by which a packet overtakes the one before it, when it does
+
+	lastSent    clock.Time
+	lastArrival time.Duration
+
+	run          run
+	measurements int // of the capacity, in the present congestion
+}
+
+// A run is consecutive packets that all waited in a queue.
+type run struct {
+	start    clock.Time // when the first was sent
+	bytes    int64
+	minQueue time.Duration
+	delivery line // of arrival time against bytes delivered
+	growth   line // of queueing delay against send time
+}
+
+// threshold returns the queueing delay that jitter does not explain.
+func (q *queueDetector) threshold() time.Duration { return QueueThreshold + 2*q.jitter }
+
+func (q *queueDetector) restart() { q.run = run{} }
+
+// measure returns how long a packet was queued.
+func (q *queueDetector) measure(sent clock.Time, arrival time.Duration) time.Duration {
+	delay := arrival - time.Duration(sent)
+	if q.lastSent == 0 {
+		q.minDelay = delay
+	} else if sent >= q.lastSent {
+		q.minDelay += sent.Sub(q.lastSent) / maxDrift
+		if overtook := q.lastArrival - arrival; overtook > 0 {
+			q.jitter += (min(overtook, Window) - q.jitter) / 16
+		} else {
+			q.jitter -= q.jitter / 256
+		}
+	}
+	if sent >= q.lastSent {
+		q.lastSent, q.lastArrival = sent, arrival
+	}
+	q.minDelay = min(q.minDelay, delay)
+	return delay - q.minDelay
+}
+
+// add extends the run, and reports whether the link has now been busy with it for a Window.
+func (r *run) add(sent clock.Time, arrival, queue time.Duration, size int64) bool {
+	if r.bytes == 0 {
+		r.start, r.minQueue = sent, queue
+	}
+	r.bytes, r.minQueue = r.bytes+size, min(r.minQueue, queue)
+	r.delivery.add(float64(8*r.bytes), arrival.Seconds())
+	r.growth.add(sent.Sub(r.start).Seconds(), queue.Seconds())
+	return r.delivery.n >= minSamples && r.delivery.slope()*float64(8*r.bytes) >= Window.Seconds()
+}
+
+// observeDelay takes a packet that has arrived.
+func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, size int64) {
+	q := &e.transport.queue
+	queue := q.measure(sent, arrival)
+	if queue < q.threshold() {
+		q.restart()
+		e.congested = e.congested && sent <= e.cutAt
+		return
+	}
+	if e.congested && q.run.start <= e.cutAt && sent > e.cutAt {
+		q.restart() // What was sent before the cut measures the capacity, and what was sent after it shows the cut's effect.
+	}
+	if !q.run.add(sent, arrival, queue, size) {
+		return
+	}
+	if !e.congested {
+		e.congested, e.cutAt, q.measurements = true, now, 0
+	}
+	switch {
+	case sent <= e.cutAt:
+		// Packets that are lost at random may have passed the bottleneck first.
+		capacity := 1 / q.run.delivery.slope() / (1 - e.transport.loss.explained())
+		q.measurements++
+		e.transport.loss.restart()
+		e.cut(now, e.rate+(capacity-e.rate)/float64(q.measurements), queue)
+	case q.run.growth.slope() < -drainSlope:
+		e.cut(now, e.rate, queue-now.Sub(sent))
+	default:
+		// The delay stays although video has stopped, so it is a longer route or another flow's queue, and not ours.
+		q.minDelay += q.run.minQueue
+		e.congested = false
+	}
+	q.restart()
+}
+
+// A line is a least-squares fit.
+type line struct {
+	n, meanX, meanY, varX, covXY float64
+}
+
+func (l *line) add(x, y float64) {
+	l.n++
+	dx := x - l.meanX
+	l.meanX += dx / l.n
+	l.meanY += (y - l.meanY) / l.n
+	l.varX += dx * (x - l.meanX)
+	l.covXY += dx * (y - l.meanY)
+}
+
+// slope returns 0 unless the points differ in x.
+func (l *line) slope() float64 {
+	if l.varX == 0 {
+		return 0
+	}
+	return l.covXY / l.varX
+}
