@@ -69,6 +69,8 @@ type conn struct {
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
 	stream    *stream // nil before the first packet
+	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
+	audioLevel uint8
 
 	path     path
 	reports  reports
@@ -151,6 +153,12 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 		if packet.VP8 = codec == rtc.VP8; packet.VP8 {
 			packet.Payload = rtc.AppendPlainVP8(c.core().vp8[:0], p.Payload)
 		}
+	}
+	if kind == rtc.Audio {
+		if level := p.Extension(c.formats.AudioLevel); len(level) > 0 {
+			c.audioLevel = level[0] & 0x7f
+		}
+		packet.Level = c.audioLevel
 	}
 	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
 

@@ -30,6 +30,7 @@ type Formats struct {
 	RED         uint8 // the payload type of redundant audio
 	FEC         uint8 // the payload type of FlexFEC for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
+	AudioLevel  uint8 // the header extension of audio levels
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8

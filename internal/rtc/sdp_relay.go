@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 
 const (
 	transportCCURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	audioLevelURI  = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 
 	// RelaySSRC is the sender of the relay's feedback.
 	RelaySSRC = 0x4b4c00ff
@@ -86,7 +88,8 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	}
 	o.sections = append(o.sections, s)
 	if s.role == uplink {
-		o.chooseTransportCC(s)
+		o.Formats.TransportCC = cmp.Or(s.extensionID(transportCCURI), o.Formats.TransportCC)
+		o.Formats.AudioLevel = cmp.Or(s.extensionID(audioLevelURI), o.Formats.AudioLevel)
 	}
 	switch {
 	case s.role == refused:
@@ -133,13 +136,16 @@ func (o *Offer) chooseAudio(s section, preferred Codec) error {
 	return nil
 }
 
-func (o *Offer) chooseTransportCC(s section) {
+// extensionID returns the id under which the section offers a header extension, or 0.
+func (s section) extensionID(uri string) uint8 {
 	for _, a := range s.Attributes {
-		if id, uri, _ := strings.Cut(a.Value, " "); a.Key == "extmap" && uri == transportCCURI {
-			n, _ := strconv.ParseUint(id, 10, 8)
-			o.Formats.TransportCC = uint8(n)
+		if fields := strings.Fields(a.Value); a.Key == "extmap" && len(fields) > 1 && fields[1] == uri {
+			if id, err := strconv.ParseUint(fields[0], 10, 8); err == nil {
+				return uint8(id)
+			}
 		}
 	}
+	return 0
 }
 
 // readFormats pairs a section's a=rtpmap and a=fmtp lines, in one pass. RTP has only 128
@@ -251,6 +257,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
 		}
 		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
+		if id := s.extensionID(audioLevelURI); id != 0 {
+			w.line("a=extmap:%d %s", id, audioLevelURI)
+		}
 		return
 	}
 	// A slot's sound and picture share a stream, so that a browser keeps them in step.

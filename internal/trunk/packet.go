@@ -48,6 +48,7 @@ type Packet struct {
 	Opus   bool  // of audio, which is otherwise PCMU
 	Marker bool  // RTP's marker bit: in video, the last packet of a frame
 	Key    bool  // the first packet of a keyframe
+	Level  uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
 	Seq    int64 // the sequence number, widened so that it never wraps
 	Time   int64 // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
@@ -76,9 +77,9 @@ func (p *Packet) SoundRate() int {
 }
 
 // RecordHeader is the size of a packet's record without its payload.
-const RecordHeader = errorAt + 2
+const RecordHeader = levelAt + 1
 
-const captureAt, senderAt, errorAt = 19, 27, 31
+const captureAt, senderAt, errorAt, levelAt = 19, 27, 31, 33
 
 // errorUnit is the precision of a stamp's Error on the wire, which holds up to 6.5 s.
 const errorUnit = 100 * time.Microsecond
@@ -119,7 +120,7 @@ func (p *Packet) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(p.Time))
 	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), uint32(p.Sender))
 	b = le.AppendUint16(b, uint16(min(p.Error/errorUnit, math.MaxUint16)))
-	return append(b, p.Payload...)
+	return append(append(b, p.Level), p.Payload...)
 }
 
 // Read sets p from the record that opens b and returns the record's size, or 0
@@ -140,7 +141,7 @@ func (p *Packet) Read(b []byte) int {
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))
 	p.Error = time.Duration(le.Uint16(b[errorAt:])) * errorUnit
-	p.Payload = b[RecordHeader:size:size]
+	p.Level, p.Payload = b[levelAt], b[RecordHeader:size:size]
 	return size
 }
 
