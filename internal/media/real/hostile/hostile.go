@@ -56,6 +56,17 @@ func (v *Video) Skips(n int) (data []byte) {
 	return data
 }
 
+// OverlappingSkips returns one P picture of n slices. Each skips all but the first few and the last of
+// the picture's macroblocks, so no slice ends the picture, and a decoder that does not notice covers it n times.
+func (v *Video) OverlappingSkips(n int) (data []byte) {
+	v.frameNum++
+	for first := range n {
+		skipped := v.Width*v.Height - first - min(1, n-1-first)
+		data = append(data, unit(0x41, ue(first), ue(5), ue(0), fixed(v.frameNum&0xffff, 16), "0 0 0 1", ue(skipped))...)
+	}
+	return data
+}
+
 // Payloads packs Annex B data into the RTP payloads of one frame: a single STAP-A if that holds it.
 func Payloads(data []byte) [][]byte {
 	const maxPayload, stapA = 1200, 0x78
