@@ -38,10 +38,16 @@ type Signal struct {
 	Presence *Presence   `json:"presence,omitempty" doc:"Sent at the start, and whenever it changes."`
 }
 
-// Presence says who has a seat but no media connection. It is an observation, and has
-// no place in the room's order.
+// Presence says who has a seat but no media connection, and whose video codecs differ. It is an
+// observation, and has no place in the room's order.
 type Presence struct {
-	Disconnected []room.Speaker `json:"disconnected" nullable:"false" doc:"The seated speakers from whom no relay has received anything for 3 s. Each keeps their seat until the cell's seat timeout, a minute by default."`
+	Disconnected []room.Speaker     `json:"disconnected" nullable:"false" doc:"The seated speakers from whom no relay has received anything for 3 s. Each keeps their seat until the cell's seat timeout, a minute by default."`
+	Codecs       []room.CodecChoice `json:"codecs,omitempty" doc:"Has an entry for each speaker who offered to send a video codec that another cannot decode. Any other speaker may send any of theirs."`
+}
+
+// Equal reports whether p and q say the same.
+func (p Presence) Equal(q Presence) bool {
+	return slices.Equal(p.Disconnected, q.Disconnected) && slices.EqualFunc(p.Codecs, q.Codecs, room.CodecChoice.Equal)
 }
 
 // Relays names the two relays to which a speaker holds connections. A connection

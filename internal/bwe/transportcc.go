@@ -111,4 +111,3 @@ func (e *Estimator) settle(now clock.Time) {
 		}
 	}
 }
-

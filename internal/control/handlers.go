@@ -158,7 +158,7 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 	detail := api.RoomDetail{
 		Room: describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
 		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
-		Presence:   api.Presence{Disconnected: s.signals.disconnectedIn(&r)},
+		Presence:   s.signals.presenceIn(&r),
 	}
 	for _, n := range s.mirror.Nodes(ledger.Control, ledger.Edge) {
 		switch {

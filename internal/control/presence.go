@@ -3,10 +3,13 @@ package control
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/presence"
@@ -49,7 +52,7 @@ func (s *server) trackPresence(ctx context.Context) {
 				LedgerAvailable: s.hasLedger(), Requested: s.requested.Swap(false), Signaling: s.signals.hasSpeakers(),
 			}
 			outcome := tracker.Step(s.monotonic.Now(), conditions, s.mirror.Room)
-			s.signals.setDisconnected(outcome.Disconnected)
+			s.signals.setPresence(outcome)
 			// The rest come up again at the next step.
 			batch := outcome.Expired[:min(len(outcome.Expired), ledger.RoomsPerTxn)]
 			if err := s.applyTimeouts(ctx, batch); err != nil && ctx.Err() == nil {
@@ -119,23 +122,33 @@ func (s *signals) hasSpeakers() bool {
 	return false
 }
 
-// setDisconnected takes the disconnected speakers of all rooms, and wakes the streams of those that have changed.
-func (s *signals) setDisconnected(latest map[room.ID][]room.Speaker) {
+// setPresence takes the presence of all rooms, and wakes the streams of those in which it has changed.
+func (s *signals) setPresence(latest presence.Outcome) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, rooms := range [...]map[room.ID][]room.Speaker{s.disconnected, latest} {
-		for id := range rooms {
-			if !slices.Equal(s.disconnected[id], latest[id]) {
-				s.wake(id)
+	was := s.presence
+	s.presence = latest
+	for _, outcome := range [...]presence.Outcome{was, latest} {
+		for _, rooms := range [...]iter.Seq[room.ID]{maps.Keys(outcome.Disconnected), maps.Keys(outcome.Codecs)} {
+			for id := range rooms {
+				if !presenceOf(was, id).Equal(presenceOf(latest, id)) {
+					s.wake(id)
+				}
 			}
 		}
 	}
-	s.disconnected = latest
 }
 
-// disconnectedIn returns those of a room's seated speakers whom no relay hears. It is never nil.
-func (s *signals) disconnectedIn(r *ledger.Room) []room.Speaker {
+func presenceOf(outcome presence.Outcome, id room.ID) api.Presence {
+	return api.Presence{Disconnected: outcome.Disconnected[id], Codecs: outcome.Codecs[id]}
+}
+
+// presenceIn returns the presence of a room's seated speakers. Its Disconnected is never nil.
+func (s *signals) presenceIn(r *ledger.Room) api.Presence {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.DeleteFunc(append([]room.Speaker{}, s.disconnected[r.ID]...), func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
+	p := presenceOf(s.presence, r.ID)
+	p.Disconnected = slices.DeleteFunc(append([]room.Speaker{}, p.Disconnected...), func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
+	p.Codecs = slices.DeleteFunc(slices.Clone(p.Codecs), func(c room.CodecChoice) bool { return r.Seats.Find(c.Speaker) < 0 })
+	return p
 }

@@ -311,7 +311,7 @@ func TestAClientTooFarBehindGetsTheWholeState(t *testing.T) {
 		r.Seats, _, _ = r.Seats.Apply(room.Change{Op: room.Invite, By: room.Host})
 	}
 	for after, want := range []string{`id: 65` + "\n" + `data: {"seats":`, `id: 2` + "\n" + `data: {"event":`} {
-		if text, _ := newStream("r", room.Host, int64(after)).news(0, &r, nil, nil); !strings.HasPrefix(string(text), want) {
+		if text, _ := newStream("r", room.Host, int64(after)).news(0, &r, nil, api.Presence{}); !strings.HasPrefix(string(text), want) {
 			t.Errorf("after version %d, it hears %.60q", after, text)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -53,8 +54,8 @@ type signals struct {
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
 	late    map[string][]heartbeat.Guest // By mixer.
-	// disconnected is the latest from trackPresence.
-	disconnected map[room.ID][]room.Speaker
+	// presence is the latest from trackPresence.
+	presence presence.Outcome
 }
 
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
@@ -189,7 +190,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if r.Seats.Admits(st.who) {
 				trust = connlimit.Authenticated
 			}
-			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.disconnectedIn(&r))
+			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.presenceIn(&r))
 		case due := <-ping.C:
 			if s.cutOff.Load() {
 				ping.Reset(4 * pingGrid)
@@ -249,7 +250,7 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 }
 
 // news returns what the client has yet to hear of r, and whether that is the last.
-func (st *stream) news(now clock.Time, r *ledger.Room, late, disconnected []room.Speaker) (text []byte, last bool) {
+func (st *stream) news(now clock.Time, r *ledger.Room, late []room.Speaker, present api.Presence) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
 	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
@@ -267,8 +268,8 @@ func (st *stream) news(now clock.Time, r *ledger.Room, late, disconnected []room
 		}
 	}
 	st.late = late
-	if st.presence == nil || !slices.Equal(st.presence.Disconnected, disconnected) {
-		st.presence = &api.Presence{Disconnected: disconnected}
+	if st.presence == nil || !st.presence.Equal(present) {
+		st.presence = new(present)
 		text = api.AppendSignal(text, api.Signal{Presence: st.presence})
 	}
 	return text, false

@@ -41,6 +41,8 @@ type Report struct {
 	// Silent lists, by room, the seated speakers from whom the relay has received nothing
 	// for Silence. A room in which no seat is taken is included, with an empty list.
 	Silent map[room.ID][]room.Speaker `json:"silent,omitempty"`
+	// Codecs has the choices for the rooms of which the relay is the primary, and whose clients differ in their video codecs.
+	Codecs map[room.ID][]room.CodecChoice `json:"codecs,omitempty"`
 	// Receiving says that some speaker, in any room, has reached the relay within Silence.
 	Receiving bool `json:"receiving,omitempty"`
 	// Expecting says that some speaker was connected, or sent an SDP offer, so recently

@@ -66,6 +66,8 @@ type Expiry struct {
 type Outcome struct {
 	// Disconnected lists, by room and in order of seat, the speakers whom no relay hears.
 	Disconnected map[room.ID][]room.Speaker
+	// Codecs has, by room, what its primary reports.
+	Codecs map[room.ID][]room.CodecChoice
 	// Expired repeats at each step, until the changes show in the rooms.
 	Expired []Expiry
 }
@@ -93,11 +95,16 @@ func (t *Tracker) Hear(asked clock.Time, relay string, r Report) {
 func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledger.Room, bool)) Outcome {
 	maps.DeleteFunc(t.relays, func(_ string, w *witness) bool { return now.Sub(w.until) > MaxReportAge })
 
-	out := Outcome{Disconnected: map[room.ID][]room.Speaker{}}
+	out := Outcome{Disconnected: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	rooms := make(map[room.ID]*absence, len(t.rooms))
 	receiving := false
 	for name, w := range t.relays {
 		receiving = receiving || w.Receiving
+		for id, choices := range w.Codecs {
+			if r, ok := lookUp(id); ok && r.Placement.Relay.Node == name {
+				out.Codecs[id] = choices
+			}
+		}
 		for id := range w.Silent {
 			r, ok := lookUp(id)
 			if !ok || r.Seats.Ended || r.Placement.Relay.Node != name {

@@ -118,6 +118,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 		return none, trunk.ErrNotSeated
 	}
 	seat := &s.seats[i]
+	s.noteOffer(i, offer)
 	for _, conn := range [...]*conn{seat.pending, seat.conn} {
 		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
 			return conn.credentials, nil

@@ -25,6 +25,7 @@ type contact struct {
 type roomPresence struct {
 	silent                       [room.MaxSeats]room.Speaker // by seat; Nobody where it is free, or its speaker is heard
 	vacant, receiving, expecting bool
+	codecs                       []room.CodecChoice
 }
 
 // newContact returns the contact of a speaker whom the ledger shows in a seat for the first time.
@@ -37,7 +38,7 @@ func (s *stage) newContact(now clock.Time) contact {
 
 // notePresence brings the room's presence up to date.
 func (s *stage) notePresence(now clock.Time) {
-	p := roomPresence{vacant: true}
+	p := roomPresence{vacant: true, codecs: s.chooseCodecs()}
 	for i := range s.seats {
 		seat := &s.seats[i]
 		if seat.Speaker == room.Nobody {
@@ -67,11 +68,14 @@ func (s *stage) notePresence(now clock.Time) {
 
 // reportPresence returns the share of the relay's report that covers the core's rooms.
 func (c *core) reportPresence() presence.Report {
-	r := presence.Report{Silent: map[room.ID][]room.Speaker{}}
+	r := presence.Report{Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	for _, s := range c.stages {
 		p := &s.presence
 		if p.vacant || p.silent != [room.MaxSeats]room.Speaker{} {
 			r.Silent[s.assignment.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
+		}
+		if p.codecs != nil && s.assignment.primary {
+			r.Codecs[s.assignment.room] = p.codecs
 		}
 		r.Receiving, r.Expecting = r.Receiving || p.receiving, r.Expecting || p.expecting
 	}
@@ -82,7 +86,7 @@ func (c *core) reportPresence() presence.Report {
 // speakers, and then there is no report.
 func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
 	r.mu.Lock()
-	all := presence.Report{Run: r.node.Run, Silent: map[room.ID][]room.Speaker{}}
+	all := presence.Report{Run: r.node.Run, Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	r.mu.Unlock()
 	shares := make(chan presence.Report, len(r.loops))
 	for _, l := range r.loops {
@@ -96,6 +100,7 @@ func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
 		select {
 		case share := <-shares:
 			maps.Copy(all.Silent, share.Silent)
+			maps.Copy(all.Codecs, share.Codecs)
 			all.Receiving, all.Expecting = all.Receiving || share.Receiving, all.Expecting || share.Expecting
 		case <-ctx.Done():
 			return presence.Report{}, ctx.Err()

@@ -349,7 +349,9 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	credentials, admitted := l.newCredentials(who), make(chan error, 1)
 	l.post(func(now clock.Time) {
 		var err error
-		credentials, err = l.core.admit(now, o, offer, credentials)
+		if credentials, err = l.core.admit(now, o, offer, credentials); err == nil {
+			offer.PreferredVideo = l.core.codecFor(o)
+		}
 		admitted <- err
 	})
 	select {

@@ -30,6 +30,7 @@ type seat struct {
 	onAirSince clock.Time // when we learned of the spell
 	requests   requestLimit
 	contact    contact
+	codecs     videoCodecs
 
 	video   *stream    // the one with the latest whole keyframe
 	audio   *stream    // the one with the latest sound
@@ -53,6 +54,9 @@ func (s *seat) onAir(capture clock.Time) bool {
 func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool) bool {
 	if !from.add(now, p) {
 		return false
+	}
+	if p.Key {
+		s.codecs.sending = 1 << p.Codec()
 	}
 	if p.Video {
 		grew := from.extendChain(now)

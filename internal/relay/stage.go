@@ -84,7 +84,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 			s.core.close(seat.conn)
 			s.core.close(seat.pending)
 			seat.requests = requestLimit{}
-			seat.contact = s.newContact(now)
+			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
 		}
 		if s.inherited == now {
 			seat.requests.asked = now // the relay that we replace may just have asked

@@ -1,0 +1,105 @@
+package relay
+
+import (
+	"log/slog"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A codecSet has one bit for each codec.
+type codecSet uint8
+
+func (s codecSet) has(c rtc.Codec) bool { return s&(1<<c) != 0 }
+
+func setOf(formats *rtc.VideoFormats) (s codecSet) {
+	for _, c := range rtc.VideoCodecs {
+		if formats.Has(c) {
+			s |= 1 << c
+		}
+	}
+	return s
+}
+
+// videoCodecs is what a seat's speaker said of video codecs in their latest offer, and which one they use.
+// Each speaker makes the same offer to both of a room's relays, so the two come to the same choices.
+type videoCodecs struct {
+	sends, receives codecSet  // empty for a speaker without a camera, or without video slots
+	preferred       rtc.Codec // the room's, which settles a tie
+	sending         codecSet  // that of their latest keyframe; empty before the first
+	// logged has a bit for each seat that has been logged as unable to decode this speaker.
+	logged uint16
+}
+
+// noteOffer records the video codecs of a seat's offer.
+func (s *stage) noteOffer(seat int, offer *rtc.Offer) {
+	v := &s.seats[seat].codecs
+	v.sends, v.receives, v.preferred = setOf(&offer.Formats.Camera), setOf(&offer.Formats.SlotVideo), offer.PreferredVideo
+}
+
+// codecFor returns the video codec that an admitted speaker should start with.
+func (c *core) codecFor(o trunk.Offer) rtc.Codec {
+	s := c.stagesByRoom[o.Room]
+	seat, _ := s.seatOf(o.Speaker)
+	return s.bestCodec(seat)
+}
+
+// lacking returns the other seats whose speakers take video, but not in every one of some codecs.
+func (s *stage) lacking(sender int, codecs codecSet) (seats []int) {
+	for i := range s.seats {
+		if receives := s.seats[i].codecs.receives; i != sender && receives != 0 && codecs&^receives != 0 {
+			seats = append(seats, i)
+		}
+	}
+	return seats
+}
+
+// bestCodec returns the one of a seat's codecs that most of the others can decode.
+func (s *stage) bestCodec(seat int) rtc.Codec {
+	v := &s.seats[seat].codecs
+	best := v.preferred
+	for _, c := range rtc.VideoCodecs {
+		if v.sends.has(c) && (!v.sends.has(best) || len(s.lacking(seat, 1<<c)) < len(s.lacking(seat, 1<<best))) {
+			best = c
+		}
+	}
+	return best
+}
+
+// chooseCodecs returns a choice for each speaker for whom it matters. In a room of like clients there is none, and it allocates nothing.
+func (s *stage) chooseCodecs() (choices []room.CodecChoice) {
+	for i := range s.seats {
+		seat := &s.seats[i]
+		if len(s.lacking(i, seat.codecs.sends)) == 0 {
+			continue
+		}
+		best := s.bestCodec(i)
+		choice, inUse := room.CodecChoice{Speaker: seat.Speaker, Codec: best.String()}, seat.codecs.sending&seat.codecs.sends
+		if inUse == 0 {
+			inUse = 1 << best
+		}
+		for _, listener := range s.lacking(i, inUse) {
+			choice.UnseenBy = append(choice.UnseenBy, s.seats[listener].Speaker)
+			s.logUnseen(i, listener, best)
+		}
+		choices = append(choices, choice)
+	}
+	return choices
+}
+
+// logUnseen says, once for each pair of seats, why a listener gets no video of a speaker.
+func (s *stage) logUnseen(sender, listener int, best rtc.Codec) {
+	from := &s.seats[sender]
+	if from.codecs.logged&(1<<listener) != 0 || !s.assignment.primary {
+		return
+	}
+	from.codecs.logged |= 1 << listener
+	log := slog.With("room", s.assignment.room, "speaker", from.Speaker, "listener", s.seats[listener].Speaker, "codec", best.String())
+	if slices.Contains(s.lacking(sender, 1<<best), listener) {
+		log.Warn("the room's clients have no video codec in common: a listener cannot decode a speaker's, and gets only their audio")
+	} else {
+		log.Info("a listener gets no video of a speaker until the speaker changes to the codec that signaling names")
+	}
+}
