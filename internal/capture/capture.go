@@ -61,6 +61,19 @@ func (s Stamp) After(d time.Duration) Stamp {
 	return s
 }
 
+// sameInstant is how far apart the stamps of one camera frame may be in two simulcast layers, each of which
+// has its own sender reports. It is half a frame at 60 frames/s.
+const sameInstant = 8 * time.Millisecond
+
+// Precedes reports whether s is of an earlier camera frame than t, which may be in another simulcast layer.
+// The sender's clock tells that exactly. Until sender reports have told that clock, the estimates must do.
+func (s Stamp) Precedes(t Stamp) bool {
+	if s.Sender != 0 && t.Sender != 0 {
+		return t.Sender.Sub(s.Sender) > sameInstant
+	}
+	return t.Capture.Sub(s.Capture) > sameInstant
+}
+
 // A SenderTime is a time on the NTP clock of a sender's reports, in milliseconds that wrap. 0 means unknown.
 type SenderTime uint32
 

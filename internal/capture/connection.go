@@ -1,6 +1,8 @@
 package capture
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -58,6 +60,7 @@ type Report struct {
 //   - WHIP encoders echo nothing. They have to be believed: the quickest of a steady run of frames is taken to have met no queue.
 type Connection struct {
 	tracks [rtc.Kinds]track
+	layers []track // of simulcast, after the first to arrive. Each has timestamps of its own.
 	early  [rtc.Kinds]earlyReport
 
 	minRTT   time.Duration // DefaultRTT before the first echo
@@ -91,8 +94,8 @@ func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignor
 
 // WantsEcho reports whether extra sender reports would help, because a running track is still Unbounded.
 func (c *Connection) WantsEcho(now clock.Time) bool {
-	for kind := range c.tracks {
-		if t := &c.tracks[kind]; !t.converged && now.Sub(t.heard) < MaxFrameGap {
+	for t := range c.all() {
+		if !t.converged && now.Sub(t.heard) < MaxFrameGap {
 			return !c.believed(now)
 		}
 	}
@@ -101,9 +104,9 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 
 // WantsReport reports whether to ask for a track's sender report. Until one comes, the track's packets have
 // no time on the sender's clock, so the mixer cannot place them by what it learned before a move.
-func (c *Connection) WantsReport(now clock.Time, kind rtc.Kind) bool {
-	t := &c.tracks[kind]
-	return !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
+func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
+	t := c.trackOf(ssrc)
+	return t != nil && !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
 }
 
 func (c *Connection) believed(now clock.Time) bool {
@@ -129,8 +132,8 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 		}
 		c.echoed, c.ignored = true, 0
 		sent = interval{now.Add(-rtt), now}
-		for kind := range c.tracks {
-			c.tracks[kind].window.echo(rtt)
+		for t := range c.all() {
+			t.window.echo(rtt)
 		}
 	}
 	for _, r := range reports {
@@ -153,9 +156,21 @@ func (c *Connection) keepEarly(r earlyReport) {
 	}
 }
 
+func (c *Connection) all() iter.Seq[*track] {
+	return func(yield func(*track) bool) {
+		for _, tracks := range [...][]track{c.tracks[:], c.layers} {
+			for i := range tracks {
+				if !yield(&tracks[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func (c *Connection) trackOf(ssrc uint32) *track {
-	for kind := range c.tracks {
-		if t := &c.tracks[kind]; t.started && t.ssrc == ssrc {
+	for t := range c.all() {
+		if t.started && t.ssrc == ssrc {
 			return t
 		}
 	}
@@ -178,8 +193,12 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 }
 
 // Packet returns an RTP packet's timestamp, widened so that it never wraps, and its stamp.
+// Each SSRC is a track, so the caller must bound their number.
 func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Stamp) {
 	t := &c.tracks[kind]
+	if t.started && t.ssrc != h.SSRC {
+		t = c.layer(t.codec, h.SSRC)
+	}
 	first := !t.started
 	if first {
 		c.start(now, t, h)
@@ -198,6 +217,15 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 		t.bound(interval{-unknown, now - media})
 	}
 	return ticks, c.stamp(now, t, media)
+}
+
+// layer returns the track of a further simulcast layer, which it adds if it is new.
+func (c *Connection) layer(codec rtc.Codec, ssrc uint32) *track {
+	if i := slices.IndexFunc(c.layers, func(t track) bool { return t.ssrc == ssrc }); i >= 0 {
+		return &c.layers[i]
+	}
+	c.layers = append(c.layers, track{codec: codec})
+	return &c.layers[len(c.layers)-1]
 }
 
 func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {

@@ -8,6 +8,7 @@ package media
 
 import (
 	"errors"
+	"image"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -44,6 +45,12 @@ type Engine interface {
 	// NewEncoder returns an encoder whose first frame is a keyframe, wherever in
 	// a segment it falls.
 	NewEncoder() Encoder
+}
+
+// A Layout is an Engine that shows the speakers' own pictures, so that the size of each matters.
+type Layout interface {
+	// Tiles returns the places of n tiles in the feed's picture. Tile spotlight is the large one, unless that is negative.
+	Tiles(n, spotlight int) []image.Rectangle
 }
 
 // ErrOverLimit is wrapped by a decoder's error when a speaker's media would cost more than their share.

@@ -226,6 +226,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
 	apply(now)
+	p.taps.want(p.room.Wants())
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Since(now)

@@ -74,6 +74,7 @@ type taps struct {
 	deliver func(trunk.Run)
 
 	primary, standby *tap // nil where the post is vacant
+	wants            trunk.Wants
 	waitingSince     clock.Time
 }
 
@@ -109,7 +110,7 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 		tp.sub.Close()
 	}
 	tp.scope, tp.asked = scope, time.Now()
-	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, func(run trunk.Run) {
+	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, t.wants, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
 		if !run.Spare {
 			tp.used.Store(true)
@@ -166,11 +167,24 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	return now.Sub(t.waitingSince) > patience
 }
 
-// requestKeyframe asks both relays, since only the stream's own will act on it.
-func (t *taps) requestKeyframe(stream trunk.Stream) {
+// want tells both relays the sizes of the tiles, if they have changed.
+func (t *taps) want(wants trunk.Wants) {
+	if wants == t.wants {
+		return
+	}
+	t.wants = wants
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil {
-			tp.sub.RequestKeyframe(stream)
+			tp.sub.Want(wants)
+		}
+	}
+}
+
+// requestKeyframe asks both relays, since only the stream's own will act on it.
+func (t *taps) requestKeyframe(source trunk.Source) {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil {
+			tp.sub.RequestKeyframe(source)
 		}
 	}
 }

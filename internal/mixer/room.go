@@ -217,5 +217,8 @@ func (r *Room) astray(now clock.Time) time.Duration {
 // Report returns what the room has had to say since it was last asked.
 func (r *Room) Report() align.Report { return r.aligner.Report() }
 
+// Wants returns what the relays need to know to choose each speaker's simulcast layers.
+func (r *Room) Wants() trunk.Wants { return r.aligner.Wants() }
+
 // Late returns the speakers whose media keeps coming too late to be mixed.
 func (r *Room) Late() []room.Speaker { return r.aligner.Late() }

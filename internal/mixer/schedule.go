@@ -110,8 +110,8 @@ func (m *mixer) hearReceipts() {
 		for _, e := range r.report.Excesses {
 			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)
 		}
-		for _, stream := range r.report.Stuck {
-			p.taps.requestKeyframe(stream)
+		for _, source := range r.report.Stuck {
+			p.taps.requestKeyframe(source)
 		}
 	}
 }

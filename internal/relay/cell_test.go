@@ -183,7 +183,8 @@ func (t *tap) UpTo() clock.Time {
 	return t.upTo.Add(t.relay.core.lead)
 }
 
-func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
+func (t *tap) Want(w trunk.Wants)             { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
+func (t *tap) RequestKeyframe(s trunk.Source) { t.ask(trunk.Request{Verb: trunk.Keyframe, Source: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 
 func (t *tap) backlog() int {

@@ -63,9 +63,13 @@ type conn struct {
 	elsewhere bool       // the other relay has had media since
 	listening bool
 
-	mediaLimit, feedbackLimit, setupLimit tokenBucket
+	policer    policer
+	setupLimit tokenBucket
 
-	receivers [rtc.Kinds]*rtc.Receiver
+	// receivers has one for the audio, and then one for each layer of the video.
+	receivers []*rtc.Receiver
+	inline    [1 + rtc.MaxLayers]*rtc.Receiver // holds them
+	simulcast *rtc.Simulcast                   // nil if the video has one layer
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
 	stream    *stream // nil before the first packet
@@ -81,10 +85,33 @@ type conn struct {
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
 	c.downlink = &downlink{slots: offer.Slots, width: width{videos: room.Slots}}
-	for kind := range c.receivers {
-		c.receivers[kind] = rtc.NewReceiver(rtc.Kind(kind), offer.Formats)
+	for slot := range c.downlink.videos {
+		c.downlink.videos[slot].target = topLayer
+	}
+	c.receivers = c.inline[:rtc.Kinds]
+	if c.simulcast = offer.Simulcast; c.simulcast != nil {
+		c.receivers = c.inline[:1+c.simulcast.Layers()]
+	}
+	for i := range c.receivers {
+		c.receivers[i] = rtc.NewReceiver(kindOfReceiver(i), offer.Formats)
 	}
 	return c
+}
+
+func kindOfReceiver(i int) rtc.Kind { return min(rtc.Kind(i), rtc.Video) }
+
+// videoReceiver returns the receiver of a layer.
+func (c *conn) videoReceiver(id trunk.Layer) *rtc.Receiver { return c.receivers[max(1, id)] }
+
+// nackDue returns when any receiver of a kind next has packets to NACK.
+func (c *conn) nackDue(kind rtc.Kind) clock.Time {
+	due := c.receivers[kind].Due()
+	if kind == rtc.Video {
+		for _, r := range c.receivers[rtc.Kinds:] {
+			due = min(due, r.Due())
+		}
+	}
+	return due
 }
 
 func (c *conn) core() *core { return c.stage.core }
@@ -121,22 +148,34 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		return countGarbage
 	}
 	c.authentic(now, d.Addr)
-	if !c.mediaLimit.take(now, max(mediaPacketCost, time.Duration(len(d.Data))*mediaByteCost), connBurst) {
+	kind, ok := c.formats.KindOf(p.Type)
+	if !c.admitMedia(now, kind, len(d.Data)) {
 		return countFlood
 	}
 	c.arrivals.Record(now, p, c.formats.TransportCC)
-	kind, ok := c.formats.KindOf(p.Type)
 	if !ok {
+		c.offend(unknownType)
 		return countGarbage
 	}
-	receiver := c.receivers[kind]
-	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, p) }); !repair {
+	receiver, layer := c.receivers[kind], trunk.OnlyLayer
+	if kind == rtc.Video && c.simulcast != nil {
+		i, ok := c.simulcast.LayerOf(p)
+		if !ok && len(p.Payload) == 0 {
+			return countReceived // A browser's first probes have no rid.
+		} else if !ok {
+			c.offend(unknownLayer)
+			return countGarbage
+		}
+		layer = trunk.Layer(i + 1)
+		receiver = c.videoReceiver(layer)
+	}
+	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
 		if seat := &c.stage.seats[c.seat]; seat.Live() {
 			seat.requests.see(now)
 		}
 	}
-	c.stage.scheduleNACKs(c.seat, kind, receiver.Due())
+	c.stage.scheduleNACKs(c.seat, kind, c.nackDue(kind))
 	if !c.listening {
 		c.stage.hurry()
 	}
@@ -145,8 +184,8 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 
 // receiveMedia takes each of the speaker's packets once. Those of a muted seat
 // keep the bounds on capture time up to date, and go no further.
-func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
-	packet := trunk.Packet{Video: kind == rtc.Video, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
+func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
+	packet := trunk.Packet{Video: kind == rtc.Video, Layer: layer, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	if codec, ok := c.formats.Camera.Find(p.Type); ok && packet.Video {
 		packet.Key = rtc.StartsKeyframe(codec, p.Payload)
@@ -168,7 +207,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, p rtc.Packet) {
 		return
 	}
 	if c.stream == nil || c.stream.ended {
-		c.stream = c.stage.open(seat, c.core().nextStream(seat.Since), true)
+		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()
@@ -181,13 +220,13 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 		return countGarbage
 	}
 	c.authentic(now, d.Addr)
-	if !c.feedbackLimit.take(now, feedbackCost, connBurst) {
+	if !c.admitFeedback(now) {
 		return countFlood
 	}
 	// A sender report and an echo bound the sender's clock only together, so they are gathered first.
-	reports, echo, read := make([]capture.Report, 0, rtc.Kinds), capture.Echo{Held: -1}, 0
+	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0
 	for m := range rtc.Messages(messages) {
-		if read++; read%messagesPerCost == 0 && !c.feedbackLimit.take(now, feedbackCost, connBurst) {
+		if read++; read%messagesPerCost == 0 && !c.admitFeedback(now) {
 			return countFlood
 		}
 		switch m.Type {

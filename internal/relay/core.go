@@ -64,7 +64,7 @@ type core struct {
 	spare    sparePages
 	outbox   outbox
 	feedback []byte
-	audio    []byte
+	records  []byte
 	missing  []rtc.Seq
 	senders  []sender
 	vp8      [rtc.MaxDatagram]byte

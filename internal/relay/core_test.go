@@ -235,7 +235,9 @@ func (c *cell) insist(d time.Duration, relays ...int) {
 	for range d / ms {
 		for _, relay := range relays {
 			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
-				s.keyframe.wanted = true
+				for _, l := range s.layers {
+					l.demand.wanted = true
+				}
 			}
 		}
 		c.run(ms)
@@ -390,7 +392,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 		for _, g := range guests[1:] {
 			g.active.sendRTCP(rtc.AppendPLI(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
 		}
-		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].video.id)
+		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].layers()[0].source())
 		c.run(50 * ms)
 	}
 	expectCalm(t, guests[0])

@@ -12,6 +12,7 @@ import (
 const (
 	// A slot that is catching up is sent a packet for each catchUpPace, and at least
 	// minQuota in a tick, which is a keyframe and two frames of the standard profile.
+	// A layer that may be further behind than minCatchUp is sent more in proportion.
 	catchUpPace = 2 * time.Millisecond
 	minQuota    = 12
 )
@@ -40,9 +41,9 @@ func (c *conn) deliver(now clock.Time) {
 			sent += c.deliverAudio(now, slot, source)
 		}
 		if video := &d.videos[slot]; d.width.hides(slot) || shed {
-			video.from, video.notBefore = nil, now
-		} else if !withheld && slot < d.slots[rtc.Video] && video.follow(source.video) {
-			sent += c.deliverVideo(now, slot, quota)
+			video.suspend(now)
+		} else if !withheld && slot < d.slots[rtc.Video] && video.follow(now, source.video) {
+			sent += c.deliverVideo(now, slot, quota*int(video.from.catchUp())/minCatchUp)
 		}
 	}
 	d.retransmissions.earn(sent)
@@ -53,7 +54,7 @@ func (c *conn) deliver(now clock.Time) {
 func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 	var p trunk.Packet
 	for _, audio := range source.audios {
-		if !audio.from.get(rtc.Audio, audio.seq, &p) {
+		if !audio.from.audio.get(audio.seq, &p) {
 			continue
 		}
 		if _, ok := c.formats.SlotType(p.Codec()); !ok {

@@ -106,8 +106,8 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
 		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport(c.receivesMedia())
-		for kind, receiver := range c.receivers {
-			if c.capture.WantsReport(now, rtc.Kind(kind)) {
+		for _, receiver := range c.receivers {
+			if c.capture.WantsReport(now, receiver.SSRC()) {
 				b = rtc.AppendReportRequest(b, rtc.RelaySSRC, receiver.SSRC())
 			}
 		}
@@ -121,9 +121,12 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	} else if silent {
 		b = append(b, emptyReport...)
 	}
-	video := c.receivers[rtc.Video].SSRC()
 	if c.formats.TransportCC != 0 && now.Sub(r.arrivals) >= arrivalsEvery {
-		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, max(video, c.receivers[rtc.Audio].SSRC())), now
+		var ssrc uint32
+		for _, receiver := range c.receivers {
+			ssrc = max(ssrc, receiver.SSRC())
+		}
+		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, ssrc), now
 	}
 	return b
 }
@@ -139,7 +142,7 @@ func (c *conn) receivesMedia() bool {
 }
 
 func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
-	receptions := make([]rtc.Reception, 0, rtc.Kinds)
+	receptions := make([]rtc.Reception, 0, len(c.inline))
 	for _, receiver := range c.receivers {
 		if receiver.SSRC() != 0 {
 			receptions = append(receptions, receiver.Report(now))
@@ -153,14 +156,16 @@ func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 func (c *conn) sendNACKs(now clock.Time) {
 	core := c.core()
 	b := core.feedback[:0]
-	for kind, receiver := range c.receivers {
+	for i, receiver := range c.receivers {
 		core.missing = receiver.Missing(now, c.path.rtt(), core.missing[:0])
-		if rtc.Kind(kind) == rtc.Video && core.shedder.dropped() > 0 {
+		if kindOfReceiver(i) == rtc.Video && c.dropsVideo(now) {
 			core.missing = core.missing[:0] // Most of these are packets that we had dropped.
 		}
 		core.counts[countNACKed] += uint64(len(core.missing))
 		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)
-		c.stage.scheduleNACKs(c.seat, rtc.Kind(kind), receiver.Due())
+	}
+	for kind := range rtc.Kind(rtc.Kinds) {
+		c.stage.scheduleNACKs(c.seat, kind, c.nackDue(kind))
 	}
 	c.sendQueued(now, b)
 }

@@ -10,9 +10,9 @@ import (
 const (
 	// pageSize holds half a second of the standard profile.
 	pageSize = 16 << 10
-	// maxPages bounds a history at 1 MiB, which is six seconds at the most that a
+	// maxPages bounds a history at 8 MiB, which is the longest replay at the most that a
 	// speaker may send. Past it the oldest page goes early.
-	maxPages = 64
+	maxPages = 512
 	// maxSparePages is what a loop keeps for reuse. The rest go back to the runtime.
 	maxSparePages = 512
 )
@@ -113,6 +113,8 @@ func (h *history) forget(t clock.Time) {
 	}
 	h.drop(n)
 }
+
+func (h *history) clear() { h.drop(len(h.pages)) }
 
 func (h *history) drop(n int) {
 	for _, page := range h.pages[:min(n, maxSparePages-len(*h.spare))] {

@@ -29,12 +29,12 @@ const (
 	videoPause = 300 * time.Millisecond
 )
 
-// keyframeDemand merges the needs of listeners, mixers and the relay itself for a keyframe of one stream.
+// keyframeDemand merges the needs of listeners, mixers and the relay itself for a keyframe of one layer.
 type keyframeDemand struct {
-	wanted    bool       // until a keyframe comes
-	heard     clock.Time // the last video packet
-	useful    clock.Time // when the stream last yielded a frame, or started afresh
-	forwarded clock.Time // the last request to the other relay, if the stream comes from there
+	wanted bool       // until a keyframe comes
+	heard  clock.Time // the last video packet
+	useful clock.Time // when the stream last yielded a frame, or started afresh
+	asked  clock.Time // the last request, to the speaker or to the other relay
 }
 
 // observe notes a video packet. If showing, the stream is the one that listeners
@@ -90,22 +90,38 @@ func (l *requestLimit) allows(now clock.Time, spacing time.Duration) bool {
 
 // A fir is the last full intra request of a connection.
 type fir struct {
+	ssrc   uint32
 	seq    uint8
 	unsent int        // copies
 	began  clock.Time // when the first was sent
 }
 
-// requestKeyframe asks the speaker for a keyframe, if one is wanted and the limits allow it.
+// neediest returns the layer whose need for a keyframe has gone longest without a request, or nil. Of equals it is the lowest.
+func (s *stream) neediest(now clock.Time) (neediest *layer) {
+	for _, l := range s.layers {
+		if l.demand.pending(now) && (neediest == nil || l.demand.asked < neediest.demand.asked) {
+			neediest = l
+		}
+	}
+	return neediest
+}
+
+// requestKeyframe asks the speaker for a keyframe, if one is wanted and the limits allow it. The limits are
+// for all layers together, so a request names one. Browsers answer it with a keyframe in every layer.
 func (c *conn) requestKeyframe(now clock.Time) {
+	var l *layer
+	if c.stream != nil && !c.stream.ended {
+		l = c.stream.neediest(now)
+	}
 	core, limit := c.core(), &c.stage.seats[c.seat].requests
 	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
-	if c.stream != nil && !c.stream.ended && c.stream.keyframe.pending(now) &&
-		limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
+	if l != nil && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
 		core.counts[countKeyframeAsked]++
-		if limit.asked = now; c.formats.FIR {
-			c.fir = fir{c.fir.seq + 1, firCopies, now}
+		limit.asked, l.demand.asked = now, now
+		if ssrc := c.videoReceiver(l.id).SSRC(); c.formats.FIR {
+			c.fir = fir{ssrc, c.fir.seq + 1, firCopies, now}
 		} else {
-			c.sendQueued(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC()))
+			c.sendQueued(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, ssrc))
 		}
 	}
 	c.sendFIR(now)
@@ -121,17 +137,21 @@ func (c *conn) sendFIR(now clock.Time) {
 			return
 		}
 		if elapsed <= rtt {
-			c.sendQueued(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, c.receivers[rtc.Video].SSRC(), f.seq))
+			c.sendQueued(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, f.ssrc, f.seq))
 		}
 	}
 }
 
 // forwardKeyframeRequests passes our listeners' needs on to the other relay, which applies its own limit.
-func (s *stage) forwardKeyframeRequests(now clock.Time, seat *seat) {
-	for _, st := range seat.streams {
-		if d := &st.keyframe; !st.local && s.link != nil && d.pending(now) && now.Sub(d.forwarded) >= requestSpacing {
-			d.forwarded = now
-			s.link.RequestKeyframe(st.id)
+func (s *stage) forwardKeyframeRequests(now clock.Time) {
+	for i := range s.seats {
+		for _, st := range s.seats[i].streams {
+			for _, l := range st.layers {
+				if d := &l.demand; !st.local && d.pending(now) && now.Sub(d.asked) >= requestSpacing {
+					d.asked = now
+					s.link.RequestKeyframe(l.source())
+				}
+			}
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 // the limit is dropped, so a flood costs its own room a bounded amount and other
 // rooms only the reading.
 const (
-	// Media may come at 500 packets or 1.3 Mbit a second: four times the standard
-	// profile, which leaves room for repair and for a browser's keyframes.
+	// In a synthetic room media may come at 500 packets or 1.3 Mbit a second: four times
+	// the standard profile, which leaves room for repair and for a browser's keyframes.
 	mediaPacketCost = 2 * time.Millisecond
 	mediaByteCost   = 6 * time.Microsecond
 	// A listener in a full room, losing 15%, sends about 150 requests a second.
@@ -24,6 +24,19 @@ const (
 
 	connBurst = 1500 * time.Millisecond
 )
+
+// syntheticVideoBitrate is the limit in bits a second that a synthetic room's answer sets for a
+// camera, so that a sender with rate control stays below the limit that we enforce.
+const syntheticVideoBitrate = 1_000_000
+
+// mediaCosts returns what a packet and a byte of media use up. A real room takes 1,500 packets or
+// 8 Mbit a second, which is an encoder set to 6 Mbit/s with its audio, its headers and its repair.
+func mediaCosts(realRoom bool) (perPacket, perByte time.Duration) {
+	if realRoom {
+		return mediaPacketCost / 3, mediaByteCost / 6
+	}
+	return mediaPacketCost, mediaByteCost
+}
 
 // One speaker may make 12 offers at once, and then two a second, through any control nodes. Each
 // replaces their last unfinished handshake, so this bounds their handshakes too.

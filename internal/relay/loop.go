@@ -256,7 +256,7 @@ func (l *loop) accept(c *conn) handshake {
 }
 
 func (l *loop) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {
-	return l.relay.peers.client(peer).Subscribe(id, scope, since, func(run trunk.Run) {
+	return l.relay.peers.client(peer).Subscribe(id, scope, since, trunk.Wants{}, func(run trunk.Run) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		start := len(l.inbox.records)

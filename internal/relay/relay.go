@@ -265,6 +265,7 @@ func (r *relay) update(id room.ID) *loop {
 func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours bool) {
 	n, placement := r.node, state.Placement
 	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
 	post, other := placement.Standby, placement.Relay
 	if ch.primary {
@@ -334,7 +335,9 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 		return "", err
 	}
 	audio, video := rtc.PCMU, rtc.H264
-	if state, _ := r.node.Mirror.Room(o.Room); state.Placement.Engine == room.Real {
+	state, _ := r.node.Mirror.Room(o.Room)
+	realRoom := state.Placement.Engine == room.Real
+	if realRoom {
 		audio, video = rtc.Opus, rtc.VP8
 	}
 	offer, err := rtc.ParseOffer(o.SDP, audio)
@@ -342,6 +345,9 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
 	}
 	offer.PreferredVideo = video
+	if !realRoom {
+		offer.MaxVideoBitrate = syntheticVideoBitrate
+	}
 	l := r.update(o.Room)
 	if l == nil {
 		return "", trunk.ErrNotHere

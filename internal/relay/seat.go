@@ -52,19 +52,11 @@ func (s *seat) onAir(capture clock.Time) bool {
 // accept takes a packet of one of the seat's streams, and reports whether
 // listeners have something new.
 func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool) bool {
-	if !from.add(now, p) {
-		return false
-	}
-	if p.Key {
-		s.codecs.sending = 1 << p.Codec()
-	}
 	if p.Video {
-		grew := from.extendChain(now)
-		if grew && (s.video == nil || from.chain.key.capture > s.video.chain.key.capture) {
-			s.video = from
-		}
-		from.keyframe.observe(now, p, s.video == from, grew)
-		return grew
+		return s.acceptVideo(now, from, p)
+	}
+	if !from.audio.add(now, p) {
+		return false
 	}
 	if p.Capture > s.audioAt {
 		s.audio, s.audioAt = from, p.Capture
@@ -74,6 +66,33 @@ func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool
 	}
 	s.audios = append(s.audios, audio{from, p.Seq})
 	return true
+}
+
+func (s *seat) acceptVideo(now clock.Time, from *stream, p *trunk.Packet) bool {
+	l := from.layer(p.Layer)
+	if !l.add(now, p) {
+		return false
+	}
+	if p.Key {
+		s.codecs.sending = 1 << p.Codec()
+	}
+	if from.local && l.simulcast() {
+		from.observe(now, l, p)
+	}
+	grew := l.extendChain(now)
+	if grew && (s.video == nil || from.keyed > s.video.keyed) {
+		s.video = from
+	}
+	l.demand.observe(now, p, s.video == from && l.chain.open, grew)
+	return grew
+}
+
+// layers returns the layers of the video that listeners get, lowest first, or nil if there is none.
+func (s *seat) layers() []*layer {
+	if s.video == nil {
+		return nil
+	}
+	return s.video.layers
 }
 
 func (s *seat) find(id trunk.Stream) *stream {

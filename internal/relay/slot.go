@@ -14,17 +14,6 @@ const (
 	maxAudioGap = 50
 	// audioLeadIn is how many packets a slot's first may have overtaken.
 	audioLeadIn = 3
-
-	// maxCatchUp is how many packets a listener may be sent to bring them from a
-	// held keyframe to the present. Past it a new keyframe costs less.
-	maxCatchUp = 150
-	// sentSize is how many of a slot's video packets can be resent: over a second's
-	// worth at the most that a speaker may send. It is a power of two.
-	sentSize = 256
-	// frameStep, a millisecond, parts frames that would share a timestamp or run backward.
-	frameStep = 90
-	// rewindSpacing bounds what a listener's keyframe requests cost us.
-	rewindSpacing = time.Second
 )
 
 // A numbering is one SSRC as a listener sees it: continuous, whoever is behind it.
@@ -73,7 +62,7 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 		s.from, s.codec, s.first = from, p.Codec(), s.newest+1
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
 		// Before a slot's first packet, numbers can be kept free without making a hole.
-		if s.newest == 0 && !from.get(rtc.Audio, p.Seq-1, &trunk.Packet{}) {
+		if s.newest == 0 && !from.audio.get(p.Seq-1, &trunk.Packet{}) {
 			s.seqOffset += audioLeadIn
 		}
 	}
@@ -92,7 +81,7 @@ func (s *audioSlot) header(p *trunk.Packet) rtc.Header {
 // again finds a packet that the listener asks for.
 func (s *audioSlot) again(wire uint16, p *trunk.Packet) (rtc.Header, bool) {
 	seq := s.newest.Widen(wire)
-	if s.from == nil || seq < s.first || seq > s.newest || !s.from.get(rtc.Audio, int64(seq)-s.seqOffset, p) {
+	if s.from == nil || seq < s.first || seq > s.newest || !s.from.audio.get(int64(seq)-s.seqOffset, p) {
 		return rtc.Header{}, false
 	}
 	return s.header(p), true
@@ -103,111 +92,4 @@ func (s *audioSlot) holds(wire uint16) bool {
 	var p trunk.Packet
 	_, ok := s.again(wire, &p)
 	return ok
-}
-
-// A videoSlot reads its source's chain, from a keyframe on, and numbers what it
-// sends without gaps.
-type videoSlot struct {
-	numbering
-	from      *stream
-	next      int64      // the next of its packets to send
-	notBefore clock.Time // no keyframe older than this will do for a start
-	rewound   clock.Time
-
-	midFrame bool
-	time     int64 // the timestamp of the newest frame
-
-	// What was sent is remembered exactly, because a resend has the same nonce.
-	// Packets before switched came from the earlier stream.
-	sent            *[sentSize]sentPacket
-	sending, before *stream
-	switched, begun rtc.Seq
-}
-
-type sentPacket struct {
-	seq     uint32 // the low bits of its number in the source
-	time    uint32
-	padding uint8
-}
-
-// follow points the slot at a source, and reports whether there is anything to send.
-func (s *videoSlot) follow(source *stream) bool {
-	if source == nil {
-		s.from = nil
-		return false
-	}
-	c := &source.chain
-	if s.from == source && s.next >= c.start && c.end-s.next <= 2*maxCatchUp {
-		return s.next < c.end
-	}
-	return s.start(source)
-}
-
-// start opens with the source's last keyframe if that will do, and otherwise
-// wishes for a new one.
-func (s *videoSlot) start(source *stream) bool {
-	c := &source.chain
-	var p trunk.Packet
-	if c.key.seq < c.start || c.key.capture < s.notBefore || c.end-c.key.seq > maxCatchUp || !source.get(rtc.Video, c.key.seq, &p) {
-		// A chain that has just skipped to a keyframe is about to have one.
-		s.from, source.keyframe.wanted = nil, source.keyframe.wanted || c.end > c.start
-		return false
-	}
-	s.from, s.next, s.midFrame = source, c.key.seq, false
-	if s.time < rtc.H264.Ticks(c.key.capture.Add(-rtc.Patience)) {
-		s.sending = nil // what they missed before so long a break is not worth resending
-	}
-	if s.sending != source {
-		s.before, s.sending = s.sending, source
-		s.begun, s.switched = s.switched, s.newest+1
-	}
-	if s.sent == nil {
-		s.sent = new([sentSize]sentPacket)
-	}
-	return true
-}
-
-// take sets p to the next packet to send, and returns its header and its record. It passes over
-// the frames of a codec that the listener lacks. A source changes its codec only at a keyframe.
-func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Packet) (rtc.Header, *sentPacket) {
-	for s.next < s.from.chain.end {
-		if !s.from.get(rtc.Video, s.next, p) {
-			s.from = nil
-			break
-		}
-		if s.next++; len(p.Payload) == 0 && !p.Marker || !formats.Has(p.Codec()) {
-			continue
-		}
-		if !s.midFrame {
-			s.time = max(s.time+frameStep, rtc.H264.Ticks(p.Capture))
-		}
-		s.midFrame = !p.Marker
-		s.newest++
-		s.note(now, s.newest, p)
-		sent := &s.sent[s.newest%sentSize]
-		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time)}
-		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker}, sent
-	}
-	return rtc.Header{}, nil
-}
-
-// again finds a packet that the listener asks for, and its padding.
-func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding uint8, ok bool) {
-	seq, from := s.newest.Widen(wire), s.sending
-	if seq < s.switched {
-		from = s.before
-	}
-	if from == nil || seq > s.newest || seq <= s.newest-sentSize || seq < s.begun {
-		return h, 0, false
-	}
-	sent, newest := s.sent[seq%sentSize], from.tracks[rtc.Video].newest
-	ok = from.get(rtc.Video, newest-int64(uint32(newest)-sent.seq), p)
-	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent.padding, ok
-}
-
-// rewind answers a listener who has lost the chain, from what we hold if possible.
-func (s *videoSlot) rewind(now clock.Time) {
-	if s.from != nil && now.Sub(s.rewound) >= rewindSpacing {
-		s.from, s.rewound = nil, now
-	}
 }

@@ -30,6 +30,7 @@ type assignment struct {
 	seats   [room.MaxSeats]room.Seat
 	primary bool
 	epoch   uint64 // of our post, if we hold one
+	real    bool   // its engine is
 	thin    bool   // its profile is
 	peer    string // the mesh address of the room's other relay, if it has one
 }
@@ -37,7 +38,8 @@ type assignment struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
-	RequestKeyframe(trunk.Stream)
+	RequestKeyframe(trunk.Source)
+	Want(trunk.Wants)
 	Close()
 }
 
@@ -62,6 +64,7 @@ type stage struct {
 
 	link       link
 	linkNeeded clock.Time
+	linkWants  trunk.Wants // what the link was last told
 	// audioLink takes the link's place on a standby that needs none. What the feed has not
 	// committed is otherwise only on the primary and the mixer, and both may die at once.
 	audioLink link
@@ -114,13 +117,14 @@ func (s *stage) seatOf(speaker room.Speaker) (int, bool) {
 }
 
 // open starts a stream in a seat, and has the room's subscribers follow it.
-func (s *stage) open(seat *seat, id trunk.Stream, local bool) *stream {
+func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
+	seat := &s.seats[i]
 	if len(seat.streams) == maxStreams {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
 	st := newStream(id, seat.Speaker, &s.core.spare)
-	st.local = local
+	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {
 		sub.follow(st, 0)
@@ -165,11 +169,15 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	}
 	from := seat.find(run.Stream)
 	if from == nil {
-		from = s.open(seat, run.Stream, false)
+		from = s.open(i, run.Stream, false)
+	}
+	if run.States {
+		from.setStates(run)
+		return
 	}
 	for p := range run.Packets() {
 		if run.Spare {
-			from.add(now, &p)
+			from.audio.add(now, &p)
 			continue
 		}
 		if seat.accept(now, from, &p, run.Replay) {
@@ -196,10 +204,17 @@ func (s *stage) tick(now clock.Time) {
 			}
 		}
 	}
+	remote := false
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.audios = seat.audios[:0]
-		s.forwardKeyframeRequests(now, seat)
+		for _, st := range seat.streams {
+			remote = remote || !st.local
+		}
+	}
+	if remote && s.link != nil {
+		s.forwardKeyframeRequests(now)
+		s.forwardWants(now)
 	}
 }
 
@@ -229,10 +244,7 @@ func (s *stage) tidy(now clock.Time) {
 	s.notePresence(now)
 	for i := range s.seats {
 		seat := &s.seats[i]
-		seat.endStreams(func(st *stream) bool {
-			st.forget(now)
-			return len(st.history.pages) == 0
-		})
+		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
 		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
 			s.core.close(c)
 		}
@@ -266,6 +278,7 @@ func (s *stage) needLink(now, since clock.Time) {
 func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
 	if *l == nil && s.assignment.peer != "" {
 		*l = s.core.driver.follow(s.assignment.peer, s.assignment.room, scope, since.Add(s.core.lead))
+		s.linkWants = trunk.Wants{}
 	}
 }
 

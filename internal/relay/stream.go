@@ -1,8 +1,9 @@
 package relay
 
 import (
+	"cmp"
+	"image"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -10,67 +11,31 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-const (
-	// replayTime is the outage that a mixer can fill. History reaches back to the
-	// keyframe before that, if there is one within keyframeReach.
-	replayTime    = 4 * time.Second
-	keyframeReach = 4 * time.Second
-	// reordering is how much earlier than its first packet the rest of a keyframe may come.
-	reordering = 200 * time.Millisecond
-	// maxKeyframes bounds the list of a stream's keyframes. The oldest is forgotten.
-	maxKeyframes = 32
-
-	// skipAfter is how old a stream's last whole frame must be before we give up
-	// a hole for a later keyframe. It leaves time for three rounds of repair.
-	skipAfter = 700 * time.Millisecond
-)
-
-// indexSize is how many packets can be found by number: about two seconds' worth
-// at the most that a speaker may send. Each is a power of two.
-var indexSize = [rtc.Kinds]int{rtc.Audio: 128, rtc.Video: 512}
-
-// A stream is what we hold of one speaker's sound and picture, as sent on one
-// connection during one spell on air.
+// A stream is what we hold of one speaker's audio and video, as sent on one connection between a join or
+// an unmute and the next mute.
 type stream struct {
 	id      trunk.Stream
 	speaker room.Speaker
+	seat    uint8
 	local   bool // it came from the speaker, not from the other relay
 	ended   bool
+	// revision changes with the state of any simulcast layer, of which the other relay must then be told.
+	revision uint32
 
-	history   history
-	tracks    [rtc.Kinds]index
-	keyframes []keyframe // in order of number
-	chain     chain
-	keyframe  keyframeDemand
-}
+	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
+	history history
+	audio   track
+	layers  []*layer   // lowest first
+	keyed   clock.Time // the capture time of the latest whole keyframe, in any layer
 
-type keyframe struct {
-	seq              int64
-	capture, arrived clock.Time
-}
-
-// An index finds a track's packets by number.
-type index struct {
-	newest int64
-	at     []position
-}
-
-// A chain is the frames that can be decoded from what we hold. Listeners get
-// only those, so every hole that they see is one that we can fill.
-type chain struct {
-	open    bool       // a keyframe has come
-	start   int64      // no packet is missing from here
-	end     int64      // to here, where the first frame that is not whole begins
-	scanned int64      // and to here, within that frame
-	capture clock.Time // of the last whole frame
-	key     keyframe   // the last whole keyframe; of no use if it is before start
+	// A stream without simulcast is one block of memory, so that one prefetch brings all of it.
+	ranked [trunk.Layers]*layer
+	first  layer
 }
 
 func newStream(id trunk.Stream, speaker room.Speaker, spare *sparePages) *stream {
 	s := &stream{id: id, speaker: speaker, history: history{spare: spare}}
-	for kind, size := range indexSize {
-		s.tracks[kind].at = make([]position, size)
-	}
+	s.audio, s.layers = track{history: &s.history, index: make([]position, firstAudioIndex)}, s.ranked[:0]
 	return s
 }
 
@@ -81,117 +46,119 @@ func kindOf(p *trunk.Packet) rtc.Kind {
 	return rtc.Audio
 }
 
-// entry returns where the position of packet seq is kept, or nil if that is out of reach.
-func (x *index) entry(seq int64) *position {
-	if size := int64(len(x.at)); seq <= x.newest && seq > x.newest-size {
-		return &x.at[seq&(size-1)]
+// simulcast reports whether the stream's video comes in layers that subscribers choose among.
+func (s *stream) simulcast() bool { return len(s.layers) > 0 && s.layers[0].simulcast() }
+
+// layer returns the layer of that id, which it adds if it is new.
+func (s *stream) layer(id trunk.Layer) *layer {
+	for _, l := range s.layers {
+		if l.id == id {
+			return l
+		}
 	}
-	return nil
+	l := &s.first
+	if len(s.layers) > 0 {
+		l = new(layer)
+	}
+	*l = layer{stream: s, id: id, track: track{history: &s.history, index: make([]position, firstVideoIndex)}}
+	if l.simulcast() {
+		l.history = &history{spare: s.history.spare}
+	}
+	s.layers = append(s.layers, l)
+	s.rank()
+	return l
 }
 
-func (x *index) advance(seq int64) {
-	size := int64(len(x.at))
-	for n := max(x.newest, seq-size) + 1; n <= seq; n++ {
-		x.at[n&(size-1)] = 0
-	}
-	x.newest = max(x.newest, seq)
+// rank sorts the layers by size, since senders list them in either order. One whose size is not known goes last.
+func (s *stream) rank() {
+	s.revision++
+	area := func(l *layer) uint { return uint(l.size.X*l.size.Y - 1) }
+	slices.SortFunc(s.layers, func(a, b *layer) int { return cmp.Or(cmp.Compare(area(a), area(b)), cmp.Compare(a.id, b.id)) })
 }
 
-// add keeps p, unless a packet of that number has been seen or it is too old to
-// tell. So a number never changes its payload, which a resend's encryption relies on.
-func (s *stream) add(now clock.Time, p *trunk.Packet) bool {
-	x := &s.tracks[kindOf(p)]
-	x.advance(p.Seq)
-	entry := x.entry(p.Seq)
-	if entry == nil || *entry != 0 {
-		return false
-	}
-	*entry = s.history.append(now, p)
+// observe updates the state of the layers by a new simulcast packet from the speaker.
+//
+// A sender stops a layer without a word when it lacks bandwidth or CPU. Silence alone does not show that, since a still
+// screen has few frames in any layer. So a layer counts as stopped once the others have gone on for videoPause without it.
+func (s *stream) observe(now clock.Time, from *layer, p *trunk.Packet) {
 	if p.Key {
-		if len(s.keyframes) == maxKeyframes {
-			s.keyframes = slices.Delete(s.keyframes, 0, 1)
+		if size := rtc.FrameSize(p.Codec(), p.Payload); size != from.size && size != (image.Point{}) {
+			from.size = size
+			s.rank()
 		}
-		s.keyframes = slices.Insert(s.keyframes, s.keyframeAfter(p.Seq), keyframe{p.Seq, p.Capture, now})
 	}
-	return true
-}
-
-// get sets p from the packet of that number, if it is held.
-func (s *stream) get(kind rtc.Kind, seq int64, p *trunk.Packet) bool {
-	entry := s.tracks[kind].entry(seq)
-	return entry != nil && s.history.read(*entry, p)
-}
-
-// keyframeAfter returns the place in s.keyframes of the first that follows seq.
-func (s *stream) keyframeAfter(seq int64) int {
-	i := len(s.keyframes)
-	for i > 0 && s.keyframes[i-1].seq > seq {
-		i--
+	if len(p.Payload) == 0 || p.Seq != from.newest { // Padding and retransmissions go on after a stop.
+		return
 	}
-	return i
-}
-
-// extendChain takes in the frames that have become whole, and reports whether there were any.
-func (s *stream) extendChain(now clock.Time) (grew bool) {
-	for c := &s.chain; ; {
-		next := 0
-		if c.open {
-			grew = s.scan() || grew
-			next = s.keyframeAfter(c.end)
+	for _, l := range s.layers {
+		if l.missedSince = cmp.Or(l.missedSince, now); l == from {
+			l.missedSince = 0
 		}
-		if next == len(s.keyframes) || c.open && now.Sub(c.capture) < skipAfter {
-			return grew
+		if stopped := l != from && now.Sub(l.missedSince) > videoPause; stopped != l.stopped {
+			l.stopped = stopped
+			l.meter.pause()
+			s.revision++
 		}
-		key := s.keyframes[next]
-		c.open, c.start, c.end, c.scanned, c.capture = true, key.seq, key.seq, key.seq, key.capture
 	}
 }
 
-func (s *stream) scan() (grew bool) {
-	c := &s.chain
-	var p trunk.Packet
-	for s.get(rtc.Video, c.scanned, &p) {
-		padding := len(p.Payload) == 0
-		c.scanned++
-		switch {
-		case padding && c.scanned == c.end+1:
-			c.end = c.scanned
-		case p.Marker && s.get(rtc.Video, c.end, &p):
-			if p.Key {
-				c.key = keyframe{seq: c.end, capture: p.Capture}
-			}
-			c.end, c.capture, grew = c.scanned, p.Capture, true
-		}
+// appendStates appends the state of each layer, for the other relay.
+func (s *stream) appendStates(b []byte) []byte {
+	for _, l := range s.layers {
+		b = trunk.LayerState{Layer: l.id, Stopped: l.stopped, Size: l.size, Bitrate: l.bitrate}.Append(b)
 	}
-	return grew
+	return b
 }
 
-// replayFrom returns where a replay must begin for all that was captured since t to decode.
-func (s *stream) replayFrom(t clock.Time) position {
-	for _, key := range slices.Backward(s.keyframes) {
-		if key.capture <= t {
-			// The packets of one frame differ a little in capture time while the bounds on it narrow.
-			return s.history.seek(key.capture.Add(-captureError))
-		}
+// setStates takes the other relay's word on the layers of one of its streams.
+func (s *stream) setStates(run trunk.Run) {
+	for state := range run.LayerStates() {
+		l := s.layer(state.Layer)
+		l.stopped, l.size, l.bitrate = state.Stopped, state.Size, state.Bitrate
 	}
-	return s.history.seek(t)
+	s.rank()
 }
 
-// forget drops what no replay can need.
-func (s *stream) forget(now clock.Time) {
-	keep := now.Add(-replayTime)
-	for len(s.keyframes) > 0 {
-		superseded := len(s.keyframes) > 1 && s.keyframes[1].arrived <= keep
-		if !superseded && keep.Sub(s.keyframes[0].arrived) < keyframeReach {
-			keep = min(keep, s.keyframes[0].arrived.Add(-reordering))
-			break
+// layerFor returns the highest running layer at or below a place in s.layers, or else the lowest running one.
+// The stream must have a layer.
+func (s *stream) layerFor(target int) *layer {
+	best := s.layers[0]
+	for i, l := range s.layers {
+		if l.running() && (i <= target || !best.running()) {
+			best = l
 		}
-		s.keyframes = slices.Delete(s.keyframes, 0, 1)
 	}
-	s.history.forget(keep)
+	return best
+}
+
+// captured returns the capture time of the last whole frame, in any layer.
+func (s *stream) captured() (t clock.Time) {
+	for _, l := range s.layers {
+		t = max(t, l.chain.capture)
+	}
+	return t
+}
+
+// tidy measures the layers, drops what no replay can need, and reports whether anything is left.
+func (s *stream) tidy(now clock.Time) (holds bool) {
+	for _, l := range s.layers {
+		if s.local || !l.simulcast() {
+			l.bitrate = l.meter.read(now)
+		}
+		l.forget(now)
+		holds = holds || len(l.history.pages) > 0
+	}
+	if len(s.layers) == 0 || s.simulcast() {
+		s.history.forget(now.Add(-replayTime))
+	}
+	s.revision++
+	return holds || len(s.history.pages) > 0
 }
 
 func (s *stream) end() {
 	s.ended = true
-	s.history.drop(len(s.history.pages))
+	s.history.clear()
+	for _, l := range s.layers {
+		l.history.clear()
+	}
 }

@@ -56,18 +56,15 @@ type subscriber struct {
 // A subscription is a cursor in each of a room's streams, so a replay and the
 // live flow that follows it are one thing, and neither needs a queue.
 type subscription struct {
-	id           uint32
-	scope        trunk.Scope
-	stage        *stage
-	cursors      []cursor
-	asked, since clock.Time
-	ready        bool // for its replay
-	ended        bool
-}
-
-type cursor struct {
-	stream *stream
-	at     position
+	id      uint32
+	scope   trunk.Scope
+	stage   *stage
+	cursors []cursor
+	wants   trunk.Wants
+	asked   clock.Time
+	since   clock.Time // from when the next export must be decodable
+	ready   bool       // for its replay
+	ended   bool
 }
 
 func newSubscriber(p pipe) *subscriber {
@@ -85,7 +82,7 @@ func (s *subscription) covers(st *stream) bool { return st.local || s.scope == t
 
 func (s *subscription) follow(st *stream, from position) {
 	if s.covers(st) {
-		s.cursors = append(s.cursors, cursor{st, from})
+		s.cursors = append(s.cursors, cursor{stream: st, at: from})
 	}
 }
 
@@ -99,10 +96,20 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 		from.subscribe(now, c.stagesByRoom[r.Room], r)
 	case r.Verb == trunk.Unsubscribe:
 		from.end(sub)
-	case sub != nil:
-		for _, cursor := range sub.cursors {
-			if cursor.stream.id == r.Stream {
-				cursor.stream.keyframe.wanted = true
+	case sub == nil:
+	case r.Verb == trunk.Choose:
+		sub.wants = r.Wants
+	default:
+		sub.requestKeyframe(r.Source)
+	}
+}
+
+// requestKeyframe ignores a layer that the subscriber no longer gets. Its last frame may have been cut short.
+func (s *subscription) requestKeyframe(source trunk.Source) {
+	for _, c := range s.cursors {
+		for _, l := range c.stream.layers {
+			if l.source() == source && (!l.simulcast() || c.following.Has(l.id)) {
+				l.demand.wanted = true
 			}
 		}
 	}
@@ -113,16 +120,16 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, wants: r.Wants, asked: now, since: r.Since}
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
 			switch {
 			case !st.local && r.Scope == trunk.Local: // for the replay alone: ours may be the last copy
-				sub.cursors = append(sub.cursors, cursor{st, st.history.seek(r.Since)})
-			case st == seat.video || st.chain.capture >= r.Since:
-				sub.follow(st, st.replayFrom(r.Since))
-			default: // another stream had taken over by then
+				sub.cursors = append(sub.cursors, cursor{stream: st, at: st.history.seek(r.Since)})
+			case len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.captured() >= r.Since):
+				sub.follow(st, st.layers[0].replayFrom(r.Since))
+			default: // Its own history has only audio, or another stream had taken over by then.
 				sub.follow(st, st.history.seek(r.Since))
 			}
 		}
@@ -152,7 +159,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		return
 	}
 	replaying := len(s.waiting) > 0 && backlog < replayBacklog
-	over := func(sub *subscription) bool { return !s.exportLive(sub) }
+	over := func(sub *subscription) bool { return !s.exportLive(now, sub) }
 	if s.prompt = slices.DeleteFunc(s.prompt, over); due {
 		s.batched = slices.DeleteFunc(s.batched, over)
 	}
@@ -171,13 +178,13 @@ func (c *core) export(now clock.Time, s *subscriber) {
 }
 
 // exportLive reports whether the subscription goes on.
-func (s *subscriber) exportLive(sub *subscription) bool {
+func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 	if !sub.ended && sub.stage.gone {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: sub.id})
 		s.end(sub)
 	}
 	if !sub.ended {
-		sub.export(s, false)
+		sub.export(now, s, false)
 	}
 	return !sub.ended
 }
@@ -202,7 +209,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if left <= 0 {
 			return false
 		}
-		sub.export(s, true)
+		sub.export(now, s, true)
 		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Lane: c.lane})
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {
@@ -213,28 +220,4 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		c.counts[countReplayed]++
 		return true
 	})
-}
-
-func (s *subscription) export(to *subscriber, replay bool) {
-	core := s.stage.core
-	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
-	for i := range s.cursors {
-		c := &s.cursors[i]
-		for st := c.stream; ; {
-			var records []byte
-			if records, c.at = st.history.after(c.at); records == nil {
-				break
-			}
-			spare := s.scope == trunk.AudioOnly || !s.covers(st)
-			if spare {
-				core.audio = trunk.AppendAudio(core.audio[:0], records)
-				records = core.audio
-			}
-			if len(records) > 0 {
-				run := trunk.Run{Speaker: st.speaker, Stream: st.id, Replay: replay, Spare: spare, Records: records}
-				to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
-				trunk.Shift(to.batch[len(to.batch)-len(records):], core.lead)
-			}
-		}
-	}
 }

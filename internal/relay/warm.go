@@ -79,11 +79,18 @@ func (s *stage) warm() {
 	}
 }
 
-// warm prefetches where the newest packet of a kind is noted, if there is a stream.
+// warm prefetches where the newest packet of a kind is noted, if there is a stream. Of simulcast it takes one layer.
 func (s *stream) warm(kind rtc.Kind) {
-	if s != nil && len(s.history.pages) > 0 {
-		prefetch.Of(&s.history.pages[len(s.history.pages)-1])
-		prefetch.Of(s.tracks[kind].entry(s.tracks[kind].newest))
+	if s == nil {
+		return
+	}
+	t := &s.audio
+	if kind == rtc.Video {
+		t = &s.first.track
+	}
+	if t.history != nil && len(t.history.pages) > 0 {
+		prefetch.Of(&t.history.pages[len(t.history.pages)-1])
+		prefetch.Of(t.entry(t.newest))
 	}
 }
 
@@ -97,8 +104,8 @@ func (s *stream) warmLastFrame() {
 
 func (d *downlink) warm() {
 	for i := range d.videos {
-		if p := &d.videos[i]; p.from != nil {
-			prefetch.Of(&p.sent[(p.newest+1)%sentSize])
+		if p := &d.videos[i]; p.from != nil && p.sent != nil {
+			prefetch.Of(p.record(p.newest + 1))
 		}
 	}
 }

@@ -140,12 +140,17 @@ func (f Formats) listAudio(r role) []format {
 	return offered(pcmu, format{f.RED, "red/8000", "0/0"})
 }
 
-func (w *writer) section(mid string, kind Kind, formats []format) {
+// section opens a media section. A maxBitrate other than 0 limits what the peer sends, in bits a second (RFC 3890).
+func (w *writer) section(mid string, kind Kind, maxBitrate int, formats []format) {
 	var types string
 	for _, f := range formats {
 		types += " " + strconv.Itoa(int(f.payloadType))
 	}
-	w.line("m=%s 9 UDP/TLS/RTP/SAVPF%s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", kind, types, mid)
+	w.line("m=%s 9 UDP/TLS/RTP/SAVPF%s\r\nc=IN IP4 0.0.0.0", kind, types)
+	if maxBitrate != 0 {
+		w.line("b=TIAS:%d", maxBitrate)
+	}
+	w.line("a=mid:%s", mid)
 	for _, f := range formats {
 		w.line("a=rtpmap:%d %s", f.payloadType, f.name)
 		if f.parameters != "" {

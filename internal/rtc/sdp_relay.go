@@ -42,6 +42,10 @@ type Offer struct {
 	Formats     Formats
 	// Slots is how many slots the speaker has for each kind.
 	Slots [Kinds]int
+	// Simulcast is nil unless the camera comes in layers.
+	Simulcast *Simulcast
+	// MaxVideoBitrate, unless it is 0, is the limit in bits a second that the answer sets for the camera.
+	MaxVideoBitrate int
 	// PreferredVideo is the video codec that the answer lists first. The caller may change it.
 	PreferredVideo Codec
 
@@ -90,6 +94,9 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	if s.role == uplink {
 		o.Formats.TransportCC = cmp.Or(s.extensionID(transportCCURI), o.Formats.TransportCC)
 		o.Formats.AudioLevel = cmp.Or(s.extensionID(audioLevelURI), o.Formats.AudioLevel)
+	}
+	if s.role == uplink && s.kind == Video {
+		o.Simulcast = readSimulcast(s)
 	}
 	switch {
 	case s.role == refused:
@@ -140,7 +147,8 @@ func (o *Offer) chooseAudio(s section, preferred Codec) error {
 func (s section) extensionID(uri string) uint8 {
 	for _, a := range s.Attributes {
 		if fields := strings.Fields(a.Value); a.Key == "extmap" && len(fields) > 1 && fields[1] == uri {
-			if id, err := strconv.ParseUint(fields[0], 10, 8); err == nil {
+			number, _, _ := strings.Cut(fields[0], "/") // A direction may follow.
+			if id, err := strconv.ParseUint(number, 10, 8); err == nil {
 				return uint8(id)
 			}
 		}
@@ -222,7 +230,7 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 		if s.kind == Video {
 			formats = o.Formats.listVideo(s.role, o.PreferredVideo, &o.parameters[s.role])
 		}
-		w.section(s.mid(), s.kind, formats)
+		w.section(s.mid(), s.kind, o.maxBitrate(s), formats)
 		w.transport(ours, "passive")
 		if s.mid() == mids[0] {
 			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
@@ -232,6 +240,13 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 		o.answerSection(w, s, formats)
 	}
 	return w.String()
+}
+
+func (o *Offer) maxBitrate(s section) int {
+	if s.role == uplink && s.kind == Video {
+		return o.MaxVideoBitrate
+	}
+	return 0
 }
 
 func (o *Offer) answerSection(w *writer, s section, formats []format) {
@@ -253,6 +268,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	if s.role == uplink {
 		w.line("a=recvonly")
+		if s.kind == Video && o.Simulcast != nil {
+			o.Simulcast.answer(w)
+		}
 		for _, f := range formats {
 			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
 		}

@@ -41,7 +41,7 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 		if kind == Video {
 			formats = SpeakerFormats.listVideo(r, H264, &videoParameters{H264: h264})
 		}
-		w.section(mid, kind, formats)
+		w.section(mid, kind, 0, formats)
 		w.transport(ours, "actpass")
 		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
 		if kind == Video {

@@ -1,5 +1,12 @@
 package rtc
 
+import (
+	"encoding/binary"
+	"image"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
 // VideoCodecs are the video codecs that a relay forwards.
 var VideoCodecs = [...]Codec{H264, VP8}
 
@@ -32,22 +39,47 @@ func StartsKeyframe(c Codec, payload []byte) bool {
 		n := vp8DescriptorSize(payload)
 		return payload[0]&(vp8Start|vp8Partition) == vp8Start && n < len(payload) && payload[n]&deltaBit == 0
 	}
-	return hasSPS(payload)
+	return findSPS(payload) != nil
 }
 
-// hasSPS reports whether an H.264 payload (RFC 6184) holds a sequence parameter set.
-// WebRTC senders put one before every keyframe.
-func hasSPS(payload []byte) bool {
-	const typeMask, sps, stapA = 0x1f, 7, 24
-	if payload[0]&typeMask != stapA {
-		return payload[0]&typeMask == sps
+// FrameSize returns the size in pixels of the keyframe that a payload opens, or zero if that cannot be read.
+func FrameSize(c Codec, payload []byte) image.Point {
+	if !StartsKeyframe(c, payload) {
+		return image.Point{}
 	}
-	for b := payload[1:]; len(b) > 2; b = b[min(len(b), 2+int(be.Uint16(b))):] {
-		if b[2]&typeMask == sps {
-			return true
+	if c == VP8 {
+		// Two little-endian sizes of 14 bits follow the frame tag and the start code (RFC 6386, section 9.1).
+		const sizesAt, sizeMask = 6, 1<<14 - 1
+		sizes := payload[min(len(payload), vp8DescriptorSize(payload)+sizesAt):]
+		if len(sizes) < 4 {
+			return image.Point{}
+		}
+		return image.Pt(int(binary.LittleEndian.Uint16(sizes)&sizeMask), int(binary.LittleEndian.Uint16(sizes[2:])&sizeMask))
+	}
+	var sps h264.SPS
+	if sps.Unmarshal(findSPS(payload)) != nil {
+		return image.Point{}
+	}
+	return image.Pt(sps.Width(), sps.Height())
+}
+
+// findSPS returns the sequence parameter set in an H.264 payload (RFC 6184) that is not empty, or nil.
+// WebRTC senders put one before every keyframe.
+func findSPS(payload []byte) []byte {
+	const typeMask, sps, stapA = 0x1f, 7, 24
+	switch payload[0] & typeMask {
+	case sps:
+		return payload
+	case stapA:
+		for b := payload[1:]; len(b) > 2; {
+			end := min(len(b), 2+int(be.Uint16(b)))
+			if b[2]&typeMask == sps {
+				return b[2:end]
+			}
+			b = b[end:]
 		}
 	}
-	return false
+	return nil
 }
 
 // The fields of the first byte of a VP8 payload descriptor (RFC 7741, section 4.2).

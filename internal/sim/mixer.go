@@ -92,9 +92,9 @@ func (m *mixerNode) round() {
 			continue
 		}
 		m.resubscribe(p, p.Since(now))
-		for _, stream := range p.Report().Stuck {
+		for _, source := range p.Report().Stuck {
 			for _, t := range p.taps {
-				t.requestKeyframe(stream)
+				t.requestKeyframe(source.Stream)
 			}
 		}
 	}

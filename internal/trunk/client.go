@@ -44,7 +44,7 @@ type Client struct {
 	subs      map[uint32]*Subscription
 	lastID    uint32
 	lanes     *[MaxLanes]atomic.Int64 // this connection's ticks; nil without one
-	outbox    []byte                  // at most two requests for each subscription, and keyframes
+	outbox    []byte                  // requests that wait to be written
 	keyframes int
 	unknown   []*Subscription // to be asked for again
 }
@@ -82,12 +82,12 @@ func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
 // Subscribe has deliver called with the packets of a room, from since on. All of
 // a client's deliveries come from one goroutine. A Run points into the read
 // buffer, and is valid only during the call.
-func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, deliver func(Run)) *Subscription {
+func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Wants, deliver func(Run)) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastID++
 	s := &Subscription{client: c, deliver: deliver}
-	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since}
+	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since, Wants: wants}
 	c.subs[c.lastID] = s
 	c.send(s.request)
 	return s
@@ -107,15 +107,26 @@ func (s *Subscription) UpTo() clock.Time {
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.lane.Load() == nil }
 
-// RequestKeyframe asks the sender of a stream for a keyframe. The relay merges
+// RequestKeyframe asks the sender of a layer for a keyframe. The relay merges
 // and paces such requests, so ask again if none has come after a second.
-func (s *Subscription) RequestKeyframe(stream Stream) {
+func (s *Subscription) RequestKeyframe(source Source) {
 	c := s.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.keyframes < maxKeyframes {
 		c.keyframes++
-		c.send(Request{Verb: Keyframe, ID: s.request.ID, Stream: stream})
+		c.send(Request{Verb: Keyframe, ID: s.request.ID, Source: source})
+	}
+}
+
+// Want changes which simulcast layers are delivered. A layer that is added opens with a replay from its last keyframe.
+func (s *Subscription) Want(wants Wants) {
+	c := s.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if wants != s.request.Wants {
+		s.request.Wants = wants
+		c.send(Request{Verb: Choose, ID: s.request.ID, Wants: wants})
 	}
 }
 

@@ -49,6 +49,7 @@ type Packet struct {
 	Marker bool  // RTP's marker bit: in video, the last packet of a frame
 	Key    bool  // the first packet of a keyframe
 	Level  uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
+	Layer  Layer // of video
 	Seq    int64 // the sequence number, widened so that it never wraps
 	Time   int64 // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
@@ -93,10 +94,13 @@ const (
 	flagVP8
 )
 
+// The top two bits of a record's flags are its Layer.
+const layerShift = 6
+
 // Append appends the packet's record to b. A relay keeps its history in this
 // form, so that serving a subscriber is a plain copy.
 func (p *Packet) Append(b []byte) []byte {
-	var flags byte
+	flags := byte(p.Layer) << layerShift
 	if p.Video {
 		flags |= flagVideo
 	}
@@ -136,6 +140,7 @@ func (p *Packet) Read(b []byte) int {
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
 	p.Opus, p.VP8 = b[2]&flagOpus != 0, b[2]&flagVP8 != 0
 	p.Unbounded = b[2]&flagUnbounded != 0
+	p.Layer = Layer(b[2] >> layerShift)
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
@@ -170,6 +175,7 @@ type Run struct {
 	Stream  Stream
 	Replay  bool   // from the relay's history, rather than just arrived
 	Spare   bool   // a second copy, in case the speaker's relay dies together with the mixer
+	States  bool   // the records are LayerStates, and not packets
 	Records []byte // see Packet.Append
 }
 

@@ -65,7 +65,7 @@ func TestASubscriptionOutlivesItsConnection(t *testing.T) {
 		defer time.Sleep(time.Second)
 		defer client.Close()
 		var got []Packet
-		sub := client.Subscribe("room", Local, 5*second, func(r Run) {
+		sub := client.Subscribe("room", Local, 5*second, Wants{}, func(r Run) {
 			for p := range r.Packets() {
 				p.Payload = slices.Clone(p.Payload)
 				got = append(got, p)
@@ -102,8 +102,12 @@ func TestASubscriptionOutlivesItsConnection(t *testing.T) {
 		far.say(t, Message{Kind: Current, ID: 1, Lane: 3})
 		upTo("after it", 10*second)
 
-		sub.RequestKeyframe(9)
-		far.expect(t, Request{Verb: Keyframe, ID: 1, Stream: 9})
+		sub.RequestKeyframe(Source{9, 2})
+		far.expect(t, Request{Verb: Keyframe, ID: 1, Source: Source{9, 2}})
+		wants := Wants{8: {Width: 632, Height: 352, Layers: 6}}
+		sub.Want(wants)
+		sub.Want(wants) // is no change
+		far.expect(t, Request{Verb: Choose, ID: 1, Wants: wants})
 		sub.Close()
 		far.expect(t, Request{Verb: Unsubscribe, ID: 1})
 		if far.say(t, Message{Kind: Packets, ID: 1, Run: run}); len(got) != len(want) {

@@ -9,7 +9,7 @@ import (
 )
 
 // Protocol is the name under which a relay serves trunks on the mesh.
-const Protocol = "kiteline-trunk/2"
+const Protocol = "kiteline-trunk/3"
 
 // A Scope says which of a room's streams a subscription is for.
 type Scope uint8
@@ -31,9 +31,10 @@ type Verb uint8
 
 // The verbs, with the fields of Request that each one uses beside ID.
 const (
-	Subscribe   Verb = iota + 1 // Room, Scope, Since
+	Subscribe   Verb = iota + 1 // Room, Scope, Since, Wants
 	Unsubscribe                 // none
-	Keyframe                    // Stream
+	Keyframe                    // Source
+	Choose                      // Wants
 )
 
 // A Request goes from a subscriber to a relay.
@@ -42,18 +43,20 @@ type Request struct {
 	ID     uint32 // the subscriber's number for the subscription
 	Scope  Scope
 	Since  clock.Time
-	Stream Stream
+	Source Source
+	Wants  Wants
 	Room   room.ID
 }
 
 // requestHeader is a request without the room's name, whose length ends it.
-const requestHeader = 23
+const requestHeader = 24 + room.MaxSeats*wantSize
 
 // Append appends the request to b.
 func (r Request) Append(b []byte) []byte {
 	b = le.AppendUint32(append(b, byte(r.Verb), byte(r.Scope)), r.ID)
 	b = le.AppendUint64(b, uint64(r.Since))
-	b = le.AppendUint64(b, uint64(r.Stream))
+	b = le.AppendUint64(b, uint64(r.Source.Stream))
+	b = r.Wants.append(append(b, byte(r.Source.Layer)))
 	return append(append(b, byte(len(r.Room))), r.Room...)
 }
 
@@ -69,9 +72,9 @@ func ReadRequest(r io.Reader) (Request, error) {
 	}
 	req := Request{
 		Verb: Verb(h[0]), Scope: Scope(h[1]), ID: le.Uint32(h[2:]),
-		Since: clock.Time(le.Uint64(h[6:])), Stream: Stream(le.Uint64(h[14:])), Room: room.ID(name),
+		Since: clock.Time(le.Uint64(h[6:])), Source: Source{Stream(le.Uint64(h[14:])), Layer(h[22])}, Wants: readWants(h[23:]), Room: room.ID(name),
 	}
-	if req.Verb < Subscribe || req.Verb > Keyframe || req.Scope > AudioOnly {
+	if req.Verb < Subscribe || req.Verb > Choose || req.Scope > AudioOnly {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil
@@ -102,6 +105,7 @@ const (
 	messageHeader = 20
 	replayBit     = 0x80
 	spareBit      = 0x40
+	statesBit     = 0x20
 )
 
 // A Message goes from a relay to a subscriber.
@@ -125,6 +129,9 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.Spare {
 		kind |= spareBit
 	}
+	if m.Run.States {
+		kind |= statesBit
+	}
 	if m.Kind == Tick {
 		value = uint64(m.UpTo)
 	}
@@ -143,10 +150,10 @@ func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit)), Lane: b[1], ID: le.Uint32(b[4:])}
+	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit)), Lane: b[1], ID: le.Uint32(b[4:])}
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
-		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[messageHeader:size]}
+		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[messageHeader:size]}
 	case Tick:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:

@@ -10,6 +10,10 @@ import (
 // gap is the space around each tile, in pixels.
 const gap = 4
 
+func (e *engine) Tiles(n, spotlight int) []image.Rectangle {
+	return layout(formatOf(e.profile), n, spotlight)
+}
+
 // layout places n tiles: in a grid, or with tile spotlight, unless that is
 // negative, large above a row of the others.
 func layout(f job.Format, n, spotlight int) []image.Rectangle {

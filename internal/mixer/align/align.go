@@ -57,8 +57,8 @@ type spell struct {
 
 // A Report is what an Aligner has to say since it was last asked.
 type Report struct {
-	// Stuck are streams whose video frames cannot go on without a keyframe.
-	Stuck []trunk.Stream
+	// Stuck are the layers whose frames cannot go on without a keyframe.
+	Stuck []trunk.Source
 
 	Decoded     int // frames of video
 	Late        int // of those, the ones that came after their part was composed
@@ -110,7 +110,10 @@ func (a *Aligner) speaker(id room.Speaker) *speaker {
 			return s
 		}
 	}
-	s := &speaker{id: id, credit: maxCredit}
+	s := &speaker{id: id}
+	for i := range s.credit {
+		s.credit[i] = maxCredit
+	}
 	a.speakers = append(a.speakers, s)
 	return s
 }
@@ -162,6 +165,32 @@ func (a *Aligner) Forget(before clock.Time) {
 		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })
 		return !onAir && len(s.streams) == 0
 	})
+}
+
+// Wants returns the size of each seat's tile, by which the relays choose simulcast layers. A seat
+// on air that has no tile at present is given the one that it would have if its video came.
+func (a *Aligner) Wants() (wants trunk.Wants) {
+	layout, ok := a.engine.(media.Layout)
+	for seat := range a.spells {
+		if !ok || a.spells[seat].since == 0 {
+			continue
+		}
+		tiles, own, spotlight := 0, 0, -1
+		for other, spell := range a.spells {
+			if other == seat {
+				own = tiles
+			} else if spell.since == 0 || !a.cursors[other].showing {
+				continue
+			}
+			if spell.speaker == a.spotlight {
+				spotlight = tiles
+			}
+			tiles++
+		}
+		size := layout.Tiles(tiles, spotlight)[own].Size()
+		wants[seat] = trunk.Want{Width: uint16(size.X), Height: uint16(size.Y)}
+	}
+	return wants
 }
 
 // Late returns the speakers on air whose video frames have kept coming too late to be mixed.

@@ -48,7 +48,7 @@ func (a *Aligner) sortArena() {
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine)
 		for p := range run.Packets() {
-			a.report.Overflowed += s.receive(from, &p)
+			a.report.Overflowed += s.receive(from, &p, a.engine)
 		}
 	}
 	clear(a.arena.runs)
@@ -60,7 +60,9 @@ func (a *Aligner) rotateArena() {
 	for _, speaker := range a.speakers {
 		for _, s := range speaker.streams {
 			s.audio.age()
-			s.video.age()
+			for _, l := range s.layers {
+				l.age()
+			}
 		}
 	}
 	t := &a.arena

@@ -16,12 +16,15 @@ const maxSkew = 250 * time.Millisecond
 // A place says where a video frame or an audio packet stands in its speaker's track.
 type place struct {
 	stream        trunk.Stream
+	layer         trunk.Layer
 	seq           int64
 	capture.Stamp            // as the speaker's estimator placed it
 	relayed       clock.Time // its capture time by its relay alone, which owes nothing to the sender's clock
 }
 
-func (p place) is(q place) bool { return p.stream == q.stream && p.seq == q.seq }
+func (p place) is(q place) bool { return p.sameLayer(q) && p.seq == q.seq }
+
+func (p place) sameLayer(q place) bool { return p.stream == q.stream && p.layer == q.layer }
 
 // A cursor is what the feed has had of one seat's spell.
 type cursor struct {
@@ -51,12 +54,17 @@ func (m *mark) advance(to place) {
 
 // admits reports whether p is surely later than last, and within the spell.
 //
-// Within a stream, the sequence numbers tell. Across streams, the sender's own clock tells, whatever the
+// Within a track, the sequence numbers tell. Across the simulcast layers of a stream, the sender's own clock
+// tells, or until that is known the bounds must not overlap. Across streams, the sender's own clock tells, whatever the
 // relays think. That clock may step or go unreported, so there is a second condition. A speaker sends on one
 // stream at a time, so their runs cannot overlap: last's run must be over, and p's must reach well past its start.
 func (c *cursor) admits(last *mark, p place, s *speaker) bool {
 	if p.stream == last.stream && last.Capture != 0 {
-		return p.seq > last.seq
+		if p.layer == last.layer {
+			return p.seq > last.seq
+		}
+		timed := p.Sender != 0 && last.Sender != 0
+		return p.Capture > last.Capture && last.Precedes(p.Stamp) && (timed || p.Earliest() > last.Latest())
 	}
 	if !p.stream.Within(c.since) || min(p.Capture, p.Earliest().Add(entryMargin)) < c.from {
 		return false
@@ -82,9 +90,12 @@ func (s *speaker) runReaches(id trunk.Stream, from, to clock.Time) bool {
 				next = max(next, t)
 			}
 		}
-		for _, in := range [...]*inbox{&st.audio, &st.video} {
-			for i := range in.packets {
-				extend(id, in.packets[i].placed.Capture)
+		for i := range st.audio.packets {
+			extend(id, st.audio.packets[i].placed.Capture)
+		}
+		for _, l := range st.layers {
+			for i := range l.packets {
+				extend(id, l.packets[i].placed.Capture)
 			}
 		}
 		for i := range s.audio {
@@ -125,9 +136,9 @@ func (a *Aligner) Cursors() []byte {
 		if put(int64(c.since)); c.since == 0 {
 			continue
 		}
-		showing := int64(0)
+		showing := int64(c.video.layer) << 1
 		if c.showing {
-			showing = 1
+			showing |= 1
 		}
 		put(millis(c.from), showing, c.audioEnd, c.audioEndRTP, int64(c.video.stream), int64(c.audio.stream^c.video.stream))
 		for _, m := range [...]*mark{&c.video, &c.audio} {
@@ -161,7 +172,10 @@ func (a *Aligner) Rewind(cursors []byte) {
 		if c.since = uint64(next()); c.since == 0 {
 			continue
 		}
-		c.from, c.showing, c.audioEnd, c.audioEndRTP = moment(), next() == 1, next(), next()
+		c.from = moment()
+		showing := next()
+		c.showing, c.video.layer = showing&1 == 1, trunk.Layer(showing>>1)
+		c.audioEnd, c.audioEndRTP = next(), next()
 		c.video.stream = trunk.Stream(next())
 		c.audio.stream = trunk.Stream(next()) ^ c.video.stream
 		for _, m := range [...]*mark{&c.video, &c.audio} {

@@ -160,7 +160,7 @@ func (s *sender) requestReports(c *connection, now time.Duration) {
 		return
 	}
 	for kind := range rtc.Kind(rtc.Kinds) {
-		if !c.WantsReport(origin.Add(now+c.skew), kind) {
+		if !c.WantsReport(origin.Add(now+c.skew), uint32(kind)) {
 			continue
 		}
 		c.asked = now

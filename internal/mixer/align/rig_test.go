@@ -158,8 +158,8 @@ func (r *rig) runTo(end time.Duration) {
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
 		r.overLimit, r.excesses = r.overLimit+report.OverLimit, r.excesses+len(report.Excesses)
-		for _, stream := range report.Stuck {
-			r.guests[uint32(stream)%room.MaxSeats].wantsKey = true
+		for _, source := range report.Stuck {
+			r.guests[uint32(source.Stream)%room.MaxSeats].wantsKey = true
 			r.keyframes++
 		}
 	}

@@ -32,7 +32,7 @@ const (
 
 	// maxStreams is a connection to each relay, and the two that those replaced.
 	maxStreams = 4
-	// A speaker earns credit to have 64 frames a second decoded, and may save up for
+	// A speaker earns credit to have 64 frames a second decoded in each layer, and may save up for
 	// a replay from an old keyframe. Frames beyond that are dropped.
 	creditPerPart, maxCredit = 32, 512
 	// Their audio may be decoded at audioSpeed times real time, since two streams overlap while
@@ -52,6 +52,7 @@ func videoWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + video
 type videoFrame struct {
 	place
 	image media.Picture
+	area  int // of its simulcast layer
 	shown bool
 }
 
@@ -85,8 +86,8 @@ type speaker struct {
 
 	estimator capture.Estimator
 
-	credit    int // video frames that may be decoded
-	audioWork int // samples decoded, less those that time has paid off
+	credit    [trunk.Layers]int // video frames that may be decoded
+	audioWork int               // samples decoded, less those that time has paid off
 	usage     media.Usage
 	exceeded  [media.Kinds]bool // an Excess has been reported
 
@@ -130,12 +131,16 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 
 // decode brings video and audio up to the end of a part.
 func (s *speaker) decode(g *grid, report *Report) {
-	s.credit = min(maxCredit, s.credit+creditPerPart)
+	for i := range s.credit {
+		s.credit[i] = min(maxCredit, s.credit[i]+creditPerPart)
+	}
 	s.audioWork = max(0, s.audioWork-audioSpeed*g.samples)
 	decoded, late := report.Decoded, report.Late
 	for _, st := range s.streams {
 		st.decodeAudio(s, g, report)
-		st.decodeVideo(s, g, report)
+		for _, l := range st.layers {
+			l.decode(s, g, report)
+		}
 	}
 	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded {
 		s.lateness = min(lateParts, s.lateness+1)
@@ -155,22 +160,48 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 	}
 	rest := s.frames
 	for i := range c.Frames {
-		held := true
-		for at := g.frame(i); held && len(rest) > 0 && rest[0].Capture <= at.Add(g.window); rest = rest[1:] {
-			if p := &rest[0]; p.Capture >= at.Add(-g.window) && cur.admits(&cur.video, p.place, s) {
-				cur.video.advance(p.place)
-				image, held, p.shown = p.image, false, true
-			}
+		for len(rest) > 0 && rest[0].Capture < g.frame(i).Add(-g.window) {
+			rest = rest[1:]
+		}
+		p := s.choose(rest, cur, g.frame(i), g)
+		if p != nil {
+			cur.video.advance(p.place)
+			image, p.shown = p.image, true
 		}
 		if g.frame(i).Sub(cur.video.Capture).Abs() > maxHold {
 			image = nil
 		}
 		if image != nil {
-			tile.Picture, tile.Held = image, held
+			tile.Picture, tile.Held = image, p == nil
 			c.Frames[i] = append(c.Frames[i], tile)
 		}
 	}
 	cur.showing = image != nil
+}
+
+// choose returns the frame to show at a time, or nil to hold the last. Of simulcast it takes the largest layer
+// that has come, since the relay sends none larger than the tile needs. Every change of layer shows, and costs
+// the decoding of a GOP, so a layer that has only skipped a few frames is waited for.
+func (s *speaker) choose(frames []videoFrame, cur *cursor, at clock.Time, g *grid) (best *videoFrame) {
+	for ; len(frames) > 0 && frames[0].Capture <= at.Add(g.window); frames = frames[1:] {
+		p := &frames[0]
+		if (best == nil || p.stream == best.stream && p.area > best.area) && cur.admits(&cur.video, p.place, s) {
+			best = p
+		}
+	}
+	if best == nil || best.stream != cur.video.stream || best.layer == cur.video.layer {
+		return best
+	}
+	st := s.find(best.stream)
+	if st == nil {
+		return best
+	}
+	last, soon := st.layer(cur.video.layer), at.Add(capture.MaxFrameGap)
+	resumes := func(p videoFrame) bool { return p.sameLayer(cur.video.place) && p.Capture <= soon }
+	if last != nil && last.area > best.area && (slices.ContainsFunc(frames, resumes) || last.continuesWithin(at, soon)) {
+		return nil
+	}
+	return best
 }
 
 // play lays the speaker's packets on the part. Each follows the last as its RTP

@@ -1,7 +1,6 @@
 package align
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -14,15 +13,12 @@ import (
 )
 
 const (
-	// maxWaiting bounds the packets of one track that await decoding. It is four
-	// seconds of a 2.5 Mbit/s camera. Past it, the older half is dropped.
-	maxWaiting = 1024
+	// maxWaiting bounds the packets of one track that await decoding. It is the longest
+	// replay of a 6 Mbit/s camera. Past it, the older half is dropped.
+	maxWaiting = 6144
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
-	// keyframeSpacing is the least time between two requests for one stream. The
-	// relay paces them too, and a keyframe takes an RTT to come.
-	keyframeSpacing = 1500 * time.Millisecond
 )
 
 // An inbox holds one track's packets, in the order of their numbers, until they are decoded.
@@ -88,37 +84,42 @@ type stream struct {
 	id     trunk.Stream
 	latest clock.Time // the capture time of the last packet to come
 
-	audio, video inbox
+	audio        inbox
 	audioDecoder media.AudioDecoder
-	videoDecoder media.VideoDecoder
-
-	// follows is the number of the packet that opens the next delta frame. It is
-	// noChain while only a keyframe will do.
-	follows  int64
-	blocked  bool // at the last part, frames that were due could not be decoded
-	asked    clock.Time
-	payloads [][]byte
+	layers       []*layer
 }
-
-const noChain = math.MinInt64
 
 func newStream(id trunk.Stream, engine media.Engine) *stream {
-	return &stream{
-		id: id, audioDecoder: engine.NewAudioDecoder(), videoDecoder: engine.NewVideoDecoder(),
-		audio: inbox{next: math.MinInt64}, video: inbox{next: math.MinInt64}, follows: noChain,
-	}
+	return &stream{id: id, audioDecoder: engine.NewAudioDecoder(), audio: inbox{next: math.MinInt64}}
 }
 
-func (s *stream) receive(from *speaker, p *trunk.Packet) (dropped int) {
+func (s *stream) layer(id trunk.Layer) *layer {
+	for _, l := range s.layers {
+		if l.Layer == id {
+			return l
+		}
+	}
+	return nil
+}
+
+func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine) (dropped int) {
 	if len(p.Payload) > 0 {
 		s.latest = p.Capture
 	}
-	if p.Video {
-		from.estimator.Observe(rtc.Video, p.Stamp)
-		return s.video.add(p)
+	if !p.Video {
+		from.estimator.Observe(rtc.Audio, p.Stamp)
+		return s.audio.add(p)
 	}
-	from.estimator.Observe(rtc.Audio, p.Stamp)
-	return s.audio.add(p)
+	from.estimator.Observe(rtc.Video, p.Stamp)
+	l := s.layer(p.Layer)
+	if l == nil {
+		l = &layer{Source: trunk.Source{Stream: s.id, Layer: p.Layer}, inbox: inbox{next: math.MinInt64}, decoder: engine.NewVideoDecoder(), follows: noChain}
+		s.layers = append(s.layers, l)
+	}
+	if len(p.Payload) > 0 {
+		l.latest = p.Capture
+	}
+	return l.add(p)
 }
 
 // decodeAudio decodes the packets that begin within the part, or before it.
@@ -137,113 +138,8 @@ func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
 		if to.audioWork += len(decoded.PCM); err != nil {
 			report.Undecodable++
 		} else {
-			to.audio = insert(to.audio, audioFrame{place{s.id, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
+			to.audio = insert(to.audio, audioFrame{place{s.id, 0, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
 		}
 	}
 	s.audio.drop(due)
-}
-
-// decodeVideo decodes the frames that the part could show, and all before
-// them: one that is too late to be shown is still needed by the next. Frames
-// behind a gap stay, until it is filled or a keyframe passes them.
-func (s *stream) decodeVideo(to *speaker, g *grid, report *Report) {
-	s.video.place(&to.estimator, maxShift-audioSlack-g.window)
-	s.skipStale(g.at.Add(-stale))
-	packets, due, done := s.video.packets, s.video.due(g.frame(g.frames-1).Add(g.window)), 0
-	for i := 0; i < due; {
-		p := &packets[i]
-		n := 0
-		if p.Key || p.Seq == s.follows {
-			n = frameLength(packets[i:])
-		}
-		if n == 0 {
-			i++
-			continue
-		}
-		s.follows = packets[i+n-1].Seq + 1
-		if len(p.Payload) > 0 && !s.decodeFrame(packets[i:i+n], to, g, report) {
-			s.follows = noChain
-		}
-		i += n
-		done = i
-	}
-	s.video.drop(done)
-	s.askForKeyframe(done == 0, due > done, g.at, report)
-}
-
-// skipStale drops all before the last keyframe that is older than a time.
-func (s *stream) skipStale(before clock.Time) {
-	for i, p := range slices.Backward(s.video.packets[:s.video.due(before)]) {
-		if p.Key && (i == 0 || s.video.packets[i-1].Time != p.Time) {
-			s.video.drop(i)
-			return
-		}
-	}
-}
-
-// frameLength returns how many packets make the frame that opens packets, or 0 if
-// it is not whole. Padding between frames counts as a frame of its own.
-func frameLength(packets []packet) int {
-	first := &packets[0]
-	if len(first.Payload) == 0 {
-		return 1
-	}
-	for i := range packets {
-		switch p := &packets[i]; {
-		case p.Seq != first.Seq+int64(i):
-			return 0
-		case len(p.Payload) == 0:
-		case p.Time != first.Time:
-			return i // The sender set no marker.
-		case p.Marker:
-			return i + 1
-		}
-	}
-	return 0
-}
-
-func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
-	if to.credit == 0 {
-		report.Overflowed += len(packets)
-		to.exceed(media.Video, errFrameRate, report)
-		return false
-	}
-	to.credit--
-	s.payloads = s.payloads[:0]
-	for _, p := range packets {
-		if len(p.Payload) > 0 {
-			s.payloads = append(s.payloads, p.Payload)
-		}
-	}
-	decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)
-	if errors.Is(err, media.ErrOverLimit) {
-		to.exceed(media.Video, err, report)
-		return false
-	} else if err != nil {
-		report.Undecodable++
-		return false
-	}
-	report.Decoded++
-	first := &packets[0]
-	if first.placed.Unbounded || first.placed.Capture < g.at.Add(-g.window) {
-		report.Late++
-	}
-	if !first.placed.Unbounded {
-		to.frames = insert(to.frames, videoFrame{place: place{s.id, first.Seq, first.placed, first.Capture}, image: decoded})
-	}
-	return true
-}
-
-// askForKeyframe asks once a gap has outlasted a whole part, which is longer
-// than any retransmission takes, while the speaker still sends and no keyframe is on its way.
-func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
-	stuck := s.blocked && stood && waiting
-	s.blocked = waiting
-	if !stuck || s.latest < at.Add(-stale) || at.Sub(s.asked) < keyframeSpacing {
-		return
-	}
-	if !slices.ContainsFunc(s.video.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {
-		s.asked = at
-		report.Stuck = append(report.Stuck, s.id)
-	}
 }

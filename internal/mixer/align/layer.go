@@ -1,0 +1,153 @@
+package align
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// keyframeSpacing is the least time between two keyframe requests for one layer. The
+// relay paces them too, and a keyframe takes an RTT to come.
+const keyframeSpacing = 1500 * time.Millisecond
+
+// A layer is the video of a stream, or one simulcast layer of it. The relay decides which layers come.
+type layer struct {
+	trunk.Source
+	inbox
+	decoder media.VideoDecoder
+	latest  clock.Time // the capture time of the last packet to come
+	area    int        // of its last keyframe, in pixels; 0 without simulcast
+
+	// follows is the number of the packet that opens the next delta frame. It is
+	// noChain while only a keyframe will do.
+	follows  int64
+	blocked  bool // at the last part, frames that were due could not be decoded
+	asked    clock.Time
+	payloads [][]byte
+}
+
+const noChain = math.MinInt64
+
+// continuesWithin reports whether the next frame to be decoded has begun to arrive, and was captured between two times.
+func (l *layer) continuesWithin(from, to clock.Time) bool {
+	if len(l.packets) == 0 {
+		return false
+	}
+	p := &l.packets[0]
+	return p.Seq == l.follows && from <= p.placed.Capture && p.placed.Capture <= to
+}
+
+// decode decodes the frames that the part could show, and all before
+// them: one that is too late to be shown is still needed by the next. Frames
+// behind a gap stay, until it is filled or a keyframe passes them.
+func (l *layer) decode(to *speaker, g *grid, report *Report) {
+	l.place(&to.estimator, maxShift-audioSlack-g.window)
+	l.skipStale(g.at.Add(-stale))
+	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
+	for i := 0; i < due; {
+		p := &packets[i]
+		n := 0
+		if p.Key || p.Seq == l.follows {
+			n = frameLength(packets[i:])
+		}
+		if n == 0 {
+			i++
+			continue
+		}
+		l.follows = packets[i+n-1].Seq + 1
+		if len(p.Payload) > 0 && !l.decodeFrame(packets[i:i+n], to, g, report) {
+			l.follows = noChain
+		}
+		i += n
+		done = i
+	}
+	l.drop(done)
+	l.askForKeyframe(done == 0, due > done, g.at, report)
+}
+
+// skipStale drops all before the last keyframe that is older than a time.
+func (l *layer) skipStale(before clock.Time) {
+	for i, p := range slices.Backward(l.packets[:l.due(before)]) {
+		if p.Key && (i == 0 || l.packets[i-1].Time != p.Time) {
+			l.drop(i)
+			return
+		}
+	}
+}
+
+// frameLength returns how many packets make the frame that opens packets, or 0 if
+// it is not whole. Padding between frames counts as a frame of its own.
+func frameLength(packets []packet) int {
+	first := &packets[0]
+	if len(first.Payload) == 0 {
+		return 1
+	}
+	for i := range packets {
+		switch p := &packets[i]; {
+		case p.Seq != first.Seq+int64(i):
+			return 0
+		case len(p.Payload) == 0:
+		case p.Time != first.Time:
+			return i // The sender set no marker.
+		case p.Marker:
+			return i + 1
+		}
+	}
+	return 0
+}
+
+func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
+	if to.credit[l.Layer] == 0 {
+		report.Overflowed += len(packets)
+		to.exceed(media.Video, errFrameRate, report)
+		return false
+	}
+	to.credit[l.Layer]--
+	l.payloads = l.payloads[:0]
+	for _, p := range packets {
+		if len(p.Payload) > 0 {
+			l.payloads = append(l.payloads, p.Payload)
+		}
+	}
+	decoded, err := l.decoder.Decode(packets[0].Codec(), l.payloads)
+	if errors.Is(err, media.ErrOverLimit) {
+		to.exceed(media.Video, err, report)
+		return false
+	} else if err != nil {
+		report.Undecodable++
+		return false
+	}
+	report.Decoded++
+	first := &packets[0]
+	if first.Key && l.Layer != trunk.OnlyLayer {
+		size := rtc.FrameSize(first.Codec(), first.Payload)
+		l.area = size.X * size.Y
+	}
+	if first.placed.Unbounded || first.placed.Capture < g.at.Add(-g.window) {
+		report.Late++
+	}
+	if !first.placed.Unbounded {
+		to.frames = insert(to.frames, videoFrame{place: place{l.Stream, l.Layer, first.Seq, first.placed, first.Capture}, image: decoded, area: l.area})
+	}
+	return true
+}
+
+// askForKeyframe asks once a gap has outlasted a whole part, which is longer
+// than any retransmission takes, while the speaker still sends and no keyframe is on its way.
+func (l *layer) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
+	stuck := l.blocked && stood && waiting
+	l.blocked = waiting
+	if !stuck || l.latest < at.Add(-stale) || at.Sub(l.asked) < keyframeSpacing {
+		return
+	}
+	if !slices.ContainsFunc(l.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {
+		l.asked = at
+		report.Stuck = append(report.Stuck, l.Source)
+	}
+}

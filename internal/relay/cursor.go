@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A cursor is how far one subscription has got in one stream.
+type cursor struct {
+	stream *stream
+	at     position // in the stream's own history
+
+	// Each simulcast layer has a history of its own, and the subscriber gets only those that it follows.
+	following trunk.LayerSet
+	revision  uint32 // of the layers' state, when a relay was last told it
+	layerAt   [trunk.Layers]position
+}
+
+// export sends what is new in each of the room's streams.
+func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
+	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
+	for i := range s.cursors {
+		c := &s.cursors[i]
+		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.AudioOnly || !s.covers(c.stream)}
+		s.send(to, run, &c.stream.history, &c.at)
+		if !run.Spare && c.stream.simulcast() {
+			s.exportLayers(now, to, run, c)
+		}
+	}
+	s.since = now
+}
+
+// send sends the records of a history from a position on, and moves the position past them.
+func (s *subscription) send(to *subscriber, run trunk.Run, from *history, at *position) {
+	for core := s.stage.core; ; {
+		if run.Records, *at = from.after(*at); run.Records == nil {
+			return
+		}
+		if run.Spare {
+			core.records = trunk.AppendAudio(core.records[:0], run.Records)
+			run.Records = core.records
+		}
+		if len(run.Records) > 0 {
+			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+			trunk.Shift(to.batch[len(to.batch)-len(run.Records):], core.lead)
+		}
+	}
+}
+
+// exportLayers sends the simulcast layers that the subscriber needs.
+//
+// A layer that is newly needed opens with a replay from its last keyframe, so a change costs no keyframe request and
+// leaves no gap. If no keyframe is held, one is requested, and the subscriber keeps its present layers until then.
+func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Run, c *cursor) {
+	st, core := c.stream, s.stage.core
+	if s.scope == trunk.Peer && c.revision != st.revision {
+		c.revision, core.records = st.revision, st.appendStates(core.records[:0])
+		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: trunk.Run{Speaker: st.speaker, Stream: st.id, States: true, Records: core.records}})
+	}
+	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) {
+		return // Another stream has taken over, or this one has yet to show a frame.
+	}
+	needed, since, ready := st.layersFor(s.wants[st.seat]), s.since, true
+	for _, l := range st.layers {
+		if l.stopped && c.following.Has(l.id) {
+			since = min(since, max(l.chain.capture, since.Add(-skipAfter))) // Its successor takes over where it ended.
+		}
+	}
+	for _, l := range st.layers {
+		if needed.Has(l.id) {
+			l.neededAt = now
+		}
+		// A replay also needs the layers that were running at its start.
+		if !c.following.Has(l.id) && (needed.Has(l.id) || run.Replay && l.stopped && l.chain.capture >= since) {
+			if len(l.keyframes) == 0 {
+				l.demand.wanted, ready = l.demand.wanted || l.chain.open, false
+				continue
+			}
+			c.following = c.following.With(l.id)
+			c.layerAt[l.id] = max(c.layerAt[l.id], l.replayFrom(max(since, l.keyframes[0].Capture)))
+		}
+		if c.following.Has(l.id) {
+			s.send(to, run, l.history, &c.layerAt[l.id])
+		}
+	}
+	if ready {
+		c.following &= needed
+	}
+}
+
+// layersFor returns the simulcast layers that serve a subscriber: the lowest that is running, the
+// lowest running one that fills a mixer's tile or else the highest, and those that a relay names.
+func (s *stream) layersFor(want trunk.Want) trunk.LayerSet {
+	tile := slices.IndexFunc(s.layers, func(l *layer) bool { return l.running() && want.FilledBy(l.size) })
+	if tile < 0 {
+		tile = topLayer
+	}
+	return want.Layers.With(s.layerFor(0).id).With(s.layerFor(tile).id)
+}
+
+// forwardWants tells the other relay which of its simulcast layers our listeners and mixers have lately chosen.
+func (s *stage) forwardWants(now clock.Time) {
+	var wants trunk.Wants
+	for i := range s.seats {
+		for _, st := range s.seats[i].streams {
+			for _, l := range st.layers {
+				if !st.local && l.simulcast() && now.Sub(l.neededAt) < peerLinger {
+					wants[i].Layers = wants[i].Layers.With(l.id)
+				}
+			}
+		}
+	}
+	if wants != s.linkWants {
+		s.linkWants = wants
+		s.link.Want(wants)
+	}
+}

@@ -1,0 +1,202 @@
+package relay
+
+import (
+	"image"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// replayTime is the longest outage that a mixer can fill from a replay. A history reaches back to the
+	// keyframe before that, if there is one within keyframeReach.
+	replayTime    = 4 * time.Second
+	keyframeReach = 4 * time.Second
+	// reordering is how much earlier than its first packet the rest of a keyframe may arrive.
+	reordering = 200 * time.Millisecond
+	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
+	maxKeyframes = 32
+
+	// skipAfter is how old a layer's last whole frame must be before we give up a gap
+	// for a later keyframe. It leaves time for three rounds of retransmission.
+	skipAfter = 700 * time.Millisecond
+
+	// bitrateWindow is the time constant of a layer's bitrate. It is one usual GOP, so that keyframes average out.
+	bitrateWindow = 2 * time.Second
+	// wireOverhead is what RTP, SRTP, UDP and IPv4 add to each payload, in bytes.
+	wireOverhead = rtc.Overhead + 28
+)
+
+// A layer is one encoding of a speaker's camera: a simulcast layer, or the only video of a speaker who sends no simulcast.
+type layer struct {
+	track
+	stream *stream
+	id     trunk.Layer
+	chain  chain
+	demand keyframeDemand
+	meter  meter
+
+	keyframes []keyframe // in order of sequence number
+
+	// What a choice among layers goes by. For simulcast that comes from the other relay, these are that relay's word.
+	bitrate int         // in bits a second on the wire; a stopped layer keeps its last
+	size    image.Point // of the last keyframe; known only for simulcast
+	stopped bool
+
+	missedSince clock.Time // when another layer first had a frame after this one's last, or 0
+	neededAt    clock.Time // when a listener or a mixer last chose it
+}
+
+type keyframe struct {
+	seq int64
+	capture.Stamp
+	arrived clock.Time
+}
+
+// A chain is the frames that can be decoded from what we hold. Listeners get
+// only those, so every gap that they see is one that we can fill.
+type chain struct {
+	open    bool       // a keyframe has come
+	start   int64      // no packet is missing from here
+	end     int64      // to here, where the first frame that is not whole begins
+	scanned int64      // and to here, within that frame
+	capture clock.Time // of the last whole frame
+	// The last whole keyframe runs from key to keyEnd. It is of no use if it is before start.
+	key, keyEnd int64
+}
+
+// running reports whether the sender is sending this layer whenever it sends any.
+func (l *layer) running() bool { return !l.stopped }
+
+// simulcast reports whether the layer is one of several that a speaker may send. It then has a history of its own.
+func (l *layer) simulcast() bool { return l.id != trunk.OnlyLayer }
+
+func (l *layer) source() trunk.Source { return trunk.Source{Stream: l.stream.id, Layer: l.id} }
+
+// add stores p, unless it is a duplicate.
+func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
+	if !l.track.add(now, p) {
+		return false
+	}
+	if len(p.Payload) > 0 {
+		l.meter.count(now, len(p.Payload)+wireOverhead)
+	}
+	if p.Key {
+		if len(l.keyframes) == maxKeyframes {
+			l.keyframes = slices.Delete(l.keyframes, 0, 1)
+		}
+		l.keyframes = slices.Insert(l.keyframes, l.keyframeAfter(p.Seq), keyframe{p.Seq, p.Stamp, now})
+	}
+	return true
+}
+
+// keyframeAfter returns the place in l.keyframes of the first that follows seq.
+func (l *layer) keyframeAfter(seq int64) int {
+	i := len(l.keyframes)
+	for i > 0 && l.keyframes[i-1].seq > seq {
+		i--
+	}
+	return i
+}
+
+// arrivingKeyframe returns a keyframe that has begun to arrive, and that the chain may yet reach.
+func (l *layer) arrivingKeyframe(now clock.Time) (keyframe, bool) {
+	if len(l.keyframes) == 0 {
+		return keyframe{}, false
+	}
+	key := l.keyframes[len(l.keyframes)-1]
+	return key, key.seq >= l.chain.end && now.Sub(key.arrived) < skipAfter
+}
+
+// extendChain takes in the frames that have become whole, and reports whether there were any.
+func (l *layer) extendChain(now clock.Time) (grew bool) {
+	for c := &l.chain; ; {
+		next := 0
+		if c.open {
+			grew = l.scan() || grew
+			next = l.keyframeAfter(c.end)
+		}
+		if next == len(l.keyframes) || c.open && now.Sub(c.capture) < skipAfter {
+			return grew
+		}
+		key := l.keyframes[next]
+		c.open, c.start, c.end, c.scanned, c.capture = true, key.seq, key.seq, key.seq, key.Capture
+	}
+}
+
+func (l *layer) scan() (grew bool) {
+	c := &l.chain
+	var p trunk.Packet
+	for l.get(c.scanned, &p) {
+		padding := len(p.Payload) == 0
+		c.scanned++
+		switch {
+		case padding && c.scanned == c.end+1:
+			c.end = c.scanned
+		case p.Marker && l.get(c.end, &p):
+			if p.Key {
+				c.key, c.keyEnd, l.stream.keyed = c.end, c.scanned, max(l.stream.keyed, p.Capture)
+			}
+			c.end, c.capture, grew = c.scanned, p.Capture, true
+		}
+	}
+	return grew
+}
+
+// replayFrom returns where a replay must begin for all that was captured since t to decode.
+func (l *layer) replayFrom(t clock.Time) position {
+	for _, key := range slices.Backward(l.keyframes) {
+		if key.Capture <= t {
+			// The packets of one frame differ a little in capture time while the bounds on it narrow.
+			return l.history.seek(key.Capture.Add(-captureError))
+		}
+	}
+	return l.history.seek(t)
+}
+
+// forget drops what no replay can need.
+func (l *layer) forget(now clock.Time) {
+	keep := now.Add(-replayTime)
+	for len(l.keyframes) > 0 {
+		superseded := len(l.keyframes) > 1 && l.keyframes[1].arrived <= keep
+		if !superseded && keep.Sub(l.keyframes[0].arrived) < keyframeReach {
+			keep = min(keep, l.keyframes[0].arrived.Add(-reordering))
+			break
+		}
+		l.keyframes = slices.Delete(l.keyframes, 0, 1)
+	}
+	l.history.forget(keep)
+}
+
+// A meter measures a bitrate. It keeps sums of bits and of time that decay together, so it is right from its first reading.
+type meter struct {
+	bytes         int        // since
+	since         clock.Time // the last reading, or the first packet
+	bits, seconds float32
+}
+
+func (m *meter) count(now clock.Time, bytes int) {
+	if m.bytes += bytes; m.since == 0 {
+		m.since = now
+	}
+}
+
+// pause leaves the time until the next packet out of the average.
+func (m *meter) pause() { m.bytes, m.since = 0, 0 }
+
+// read returns the bitrate in bits a second. A first keyframe alone would overstate it, so it is 0 at first.
+func (m *meter) read(now clock.Time) int {
+	if elapsed := now.Sub(m.since); m.since != 0 && elapsed >= capture.MaxFrameGap {
+		kept := float32(bitrateWindow) / float32(bitrateWindow+elapsed)
+		m.bits, m.seconds = m.bits*kept+float32(8*m.bytes), m.seconds*kept+float32(elapsed.Seconds())
+		m.bytes, m.since = 0, now
+	}
+	if m.seconds == 0 {
+		return 0
+	}
+	return int(m.bits / m.seconds)
+}

@@ -1,0 +1,220 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// minCatchUp is how many packets a listener may be sent to bring them from a held keyframe to the
+	// present. Past it a new keyframe costs less. A layer that has more in a second is allowed those.
+	minCatchUp = 150
+	// frameStep, a millisecond in RTP ticks, separates frames that would share a timestamp or run backward.
+	frameStep = 90
+	// rewindSpacing bounds what a listener's keyframe requests cost us.
+	rewindSpacing = time.Second
+)
+
+// These are the targets of a videoSlot that name no particular layer.
+const (
+	noLayer  = -1
+	topLayer = trunk.Layers
+)
+
+// A videoSlot reads the chain of one layer of its seat's video, from a keyframe on, and numbers what it sends
+// without gaps. It changes layer only at a keyframe that is no older than the last frame that it sent.
+type videoSlot struct {
+	numbering
+	// target is the highest layer that the listener should get, as a place in seat.layers, or noLayer.
+	target int
+
+	from      *layer     // nil while the slot waits for a keyframe, or has no source
+	next, end int64      // the packets of from that are to be sent
+	notBefore clock.Time // no keyframe older than this will do for a start
+	rewound   clock.Time
+
+	midFrame bool
+	time     int64 // the timestamp of the newest frame
+
+	// What was sent is remembered exactly, because a retransmission on the same SSRC has the same nonce.
+	// Packets from begun up to switched came from the earlier layer.
+	sent            []sentPacket // a ring
+	sending, before *layer
+	switched, begun rtc.Seq
+}
+
+type sentPacket struct {
+	seq     uint32 // the low bits of its number in the source
+	time    uint32
+	padding uint8
+}
+
+// catchUp returns how many packets of a layer a listener may be behind when they start.
+func (l *layer) catchUp() int64 { return max(minCatchUp, int64(l.bitrate/(8*rtc.MaxPayload))) }
+
+// follow points the slot at the stream that its seat shows, which may be nil, and reports whether there is anything to send.
+func (s *videoSlot) follow(now clock.Time, source *stream) bool {
+	if s.target == noLayer {
+		s.suspend(now)
+		return false
+	}
+	if l := s.from; l != nil && (l.stream != source || s.lost()) {
+		s.from = nil
+	}
+	if source == nil {
+		return false
+	}
+	want := source.layerFor(s.target)
+	if s.from != want {
+		s.approach(now, want)
+	}
+	if want.simulcast() {
+		want.neededAt = now
+	}
+	if s.from == nil {
+		return false
+	}
+	if s.end = s.from.chain.end; s.from != want {
+		s.from.neededAt = now
+		s.waitFor(now, want)
+	}
+	return s.next < s.end
+}
+
+// suspend stops the slot. It starts again from a keyframe that is newer than the break.
+func (s *videoSlot) suspend(now clock.Time) { s.from, s.notBefore = nil, now }
+
+// lost reports whether the chain has skipped a gap that the slot had reached, or has left it too far behind.
+func (s *videoSlot) lost() bool {
+	c := &s.from.chain
+	return s.next < c.start || c.end-s.next > 2*s.from.catchUp()+c.keyEnd-c.key
+}
+
+// approach moves the slot to a layer if that has a keyframe that will do, and otherwise asks for one.
+// Meanwhile the slot stays where it is, or starts on a lower layer if it has none.
+func (s *videoSlot) approach(now clock.Time, want *layer) {
+	if s.from != nil && s.midFrame || s.start(want) {
+		return
+	}
+	if _, arriving := want.arrivingKeyframe(now); !arriving && want.chain.open {
+		want.demand.wanted = true
+	}
+	layers := want.stream.layers
+	for i := slices.Index(layers, want) - 1; i >= 0 && s.from == nil; i-- {
+		s.start(layers[i])
+	}
+}
+
+// waitFor holds back the frames of the present layer that a keyframe of the wanted one is to replace. A large
+// keyframe takes several frame intervals to arrive, and by then the slot would be past it.
+func (s *videoSlot) waitFor(now clock.Time, want *layer) {
+	if len(want.keyframes) == 0 {
+		return
+	}
+	key, arriving := want.arrivingKeyframe(now)
+	if !arriving && (key.seq != want.chain.key || !s.midFrame) || s.passed(key) {
+		return
+	}
+	var p trunk.Packet
+	for seq, opens := s.next, !s.midFrame; seq < s.end && s.from.get(seq, &p); seq++ {
+		if opens && len(p.Payload) > 0 && !p.Precedes(key.Stamp) {
+			s.end = seq
+		}
+		opens = p.Marker || opens && len(p.Payload) == 0
+	}
+}
+
+// passed reports whether the slot has sent a frame that was captured after a keyframe of another layer.
+func (s *videoSlot) passed(key keyframe) bool {
+	var last trunk.Packet
+	return s.sending.get(s.next-1, &last) && key.Precedes(last.Stamp)
+}
+
+// start opens with the last whole keyframe of a layer, and reports whether that will do.
+func (s *videoSlot) start(l *layer) bool {
+	c := &l.chain
+	var key trunk.Packet
+	switch {
+	case c.keyEnd <= c.start || c.end-c.keyEnd > l.catchUp() || !l.get(c.key, &key) || key.Capture < s.notBefore:
+		return false
+	case l.stream.captured().Sub(c.capture) > videoPause: // The other layers have gone on without it.
+		return false
+	case s.sending != nil && s.sending != l && s.sending.stream == l.stream && s.passed(keyframe{Stamp: key.Stamp}):
+		return false
+	}
+	s.from, s.next, s.midFrame = l, c.key, false
+	if s.time < rtc.H264.Ticks(key.Capture.Add(-rtc.Patience)) {
+		s.sending = nil // What they missed before so long a break is not worth retransmitting.
+	}
+	if s.sending != l {
+		s.before, s.sending = s.sending, l
+		s.begun, s.switched = s.switched, s.newest+1
+	}
+	return true
+}
+
+// record returns the place in the ring of what was sent under a sequence number.
+func (s *videoSlot) record(seq rtc.Seq) *sentPacket { return &s.sent[int(seq)&(len(s.sent)-1)] }
+
+// fitRing makes the ring cover a second of the present layer, whose index covers two.
+func (s *videoSlot) fitRing() {
+	size := len(s.from.index) / 2
+	if len(s.sent) >= size {
+		return
+	}
+	old, oldest := s.sent, max(1, s.newest+1-rtc.Seq(len(s.sent)))
+	s.sent, s.begun, s.switched = make([]sentPacket, size), max(s.begun, oldest), max(s.switched, oldest)
+	for seq := oldest; seq <= s.newest; seq++ {
+		*s.record(seq) = old[int(seq)&(len(old)-1)]
+	}
+}
+
+// take sets p to the next packet to send, and returns its header and its record, or no record if there is none.
+// It passes over the frames of a codec that the listener lacks. A source changes its codec only at a keyframe.
+func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Packet) (rtc.Header, *sentPacket) {
+	for s.next < s.end {
+		if !s.from.get(s.next, p) {
+			s.from = nil
+			break
+		}
+		if s.next++; len(p.Payload) == 0 && !p.Marker || !formats.Has(p.Codec()) {
+			continue
+		}
+		if !s.midFrame {
+			s.time = max(s.time+frameStep, rtc.H264.Ticks(p.Capture))
+		}
+		s.midFrame = !p.Marker
+		s.fitRing()
+		s.newest++
+		s.note(now, s.newest, p)
+		sent := s.record(s.newest)
+		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time)}
+		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker}, sent
+	}
+	return rtc.Header{}, nil
+}
+
+// again finds a packet that the listener asks for, and its padding.
+func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding uint8, ok bool) {
+	seq, from := s.newest.Widen(wire), s.sending
+	if seq < s.switched {
+		from = s.before
+	}
+	if from == nil || seq > s.newest || seq <= s.newest-rtc.Seq(len(s.sent)) || seq < s.begun {
+		return h, 0, false
+	}
+	sent := s.record(seq)
+	ok = from.get(from.newest-int64(uint32(from.newest)-sent.seq), p)
+	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent.padding, ok
+}
+
+// rewind answers a listener who has lost the chain, from what we hold if possible.
+func (s *videoSlot) rewind(now clock.Time) {
+	if s.from != nil && now.Sub(s.rewound) >= rewindSpacing {
+		s.from, s.rewound = nil, now
+	}
+}
