@@ -54,7 +54,7 @@ var mutants = []mutant{
 	{
 		// A relay sends listeners only the first byte of each video packet but a frame's first.
 		name: "cut-packets", scenario: "plain.yaml", breaks: "speaker_delay",
-		file: "internal/relay/slot.go",
+		file: "internal/relay/video.go",
 		old:  "s.midFrame = !p.Marker",
 		new: `if s.midFrame && len(p.Payload) > 1 {
 			p.Payload = p.Payload[:1]

@@ -70,7 +70,7 @@ var abuses = []struct {
 	{"new SSRCs", func(a *abuser) []byte { return a.cipher.SealRTP(nil, rtc.Header{SSRC: uint32(a.n)}, []byte{1}, 0) }},
 	{"FEC", func(a *abuser) []byte {
 		var parity rtc.FEC
-		parity.Add(rtc.Header{Seq: rtc.Seq(a.n * 200), Type: 96}, []byte{nalKey})
+		parity.Add(rtc.Header{Seq: rtc.Seq(a.n * 200), Type: 96}, []byte{nalKey}, 0)
 		if a.n == 0 {
 			return a.rtp(rtc.Video, 0, false, []byte{nalKey})
 		}
@@ -78,7 +78,7 @@ var abuses = []struct {
 	}},
 	{"RED", func(a *abuser) []byte {
 		h := rtc.Header{Seq: rtc.Seq(a.n * 2), Time: uint32(rtc.PCMU.Ticks(a.now)), SSRC: rtc.AudioSSRC, Type: 97}
-		return a.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, make([]byte, 2+a.n%150*2), make([]byte, 1+a.n%150*2), 8), 0)
+		return a.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, make([]byte, 2+a.n%150*2), rtc.REDBlock{Payload: make([]byte, 1+a.n%150*2), Age: 8}), 0)
 	}},
 	{"audio of growing sizes", func(a *abuser) []byte {
 		return a.rtp(rtc.Audio, a.n, false, make([]byte, a.n%125*2+int(a.addr.Port())*11))

@@ -418,7 +418,7 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 }
 
 func (e *end) protect(h rtc.Header, payload []byte, full bool) {
-	if e.parity.Add(h, payload); full {
+	if e.parity.Add(h, payload, 0); full {
 		e.fecSeq++
 		h = rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: e.fecSeq, Time: h.Time, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}
 		e.send(e.cipher.SealRTP(nil, h, e.parity.Take(), 0))

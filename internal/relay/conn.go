@@ -226,8 +226,11 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 	// A sender report and an echo bound the sender's clock only together, so they are gathered first.
 	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0
 	for m := range rtc.Messages(messages) {
-		if read++; read%messagesPerCost == 0 && !c.admitFeedback(now) {
-			return countFlood
+		feedback, hasFeedback := rtc.ParseTransportFeedback(m.Body)
+		for read += 1 + min(feedback.Count, logSize); read >= messagesPerCost; read -= messagesPerCost {
+			if !c.admitFeedback(now) {
+				return countFlood
+			}
 		}
 		switch m.Type {
 		case rtc.SenderReport:
@@ -242,6 +245,10 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 			}
 		case rtc.Nack:
 			c.receiveNACK(now, m.SSRC, m.Seq)
+		case rtc.TransportCC:
+			if hasFeedback {
+				c.receiveAcks(now, feedback)
+			}
 		case rtc.KeyframeRequest:
 			c.receiveKeyframeRequest(now, m.SSRC)
 		}

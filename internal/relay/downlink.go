@@ -24,14 +24,15 @@ type downlink struct {
 	videos [room.Slots]videoSlot
 	ticked clock.Time
 
-	retransmissions retransmissions
-	width           width
+	repair repair
+	width  width
 }
 
 // deliver puts in the outbox what the other seats have for this listener.
 func (c *conn) deliver(now clock.Time) {
 	d := c.downlink
 	quota := max(minQuota, int(min(now.Sub(d.ticked), longTick)/catchUpPace))
+	d.repair.budget.age(min(now.Sub(d.ticked), budgetMemory))
 	d.ticked = now
 
 	sent, withheld, shed := 0, c.stage.withheld != 0, c.stage.shed(now)
@@ -46,30 +47,8 @@ func (c *conn) deliver(now clock.Time) {
 			sent += c.deliverVideo(now, slot, quota*int(video.from.catchUp())/minCatchUp)
 		}
 	}
-	d.retransmissions.earn(sent)
 	d.width.sent += sent
 	c.core().counts[countForwarded] += uint64(sent)
-}
-
-func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
-	var p trunk.Packet
-	for _, audio := range source.audios {
-		if !audio.from.audio.get(audio.seq, &p) {
-			continue
-		}
-		if _, ok := c.formats.SlotType(p.Codec()); !ok {
-			continue
-		}
-		if h, ok := c.downlink.audios[slot].forward(now, audio.from, &p); ok {
-			next := outgoing{header: c.address(h, slot, &p), payload: p.Payload}
-			c.core().outbox.add(next)
-			if h.Seq <= audioLeadIn { // Its loss would leave no hole, and the listener has had their one guess.
-				c.core().outbox.add(next)
-			}
-			sent++
-		}
-	}
-	return sent
 }
 
 func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
@@ -79,14 +58,14 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 		if record == nil {
 			return sent
 		}
-		c.core().outbox.add(outgoing{header: c.address(h, slot, &p), payload: p.Payload, record: record})
+		c.queueVideo(now, slot, h, &p, record)
 	}
 	c.stage.hurry()
 	return sent
 }
 
 func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
-	h.SSRC = rtc.SlotSSRC(slot, kindOf(p))
+	h.SSRC, h.TransportID = rtc.SlotSSRC(slot, kindOf(p)), c.formats.SlotTransportCC[kindOf(p)]
 	h.Type, _ = c.formats.SlotType(p.Codec())
 	return h
 }

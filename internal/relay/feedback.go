@@ -93,8 +93,16 @@ func (c *conn) tick(now clock.Time) {
 
 // sendQueued sends what is in the outbox, and feedback if there is any.
 func (c *conn) sendQueued(now clock.Time, feedback []byte) {
-	if c.core().outbox.sendQueued(c.addr, c.cipher, feedback) {
-		c.reports.anything = now
+	core := c.core()
+	if core.outbox.empty() && len(feedback) == 0 {
+		return
+	}
+	c.reports.anything = now
+	to := recipient{c.addr, c.cipher, now, c}
+	core.outbox.sendQueued(&to, feedback)
+	if len(core.fecGroups) > 0 {
+		c.queueFEC()
+		core.outbox.sendQueued(&to, nil)
 	}
 }
 

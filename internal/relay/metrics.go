@@ -15,6 +15,7 @@ const (
 	countForwarded
 	countRetransmitted
 	countRetransmitRefused
+	countFEC
 	countUnsent
 	countNACKed
 	countKeyframeAsked
@@ -39,6 +40,7 @@ var countNames = [counts]struct{ name, help string }{
 	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
 	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},
 	countRetransmitRefused: {"refused_resends", "Resends refused because the listener was over its share, or congested."},
+	countFEC:               {"fec_packets", "FlexFEC packets sent to listeners."},
 	countUnsent:            {"unsent_datagrams", "Datagrams that the kernel would not take."},
 	countNACKed:            {"repair_requests", "Packets that speakers were asked to resend."},
 	countKeyframeAsked:     {"keyframe_requests", "Keyframe requests sent to speakers."},

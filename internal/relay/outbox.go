@@ -5,67 +5,92 @@ import (
 	"net/netip"
 	"slices"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
 const (
-	// flushAt is how many sealed bytes we gather before a system call. They stay in
-	// the core's cache until the kernel has copied them.
+	// flushAt is how many sealed bytes are gathered before a system call. That many stay in the core's cache until
+	// the kernel has copied them.
 	flushAt = 64 << 10
-	// maxGSOSegments is how many datagrams of the largest size the kernel takes as one train.
+	// maxGSOSegments is how many datagrams of the largest size the kernel takes as one GSO batch.
 	maxGSOSegments = rtc.MaxGSOBytes / rtc.MaxDatagram
-	// sortWindow is how many packets are sorted into trains at a time. Sorting takes the square of
-	// their number if their sizes all differ. A full room's tick has about 60 at most, unless it is abused.
+	// sortWindow is how many packets are sorted into batches at a time. If their sizes all differ, sorting takes
+	// time in the square of their number. A full room's tick has about 60 at most, unless it is abused.
 	sortWindow = 96
 )
 
-// A parcel is one datagram on its way to one listener: an RTP packet, or feedback.
+// An outgoing is one datagram on its way to one listener: an RTP packet, or RTCP.
 type outgoing struct {
 	header   rtc.Header
-	payload  []byte // in a history
+	payload  []byte // in a history, or from outbox.keep
 	padding  uint8
-	feedback bool
-	// record is set for a video packet that goes for the first time. Only such a
-	// one may be padded, and the record keeps the padding for a resend.
-	record *sentPacket
+	feedback bool // the payload is RTCP
+	paddable bool // the outbox may pad it to the size of a GSO batch
+	rtx      bool // the payload is the sequence number and payload of an earlier video packet
+	// repeat marks a packet whose SSRC and sequence number have been sealed before. They are SRTP's nonce, so the
+	// packet must be the same to the last byte. It gets no new transport-wide sequence number.
+	repeat bool
+	record *wireRecord // if not nil, where the outbox notes what it has chosen
 }
 
+// A wireRecord holds what was chosen for a packet as it left, so that the packet can be made again.
+type wireRecord struct {
+	transportSeq uint16 // of its latest transmission
+	padding      uint8
+	redDepth     uint8
+}
+
+// size returns the size of the sealed datagram, if its cipher has the longest tag.
 func (p *outgoing) size() int {
 	if p.feedback {
 		return len(p.payload) + rtc.RTCPOverhead
 	}
-	return len(p.payload) + int(p.padding) + rtc.Overhead
+	return len(p.payload) + int(p.padding) + p.header.Overhead()
 }
 
-// fits reports whether the parcel has a size, or can be padded to it.
+// fits reports whether the packet has a size, or can be padded to it.
 func (p *outgoing) fits(size int) bool {
 	short := size - p.size()
-	return short == 0 || p.record != nil && short > 0 && short <= rtc.MaxPadding
+	return short == 0 || p.paddable && short > 0 && short <= rtc.MaxPadding
 }
 
 func (p *outgoing) padTo(size int) {
 	if short := size - p.size(); short > 0 {
-		p.padding, p.record.padding = uint8(short), uint8(short)
+		if p.padding = uint8(short); p.record != nil && !p.rtx {
+			p.record.padding = p.padding
+		}
 	}
 }
 
-// blocked reports whether a parcel must wait for one before it. The packets of one
-// SSRC are added together, and leave in order: a browser that gets a keyframe's
-// slice before its parameters cannot decode it.
+// blocked reports whether a packet must wait for one before it. The packets of one SSRC are added together, and
+// leave in order: a browser that gets a keyframe's slice before its parameter sets cannot decode it.
 func blocked(before []outgoing, p *outgoing) bool {
 	return len(before) > 0 && before[len(before)-1].header.SSRC == p.header.SSRC
 }
 
-// An outbox gathers one listener's packets at a time, seals them, and hands many
-// listeners' datagrams to the socket at once.
+// A recipient is the listener for whom the queued packets are sealed, at the time now.
+type recipient struct {
+	addr   netip.AddrPort
+	cipher *rtc.Cipher
+	now    clock.Time
+	numberer
+}
+
+// A numberer hands out transport-wide sequence numbers. It is called in wire order, once a packet's padding is final.
+type numberer interface {
+	number(now clock.Time, p outgoing) uint16
+}
+
+// An outbox queues one listener's packets at a time, seals them, and hands many listeners' datagrams to the socket at once.
 //
-// Most of what a datagram costs is its trip through the kernel, and a train of
-// them to one address makes one trip. But all of a train must be of one size,
-// except that the last may be shorter. So pictures are padded to match, and a
-// tick's packets mostly leave as one train of video and one of sound.
+// Most of a datagram's cost is its trip through the kernel, and a GSO batch of datagrams to one address makes one
+// trip. All segments of a batch must have one size, except that the last may be shorter. So video is padded to match,
+// and a tick's packets mostly leave as one batch of video and one of audio.
 type outbox struct {
 	write     func([]rtc.Datagram)
 	queued    []outgoing
+	composed  []byte // the payloads of queued packets that lie in no history
 	sealed    []byte
 	datagrams []rtc.Datagram
 }
@@ -74,50 +99,59 @@ func (o *outbox) add(p outgoing) { o.queued = append(o.queued, p) }
 
 func (o *outbox) empty() bool { return len(o.queued) == 0 }
 
-// sendQueued seals the parcels, and the RTCP in feedback, for one listener. It reports
-// whether there was anything to send.
-func (o *outbox) sendQueued(to netip.AddrPort, cipher *rtc.Cipher, feedback []byte) bool {
+// space returns an empty slice to which one payload may be appended, and then passed to keep.
+func (o *outbox) space() []byte {
+	o.composed = slices.Grow(o.composed, 2*rtc.MaxDatagram)
+	return o.composed[len(o.composed):]
+}
+
+// keep makes a payload that was appended to space last until the next sendQueued.
+func (o *outbox) keep(payload []byte) []byte {
+	o.composed = o.composed[:len(o.composed)+len(payload)]
+	return payload
+}
+
+// sendQueued seals the queued packets, and the RTCP in feedback, for one listener. It returns their size in bytes.
+func (o *outbox) sendQueued(to *recipient, feedback []byte) (bytes int) {
 	if len(feedback) > 0 {
 		o.add(outgoing{payload: feedback, feedback: true})
 	}
-	if o.empty() {
-		return false
-	}
+	before := len(o.sealed)
 	for queued := range slices.Chunk(o.queued, sortWindow) {
 		for len(queued) > 0 {
-			queued = o.sealBatch(queued, to, cipher)
+			queued = o.sealBatch(queued, to)
 		}
 	}
-	o.queued = o.queued[:0]
+	o.queued, o.composed, bytes = o.queued[:0], o.composed[:0], len(o.sealed)-before
 	if len(o.sealed) >= flushAt {
 		o.flush()
 	}
-	return true
+	return bytes
 }
 
-// sealBatch makes one train: all that can have its size, and one smaller parcel as its tail.
-// It returns the parcels that are left.
-func (o *outbox) sealBatch(queued []outgoing, to netip.AddrPort, cipher *rtc.Cipher) []outgoing {
+// sealBatch makes one GSO batch of all the packets that can have its size, and one smaller packet as its last segment.
+// It returns the packets that are left.
+func (o *outbox) sealBatch(queued []outgoing, to *recipient) []outgoing {
 	start, size := len(o.sealed), segmentSize(queued)
 	segments, rest := 0, queued[:0]
 	for i := range queued {
 		if p := &queued[i]; segments < maxGSOSegments-1 && !blocked(rest, p) && p.fits(size) {
 			p.padTo(size)
-			o.seal(cipher, p)
+			o.seal(to, p)
 			segments++
 		} else {
 			rest = append(rest, *p)
 		}
 	}
 	if tail := largestFree(rest, size); tail >= 0 {
-		o.seal(cipher, &rest[tail])
+		o.seal(to, &rest[tail])
 		rest = slices.Delete(rest, tail, tail+1)
 	}
-	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to, Data: o.sealed[start:], Segment: size - cipher.Saving()})
+	o.datagrams = append(o.datagrams, rtc.Datagram{Addr: to.addr, Data: o.sealed[start:], Segment: size - to.cipher.Saving()})
 	return rest
 }
 
-// segmentSize returns the largest size that the largest free parcel can share with another.
+// segmentSize returns the largest size that the largest unblocked packet can share with another.
 func segmentSize(queued []outgoing) int {
 	largest := &queued[largestFree(queued, math.MaxInt)]
 	size := largest.size()
@@ -129,7 +163,7 @@ func segmentSize(queued []outgoing) int {
 	return size
 }
 
-// largestFree returns the largest parcel of at most limit that is not blocked, or -1.
+// largestFree returns the index of the largest unblocked packet of at most limit bytes, or -1.
 func largestFree(queued []outgoing, limit int) int {
 	best, bestSize := -1, 0
 	for i := range queued {
@@ -140,12 +174,24 @@ func largestFree(queued []outgoing, limit int) int {
 	return best
 }
 
-func (o *outbox) seal(cipher *rtc.Cipher, p *outgoing) {
+func (o *outbox) seal(to *recipient, p *outgoing) {
 	if p.feedback {
-		o.sealed = cipher.SealRTCP(o.sealed, p.payload)
-	} else {
-		o.sealed = cipher.SealRTP(o.sealed, p.header, p.payload, int(p.padding))
+		o.sealed = to.cipher.SealRTCP(o.sealed, p.payload)
+		return
 	}
+	if p.header.TransportID != 0 {
+		if !p.repeat {
+			p.header.TransportSeq = to.number(to.now, *p)
+		}
+		switch {
+		case p.record == nil:
+		case p.repeat:
+			p.header.TransportSeq = p.record.transportSeq
+		default:
+			p.record.transportSeq = p.header.TransportSeq
+		}
+	}
+	o.sealed = to.cipher.SealRTP(o.sealed, p.header, p.payload, int(p.padding))
 }
 
 // send queues a datagram as it is.

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 
@@ -29,10 +28,10 @@ func sendQueued(t rapid.TB, sizes [][]int) (trains int) {
 	}}
 	for ssrc, list := range sizes {
 		for seq, size := range list {
-			out.add(outgoing{header: rtc.Header{SSRC: uint32(ssrc), Seq: rtc.Seq(seq)}, payload: make([]byte, size), record: new(sentPacket)})
+			out.add(outgoing{header: rtc.Header{SSRC: uint32(ssrc), Seq: rtc.Seq(seq)}, payload: make([]byte, size), paddable: true})
 		}
 	}
-	out.sendQueued(netip.AddrPort{}, server, nil)
+	out.sendQueued(&recipient{cipher: server}, nil)
 	if out.flush(); !slices.EqualFunc(got, sizes, slices.Equal) {
 		t.Fatalf("sent %v, got %v", sizes, got)
 	}

@@ -1,46 +1,45 @@
 package relay
 
 import (
+	"encoding/binary"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
-	// copies is how many times a lost packet is resent, since to learn that a resend
-	// was lost takes another round trip. Listeners ask twice, too. On a short path the
-	// first request to come gets both copies, in one train. On a long one the two
-	// requests are far apart, and get one each.
+	// copies is how many times a lost packet is retransmitted at once, because it takes another RTT to learn that a
+	// retransmission was lost. Our own speakers also send each NACK twice. If the RTT is short, the first to arrive
+	// gets both copies. If it is long, the two NACKs are far apart, and get one copy each.
 	copies = 2
-	// sameRequest is the least time after our answer for which a request's twin is ignored.
+	// sameRequest is the least time after a retransmission for which another NACK of that packet is ignored.
 	sameRequest = 30 * time.Millisecond
-
-	// A listener earns a copy for every copyCost packets, and may be maxDebt ahead.
-	// At 15% loss they need one for every three. Pictures get none of the last quarter.
-	copyCost     = 2
-	maxDebt      = 128 * copyCost
-	maxVideoDebt = maxDebt * 3 / 4
+	// maxWaiting bounds the retransmissions that one listener gets in one step.
+	maxWaiting = 128
 )
 
-// retransmissions is one listener's requests for lost packets.
-type retransmissions struct {
-	waiting  []request // maxDebt bounds them
-	debt     int
-	answered [16]request // at is when the answer left, or never if it is waiting
+// A repair is the state of loss repair on one listener's downlink.
+type repair struct {
+	budget   budget
+	log      *sendLog    // nil until a packet has had a transport-wide sequence number
+	waiting  []request   // for the next step
+	answered [16]request // the latest; at is when the retransmission left, or never if it is waiting
 	turn     uint8
+	// The last sequence numbers on each slot's RTX and FEC SSRCs.
+	rtxSeq, fecSeq [room.Slots]uint32
 }
 
+// A request names a packet to retransmit.
 type request struct {
 	at   clock.Time
 	ssrc uint32
 	seq  uint16
 }
 
-func (r *retransmissions) earn(packets int) { r.debt = max(0, r.debt-packets) }
-
-func (r *retransmissions) answeredSince(t clock.Time, q request) bool {
+func (r *repair) answeredSince(t clock.Time, q request) bool {
 	for _, old := range &r.answered {
 		if old.seq == q.seq && old.ssrc == q.ssrc && old.at > t {
 			return true
@@ -49,7 +48,7 @@ func (r *retransmissions) answeredSince(t clock.Time, q request) bool {
 	return false
 }
 
-// copies returns how many answer one request.
+// copies returns how many copies answer one request.
 func (p *path) copies() int {
 	if p.rtt() > rtc.LongRTT {
 		return 1
@@ -57,8 +56,8 @@ func (p *path) copies() int {
 	return copies
 }
 
-// sameRequest returns how long after our answer left a request is not answered again. On a short
-// path that is until the answer could have arrived: to answer twice would make a late loop later.
+// sameRequest returns how long after a retransmission a NACK of the same packet is ignored. If the RTT is short, that
+// is until the retransmission could have arrived: to answer twice would make a late loop later.
 func (p *path) sameRequest() time.Duration {
 	if p.copies() == 1 {
 		return max(sameRequest, p.least/4)
@@ -67,37 +66,19 @@ func (p *path) sameRequest() time.Duration {
 }
 
 func (c *conn) receiveNACK(now clock.Time, ssrc uint32, seq uint16) {
-	d, core, q := c.downlink, c.core(), request{now, ssrc, seq}
-	r := &d.retransmissions
+	d, q := c.downlink, request{now, ssrc, seq}
 	slot, kind, ok := rtc.SlotOf(ssrc)
-	n := c.path.copies()
-	if !ok || c.crossed(q, slot, kind) || r.answeredSince(now.Add(-c.path.sameRequest()), q) {
-		return
+	switch {
+	case !ok || c.crossed(q, slot, kind) || d.repair.answeredSince(now.Add(-c.path.sameRequest()), q):
+	case kind == rtc.Audio && !d.audios[slot].holds(seq): // The speaker's uplink lost it.
+	case kind == rtc.Video && c.leaveToFeedback(now, slot, seq):
+	default:
+		c.plan(q, kind)
 	}
-	// A hole in a speaker's sound is the fault of that speaker's link. To charge for
-	// it would let one bad uplink use up the resends of everyone who listens.
-	if kind == rtc.Audio && !d.audios[slot].holds(seq) {
-		return
-	}
-	r.turn++
-	answer := &r.answered[int(r.turn)%len(r.answered)]
-	*answer = q
-	d.width.resent += n
-	// Resending pictures into a full queue would only push out something newer.
-	if r.debt >= maxDebt || kind == rtc.Video && (d.width.congested || c.stage.shed(now) || r.debt >= maxVideoDebt) {
-		core.counts[countRetransmitRefused]++
-		return
-	}
-	if len(r.waiting) == 0 {
-		core.asking = append(core.asking, c)
-	}
-	r.debt += n * copyCost
-	r.waiting, answer.at = append(r.waiting, q), never
 }
 
-// crossed reports whether a request was made before its packet could have arrived.
-// A listener guesses at a packet that is overdue, which may be one that we sent
-// late or not at all. To answer those would make a late loop later.
+// crossed reports whether a NACK was sent before its packet could have arrived. Our own speakers NACK a packet that
+// is overdue, which may be one that we sent late or not at all. To answer those would make a late loop later.
 func (c *conn) crossed(q request, slot int, kind rtc.Kind) bool {
 	n := &c.downlink.audios[slot].numbering
 	if kind == rtc.Video {
@@ -106,9 +87,28 @@ func (c *conn) crossed(q request, slot int, kind rtc.Kind) bool {
 	return !n.sentBy(q.at.Add(-c.path.least*3/4), q.seq)
 }
 
-// retransmit puts the answers to the listener's requests in the outbox.
+// plan has a packet retransmitted in this step, unless that is refused.
+func (c *conn) plan(q request, kind rtc.Kind) {
+	d, core := c.downlink, c.core()
+	r := &d.repair
+	r.turn++
+	answer := &r.answered[int(r.turn)%len(r.answered)]
+	*answer = q
+	d.width.resent += c.path.copies()
+	// Video that is retransmitted into a full queue would only push out something newer.
+	if len(r.waiting) == maxWaiting || kind == rtc.Video && (d.width.congested || c.stage.shed(q.at)) {
+		core.counts[countRetransmitRefused]++
+		return
+	}
+	if len(r.waiting) == 0 {
+		core.asking = append(core.asking, c)
+	}
+	r.waiting, answer.at = append(r.waiting, q), never
+}
+
+// retransmit queues the retransmissions that are waiting.
 func (c *conn) retransmit(now clock.Time) {
-	r := &c.downlink.retransmissions
+	r := &c.downlink.repair
 	if len(r.waiting) == 0 {
 		return
 	}
@@ -122,21 +122,61 @@ func (c *conn) retransmit(now clock.Time) {
 }
 
 func (c *conn) retransmitOne(q request) {
-	var p trunk.Packet
-	var again outgoing
-	var ok bool
+	core, r := c.core(), &c.downlink.repair
 	slot, kind, _ := rtc.SlotOf(q.ssrc)
+	share, find := float32(videoShare), c.videoAgain
 	if kind == rtc.Audio {
-		again.header, ok = c.downlink.audios[slot].again(q.seq, &p)
-	} else {
-		again.header, again.padding, ok = c.downlink.videos[slot].again(q.seq, &p)
+		share, find = audioShare, c.audioAgain
 	}
-	if !ok {
+	if !r.budget.allows(share) {
+		core.counts[countRetransmitRefused]++
 		return
 	}
-	again.header, again.payload = c.address(again.header, slot, &p), p.Payload
-	for range c.path.copies() {
-		c.core().counts[countRetransmitted]++
-		c.core().outbox.add(again)
+	again, ok := find(slot, q.seq)
+	for n := 0; ok && n < c.path.copies() && (n == 0 || r.budget.allows(optionalShare)); n++ {
+		if again.rtx {
+			r.rtxSeq[slot]++
+			again.header.Seq = rtc.Seq(r.rtxSeq[slot])
+		} else if again.header.TransportID != 0 {
+			c.repeated(again)
+		}
+		r.budget.spend(len(again.payload))
+		core.counts[countRetransmitted]++
+		core.outbox.add(again)
 	}
+}
+
+// videoAgain returns the retransmission of a video packet. With RTX (RFC 4588), the caller must give it a sequence
+// number. Without, it is the same packet to the last byte.
+func (c *conn) videoAgain(slot int, seq uint16) (outgoing, bool) {
+	var p trunk.Packet
+	h, sent, ok := c.downlink.videos[slot].again(seq, &p)
+	if !ok {
+		return outgoing{}, false
+	}
+	h = c.address(h, slot, &p)
+	rtx, out := c.formats.SlotVideo[p.Codec()].RTX, &c.core().outbox
+	if rtx == 0 {
+		h.TransportSeq = sent.transportSeq
+		return outgoing{header: h, payload: p.Payload, padding: sent.padding, repeat: true}, true
+	}
+	h.SSRC, h.Type = rtc.SlotRTXSSRC(slot), rtx
+	payload := out.keep(append(binary.BigEndian.AppendUint16(out.space(), seq), p.Payload...))
+	return outgoing{header: h, payload: payload, paddable: true, rtx: true, record: &sent.wireRecord}, true
+}
+
+// pad queues RTX packets that hold only padding, to probe the listener's bandwidth, until they take up at least so many
+// bytes. It returns their size, which is 0 if the listener has no RTX.
+func (c *conn) pad(bytes int) (queued int) {
+	d := c.downlink
+	rtx := max(c.formats.SlotVideo[rtc.H264].RTX, c.formats.SlotVideo[rtc.VP8].RTX)
+	h := rtc.Header{SSRC: rtc.SlotRTXSSRC(0), Type: rtx, Time: uint32(d.videos[0].time), TransportID: c.formats.SlotTransportCC[rtc.Video]}
+	for rtx != 0 && queued < bytes {
+		d.repair.rtxSeq[0]++
+		h.Seq = rtc.Seq(d.repair.rtxSeq[0])
+		padding := outgoing{header: h, padding: rtc.MaxPadding}
+		c.core().outbox.add(padding)
+		queued += padding.size()
+	}
+	return queued
 }

@@ -48,9 +48,9 @@ type videoSlot struct {
 }
 
 type sentPacket struct {
-	seq     uint32 // the low bits of its number in the source
-	time    uint32
-	padding uint8
+	seq  uint32 // the low bits of its number in the source
+	time uint32
+	wireRecord
 }
 
 // catchUp returns how many packets of a layer a listener may be behind when they start.
@@ -198,18 +198,25 @@ func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Pac
 	return rtc.Header{}, nil
 }
 
-// again finds a packet that the listener asks for, and its padding.
-func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, padding uint8, ok bool) {
+// find returns the record of a packet that was sent, or nil if that is too old.
+func (s *videoSlot) find(wire uint16) *sentPacket {
+	if seq := s.newest.Widen(wire); seq <= s.newest && seq > s.newest-rtc.Seq(len(s.sent)) && seq >= s.begun {
+		return s.record(seq)
+	}
+	return nil
+}
+
+// again sets p to a packet that was sent, and returns its header and its record.
+func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, sent *sentPacket, ok bool) {
 	seq, from := s.newest.Widen(wire), s.sending
 	if seq < s.switched {
 		from = s.before
 	}
-	if from == nil || seq > s.newest || seq <= s.newest-rtc.Seq(len(s.sent)) || seq < s.begun {
-		return h, 0, false
+	if sent = s.find(wire); from == nil || sent == nil {
+		return h, nil, false
 	}
-	sent := s.record(seq)
 	ok = from.get(from.newest-int64(uint32(from.newest)-sent.seq), p)
-	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent.padding, ok
+	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent, ok
 }
 
 // rewind answers a listener who has lost the chain, from what we hold if possible.

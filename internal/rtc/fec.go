@@ -3,120 +3,163 @@ package rtc
 import (
 	"crypto/subtle"
 	"math/bits"
+	"slices"
 )
 
-// FEC is FlexFEC (RFC 8627) with a flexible mask of 15 bits: the exclusive or
-// of a few packets, from which any one of them can be rebuilt. Its payload is
+// A FlexFEC packet is the exclusive or (XOR) of a few packets of one SSRC, from which any one of them can be
+// recovered. There are two layouts. Our own speakers send the standard one (RFC 8627), which names the SSRC in a CSRC:
 //
-//	flags and type (2) | length (2) | time (4) | first seq (2) | mask (2) | body
+//	flags and type (2) | length (2) | timestamp (4) | first seq (2) | mask (2) | body
 //
-// where the first eight bytes and the body are the exclusive or of the packets'.
+// Chromium receives only that of the third draft, flexfec-03, in which the top bit of the mask marks it as the last:
+//
+//	flags and type (2) | length (2) | timestamp (4) | 1, 0, 0, 0 | SSRC (4) | first seq (2) | mask (2) | body
+//
+// In both, the first eight bytes and the body are the XOR of the packets'. A packet's body is all that follows its
+// first 12 bytes, so it includes header extensions and padding. The transport-wide sequence number counts as zero.
 const (
-	fecHeader = 12
-	maskBits  = 15
-	firstBit  = 1 << (maskBits - 1)
-	// flagsMask is the part of the first byte that parity protects. The rest is RTP's version.
+	fecHeader   = 12
+	foldedBytes = 8
+	// draftExtra is the size of what flexfec-03 inserts after the first eight bytes.
+	draftExtra  = 8
+	lastMaskBit = 0x80
+
+	// MaxFECGroup is how many consecutive packets the shortest mask can name. We neither send nor read a longer one.
+	MaxFECGroup = 15
+	firstBit    = 1 << (MaxFECGroup - 1)
+	// flagsMask selects the flags of an RTP packet's first byte, and leaves out the version.
 	flagsMask = 0x3f
 )
 
-// A Parity gathers the parity of a run of packets. The zero value is empty.
+// An FEC encodes one FlexFEC packet at a time. The zero value is ready.
 type FEC struct {
 	payload []byte
 	first   Seq
+	ssrc    uint32
 	count   int
 }
 
-// Add covers one more packet. At most 15 may follow each other before Take.
-func (p *FEC) Add(h Header, payload []byte) {
-	if p.count == 0 {
-		p.first, p.payload = h.Seq, p.payload[:0]
+// Add protects one more packet, which is or will be sealed with so many bytes of padding. The packets of a group
+// must come in rising order, and span at most MaxFECGroup sequence numbers.
+func (f *FEC) Add(h Header, payload []byte, padding int) {
+	if f.count == 0 {
+		f.first, f.ssrc, f.payload = h.Seq, h.SSRC, f.payload[:0]
 	}
-	if short := fecHeader + len(payload) - len(p.payload); short > 0 {
-		p.payload = append(p.payload, make([]byte, short)...)
+	var space [headerSize + 4 + transportCCSize]byte
+	h.TransportSeq = 0
+	header := h.append(space[:0], padding > 0)
+	length := len(header) - headerSize + len(payload) + padding
+	if short := fecHeader + length - len(f.payload); short > 0 {
+		f.payload = append(f.payload, make([]byte, short)...)
 	}
-	var header [headerSize + 4]byte
-	fold(p.payload, h.append(header[:0], false), payload)
-	be.PutUint16(p.payload[8:], uint16(p.first))
-	be.PutUint16(p.payload[10:], be.Uint16(p.payload[10:])|firstBit>>(h.Seq-p.first))
-	p.count++
+	foldHeader(f.payload, header, length)
+	body := f.payload[fecHeader:]
+	subtle.XORBytes(body, body, header[headerSize:])
+	rest := body[len(header)-headerSize:]
+	subtle.XORBytes(rest, rest, payload)
+	if padding > 0 {
+		body[length-1] ^= byte(padding)
+	}
+	be.PutUint16(f.payload[8:], uint16(f.first))
+	be.PutUint16(f.payload[10:], be.Uint16(f.payload[10:])|firstBit>>(h.Seq-f.first))
+	f.count++
 }
 
-// Take returns the parity packet's payload, valid until the next Add, and starts anew.
-func (p *FEC) Take() []byte {
-	p.count = 0
-	p.payload[0] &= flagsMask // in place of the version: not a resend, flexible mask
-	return p.payload
+// Empty reports whether the group has no packet yet.
+func (f *FEC) Empty() bool { return f.count == 0 }
+
+// Take ends the group, and returns the FEC packet's payload in the layout of RFC 8627. It is valid until the next Add.
+func (f *FEC) Take() []byte {
+	f.count = 0
+	f.payload[0] &= flagsMask // The two bits left clear say that this is no retransmission, and has a flexible mask.
+	return f.payload
 }
 
-// fold adds a packet to a parity payload that is long enough for it, or takes it out again.
-func fold(parity, header, body []byte) {
-	var head [8]byte
+// TakeDraft is like Take, in the layout of flexfec-03.
+func (f *FEC) TakeDraft() []byte {
+	extra := [draftExtra]byte{1}
+	be.PutUint32(extra[4:], f.ssrc)
+	f.payload = slices.Insert(f.Take(), foldedBytes, extra[:]...)
+	f.payload[fecHeader+draftExtra-2] |= lastMaskBit
+	return f.payload
+}
+
+// foldHeader XORs a packet's header, with the length of its body in place of its sequence number, into an FEC payload.
+func foldHeader(fec, header []byte, length int) {
+	var head [foldedBytes]byte
 	copy(head[:], header)
-	be.PutUint16(head[2:], uint16(len(body)))
-	be.PutUint64(parity, be.Uint64(parity)^be.Uint64(head[:]))
-	subtle.XORBytes(parity[fecHeader:], parity[fecHeader:], body)
+	be.PutUint16(head[2:], uint16(length))
+	be.PutUint64(fec, be.Uint64(fec)^be.Uint64(head[:]))
 }
 
-// recovery rebuilds lost packets from parity. Jitter may bring parity before the
-// packets that it covers, so it keeps the last few of both.
+// A recovery decodes FlexFEC. Jitter may bring an FEC packet before the packets that it protects, so it keeps the
+// last few of both.
 type recovery struct {
 	media      [16]kept // by sequence number
-	fecPackets [4]kept  // enough for a keyframe and the frame after it
-	turn       int      // the place of the newest parity
+	fecPackets [4]kept  // in the layout of RFC 8627; enough for a keyframe and the frame after it
+	turn       int      // the index of the newest in fecPackets
 	scratch    []byte
 }
 
 type kept struct {
-	seq   Seq // of a parity: the first that it covers
+	seq   Seq // of an FEC packet: the first that it protects
 	bytes []byte
 }
 
 func (r *recovery) slot(seq Seq) *kept { return &r.media[uint64(seq)%uint64(len(r.media))] }
 
-func (r *recovery) addMedia(p Packet) {
+// addMedia keeps a copy of p, in which the header extension transportID is zeroed.
+func (r *recovery) addMedia(p Packet, transportID uint8) {
 	if k := r.slot(p.Seq); p.Seq >= k.seq {
 		k.seq, k.bytes = p.Seq, append(k.bytes[:0], p.raw...)
+		clear(Packet{raw: k.bytes}.Extension(transportID))
 	}
 }
 
-func (r *recovery) addFEC(payload []byte, near Seq) {
-	// The other forms of FlexFEC, and longer masks, are not worth having at these rates.
-	if len(payload) < fecHeader || payload[0]>>6 != 0 || payload[10]>>7 != 0 {
+// addFEC keeps an FEC payload whose packets have sequence numbers near the given one. It ignores the forms that
+// neither our speakers nor our relays send: retransmissions, fixed masks, long masks and several SSRCs.
+func (r *recovery) addFEC(payload []byte, draft bool, near Seq) {
+	rest := foldedBytes
+	if draft {
+		rest += draftExtra
+	}
+	if len(payload) < rest+4 || payload[0]>>6 != 0 || (payload[rest+2]&lastMaskBit != 0) != draft || draft && payload[foldedBytes] != 1 {
 		return
 	}
 	r.turn = (r.turn + 1) % len(r.fecPackets)
 	k := &r.fecPackets[r.turn]
-	k.seq, k.bytes = near.Widen(be.Uint16(payload[8:])), append(k.bytes[:0], payload...)
+	k.seq, k.bytes = near.Widen(be.Uint16(payload[rest:])), append(append(k.bytes[:0], payload[:foldedBytes]...), payload[rest:]...)
+	k.bytes[10] &^= lastMaskBit
 }
 
-// rebuild returns a packet that is the only one missing under some parity.
+// rebuild returns a packet that is the only one missing of some FEC packet's group.
 func (r *recovery) rebuild(ssrc uint32) (Packet, bool) {
 	for i := range r.fecPackets {
-		parity := &r.fecPackets[i]
-		if len(parity.bytes) == 0 {
+		fec := &r.fecPackets[i]
+		if len(fec.bytes) == 0 {
 			continue
 		}
-		lacking := r.lacking(parity)
+		lacking := r.lacking(fec)
 		if bits.OnesCount16(lacking) > 1 {
 			continue
 		}
-		payload := parity.bytes
-		parity.bytes = payload[:0] // It is used up, or was not needed.
+		payload := fec.bytes
+		fec.bytes = payload[:0] // It is used up, or was not needed.
 		if lacking == 0 {
 			continue
 		}
-		lost := parity.seq + Seq(bits.LeadingZeros16(lacking)-1)
-		if p, ok := r.solve(payload, parity.seq, lost, ssrc); ok {
-			r.addMedia(p)
+		lost := fec.seq + Seq(bits.LeadingZeros16(lacking)-1)
+		if p, ok := r.solve(payload, fec.seq, lost, ssrc); ok {
+			r.addMedia(p, 0)
 			return p, true
 		}
 	}
 	return Packet{}, false
 }
 
-// lacking returns the part of a parity's mask whose packets we do not have.
-func (r *recovery) lacking(parity *kept) (lacking uint16) {
-	for seq, mask, bit := parity.seq, be.Uint16(parity.bytes[10:]), uint16(firstBit); mask != 0; seq, bit = seq+1, bit>>1 {
+// lacking returns the bits of an FEC packet's mask whose packets we do not have.
+func (r *recovery) lacking(fec *kept) (lacking uint16) {
+	for seq, mask, bit := fec.seq, be.Uint16(fec.bytes[10:]), uint16(firstBit); mask != 0; seq, bit = seq+1, bit>>1 {
 		if k := r.slot(seq); mask&bit != 0 && (k.seq != seq || len(k.bytes) == 0) {
 			lacking |= bit
 		}
@@ -125,25 +168,26 @@ func (r *recovery) lacking(parity *kept) (lacking uint16) {
 	return lacking
 }
 
-// solve takes all the other packets out of a parity, which leaves the lost one.
-func (r *recovery) solve(parity []byte, first, lost Seq, ssrc uint32) (Packet, bool) {
-	mask := be.Uint16(parity[10:])
-	for i := range Seq(maskBits) {
+// solve XORs all the other packets of the group out of an FEC payload, which leaves the lost one.
+func (r *recovery) solve(fec []byte, first, lost Seq, ssrc uint32) (Packet, bool) {
+	mask, body := be.Uint16(fec[10:]), fec[fecHeader:]
+	for i := range Seq(MaxFECGroup) {
 		if mask&(firstBit>>i) == 0 || first+i == lost {
 			continue
 		}
 		raw := r.slot(first + i).bytes
-		if len(raw)-headerSize > len(parity)-fecHeader {
+		if len(raw)-headerSize > len(body) {
 			return Packet{}, false
 		}
-		fold(parity, raw, raw[headerSize:])
+		foldHeader(fec, raw, len(raw)-headerSize)
+		subtle.XORBytes(body, body, raw[headerSize:])
 	}
-	end := fecHeader + int(be.Uint16(parity[2:]))
-	if end > len(parity) {
+	end := fecHeader + int(be.Uint16(fec[2:]))
+	if end > len(fec) {
 		return Packet{}, false
 	}
-	r.scratch = append(r.scratch[:0], parity[:end]...)
-	r.scratch[0] = version<<6 | parity[0]&flagsMask
+	r.scratch = append(r.scratch[:0], fec[:end]...)
+	r.scratch[0] = version<<6 | fec[0]&flagsMask
 	be.PutUint16(r.scratch[2:], uint16(lost))
 	be.PutUint32(r.scratch[8:], ssrc)
 	return parse(r.scratch, lost)

@@ -34,6 +34,18 @@ type Formats struct {
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8
+	// These are for the slots: the payload type of RED for each audio codec, that of flexfec-03, and for each kind the
+	// header extension of transport-wide sequence numbers.
+	SlotRED         [Codecs]uint8
+	SlotFEC         uint8
+	SlotTransportCC [Kinds]uint8
+
+	draftFEC bool // FEC is flexfec-03
+}
+
+// OfSlots returns the formats for a listener's Receivers of PCMU and video.
+func (f Formats) OfSlots() Formats {
+	return Formats{Camera: f.SlotVideo, RED: f.SlotRED[PCMU], FEC: f.SlotFEC, draftFEC: true, TransportCC: f.SlotTransportCC[Video]}
 }
 
 // Codec returns the codec whose RTP clock the speaker's packets of a kind follow. All video codecs have H.264's.

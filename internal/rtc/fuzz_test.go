@@ -29,10 +29,10 @@ func FuzzDatagram(f *testing.F) {
 func FuzzPackets(f *testing.F) {
 	media, second := Header{Seq: 1, SSRC: 1, Type: 96}, Header{Seq: 2, SSRC: 1, Type: 96}
 	var parity FEC
-	parity.Add(media, []byte("one"))
-	parity.Add(second, []byte("two"))
+	parity.Add(media, []byte("one"), 0)
+	parity.Add(second, []byte("two"), 0)
 	f.Add(clearPacket(Header{Type: 98}, parity.Take()).raw, clearPacket(media, []byte("one")).raw,
-		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRED(nil, 0, []byte("now"), []byte("then"), 4)).raw)
+		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRED(nil, 0, []byte("now"), REDBlock{[]byte("then"), 4})).raw)
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
 		var arrivals Arrivals
 		r, now, seen := NewReceiver(Video, SpeakerFormats), epoch, map[Seq]bool{}

@@ -37,7 +37,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		if r.recovery == nil {
 			r.recovery = new(recovery)
 		}
-		r.recovery.addFEC(p.Payload, r.losses.newest)
+		r.recovery.addFEC(p.Payload, r.formats.draftFEC, r.losses.newest)
 		r.rebuild(now, deliver)
 		return true
 	}
@@ -53,9 +53,12 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		return true
 	}
 	if r.formats.RED != 0 && p.Type == r.formats.RED {
-		var earlier Packet
-		if earlier, p = splitRED(p); earlier.Payload != nil && r.losses.rebuilt(now, earlier.Header) {
-			deliver(earlier)
+		earlier := make([]Packet, 0, maxREDBlocks)
+		p, earlier = splitRED(p, earlier)
+		for _, e := range earlier {
+			if r.losses.rebuilt(now, e.Header) {
+				deliver(e)
+			}
 		}
 	}
 	fresh, repair := r.losses.arrived(now, p.Header)
@@ -65,7 +68,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	p.Retransmitted = repair
 	deliver(p)
 	if r.recovery != nil {
-		r.recovery.addMedia(p)
+		r.recovery.addMedia(p, r.formats.TransportCC)
 		r.rebuild(now, deliver)
 	}
 	return repair

@@ -107,7 +107,7 @@ func TestParityRebuildsASingleLoss(t *testing.T) {
 			for i, payload := range payloads {
 				seq++
 				h := Header{Seq: seq, Time: frame, SSRC: 1, Type: 96, Marker: i == len(payloads)-1}
-				parity.Add(h, payload)
+				parity.Add(h, payload, 0)
 				wire, want[h] = append(wire, clearPacket(h, payload)), string(payload)
 			}
 			wire = append(wire, clearPacket(Header{Type: SpeakerFormats.FEC, SSRC: 2, CSRC: 1}, parity.Take()))
@@ -183,7 +183,7 @@ func TestRedundancyFillsAHoleAndStillCountsAsLoss(t *testing.T) {
 	sound := func(seq Seq) []byte { return bytes.Repeat([]byte{byte(seq)}, 160) }
 	var got []Seq
 	for _, seq := range []Seq{1, 2, 4, 6, 5} {
-		payload := AppendRED(nil, 0, sound(seq), sound(seq-1), 160)
+		payload := AppendRED(nil, 0, sound(seq), REDBlock{sound(seq - 1), 160})
 		h := Header{Seq: seq, Time: 160 * uint32(seq), SSRC: 1, Type: SpeakerFormats.RED}
 		r.Receive(epoch, clearPacket(h, payload), func(p Packet) {
 			if p.Type != 0 || p.Time != 160*uint32(p.Seq) || !bytes.Equal(p.Payload, sound(p.Seq)) {

@@ -13,12 +13,17 @@ const (
 	MaxDatagram = 1500
 	// MaxPadding is the most that RTP can add to a packet.
 	MaxPadding = 255
-	// Overhead is the most that a sealed packet has beside its payload and padding.
-	// See Cipher.Saving.
+	// Overhead is the most that a sealed packet with no header extension has beside its payload and padding.
+	// See Header.Overhead and Cipher.Saving.
 	Overhead = headerSize + tagSize
 
 	headerSize = 12
 	version    = 2
+
+	// These open a block of header extensions (RFC 8285). The shorter form has ids up to maxOneByteID.
+	oneByteProfile, twoByteProfile, maxOneByteID = 0xbede, 0x1000, 14
+	// transportCCSize is the size of a block that holds only a transport-wide sequence number, in either form.
+	transportCCSize = 8
 
 	paddingBit   = 0x20
 	extensionBit = 0x10
@@ -30,9 +35,21 @@ type Header struct {
 	Seq    Seq
 	Time   uint32
 	SSRC   uint32
-	CSRC   uint32 // the stream that a parity packet protects; 0 for none
+	CSRC   uint32 // the SSRC that an FEC packet of RFC 8627 protects; 0 for none
 	Type   uint8
 	Marker bool // in video, the last packet of a frame
+	// If TransportID is not 0, the header extension of that id carries TransportSeq, the transport-wide sequence number
+	// of transport-cc. They are for sending: read a received packet's with Packet.Extension.
+	TransportID  uint8
+	TransportSeq uint16
+}
+
+// Overhead returns the most that a sealed packet with this header, and no CSRC, has beside its payload and padding.
+func (h *Header) Overhead() int {
+	if h.TransportID != 0 {
+		return Overhead + transportCCSize
+	}
+	return Overhead
 }
 
 func (h Header) append(dst []byte, padded bool) []byte {
@@ -43,6 +60,9 @@ func (h Header) append(dst []byte, padded bool) []byte {
 	if h.CSRC != 0 {
 		first++
 	}
+	if h.TransportID != 0 {
+		first |= extensionBit
+	}
 	if h.Marker {
 		second |= markerBit
 	}
@@ -50,6 +70,12 @@ func (h Header) append(dst []byte, padded bool) []byte {
 	dst = be.AppendUint32(be.AppendUint32(dst, h.Time), h.SSRC)
 	if h.CSRC != 0 {
 		dst = be.AppendUint32(dst, h.CSRC)
+	}
+	switch id, seq := uint32(h.TransportID), uint32(h.TransportSeq); {
+	case id > maxOneByteID:
+		dst = be.AppendUint32(be.AppendUint32(dst, twoByteProfile<<16|1), id<<24|2<<16|seq)
+	case id > 0:
+		dst = be.AppendUint32(be.AppendUint32(dst, oneByteProfile<<16|1), id<<28|1<<24|seq<<8)
 	}
 	return dst
 }
@@ -61,7 +87,7 @@ type Packet struct {
 	// its place in the numbering.
 	Payload []byte
 	Padding int
-	// Retransmitted is set by a Receiver on what came in answer to a request.
+	// Retransmitted is set by a Receiver on a packet that came in answer to a NACK.
 	Retransmitted bool
 
 	raw []byte
@@ -107,7 +133,6 @@ func parse(b []byte, seq Seq) (Packet, bool) {
 
 // Extension returns the header extension with the given id, or nil (RFC 8285).
 func (p Packet) Extension(id uint8) []byte {
-	const oneByteProfile = 0xbede
 	end, ok := headerLength(p.raw)
 	if !ok || id == 0 || p.raw[0]&extensionBit == 0 {
 		return nil

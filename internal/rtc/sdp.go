@@ -124,20 +124,31 @@ type format struct {
 	name, parameters string
 }
 
-// listAudio returns the formats of an audio section, the preferred one first.
+// listAudio returns the formats of an audio section. A browser sends the first, so RED precedes Opus on the uplink.
 func (f Formats) listAudio(r role) []format {
-	const opus, opusParameters = "opus/48000/2", "minptime=10;useinbandfec=1"
 	pcmu := format{pcmuType, "PCMU/8000", ""}
-	offered := func(first format, optional ...format) []format {
-		return append([]format{first}, slices.DeleteFunc(optional, func(f format) bool { return f.payloadType == 0 })...)
+	opus := func(payloadType uint8) format {
+		return format{payloadType, "opus/48000/2", "minptime=10;useinbandfec=1"}
 	}
+	var formats []format
 	switch {
 	case r == downlink:
-		return offered(pcmu, format{f.SlotOpus, opus, opusParameters})
+		formats = []format{pcmu, opus(f.SlotOpus), redFormat(f.SlotRED[PCMU], PCMU, pcmuType), redFormat(f.SlotRED[Opus], Opus, f.SlotOpus)}
 	case f.AudioCodec == Opus:
-		return offered(format{f.Media[Audio], opus, opusParameters})
+		formats = []format{redFormat(f.RED, Opus, f.Media[Audio]), opus(f.Media[Audio])}
+	default:
+		formats = []format{pcmu, redFormat(f.RED, PCMU, pcmuType)}
 	}
-	return offered(pcmu, format{f.RED, "red/8000", "0/0"})
+	return slices.DeleteFunc(formats, func(f format) bool { return f.payloadType == 0 && f != pcmu })
+}
+
+// redFormat returns the format of RED for an audio codec that has the payload type inner.
+func redFormat(payloadType uint8, codec Codec, inner uint8) format {
+	name := "red/8000"
+	if codec == Opus {
+		name = "red/48000/2"
+	}
+	return format{payloadType, name, fmt.Sprintf("%d/%[1]d", inner)}
 }
 
 // section opens a media section. A maxBitrate other than 0 limits what the peer sends, in bits a second (RFC 3890).

@@ -34,6 +34,21 @@ func SlotOf(ssrc uint32) (slot int, kind Kind, ok bool) {
 	return int(n / Kinds), Kind(n % Kinds), n < room.Slots*Kinds
 }
 
+// The SSRCs of the slots' RTX streams follow those of their media, and are followed by those of their FEC streams.
+const firstRepairSSRC = firstSlotSSRC + room.Slots*Kinds
+
+// SlotRTXSSRC returns the SSRC on which the relay retransmits a slot's video.
+func SlotRTXSSRC(slot int) uint32 { return firstRepairSSRC + uint32(slot) }
+
+// SlotFECSSRC returns the SSRC on which the relay sends FEC for a slot's video.
+func SlotFECSSRC(slot int) uint32 { return firstRepairSSRC + room.Slots + uint32(slot) }
+
+// SlotOfRepair is the inverse of both SlotRTXSSRC and SlotFECSSRC.
+func SlotOfRepair(ssrc uint32) (slot int, ok bool) {
+	n := ssrc - firstRepairSSRC
+	return int(n % room.Slots), n < 2*room.Slots
+}
+
 // An Offer is what a speaker proposes: at most one audio and one video section
 // that send, and up to eight of each that only receive, which are its slots.
 type Offer struct {
@@ -94,6 +109,8 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	if s.role == uplink {
 		o.Formats.TransportCC = cmp.Or(s.extensionID(transportCCURI), o.Formats.TransportCC)
 		o.Formats.AudioLevel = cmp.Or(s.extensionID(audioLevelURI), o.Formats.AudioLevel)
+	} else if id := &o.Formats.SlotTransportCC[s.kind]; s.role == downlink {
+		*id = s.agree(*id, s.extensionID(transportCCURI))
 	}
 	if s.role == uplink && s.kind == Video {
 		o.Simulcast = readSimulcast(s)
@@ -129,18 +146,35 @@ func (o *Offer) chooseAudio(s section, preferred Codec) error {
 	opus, _ := s.findFormat("opus/48000/2")
 	switch {
 	case s.role == downlink && pcmu:
-		if s.slot > 0 && opus != f.SlotOpus {
-			opus = 0 // The slots take Opus only if they all do, under one number.
+		f.SlotOpus = s.agree(f.SlotOpus, opus)
+		f.SlotRED[PCMU] = s.agree(f.SlotRED[PCMU], s.findRED(PCMU, pcmuType))
+		if f.SlotRED[Opus] = s.agree(f.SlotRED[Opus], s.findRED(Opus, opus)); f.SlotOpus == 0 {
+			f.SlotRED[Opus] = 0
 		}
-		f.SlotOpus = opus
 	case s.role == uplink && opus != 0 && (preferred == Opus || !pcmu):
-		f.AudioCodec, f.Media[Audio] = Opus, opus
+		f.AudioCodec, f.Media[Audio], f.RED = Opus, opus, s.findRED(Opus, opus)
 	case pcmu:
-		f.RED, _ = s.findFormat("red/8000")
+		f.RED = s.findRED(PCMU, pcmuType)
 	default:
 		return errors.New("every audio section of the offer must list PCMU, or, if it only sends, Opus")
 	}
 	return nil
+}
+
+// agree returns the number that holds once this section has offered one, given that which held before it.
+// The slots of a kind get a format or an extension only if they all offer it, under one number.
+func (s section) agree(before, offered uint8) uint8 {
+	if s.slot > 0 && offered != before {
+		return 0
+	}
+	return offered
+}
+
+// findRED returns the section's payload type of RED for an audio codec, or 0.
+func (s section) findRED(codec Codec, inner uint8) uint8 {
+	red := redFormat(0, codec, inner)
+	payloadType, _ := s.findFormat(red.name, red.parameters)
+	return payloadType
 }
 
 // extensionID returns the id under which the section offers a header extension, or 0.
@@ -266,15 +300,21 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 			echo("rtcp-fb", fmt.Sprint(f.payloadType, " ", feedback))
 		}
 	}
+	transportCC := o.Formats.TransportCC
+	if s.role == downlink {
+		transportCC = o.Formats.SlotTransportCC[s.kind]
+	}
+	if transportCC != 0 && transportCC == s.extensionID(transportCCURI) {
+		for _, f := range formats {
+			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
+		}
+		w.line("a=extmap:%d %s", transportCC, transportCCURI)
+	}
 	if s.role == uplink {
 		w.line("a=recvonly")
 		if s.kind == Video && o.Simulcast != nil {
 			o.Simulcast.answer(w)
 		}
-		for _, f := range formats {
-			echo("rtcp-fb", fmt.Sprint(f.payloadType, " transport-cc"))
-		}
-		echo("extmap", fmt.Sprintf("%d %s", o.Formats.TransportCC, transportCCURI))
 		if id := s.extensionID(audioLevelURI); id != 0 {
 			w.line("a=extmap:%d %s", id, audioLevelURI)
 		}
@@ -284,4 +324,13 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	w.line("a=sendonly")
 	w.line("a=msid:slot%d slot%[1]d-%s", s.slot, s.kind)
 	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
+	pair := func(semantics string, ssrc uint32) {
+		w.line("a=ssrc:%d cname:slot%d\r\na=ssrc-group:%s %d %[1]d", ssrc, s.slot, semantics, SlotSSRC(s.slot, Video))
+	}
+	if f := &o.Formats; s.kind == Video && f.SlotVideo[H264].RTX|f.SlotVideo[VP8].RTX != 0 {
+		pair("FID", SlotRTXSSRC(s.slot))
+	}
+	if s.kind == Video && o.Formats.SlotFEC != 0 {
+		pair("FEC-FR", SlotFECSSRC(s.slot))
+	}
 }

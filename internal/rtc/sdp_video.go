@@ -25,14 +25,11 @@ func (o *Offer) chooseVideo(s section) error {
 	}
 	for _, codec := range VideoCodecs {
 		payloadType, parameters := s.findVideo(codec)
-		switch {
-		case payloadType == 0 || s.slot > 0 && payloadType != agreed[codec].Type:
+		rtx, _ := s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", payloadType))
+		if payloadType = s.agree(agreed[codec].Type, payloadType); payloadType == 0 {
 			agreed[codec] = VideoFormat{}
-		case s.role == uplink:
-			rtx, _ := s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", payloadType))
-			agreed[codec], o.parameters[s.role][codec] = VideoFormat{payloadType, rtx}, parameters
-		default:
-			agreed[codec].Type, o.parameters[s.role][codec] = payloadType, parameters
+		} else {
+			agreed[codec], o.parameters[s.role][codec] = VideoFormat{payloadType, s.agree(agreed[codec].RTX, rtx)}, parameters
 		}
 	}
 	first := slices.IndexFunc(VideoCodecs[:], agreed.Has)
@@ -43,6 +40,9 @@ func (o *Offer) chooseVideo(s section) error {
 		f.Media[Video] = agreed[VideoCodecs[first]].Type
 		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
 		f.FEC, _ = s.findFormat("flexfec/90000")
+	} else {
+		fec, _ := s.findFormat("flexfec-03/90000")
+		f.SlotFEC = s.agree(f.SlotFEC, fec)
 	}
 	return nil
 }
@@ -82,6 +82,8 @@ func (f Formats) listVideo(r role, first Codec, parameters *videoParameters) (fo
 	}
 	if r == uplink {
 		formats = append(formats, format{f.FEC, "flexfec/90000", "repair-window=200000"})
+	} else {
+		formats = append(formats, format{f.SlotFEC, "flexfec-03/90000", "repair-window=10000000"})
 	}
 	return slices.DeleteFunc(formats, func(f format) bool { return f.payloadType == 0 })
 }

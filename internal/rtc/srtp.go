@@ -20,9 +20,9 @@ const (
 	// RTCPOverhead is the most that sealing adds to RTCP.
 	RTCPOverhead = tagSize + 4
 
-	// maxSources bounds what a peer can make us remember. A listener has 16
-	// sources; a browser uses one for each track and one more for its reports.
-	maxSources = 32
+	// maxSources bounds what a peer can make us remember. A relay sends on up to 33 SSRCs: audio, video, RTX
+	// and FEC for each slot, and one for its feedback. A browser has one for each track and one more for its reports.
+	maxSources = 40
 )
 
 // A Cipher seals and opens one connection's packets with AEAD_AES_128_GCM
@@ -116,7 +116,7 @@ func (c *Cipher) Saving() int {
 // the same header, payload and padding.
 func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []byte {
 	start := len(dst)
-	dst = h.append(slices.Grow(dst, Overhead+4+len(payload)+padding), padding > 0)
+	dst = h.append(slices.Grow(dst, h.Overhead()+4+len(payload)+padding), padding > 0)
 	if padding > 0 {
 		// The padded payload is put where it will be encrypted in place.
 		payload = append(dst[len(dst):], payload...)

@@ -98,7 +98,7 @@ func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 		if !protect {
 			continue
 		}
-		if u.parity.Add(h, payload); last || (i+1)%fecGroup == 0 {
+		if u.parity.Add(h, payload, 0); last || (i+1)%fecGroup == 0 {
 			c.sendFEC(rtpTime)
 		}
 	}
@@ -119,7 +119,7 @@ func (c *connection) sendAudio(rtpTime uint32, sound []byte) {
 	follows := len(u.lastAudio) > 0 && rtpTime == u.lastAudioTime+uint32(len(u.lastAudio))
 	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, sound
 	if follows && u.protected() {
-		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, sound, u.lastAudio, rtpTime-u.lastAudioTime)
+		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, sound, rtc.REDBlock{Payload: u.lastAudio, Age: rtpTime - u.lastAudioTime})
 		h.Type, payload = rtc.SpeakerFormats.RED, s.loop.plain
 	}
 	c.sendMedia(rtc.Audio, h, payload)

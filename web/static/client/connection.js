@@ -169,7 +169,7 @@ export class Connection {
 function add(peer, kind, init) {
   const transceiver = peer.addTransceiver(kind, init);
   transceiver.setCodecPreferences((RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType, sdpFmtpLine }) =>
-    /opus|PCMU|audio\/red|video\/rtx/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
+    /opus|PCMU|audio\/red|video\/rtx|flexfec-03/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
   return transceiver;
 }
 

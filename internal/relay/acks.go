@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"encoding/binary"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A browser's NACKs are a poor sign of loss. It sends one as soon as a packet is overtaken, so on a link with jitter
+// nine in ten are for packets that arrive a moment later. And it sends none for the last packet of a frame until the
+// next frame comes. Its transport-cc feedback has neither fault: every 50 ms, it says exactly what has arrived. So, as
+// in QUIC, a video packet counts as lost when feedback that was sent late enough to have seen it does not acknowledge it.
+
+const (
+	// logSize is how many packets may await feedback: half a second of 20 Mbit/s.
+	logSize = 1024
+	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
+	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
+	marginGrowth, marginDecay = 16, 32
+	// lossMemory is the number of packets over which loss is averaged, and firstLoss what is assumed at the start.
+	lossMemory = 400
+	firstLoss  = 0.02
+)
+
+// A sendLog numbers the packets to one listener, and finds from transport-cc feedback which of them were lost.
+type sendLog struct {
+	next   rtc.Seq    // the next transport-wide sequence number
+	judged rtc.Seq    // the first packet that may still be on its way
+	heard  clock.Time // when feedback last came
+	// margin is how much longer than the mean RTT feedback must come after a packet, to show that it was lost.
+	margin  time.Duration
+	loss    float32
+	entries [logSize]logEntry
+}
+
+type logEntry struct {
+	sentAt uint16 // in milliseconds that wrap
+	seq    uint16 // in its slot's video, as a first transmission or as RTX
+	slot   int8   // -1 if it is not video
+	status status
+}
+
+// A status is what is known of a packet's fate. It only rises, but from lost to acknowledged.
+type status uint8
+
+const (
+	unreported   status = iota // no feedback that we got has named it
+	missing                    // a NACK or feedback has said that it had not arrived
+	lost                       // and it has had time to
+	acknowledged               // it has arrived
+)
+
+func (l *sendLog) entry(seq rtc.Seq) *logEntry { return &l.entries[uint64(seq)%logSize] }
+
+func (l *sendLog) holds(seq rtc.Seq) bool { return seq > 0 && seq < l.next && seq >= l.next-logSize }
+
+// number gives a packet that is being sealed its transport-wide sequence number.
+func (c *conn) number(now clock.Time, p outgoing) uint16 {
+	l := c.downlink.repair.log
+	if l == nil {
+		l = &sendLog{next: 1, judged: 1, loss: firstLoss}
+		c.downlink.repair.log = l
+	}
+	seq, e := l.next, logEntry{sentAt: millis(now), slot: -1}
+	if slot, kind, ok := rtc.SlotOf(p.header.SSRC); ok && kind == rtc.Video {
+		e.slot, e.seq = int8(slot), uint16(p.header.Seq)
+	} else if slot, ok := rtc.SlotOfRepair(p.header.SSRC); ok && p.rtx {
+		e.slot, e.seq = int8(slot), binary.BigEndian.Uint16(p.payload)
+	}
+	*l.entry(seq) = e
+	l.next, l.judged = seq+1, max(l.judged, seq+1-logSize)
+	return uint16(seq)
+}
+
+// repeated notes that a packet is sent again under its old transport-wide sequence number.
+func (c *conn) repeated(outgoing) {}
+
+// randomLoss returns the share of packets that the listener's downlink loses.
+func (c *conn) randomLoss() float64 {
+	if l := c.downlink.repair.log; l != nil {
+		return float64(l.loss)
+	}
+	return firstLoss
+}
+
+// receiveAcks takes a transport-cc feedback message, and plans the retransmission of the video that it shows lost.
+func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
+	l := c.downlink.repair.log
+	if l == nil {
+		return
+	}
+	first, rtt := l.next.Widen(f.First), c.path.rtt()
+	if !l.holds(first) {
+		return
+	}
+	l.heard, l.margin = now, l.margin-l.margin/marginDecay
+	for seq := first; f.Count > 0 && seq < l.next; seq++ {
+		e := l.entry(seq)
+		if _, arrived := f.Next(); !arrived {
+			e.status = max(e.status, missing)
+			continue
+		}
+		if e.status == lost {
+			l.margin = min(l.margin+rtt/marginGrowth, rtt)
+			l.loss = max(0, l.loss-1.0/lossMemory)
+		}
+		e.status = acknowledged
+	}
+	sentBy := millis(now.Add(-rtt - l.margin))
+	for ; l.judged < l.next && int16(sentBy-l.entry(l.judged).sentAt) >= 0; l.judged++ {
+		// An unreported packet before this message's range was in a message that got lost, and has most likely arrived.
+		if e := l.entry(l.judged); e.status != unreported || l.judged >= first {
+			c.judge(now, l, e)
+		}
+	}
+}
+
+// judge settles the fate of the packet l.judged, which has had time to arrive.
+func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
+	l.loss -= l.loss / lossMemory
+	// The copies of a retransmission follow each other, and either will do.
+	twin := l.entry(l.judged + 1)
+	if l.judged+1 == l.next || e.slot < 0 || twin.slot != e.slot || twin.seq != e.seq {
+		twin = nil
+	}
+	if e.status == acknowledged {
+		if twin != nil {
+			twin.slot = -1
+		}
+		return
+	}
+	e.status, l.loss = lost, l.loss+1.0/lossMemory
+	if e.slot >= 0 && twin == nil && experiment.acks && c.isLatest(int(e.slot), e.seq, l.judged) {
+		c.plan(request{now, rtc.SlotSSRC(int(e.slot), rtc.Video), e.seq}, rtc.Video)
+	}
+}
+
+// isLatest reports whether a video packet has not been sent again since it had a transport-wide sequence number, and is
+// recent enough to be worth it.
+func (c *conn) isLatest(slot int, seq uint16, transportSeq rtc.Seq) bool {
+	s := &c.downlink.videos[slot]
+	sent := s.find(seq)
+	return sent != nil && sent.transportSeq == uint16(transportSeq) && int32(uint32(s.time)-sent.time) < int32(rtc.H264.Ticks(clock.Time(rtc.Patience)))
+}
+
+// leaveToFeedback reports whether a NACK of video needs no answer, because feedback has acknowledged the packet or
+// will soon judge it. Feedback that has paused for an RTT is not waited for.
+func (c *conn) leaveToFeedback(now clock.Time, slot int, seq uint16) bool {
+	l := c.downlink.repair.log
+	if l == nil || c.formats.SlotTransportCC[rtc.Video] == 0 || !experiment.acks || experiment.eager {
+		return false
+	}
+	sent := c.downlink.videos[slot].find(seq)
+	if sent == nil {
+		return false
+	}
+	transportSeq := l.next.Widen(sent.transportSeq)
+	e := l.entry(transportSeq)
+	if !l.holds(transportSeq) {
+		return false
+	}
+	e.status = max(e.status, missing)
+	return e.status == acknowledged || transportSeq >= l.judged && now.Sub(l.heard) < c.path.rtt()
+}

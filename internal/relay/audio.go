@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// maxAudioGap is the longest run of missing audio packets that a listener sees as a gap in the sequence numbers.
+	// A longer one is closed up, because nothing will fill it.
+	maxAudioGap = 50
+	// audioLeadIn is how many packets a slot's first may have overtaken.
+	audioLeadIn = 3
+	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
+	sentAudioSize = 64
+
+	// RED is made just deep enough that at most residualLoss of the packets are lost with all their copies. The two
+	// hops together then stay under the promised 1% of concealed audio.
+	residualLoss = 0.005
+	maxREDDepth  = 3
+)
+
+// An audioSlot forwards audio as it comes, gaps included, since a late packet holds up no other.
+// It adds a fixed offset to the sequence numbers of each source.
+type audioSlot struct {
+	numbering
+	from       *stream
+	codec      rtc.Codec
+	first      rtc.Seq // the first sequence number of this source
+	seqOffset  int64
+	timeOffset uint32
+	// sent is nil unless the listener has RED or transport-cc. Without those, a packet follows from its source alone.
+	sent *[sentAudioSize]sentAudio
+}
+
+type sentAudio struct {
+	wireRecord
+	seq uint32
+}
+
+// forward returns the header with which to send p, unless p is from before the slot took up its stream.
+func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
+	onRoomClock := uint32(p.Codec().Ticks(p.Capture))
+	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
+		s.from, s.codec, s.first = from, p.Codec(), s.newest+1
+		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
+		// Before a slot's first packet, sequence numbers can be kept free without making a gap.
+		if s.newest == 0 && !from.audio.get(p.Seq-1, &trunk.Packet{}) {
+			s.seqOffset += audioLeadIn
+		}
+	}
+	h := s.header(p)
+	if h.Seq > s.newest {
+		s.newest, s.skew = h.Seq, h.Time-onRoomClock
+	}
+	s.note(now, h.Seq, p)
+	return h, h.Seq >= s.first
+}
+
+func (s *audioSlot) header(p *trunk.Packet) rtc.Header {
+	return rtc.Header{Seq: rtc.Seq(p.Seq + s.seqOffset), Time: uint32(p.Time) + s.timeOffset, Marker: p.Marker}
+}
+
+// get sets p to the packet with a sequence number, if it is of the present source and still held.
+func (s *audioSlot) get(seq rtc.Seq, p *trunk.Packet) bool {
+	return s.from != nil && seq >= s.first && seq <= s.newest && s.from.audio.get(int64(seq)-s.seqOffset, p)
+}
+
+// again finds a packet that the listener has NACKed, and how it was first sent.
+func (s *audioSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, first wireRecord, ok bool) {
+	seq := s.newest.Widen(wire)
+	if !s.get(seq, p) {
+		return h, first, false
+	}
+	if s.sent == nil {
+		return s.header(p), first, true
+	}
+	sent := s.sent[seq%sentAudioSize]
+	return s.header(p), sent.wireRecord, sent.seq == uint32(seq)
+}
+
+// holds reports whether a packet could be retransmitted.
+func (s *audioSlot) holds(wire uint16) bool {
+	_, _, ok := s.again(wire, &trunk.Packet{})
+	return ok
+}
+
+// record returns a fresh record for a packet that is sent for the first time.
+func (s *audioSlot) record(seq rtc.Seq) *wireRecord {
+	if s.sent == nil {
+		s.sent = new([sentAudioSize]sentAudio)
+	}
+	sent := &s.sent[seq%sentAudioSize]
+	*sent = sentAudio{seq: uint32(seq)}
+	return &sent.wireRecord
+}
+
+// redDepth returns how many earlier packets each audio packet should carry on a link with so much random loss.
+func redDepth(loss float64) (depth uint8) {
+	for residual := loss; residual > residualLoss && depth < maxREDDepth; residual *= loss {
+		depth++
+	}
+	return depth
+}
+
+// deliverAudio queues the audio that has come from a seat since the last tick, and returns the number of packets.
+func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
+	d, out := c.downlink, &c.core().outbox
+	var p trunk.Packet
+	for _, audio := range source.audios {
+		if !audio.from.audio.get(audio.seq, &p) {
+			continue
+		}
+		if _, ok := c.formats.SlotType(p.Codec()); !ok {
+			continue
+		}
+		h, ok := d.audios[slot].forward(now, audio.from, &p)
+		if !ok {
+			continue
+		}
+		next := outgoing{header: c.address(h, slot, &p), payload: p.Payload}
+		if c.formats.SlotRED != [rtc.Codecs]uint8{} || next.header.TransportID != 0 {
+			next.record = d.audios[slot].record(h.Seq)
+		}
+		if c.formats.SlotRED[p.Codec()] != 0 {
+			next.record.redDepth = c.addRED(&next, slot, &p, redDepth(c.randomLoss()))
+			d.repair.budget.red += float32(len(next.payload) - len(p.Payload))
+		}
+		out.add(next)
+		// The loss of a slot's first packets leaves no gap, so the listener would not NACK them. They go twice.
+		if h.Seq <= audioLeadIn {
+			next.repeat = true
+			out.add(next)
+		}
+		d.repair.budget.media += float32(len(p.Payload))
+		sent++
+	}
+	return sent
+}
+
+// addRED makes next, which holds p, carry up to depth of the packets before it too. It returns how many of those the
+// slot holds. Called again with that depth, it gives the same bytes or returns less.
+func (c *conn) addRED(next *outgoing, slot int, p *trunk.Packet, depth uint8) uint8 {
+	s, out := &c.downlink.audios[slot], &c.core().outbox
+	blocks := make([]rtc.REDBlock, 0, maxREDDepth)
+	var earlier trunk.Packet
+	for len(blocks) < int(depth) && s.get(next.header.Seq-1-rtc.Seq(len(blocks)), &earlier) {
+		blocks = append(blocks, rtc.REDBlock{Payload: earlier.Payload, Age: uint32(p.Time - earlier.Time)})
+	}
+	if len(blocks) > 0 {
+		next.payload = out.keep(rtc.AppendRED(out.space(), next.header.Type, p.Payload, blocks...))
+		next.header.Type = c.formats.SlotRED[p.Codec()]
+	}
+	return uint8(len(blocks))
+}
+
+// audioAgain returns a NACKed audio packet exactly as it was first sent. Audio has no RTX, so the SRTP nonce is the same.
+func (c *conn) audioAgain(slot int, seq uint16) (outgoing, bool) {
+	var p trunk.Packet
+	h, first, ok := c.downlink.audios[slot].again(seq, &p)
+	if !ok {
+		return outgoing{}, false
+	}
+	h.TransportSeq = first.transportSeq
+	again := outgoing{header: c.address(h, slot, &p), payload: p.Payload, repeat: true}
+	ok = c.addRED(&again, slot, &p, first.redDepth) == first.redDepth
+	return again, ok
+}
