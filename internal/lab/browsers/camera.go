@@ -18,8 +18,9 @@ const (
 	stampBits = 7
 )
 
-// writeVideo writes a Y4M file on which an encoder spends any bitrate that it is allowed: a pattern that pans
-// behind another that ripples, with sensor noise. The top twelfth of each frame holds its number.
+// writeVideo writes a Y4M file on which an encoder spends any bitrate that it is allowed: a pattern that pans, a
+// finer one that sways in front of it, and sensor noise. It is no harder than that, or the encoder would lower the
+// resolution. The top twelfth of each frame holds its number.
 func writeVideo(path string, c Camera) error {
 	file, err := os.Create(path)
 	if err != nil {
@@ -46,11 +47,15 @@ func paintScene(luma []byte, c Camera, phase float64, noise *rand.Rand) {
 		}
 		return values
 	}
-	panX, panY := wave(c.Width, 5, 2*phase), wave(c.Height, 3, math.Sin(phase))
-	rippleX, rippleY := wave(c.Width, 29, -3*phase), wave(c.Height, 17, 2*phase)
+	backX, backY := wave(c.Width, 5, phase), wave(c.Height, 3, 0)
+	frontX, frontY := wave(c.Width, 24, 3*math.Sin(phase)), wave(c.Height, 13, 2*math.Cos(phase))
 	for y := range c.Height {
 		for x := range c.Width {
-			luma[y*c.Width+x] = byte(122 + 60*panX[x]*panY[y] + 20*rippleX[x]*rippleY[y] + 12*noise.Float64())
+			level := 50 * backX[x] * backY[y]
+			if 3*x/c.Width == 1 && 4*y > c.Height {
+				level = 30 * frontX[x] * frontY[y]
+			}
+			luma[y*c.Width+x] = byte(122 + level + 12*noise.Float64())
 		}
 	}
 }
