@@ -40,7 +40,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium varnish $(OPENH264)
+	@scripts/need ffmpeg chromium espeak-ng varnish $(OPENH264)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

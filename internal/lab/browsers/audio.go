@@ -25,17 +25,20 @@ const (
 	// The alignment pays this much, in decibels of mismatch, to change its delay by one hop or by any amount.
 	stepCost, jumpCost = 1.5, 25
 	// Speech was not heard if it differs from what was played by more than unheardDB on average, over the block and
-	// unheardReach blocks on either side. One or two concealed packets stay below that.
-	unheardDB, unheardReach = 7, 2
+	// unheardReach blocks on either side. Opus alone makes it differ by 1 dB, and one concealed packet by 2 or 3.
+	unheardDB, unheardReach = 5, 3
 )
 
 // A recording is the audio of one track.
 type recording struct {
 	PCM    []byte
-	Chunks []struct {
-		At      float64 // when it reached the page
-		Samples int
-	}
+	Chunks []chunk
+}
+
+// A chunk is the next so many samples of a recording, with the time at which they reached the page.
+type chunk struct {
+	At      float64
+	Samples int
 }
 
 // place returns the samples between two times, with silence where there were none. A page may be told of a chunk
@@ -152,7 +155,8 @@ func align(said, heard []spectrum) []int {
 				}
 			}
 			cameFrom[block][lag] = uint16(from)
-			cost[lag] = least + said[block*blockHops].distance(&heard[block*blockHops+lag])
+			// Capping the mismatch keeps speech that was lost from being matched with other speech that merely resembles it.
+			cost[lag] = least + min(unheardDB, said[block*blockHops].distance(&heard[block*blockHops+lag]))
 		}
 	}
 	for block, lag := len(path)-1, cheapest(); block >= 0; block-- {
