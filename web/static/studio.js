@@ -5,7 +5,7 @@ import { Control, HOST, Speaker } from "./client/kiteline.js";
 import { cell, link, make, say, show, trying, ui } from "./page.js";
 
 // One of nine pictures needs no more, and the others must download eight.
-const CAMERA = { width: 640, height: 360, frameRate: 15 };
+const CAMERA = { width: 1280, height: 720, frameRate: 30 };
 const FAREWELLS = {
   left: "You have left your seat.",
   kicked: "The host has removed you from the room.",

@@ -1,11 +1,10 @@
 // One WebRTC connection to one relay. A speaker holds two, and sends on one.
 
 import { backOff } from "./control.js";
+import { fitEncodings, offeredEncodings } from "./layers.js";
 
 const KINDS = /** @type {const} */ (["audio", "video"]);
 const SLOTS = 8;
-// Enough for 360p, and little enough that a phone can download eight.
-const VIDEO_BITS = 600_000;
 // A connection that is not up by then is offered again.
 const CONNECT_MS = 8000;
 
@@ -100,7 +99,7 @@ export class Connection {
   /** @param {RTCConfiguration} configuration */
   #open(configuration) {
     const peer = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
-    for (const kind of KINDS) add(peer, kind, { direction: "sendonly", sendEncodings: [{ active: false }] });
+    for (const kind of KINDS) add(peer, kind, { direction: "sendonly", sendEncodings: kind === "video" ? offeredEncodings() : [{ active: false }] });
     // All the slots are agreed now, so a change of seats needs no new offer.
     this.slots = Array.from({ length: SLOTS }, () => new MediaStream(KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver.track)));
     this.#counts = { bytes: 0, answers: 0 };
@@ -113,7 +112,8 @@ export class Connection {
     this.#configure(async (sender, kind) => {
       await sender.replaceTrack(media?.getTracks().find((track) => track.kind === kind) ?? null);
       const parameters = sender.getParameters();
-      Object.assign(parameters.encodings[0], { active: media !== null }, kind === "video" && { maxBitrate: VIDEO_BITS });
+      if (kind === "video") fitEncodings(parameters.encodings, sender.track);
+      else parameters.encodings[0].active = media !== null;
       await sender.setParameters(parameters);
     });
     // An encoder that has sent before would resume on a delta frame.
@@ -121,7 +121,11 @@ export class Connection {
   }
 
   sendKeyframe() {
-    this.#configure((sender, kind) => kind === "video" && sender.setParameters(sender.getParameters(), { encodingOptions: [{ keyFrame: true }] }));
+    this.#configure((sender, kind) => {
+      if (kind !== "video") return;
+      const parameters = sender.getParameters();
+      return sender.setParameters(parameters, { encodingOptions: parameters.encodings.map(() => ({ keyFrame: true })) });
+    });
   }
 
   /** A sender takes one change at a time. @param {(sender: RTCRtpSender, kind: string) => unknown} change */
