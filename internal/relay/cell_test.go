@@ -38,6 +38,8 @@ type cell struct {
 	random *rand.Rand
 	events map[clock.Time][]func()
 	thin   bool
+	real   bool
+	offer  func() *rtc.Offer // of each new connection
 	seats  room.Seats
 	relays [2]*testRelay
 	guests []*guest
@@ -47,6 +49,7 @@ type cell struct {
 
 func newCell(t testing.TB) *cell {
 	c := &cell{TB: t, now: epoch, random: rand.New(rand.NewPCG(1, 2)), events: map[clock.Time][]func(){}}
+	c.offer = func() *rtc.Offer { return testOffer }
 	for i := range c.relays {
 		r := &testRelay{cell: c, epoch: firstEpoch, stepEvery: stepEvery, punctual: -1, ends: map[netip.AddrPort]*end{}}
 		r.core = newCore(r, 0, trunk.Stream(i+1)<<32)
@@ -92,7 +95,7 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 // announce tells both relays what the ledger says.
 func (c *cell) announce() {
 	for i, r := range c.relays {
-		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin}
+		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
 		if !c.alone {
 			ch.peer = relayNames[1-i]
 		}
@@ -268,6 +271,7 @@ type guest struct {
 	active   *end
 	phase    time.Duration
 
+	camera      *camera // sends the video, unless it is nil
 	silent      bool
 	obeys       bool   // sends reports, and nothing else while muted
 	protected   bool   // by parity
@@ -322,7 +326,7 @@ func (g *guest) connect(relay int) {
 	c, r := g.cell, g.cell.relays[relay]
 	e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
 	e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, e.credentials); err != nil {
+	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, c.offer(), e.credentials); err != nil {
 		c.Fatal(err)
 	}
 	client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(relay)})
@@ -378,7 +382,9 @@ func (g *guest) step() {
 	if sends && age%(20*ms) == 0 && !g.silent {
 		g.sendFrame(rtc.Audio, nalDelta, 160)
 	}
-	if sends && age%(66*ms) == 0 {
+	if sends && g.camera != nil {
+		g.camera.step(age)
+	} else if sends && age%(66*ms) == 0 {
 		nal, size := uint8(nalDelta), 1880-g.spread+g.cell.random.IntN(2*g.spread+1)
 		if g.keyWanted || g.keyEvery > 0 && g.frames[rtc.Video]%g.keyEvery == 0 {
 			nal, size, g.keyWanted = nalKey, 4*size, false
@@ -470,6 +476,8 @@ func (e *end) receiveFeedback(data []byte) {
 		switch {
 		case m.Type == rtc.KeyframeRequest:
 			e.receiveKeyframeRequest(m)
+		case m.Type == rtc.Nack && g.camera != nil && m.SSRC != rtc.AudioSSRC:
+			g.camera.receiveNACK(e, m)
 		case m.Type == rtc.Nack:
 			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
 			if packet := e.sent[key]; packet != nil {
@@ -491,6 +499,9 @@ func (e *end) receiveKeyframeRequest(m rtc.Message) {
 	}
 	e.firSeq, e.firAt, e.firCopies = m.Seq, now, 1
 	g.keyWanted, g.keyRequests = true, append(g.keyRequests, now)
+	if g.camera != nil {
+		g.camera.receiveKeyframeRequest(m.SSRC)
+	}
 }
 
 // share returns how much of what a speaker captured in a span reached g within a delay.

@@ -207,7 +207,9 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p 
 		return
 	}
 	if c.stream == nil || c.stream.ended {
+		before := c.stream
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
+		c.stream.inherit(before)
 	}
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()

@@ -96,12 +96,22 @@ type fir struct {
 	began  clock.Time // when the first was sent
 }
 
-// neediest returns the layer whose need for a keyframe has gone longest without a request, or nil. Of equals it is the lowest.
+// neediest returns the layer for which to request a keyframe, or nil. Layers that a listener or a mixer
+// has chosen go before the others, and equals take turns.
 func (s *stream) neediest(now clock.Time) (neediest *layer) {
+	before := func(a, b *layer) bool {
+		if chosen := now.Sub(a.neededAt) < videoPause; chosen != (now.Sub(b.neededAt) < videoPause) {
+			return chosen
+		}
+		return a.demand.asked < b.demand.asked
+	}
 	for _, l := range s.layers {
-		if l.demand.pending(now) && (neediest == nil || l.demand.asked < neediest.demand.asked) {
+		if l.demand.pending(now) && (neediest == nil || before(l, neediest)) {
 			neediest = l
 		}
+	}
+	if neediest != nil && s.keyed == 0 {
+		return s.layerFor(0) // Every listener can start on the lowest layer.
 	}
 	return neediest
 }

@@ -69,6 +69,14 @@ func (s *stream) layer(id trunk.Layer) *layer {
 	return l
 }
 
+// inherit takes over the simulcast layers of the connection's stream before a mute, which may be nil.
+// Otherwise only a keyframe of each would show which is the lowest.
+func (s *stream) inherit(before *stream) {
+	if before != nil && before.simulcast() {
+		s.setStates(trunk.Run{Records: before.appendStates(nil)})
+	}
+}
+
 // rank sorts the layers by size, since senders list them in either order. One whose size is not known goes last.
 func (s *stream) rank() {
 	s.revision++
