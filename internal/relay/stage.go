@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -136,7 +137,7 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 // keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
 	if !s.thin() {
-		s.due = s.ticked.Add(s.core.tick)
+		s.due = s.ticked.Add(cmp.Or(experiment.tick, s.core.tick))
 	}
 }
 

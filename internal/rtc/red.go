@@ -40,6 +40,12 @@ func AppendRED(dst []byte, payloadType uint8, current []byte, earlier ...REDBloc
 // maxREDBlocks is how many of a packet's redundant blocks are read. It bounds the work that one datagram can cause.
 const maxREDBlocks = 4
 
+// REDPrimarySize returns the size of a RED packet's own payload, without its redundant blocks.
+func REDPrimarySize(p Packet) int {
+	p, _ = splitRED(p, make([]Packet, 0, maxREDBlocks))
+	return len(p.Payload)
+}
+
 // splitRED returns the packet that p carries, and appends to earlier its redundant blocks as packets, oldest first.
 // RED has no sequence numbers, so the blocks are taken to be consecutive, as every WebRTC sender makes them.
 // A malformed p yields one packet with no payload.

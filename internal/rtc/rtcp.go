@@ -81,6 +81,7 @@ const (
 	ReceiverReport                         // Reception
 	Nack                                   // Seq
 	KeyframeRequest                        // a picture loss or a full intra request
+	ReportRequest                          // for a sender report at once
 	TransportCC                            // Body, for ParseTransportFeedback
 )
 
@@ -119,6 +120,8 @@ func readMessages(b []byte, yield func(Message) bool) {
 			more = readReceptions(body[4:], count, yield)
 		case kind == typeTransportFeedback && count == formatNack && len(body) >= 8:
 			more = readNacks(be.Uint32(body[4:]), body[8:], yield)
+		case kind == typeTransportFeedback && count == formatRapidResync && len(body) >= 8:
+			more = yield(Message{Type: ReportRequest, SSRC: be.Uint32(body[4:])})
 		case kind == typeTransportFeedback && count == formatTransportCC && len(body) >= 8:
 			more = yield(Message{Type: TransportCC, SSRC: be.Uint32(body[4:]), Body: body[8:]})
 		case kind == typePayloadFeedback && count == formatPictureLoss && len(body) >= 8:

@@ -14,6 +14,7 @@ const (
 	AudioSSRC = 0x4b4c0100
 	VideoSSRC = 0x4b4c0101
 	FECSSRC   = 0x4b4c0102
+	RTXSSRC   = 0x4b4c0103
 )
 
 // SpeakerFormats are what our own speakers offer. They send at a fixed rate, so
@@ -23,9 +24,18 @@ var SpeakerFormats = Formats{
 	RED: 97, FEC: 98, FIR: true,
 }
 
-// SpeakerOffer returns the offer of one of our own speakers: a section to send
-// each kind, then a pair for every slot.
-func SpeakerOffer(ours Credentials, id *Identity) string {
+// StockFormats are what the lab's stock speakers offer. They are the means of repair and feedback that Chromium offers,
+// with G.711 in place of Opus.
+var StockFormats = Formats{
+	Media: SpeakerFormats.Media, Camera: VideoFormats{H264: {Type: 96, RTX: 99}}, SlotVideo: VideoFormats{H264: {Type: 96, RTX: 99}},
+	RED: 97, TransportCC: 3, FIR: true, SlotRED: [Codecs]uint8{PCMU: 97}, SlotFEC: 100, SlotTransportCC: [Kinds]uint8{3, 3},
+}
+
+// SpeakerOffer returns the offer of SpeakerFormats.
+func SpeakerOffer(ours Credentials, id *Identity) string { return SpeakerFormats.Offer(ours, id) }
+
+// Offer returns a synthetic speaker's offer: a section to send each kind, then a pair for every slot.
+func (f Formats) Offer(ours Credentials, id *Identity) string {
 	const h264 = "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"
 	mids := make([]string, Kinds*room.MaxSeats)
 	for i := range mids {
@@ -37,21 +47,28 @@ func SpeakerOffer(ours Credentials, id *Identity) string {
 		if i < Kinds {
 			r, direction = uplink, "sendonly"
 		}
-		formats := SpeakerFormats.listAudio(r)
+		formats := f.listAudio(r)
 		if kind == Video {
-			formats = SpeakerFormats.listVideo(r, H264, &videoParameters{H264: h264})
+			formats = f.listVideo(r, H264, &videoParameters{H264: h264})
 		}
 		w.section(mid, kind, 0, formats)
 		w.transport(ours, "actpass")
-		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, SpeakerFormats.Media[kind])
+		w.line("a=%s\r\na=rtcp-rsize\r\na=rtcp-fb:%d nack", direction, f.Media[kind])
 		if kind == Video {
-			w.line("a=rtcp-fb:%d nack pli\r\na=rtcp-fb:%[1]d ccm fir", SpeakerFormats.Media[kind])
+			w.line("a=rtcp-fb:%d nack pli\r\na=rtcp-fb:%[1]d ccm fir", f.Media[kind])
 		}
 		if r == uplink {
 			w.line("a=ssrc:%d cname:%s", AudioSSRC+uint32(kind), ours.Ufrag)
 		}
-		if r == uplink && kind == Video {
-			w.line("a=ssrc:%d cname:%s\r\na=ssrc-group:FEC-FR %d %[1]d", FECSSRC, ours.Ufrag, VideoSSRC)
+		pair := func(semantics string, ssrc uint32, payloadType uint8) {
+			if r == uplink && kind == Video && payloadType != 0 {
+				w.line("a=ssrc:%d cname:%s\r\na=ssrc-group:%s %d %[1]d", ssrc, ours.Ufrag, semantics, VideoSSRC)
+			}
+		}
+		pair("FEC-FR", FECSSRC, f.FEC)
+		pair("FID", RTXSSRC, f.Camera[H264].RTX)
+		if f.TransportCC != 0 {
+			w.line("a=rtcp-fb:%d transport-cc\r\na=extmap:%d %s", f.Media[kind], f.TransportCC, transportCCURI)
 		}
 	}
 	return w.String()

@@ -90,6 +90,9 @@ func (s *Socket) tune() {
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
 }
 
+// DisableGRO has the kernel split each GSO batch before it reaches the socket, as it does for a browser's.
+func (s *Socket) DisableGRO() { _ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 0) }
+
 // ListenEverywhere returns a socket that has one port on all of this host's IPv4
 // addresses. Each of its datagrams names one of those as Local.
 func ListenEverywhere() (*Socket, error) {

@@ -17,6 +17,9 @@ type native struct{}
 
 func (native) tune() {}
 
+// DisableGRO does nothing, as only Linux has receive offload.
+func (*Socket) DisableGRO() {}
+
 // ListenEverywhere is not to be had on this system.
 func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }
 

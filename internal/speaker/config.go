@@ -31,6 +31,8 @@ type Config struct {
 	Seed uint64
 	// Stubborn makes the speaker go on sending when it is muted or kicked.
 	Stubborn bool
+	// Stock makes the speaker repair loss only as Chromium does, and change relay as our JavaScript client does.
+	Stock bool
 
 	Link     Link     // nil adds nothing to the real network
 	Observer Observer // may be nil

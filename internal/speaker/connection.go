@@ -49,6 +49,7 @@ type connection struct {
 type ends struct {
 	speaker  *speaker
 	up, down lane
+	stock    *stockState // nil for the app
 	bound    bool        // once the relay has answered the offer
 	port     int         // among the loop's
 	cipher   *rtc.Cipher // nil until the handshake is done
@@ -74,11 +75,15 @@ type standing struct {
 
 func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
 	up, down := s.Link.Paths()
-	return &connection{
+	c := &connection{
 		ends:     ends{speaker: s, up: lane{up, prefetch.Behind(up)}, down: lane{down, prefetch.Behind(down)}},
 		standing: standing{post: post, offerAt: offerAt},
 		backoff:  minBackoff, uplink: newUplink(s.random),
 	}
+	if c.downlink.dues.feedback = never; s.Stock {
+		c.stock = new(stockState)
+	}
+	return c
 }
 
 // later is speaker.post for work that dies with the connection.
@@ -160,7 +165,7 @@ func (c *connection) offer() {
 	}
 	go func() {
 		ours := rtc.NewCredentials()
-		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, rtc.SpeakerOffer(ours, s.loop.identity))
+		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, s.client.formats.Offer(ours, s.loop.identity))
 		var relay rtc.Answer
 		if err == nil && answer.Relay != c.post {
 			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another post than signaling names"}
@@ -194,7 +199,7 @@ func (c *connection) promoted(now clock.Time) {
 // trusted reports whether a primary has earned our return: it has answered all
 // through its probation, or once since it was promoted, if we have not left it since.
 func (c *connection) trusted() bool {
-	return c.heard.Sub(c.steadySince) >= probation || c.heard >= c.promotedAt && c.promotedAt > c.leftAt
+	return c.heard.Sub(c.steadySince) >= c.speaker.client.probation || c.heard >= c.promotedAt && c.promotedAt > c.leftAt
 }
 
 // check sends a binding request. Its transaction is the time, so the answer shows
@@ -203,8 +208,13 @@ func (c *connection) check(now clock.Time) {
 	var id rtc.Transaction
 	binary.BigEndian.PutUint64(id[:], uint64(now))
 	c.send(rtc.Check(c.ours, c.relay.Credentials, id))
-	if c.checkAt = now.Add(probeInterval); c.handshake == nil && now.Sub(c.heard) < probeInterval {
+	switch {
+	case c.handshake != nil:
+		c.checkAt = now.Add(c.speaker.client.recheck)
+	case now.Sub(c.heard) < probeInterval:
 		c.checkAt = now.Add(firstChecks)
+	default:
+		c.checkAt = now.Add(probeInterval)
 	}
 }
 
@@ -216,11 +226,12 @@ func (c *connection) checked(now, asked clock.Time) {
 	}
 	c.rtt += (trip - c.rtt) / 4
 
-	if now.Sub(c.heard) > unsteadyGap {
+	// A page cannot make its browser probe a relay, so it sees no gaps, and counts from the first answer after it left.
+	if s.Stock && c.heard <= c.leftAt || !s.Stock && now.Sub(c.heard) > unsteadyGap {
 		c.steadySince = now
 	}
 	c.heard = now
-	if c == s.active || c.post != s.relays.Primary {
+	if c == s.active || c.post != s.relays.Primary || s.Stock {
 		c.checkAt = now.Add(consentInterval - s.within(consentInterval/5))
 	}
 	s.loop.wake(s)
@@ -240,6 +251,12 @@ func (c *connection) secured(cipher *rtc.Cipher, err error) {
 
 func (c *connection) send(datagram []byte) { c.speaker.loop.send(c, datagram) }
 
+func (c *connection) sendRTP(h rtc.Header, payload []byte) {
+	l := c.speaker.loop
+	l.sealed = c.cipher.SealRTP(l.sealed[:0], h, payload, 0)
+	c.send(l.sealed)
+}
+
 func (c *connection) sendRTCP(messages []byte) {
 	l := c.speaker.loop
 	l.sealed = c.cipher.SealRTCP(l.sealed[:0], messages)
@@ -254,6 +271,8 @@ func (c *connection) receive(now clock.Time, datagram []byte) {
 		}
 	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
 		c.handshake.Feed(datagram)
+	case protocol == rtc.RTP && c.cipher != nil:
+		c.receiveStock(now, datagram)
 	case protocol == rtc.RTCP && c.cipher != nil:
 		if messages, ok := c.cipher.OpenRTCP(datagram); ok {
 			c.heard, c.fed = now, now
@@ -267,11 +286,15 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 	for m := range rtc.Messages(messages) {
 		switch m.Type {
 		case rtc.Nack:
-			c.retransmit(m)
+			c.retransmit(now, m)
 		case rtc.KeyframeRequest:
 			if c.uplink.firs.isNew(now, m, c.rtt) {
 				s.Observer.AskedForKeyframe(s.loop.wall)
 				s.studio.camera.RequestKeyframe()
+			}
+		case rtc.ReportRequest:
+			if s.Stock { // The app's reports are prompt without that.
+				c.sendRTCP(c.senderReports(now))
 			}
 		case rtc.ReceiverReport:
 			c.uplink.learn(m.Reception)

@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -83,8 +84,8 @@ func (d *decoder) decodable(p picture) bool {
 }
 
 // wantsKeyframe reports, once in a while, that repair has given up on the chain.
-func (d *decoder) wantsKeyframe(now clock.Time) bool {
-	if d.stuckSince == 0 || now.Sub(d.stuckSince) < rtc.Patience {
+func (d *decoder) wantsKeyframe(now clock.Time, after time.Duration) bool {
+	if d.stuckSince == 0 || now.Sub(d.stuckSince) < after {
 		return false
 	}
 	d.stuckSince = now

@@ -61,7 +61,7 @@ func TestAKeyframeIsWantedOnlyWhenRepairHasGivenUp(t *testing.T) {
 	}
 	var asked []time.Duration
 	for wait := time.Duration(0); wait < 5*rtc.Patience/2; wait += rtc.Patience / 10 {
-		if d.wantsKeyframe(epoch.Add(wait)) {
+		if d.wantsKeyframe(epoch.Add(wait), app.stuckFor) {
 			asked = append(asked, wait)
 		}
 	}

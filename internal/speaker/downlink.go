@@ -25,12 +25,13 @@ type downlink struct {
 
 // dues says when each of a downlink's tracks has something to ask for.
 type dues struct {
-	tracks int
-	at     [room.Slots * rtc.Kinds]clock.Time
+	tracks   int
+	feedback clock.Time // of a stock speaker's next transport-cc feedback
+	at       [room.Slots * rtc.Kinds]clock.Time
 }
 
 func (d *dues) first() clock.Time {
-	first := never
+	first := d.feedback
 	for _, at := range d.at[:d.tracks] {
 		first = min(first, at)
 	}
@@ -43,12 +44,13 @@ type track struct {
 	kind        rtc.Kind
 	receiver    rtc.Receiver
 	decoder     decoder
+	nacks       nackList // of a stock speaker, which does not ask the receiver what is missing
 }
 
 func (c *connection) track(slot int, kind rtc.Kind) *track {
 	d := &c.downlink
 	if d.bySlot[slot][kind] == nil {
-		t := &track{index: len(d.tracks), slot: slot, kind: kind, receiver: *rtc.NewReceiver(kind, rtc.Formats{Media: rtc.SpeakerFormats.Media})}
+		t := &track{index: len(d.tracks), slot: slot, kind: kind, receiver: *rtc.NewReceiver(kind, c.speaker.client.formats.OfSlots())}
 		d.bySlot[slot][kind], d.tracks = t, append(d.tracks, t)
 		d.dues.tracks, d.dues.at[t.index] = len(d.tracks), never
 	}
@@ -114,7 +116,7 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	if d.echoes == 0 {
 		d.began = now
 	}
-	if m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
+	if c.stock == nil && m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
 		d.echoes++
 		l.plain = rtc.AppendReceiverReport(l.plain[:0], rtc.AudioSSRC, receiver.Report(now))
 		c.sendRTCP(l.plain)
@@ -133,7 +135,7 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 		t.receiver.NoOpening(now, p.Seq)
 	}
 	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(t, shot.Stamp) })
-	if c == s.active && t.decoder.wantsKeyframe(now) {
+	if c == s.active && t.decoder.wantsKeyframe(now, s.client.stuckFor) {
 		s.loop.plain = rtc.AppendPLI(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
 		c.sendRTCP(s.loop.plain)
 	}
@@ -152,16 +154,26 @@ func (s *speaker) play(t *track, stamp synthetic.Stamp) {
 	}
 }
 
-// sendNACKs sends the requests that are due, in one datagram.
-func (c *connection) sendNACKs(now clock.Time) {
+// sendFeedback sends the NACKs that are due, in one datagram, and transport-cc feedback if that is due.
+func (c *connection) sendFeedback(now clock.Time) {
 	d, l := &c.downlink, c.speaker.loop
+	if d.dues.feedback <= now {
+		c.sendTransportFeedback()
+	}
 	l.plain = l.plain[:0]
 	for i, due := range d.dues.at[:d.dues.tracks] {
-		if t := d.tracks[i]; due <= now {
+		if due > now {
+			continue
+		}
+		t := d.tracks[i]
+		if c.stock != nil {
+			l.missing = t.nacks.missing(now, c.rtt, l.missing[:0])
+			d.dues.at[i] = t.nacks.due(c.rtt)
+		} else {
 			l.missing = t.receiver.Missing(now, c.rtt, l.missing[:0])
-			l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
 			d.dues.at[i] = t.receiver.Due()
 		}
+		l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
 	}
 	l.repairs[c.port] = d.dues.first()
 	if len(l.plain) > 0 {

@@ -159,7 +159,7 @@ func (l *loop) turn() {
 	}
 	for n, due := range l.repairs {
 		if due <= l.now {
-			l.ports.all[n].conn.sendNACKs(l.now)
+			l.ports.all[n].conn.sendFeedback(l.now)
 		}
 	}
 	l.woken = l.woken[:0]
@@ -177,11 +177,11 @@ func (l *loop) turn() {
 	}
 }
 
-// take puts a datagram from the relay on the connection's link. Media is opened
-// now, while it and the keys are in the cache, and only what it says travels on.
+// take puts a datagram from the relay on the connection's link. The app's media is opened now, while it and the keys
+// are in the cache, and only what it says travels on. A stock speaker needs the bytes, to decode RED and FEC.
 func (l *loop) take(c *connection, datagram []byte) {
 	delays, n := c.down.Pass(l.wall, len(datagram))
-	if rtc.Classify(datagram) != rtc.RTP {
+	if rtc.Classify(datagram) != rtc.RTP || c.stock != nil {
 		for _, delay := range delays[:n] {
 			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
 		}
@@ -281,11 +281,11 @@ func (l *loop) remove(s *speaker) {
 // wake has s look at its chores in this tick.
 func (l *loop) wake(s *speaker) { l.wakes[s.index] = l.now }
 
-// open gives a connection a fresh port. One whose link rebinds has a socket to itself,
+// open gives a connection a fresh port. A stock speaker's has a socket to itself, and so has one whose link rebinds,
 // as it is then the UDP port that must change.
 func (l *loop) open(c *connection) error {
 	_, rebinds := c.speaker.Link.NextRebind(l.wall)
-	n, err := l.ports.open(c, c.relay.Addr, rebinds)
+	n, err := l.ports.open(c, c.relay.Addr, rebinds || c.stock != nil)
 	for len(l.repairs) <= n {
 		l.repairs = append(l.repairs, never)
 	}

@@ -78,6 +78,9 @@ func (p *ports) open(c *connection, relay netip.AddrPort, alone bool) (n int, er
 	port.conn, port.relay = c, relay
 	if alone || p.shared == nil || n >= p.addresses || !relay.Addr().Is4() {
 		if port.socket, err = rtc.Dial(relay); err == nil {
+			if c.stock != nil {
+				port.socket.DisableGRO()
+			}
 			err = p.poller.Add(port.socket, n)
 		}
 	}

@@ -10,12 +10,6 @@ import (
 )
 
 const (
-	// silence is how long the relay that we send to may send nothing. It sends at
-	// least every 60 ms, or 130 when it is very busy, so this is two to five losses in a row.
-	silence = 300 * time.Millisecond
-	// probation is how long the primary must answer before we go back to it, so
-	// that one that comes and goes does not cost a keyframe each time.
-	probation = 2 * time.Second
 	// joinSpread is the longest that a joining speaker puts off its offer to the standby,
 	// which it makes sooner once it is on air or finds the primary out of reach.
 	joinSpread = 1500 * time.Millisecond
@@ -25,7 +19,7 @@ const (
 // speakers hear of the next at once, so each offers in its turn, whose length control sets.
 func (s *speaker) place(now clock.Time, relays api.Relays) {
 	joining := len(s.conns) == 0
-	if c := s.connection(relays.Primary); c != nil && relays.Primary != s.relays.Primary {
+	if c := s.connection(relays.Primary); c != nil && relays.Primary != s.relays.Primary && !s.Stock {
 		c.promoted(now)
 	}
 	s.relays = relays
@@ -106,7 +100,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 		standby.offerBy(now)
 	default:
 		// We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-		standby.shortenTurns(now, 3*silence)
+		standby.shortenTurns(now, 3*s.client.silence)
 	}
 	return next
 }
@@ -114,7 +108,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 // premature reports whether a standby may merely have won the race to connect. One that
 // was primary when we came had a head start, and the other's offer may not even have left.
 func (s *speaker) premature(standby *connection, now clock.Time) bool {
-	return s.active == nil && standby.post != s.firstChoice && now.Sub(standby.steadySince) <= probation
+	return s.active == nil && standby.post != s.firstChoice && now.Sub(standby.steadySince) <= s.client.probation
 }
 
 // outOfReachAt returns when a join stops waiting for a primary that has answered its offer and no
@@ -124,13 +118,13 @@ func outOfReachAt(primary, standby *connection) clock.Time {
 	if primary == nil || standby == nil || !primary.bound || primary.handshake != nil {
 		return never
 	}
-	return primary.heard.Add(standby.rtt + silence)
+	return primary.heard.Add(standby.rtt + primary.speaker.client.silence)
 }
 
 // silentAt returns when the active relay counts as silent. It can't know of a
 // move before our first packet reaches it.
 func (s *speaker) silentAt() clock.Time {
-	return max(s.active.fed, s.movedAt.Add(s.active.rtt)).Add(silence)
+	return max(s.active.fed, s.movedAt.Add(s.active.rtt+s.client.moveGrace)).Add(s.client.silence)
 }
 
 // mayTake reports whether c is worth moving to. One that we left must have been
@@ -143,7 +137,9 @@ func (s *speaker) mayTake(c *connection, now clock.Time) bool {
 // goes on receiving and resending, so a planned move loses nothing.
 func (s *speaker) move(now clock.Time, c *connection) {
 	if old := s.active; old != nil {
-		old.leftAt, old.steadySince, old.checkAt = now, now, now
+		if old.leftAt, old.steadySince = now, now; !s.Stock {
+			old.checkAt = now
+		}
 	} else {
 		s.studio.start(now)
 		// Others see us from here on, and would miss us for as long as we lack a standby.
@@ -152,7 +148,7 @@ func (s *speaker) move(now clock.Time, c *connection) {
 		}
 	}
 	s.active, s.movedAt = c, now
-	c.uplink.resume(now)
+	c.uplink.reportAt, c.uplink.reportGap = now.Add(s.client.firstReport), s.client.reportGap
 	s.studio.camera.RequestKeyframe()
 	s.Observer.Moved(c.post.Node, s.loop.wall)
 }

@@ -40,6 +40,7 @@ type speaker struct {
 // A listener is the part of a speaker that each packet from a relay needs.
 type listener struct {
 	loop     *loop
+	client   *client
 	observer Observer
 	active   *connection                 // where media goes; nil until one is ready
 	sources  uint32                      // the room's Source of Nobody
@@ -62,6 +63,9 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 	s := &speaker{
 		Config: cfg, ctx: ctx, end: end, listener: listener{loop: l, observer: cfg.Observer, sources: Source(cfg.Room, room.Nobody)},
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Speaker))),
+	}
+	if s.client = &app; cfg.Stock {
+		s.client = &stock
 	}
 	s.control = api.NewClient(cfg.Control, cfg.Token, newSignaling(s)).Via(s.random.IntN(len(cfg.Control)))
 	s.studio = newStudio(cfg, s.random.Uint64())

@@ -25,10 +25,8 @@ const (
 	lossMemory = 200
 	firstLoss  = 0.0065
 
-	// reportInterval is the wait between sender reports. The first few follow closely,
-	// as the relay needs one to place the stream in time, and any may be lost.
+	// reportInterval is the wait between RTCP reports.
 	reportInterval = time.Second
-	firstReports   = 60 * time.Millisecond
 )
 
 // An uplink is what one connection sends.
@@ -64,8 +62,6 @@ func newUplink(random *rand.Rand) uplink {
 	return u
 }
 
-func (u *uplink) resume(now clock.Time) { u.reportAt, u.reportGap = now, firstReports }
-
 func (u *uplink) protected() bool { return u.loss > protectAbove }
 
 // copies reports whether lone packets are worth protecting. They come too seldom for
@@ -90,7 +86,7 @@ func (u *uplink) learn(r rtc.Reception) {
 
 func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 	u, s := &c.uplink, c.speaker
-	protect := u.protected() && (len(payloads) > 1 || u.copies())
+	protect := !s.Stock && u.protected() && (len(payloads) > 1 || u.copies())
 	for i, payload := range payloads {
 		last := i == len(payloads)-1
 		h := c.sendMedia(rtc.Video, rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Video], Time: rtpTime, Marker: last}, payload)
@@ -105,12 +101,11 @@ func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 }
 
 func (c *connection) sendFEC(rtpTime uint32) {
-	u, l := &c.uplink, c.speaker.loop
+	u := &c.uplink
 	payload := u.parity.Take()
 	h := rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: u.fecSeq, Time: rtpTime, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}
 	u.fecSeq++
-	l.sealed = c.cipher.SealRTP(l.sealed[:0], h, payload, 0)
-	c.send(l.sealed)
+	c.sendRTP(h, payload)
 	c.speaker.up.Repair += len(payload)
 }
 
@@ -118,7 +113,7 @@ func (c *connection) sendAudio(rtpTime uint32, sound []byte) {
 	u, s := &c.uplink, c.speaker
 	follows := len(u.lastAudio) > 0 && rtpTime == u.lastAudioTime+uint32(len(u.lastAudio))
 	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, sound
-	if follows && u.protected() {
+	if follows && (s.Stock || u.protected()) {
 		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, sound, rtc.REDBlock{Payload: u.lastAudio, Age: rtpTime - u.lastAudioTime})
 		h.Type, payload = rtc.SpeakerFormats.RED, s.loop.plain
 	}
@@ -131,26 +126,34 @@ func (c *connection) sendAudio(rtpTime uint32, sound []byte) {
 // sendMedia gives a packet its place in its stream, and returns the whole header.
 func (c *connection) sendMedia(kind rtc.Kind, h rtc.Header, payload []byte) rtc.Header {
 	st := &c.uplink.streams[kind]
-	if st.history == nil {
-		st.history = make([][]byte, paces[c.speaker.Profile].history)
-	}
 	h.SSRC, h.Seq = rtc.AudioSSRC+uint32(kind), st.next
-	kept := &st.history[int(h.Seq)%len(st.history)]
-	*kept = c.cipher.SealRTP((*kept)[:0], h, payload, 0)
-	c.send(*kept)
+	if c.stock != nil {
+		c.sendStock(kind, h, payload)
+	} else {
+		if st.history == nil {
+			st.history = make([][]byte, paces[c.speaker.Profile].history)
+		}
+		kept := &st.history[int(h.Seq)%len(st.history)]
+		*kept = c.cipher.SealRTP((*kept)[:0], h, payload, 0)
+		c.send(*kept)
+	}
 	st.next, st.packets, st.bytes = st.next+1, st.packets+1, st.bytes+uint32(len(payload))
 	c.speaker.up.Packets++
 	return h
 }
 
-func (c *connection) retransmit(nack rtc.Message) {
+func (c *connection) retransmit(now clock.Time, nack rtc.Message) {
 	kind := nack.SSRC - rtc.AudioSSRC
 	if kind >= rtc.Kinds {
 		return
 	}
 	st := &c.uplink.streams[kind]
 	seq := st.next.Widen(nack.Seq)
-	if seq < st.next && seq >= st.next-rtc.Seq(min(int(st.packets), len(st.history))) {
+	switch held := min(int(st.packets), paces[c.speaker.Profile].history); {
+	case seq >= st.next || seq < st.next-rtc.Seq(held):
+	case c.stock != nil:
+		c.retransmitStock(now, rtc.Kind(kind), seq)
+	default:
 		datagram := st.history[int(seq)%len(st.history)]
 		c.send(datagram)
 		c.speaker.up.Repair += len(datagram) - rtc.Overhead
@@ -163,12 +166,7 @@ func (c *connection) report(now clock.Time) clock.Time {
 	if u.reportAt > now {
 		return u.reportAt
 	}
-	l.plain = l.plain[:0]
-	for kind := range rtc.Kind(rtc.Kinds) {
-		reading := c.speaker.studio.reading(kind, now)
-		reading.Packets, reading.Bytes = u.streams[kind].packets, u.streams[kind].bytes
-		l.plain = rtc.AppendSenderReport(l.plain, rtc.AudioSSRC+uint32(kind), reading)
-	}
+	l.plain = c.senderReports(now)
 	l.receptions = l.receptions[:0]
 	for _, t := range c.downlink.tracks {
 		prefetch.Of(&t.receiver)
@@ -182,4 +180,16 @@ func (c *connection) report(now clock.Time) clock.Time {
 	c.sendRTCP(l.plain)
 	u.reportAt, u.reportGap = now.Add(u.reportGap), min(2*u.reportGap, reportInterval)
 	return u.reportAt
+}
+
+// senderReports returns a sender report for each kind, in the loop's scratch space.
+func (c *connection) senderReports(now clock.Time) []byte {
+	l := c.speaker.loop
+	l.plain = l.plain[:0]
+	for kind, st := range &c.uplink.streams {
+		reading := c.speaker.studio.reading(rtc.Kind(kind), now)
+		reading.Packets, reading.Bytes = st.packets, st.bytes
+		l.plain = rtc.AppendSenderReport(l.plain, rtc.AudioSSRC+uint32(kind), reading)
+	}
+	return l.plain
 }

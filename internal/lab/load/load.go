@@ -93,7 +93,10 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	}
 	speakers := 0
 	for i, v := range w.venues {
-		if job.holds(i) {
+		switch {
+		case job.holds(i) && v.group.Stock(): // Such a speaker costs its loop twice as much.
+			speakers += 2 * v.speakers
+		case job.holds(i):
 			speakers += v.speakers
 		}
 	}

@@ -87,6 +87,9 @@ type Viewers struct {
 // MaxRoomViewers is the largest audience that one room is given.
 const MaxRoomViewers = 50_000
 
+// Stock reports whether the group's speakers repair loss only as a browser does.
+func (g *Group) Stock() bool { return g.Client == "stock" }
+
 // UnmarshalYAML fills in the defaults that are not zero. It takes a function rather than a node, because only
 // that form passes on the decoder's refusal of unknown keys.
 func (g *Group) UnmarshalYAML(decode func(any) error) error {

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -26,11 +25,7 @@ func TestEveryShippedFileLoads(t *testing.T) {
 		t.Fatal("found no scenario files")
 	}
 	for _, path := range append(frozen, extra...) {
-		// This one uses `client: stock`, and must be refused for that alone.
-		unsupported := filepath.Base(path) == "stock.yaml"
-		_, err := Load(path)
-		if errors.Is(err, errors.ErrUnsupported) != unsupported ||
-			err != nil && strings.Count(err.Error(), "unsupported") != 1+strings.Count(err.Error(), "\n") {
+		if _, err := Load(path); err != nil {
 			t.Errorf("%s: %v", path, err)
 		}
 	}

@@ -27,14 +27,6 @@ func (m *mistakes) unless(ok bool, format string, args ...any) {
 	}
 }
 
-// supported refuses a part of the scenario language that the lab can't carry out. Running without it would pass a
-// lighter test than the file asks for.
-func (m *mistakes) supported(ok bool, what string) {
-	if !ok {
-		m.found = append(m.found, fmt.Errorf("%s%s is an %w in this version of kitelab", m.where, what, errors.ErrUnsupported))
-	}
-}
-
 func (m *mistakes) share(key string, v float64) {
 	m.unless(v >= 0 && v <= 1, "%s is %v, but a share lies between 0 and 1", key, v)
 }
@@ -97,7 +89,6 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 	}
 	m.unless(total > 0, "speakers is missing: weigh the room sizes, as in {6: 1}")
 	m.share("talking", g.Talking)
-	m.supported(g.Client != "stock", "`client: stock`")
 	m.unless(slices.Contains([]string{"", "app", "stock"}, g.Client), "client is %q: use app or stock", g.Client)
 	if g.Start != nil {
 		notNegative(m, "start", *g.Start)
