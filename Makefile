@@ -2,7 +2,6 @@
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
-OPENH264 := libopenh264-7
 # How many cells the end-to-end tests run at once: one for every eight cores, up to four.
 CELLS := $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 16 ? 1 : n > 32 ? 4 : n / 8)))
 HLS := web/static/vendor/hls.min.js
@@ -13,7 +12,7 @@ help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
 
 run: build ## Start a whole cell with a demo room, and print where to watch it
-	@scripts/need $(OPENH264) || echo "Rooms of real cameras are off without $(OPENH264). All else works."
+	@scripts/need ffmpeg || echo "Rooms of real cameras are off without FFmpeg's libraries. All else works."
 	@exec bin/kiteline up --demo-rooms 1
 
 build: $(HLS) ## Build bin/kiteline, its codec and bin/kitelab
@@ -40,7 +39,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish $(OPENH264)
+	@scripts/need ffmpeg chromium espeak-ng varnish
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

@@ -1,8 +1,8 @@
 // Kitecodec decodes, composes and encodes the video of one real room. A mixer
 // starts it, and speaks to it over its standard input and output.
 //
-// It is apart from kiteline because it loads OpenH264, which would cost that
-// binary its static linking, and every room its life when the library crashes.
+// It is apart from kiteline because it loads FFmpeg's libraries, which would cost that
+// binary its static linking, and every room its life when they crash.
 // Since strangers' bytes may take it over, it enters a sandbox before it reads any.
 package main
 
@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/media/real/codec"
@@ -29,19 +28,8 @@ func main() {
 	}
 }
 
-// load opens OpenH264 and libvpx, or with --x264=PRESET, FFmpeg.
-func load() (codec.Library, error) {
-	for _, arg := range os.Args {
-		if preset, ok := strings.CutPrefix(arg, "--x264="); ok {
-			codec.Preset = preset
-			return codec.LoadFFmpeg()
-		}
-	}
-	return codec.LoadOpenH264()
-}
-
 func run(abandoned *time.Timer) error {
-	lib, err := load()
+	lib, err := codec.Load()
 	if err != nil {
 		return err
 	}
@@ -50,5 +38,5 @@ func run(abandoned *time.Timer) error {
 			return fmt.Errorf("%w; if you trust every speaker, start the mixer with --no-codec-sandbox", err)
 		}
 	}
-	return codec.Serve(lib, os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
+	return lib.Serve(os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
 }

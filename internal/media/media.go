@@ -123,7 +123,7 @@ type Usage struct {
 	// Work is the decoding that time had not yet paid off at Part, in the engine's own unit.
 	Work int
 	Part feed.Part
-	// Crashes counts the decoders that the video has brought down. It is not shown before BannedUntil.
+	// Crashes counts the decoders that crashed or hung while they were decoding the video. It is not shown before BannedUntil.
 	Crashes     int
 	BannedUntil feed.Part
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -14,9 +13,13 @@ import (
 )
 
 const (
-	// tries is how many codecs a part may wear out before it is shown as a slate.
-	tries = 2
-	// A speaker whose video brings a codec down has it shut out for firstBan, and twice as long
+	// tries is how many codecs may fail on a part before it is shown as a slate. It can take
+	// two crashes to find the camera that causes them.
+	tries = 3
+	// parallelWork is the decoding, in macroblocks, from which a part's cameras are decoded side by side.
+	// It takes a core about 80 ms. Below it they take turns, and the first crash shows who caused it.
+	parallelWork = 100_000
+	// A speaker whose video crashes a codec has it banned for firstBan, and twice as long
 	// each time after, so that a hostile one costs its room less and less.
 	firstBan = 4 * feed.PartsPerSegment
 )
@@ -25,10 +28,10 @@ const (
 type encoder struct {
 	*engine
 	codec *codec
-	// decoded is the last picture that the codec has of each camera on stage.
+	// decoded is the last picture that the codec has of each camera that has a tile.
 	decoded map[*camera]*picture
 	// charged is the work that each camera has been charged for the current job, in macroblocks.
-	charged map[*camera]int
+	charged map[uint64]int
 	sound   soundTrack
 }
 
@@ -41,7 +44,7 @@ func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 
 	ticks := uint32(media.VideoClockRate / e.profile.FrameRate())
 	video := media.Run{Track: media.VideoTrack, Start: first * uint64(ticks)}
-	for i, frame := range e.film(c) {
+	for i, frame := range e.video(c) {
 		data, ok := sized(frame.Data)
 		if !ok {
 			frame = e.slates[(first+uint64(i))%2]
@@ -63,8 +66,8 @@ func sized(frame []byte) ([]byte, bool) {
 	return data, err == nil
 }
 
-// film returns the part's frames, which are empty if no codec would make them.
-func (e *encoder) film(c *media.Composition) []job.Frame {
+// video returns the part's frames, which are empty if no codec would make them.
+func (e *encoder) video(c *media.Composition) []job.Frame {
 	for range tries {
 		frames, err := e.try(c)
 		if err == nil {
@@ -83,44 +86,54 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
-	j := job.Job{Format: formatOf(e.profile), Budgets: map[uint64]time.Duration{}}
+	j := job.Job{Format: formatOf(e.profile), Terms: map[uint64]job.Terms{}}
 	clear(e.charged)
 	cast := map[uint64]media.Tile{} // by camera
 	for i, tiles := range c.Frames {
-		scene := e.stage(c, tiles)
+		scene := e.scene(c, tiles)
 		scene.Key = scene.Key || i == 0 && c.Part.Index() == 0
 		j.Scenes = append(j.Scenes, scene)
 		for _, tile := range tiles {
 			cast[cameraOf(tile).id] = tile
 		}
 	}
+	work := 0
+	for _, tile := range cast {
+		work += tile.Usage.Work
+	}
 	for id, tile := range cast {
-		j.Budgets[id] = budget(tile.Usage, len(c.Frames[len(c.Frames)-1]), e.charged[cameraOf(tile)])
+		j.Terms[id] = job.Terms{Budget: budget(tile.Usage, len(cast), e.charged[id]), Alone: work < parallelWork || tile.Usage.Crashes > 0}
 	}
 	frames, outcome, err := e.codec.run(j)
-	for _, id := range outcome.refused {
-		if tile, ok := cast[id]; ok {
+	for id, tile := range cast {
+		surcharge(tile.Usage, e.charged[id], outcome.took[id])
+		switch {
+		case err != nil && outcome.decoding[id]:
+			blame(tile, c.Part, len(outcome.decoding) == 1)
+		case outcome.refused[id] && outcome.took[id] >= j.Terms[id].Budget:
+			cameraOf(tile).fail(overLimit("the video takes too much CPU time to decode; lower its bitrate, resolution or frame rate"))
+		case outcome.refused[id]:
 			cameraOf(tile).fail(errNeedsKey)
 		}
-	}
-	for id, tile := range cast {
-		surcharge(tile.Usage, e.charged[cameraOf(tile)], outcome.decoding[id])
-		if outcome.decoding[id] > j.Budgets[id] {
-			cameraOf(tile).fail(overLimit("the video takes too much CPU time to decode; lower its bitrate, resolution or frame rate"))
-		}
-	}
-	if tile, ok := cast[outcome.culprit]; ok && err != nil {
-		u := tile.Usage
-		u.BannedUntil, u.Crashes = c.Part+firstBan<<min(u.Crashes, 16), u.Crashes+1
-		cameraOf(tile).fail(overLimit("the video crashed or hung the decoder"))
 	}
 	return frames, err
 }
 
+// blame counts a crash or a hang against a speaker whose video was being decoded. If theirs was the only
+// one, it is banned. Otherwise it is decoded alone from now on, so that the next crash finds the culprit.
+func blame(tile media.Tile, part feed.Part, alone bool) {
+	u := tile.Usage
+	if alone {
+		u.BannedUntil = part + firstBan<<min(u.Crashes, 16)
+		cameraOf(tile).fail(overLimit("the video crashed or hung the decoder"))
+	}
+	u.Crashes++
+}
+
 func cameraOf(tile media.Tile) *camera { return tile.Picture.(*picture).camera }
 
-// stage lays out one frame, and notes what the codec will have decoded after it.
-func (e *encoder) stage(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
+// scene lays out one frame, and notes what the codec will have decoded after it.
+func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
 	spotlight := slices.IndexFunc(tiles, func(t media.Tile) bool { return t.Spotlit })
 	places := layout(formatOf(e.profile), len(tiles), spotlight)
 	decoded := map[*camera]*picture{}
@@ -162,8 +175,8 @@ func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile,
 		return held, last
 	}
 	if e.charged == nil {
-		e.charged = map[*camera]int{}
+		e.charged = map[uint64]int{}
 	}
-	e.charged[p.camera] += cost
+	e.charged[p.camera.id] += cost
 	return job.Tile{Camera: p.camera.id, Codec: p.geometry.codec, Frames: frames, Reset: reset}, p
 }

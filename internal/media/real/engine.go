@@ -1,11 +1,11 @@
-// Package real is the engine for cameras and microphones: H.264 and Opus or
-// G.711 in, one H.264 and FLAC feed out, all on the CPU.
+// Package real is the engine for cameras and microphones: VP8 or H.264, and Opus or
+// G.711, in, one H.264 and FLAC feed out, all on the CPU.
 //
-// Video goes through OpenH264, which is C and is fed by strangers. So it runs in
+// Video goes through FFmpeg's libraries, which are C and are fed by strangers. So they run in
 // a sandboxed process for each room, `kitecodec`, which is given only so much of each
 // speaker's video (limits.go), and which may crash, hang or lie. The speaker whose frame
-// it was decoding is then shut out for a while, and the part is made again without
-// their video. Whatever happens, every part is produced, with its sound.
+// it was decoding is then banned for a while, and the part is made again without
+// their video. Whatever happens, every part is produced, with its audio.
 package real
 
 import (
@@ -36,7 +36,7 @@ type engine struct {
 	program string
 	args    []string
 	init    []byte
-	// slates are keyframes of an empty stage, for when no codec will run. There are
+	// slates are keyframes of an empty canvas, for when no codec will run. There are
 	// two because H.264 wants neighbouring keyframes to differ.
 	slates []job.Frame
 }

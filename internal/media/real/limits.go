@@ -30,8 +30,8 @@ const (
 	// A frame counts as at least minFrameCost, and as one MB for every bytesPerMB.
 	minFrameCost = 256
 	bytesPerMB   = 8
-	// nanosPerMB is the CPU time that one MB of work pays for.
-	nanosPerMB = 1500
+	// nanosPerMB is the CPU time that one MB of work pays for. Honest 720p takes 600 to 1,400 on a busy server.
+	nanosPerMB = 2000
 )
 
 // overLimit returns an error that has the mixer log and count why a speaker's media is refused.

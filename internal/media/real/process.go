@@ -10,7 +10,6 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,15 +26,17 @@ const (
 	maxPartVideo = 2 << 20
 	// niceness puts the mixer's own heartbeat and its other rooms first.
 	niceness = 5
+	// threads is how many cores a codec can use at once.
+	threads = job.Workers + 1
 )
 
 // A codec is one running kitecodec.
 type codec struct {
-	cmd        *exec.Cmd
-	jobs       *gob.Encoder
-	replies    io.Reader
-	complaints *firstWords
-	cpu        time.Duration
+	cmd     *exec.Cmd
+	jobs    *gob.Encoder
+	replies io.Reader
+	stderr  *stderrHead
+	cpu     time.Duration
 }
 
 var spent atomic.Int64
@@ -45,17 +46,16 @@ func CPUTime() time.Duration { return time.Duration(spent.Load()) }
 
 // An outcome says what each camera cost in a job, and which gave trouble.
 type outcome struct {
-	refused []uint64
-	culprit uint64 // was being decoded when the codec died or hung
-	// decoding is the CPU time that each camera's frames took, by the codec's own account.
-	decoding map[uint64]time.Duration
+	took     map[uint64]time.Duration // CPU time, by the codec's own account
+	refused  map[uint64]bool
+	decoding map[uint64]bool // when the codec crashed or hung
 }
 
 func startCodec(program string, args ...string) (*codec, error) {
-	c := &codec{cmd: exec.Command(program, args...), complaints: new(firstWords)}
+	c := &codec{cmd: exec.Command(program, args...), stderr: new(stderrHead)}
 	// It gets none of our environment, which may hold secrets. Each further arena of C's
 	// allocator would use up 64 MB of the address space that the sandbox allows.
-	c.cmd.Env, c.cmd.Stderr = []string{"GOMAXPROCS=1", "MALLOC_ARENA_MAX=1"}, c.complaints
+	c.cmd.Env, c.cmd.Stderr = []string{fmt.Sprint("GOMAXPROCS=", threads), "MALLOC_ARENA_MAX=1"}, c.stderr
 	stdin, inErr := c.cmd.StdinPipe()
 	stdout, outErr := c.cmd.StdoutPipe()
 	if err := cmp.Or(inErr, outErr, c.cmd.Start()); err != nil {
@@ -85,10 +85,10 @@ func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
 	}
 	if err != nil {
 		c.stop()
-		return nil, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.complaints.line())
+		return nil, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.stderr.line())
 	}
-	// Admission goes by this figure. The codec works on one thread, so it can't have used more than the time that passed.
-	spent.Add(int64(min(max(0, t.cpu-c.cpu), time.Since(began))))
+	// Admission goes by this figure. It is held to what the codec's threads could have used in the time that passed.
+	spent.Add(int64(min(max(0, t.cpu-c.cpu), threads*time.Since(began))))
 	c.cpu = t.cpu
 	return t.frames, t.outcome, nil
 }
@@ -104,7 +104,7 @@ type transcript struct {
 
 func newTranscript(j job.Job) *transcript {
 	t := &transcript{scenes: j.Scenes, repliesLeft: len(j.Scenes), bytesLeft: maxPartVideo}
-	t.decoding = map[uint64]time.Duration{}
+	t.outcome = outcome{map[uint64]time.Duration{}, map[uint64]bool{}, map[uint64]bool{}}
 	for _, scene := range j.Scenes {
 		for _, tile := range scene.Tiles {
 			t.repliesLeft += len(tile.Frames) + 1
@@ -117,16 +117,19 @@ func (t *transcript) add(reply job.Reply) error {
 	if t.repliesLeft--; t.repliesLeft < 0 {
 		return errors.New("it sent more replies than the job has steps")
 	}
-	t.decoding[t.culprit] += min(max(0, reply.CPU-t.cpu), stepLimit)
-	t.culprit, t.cpu = reply.Decoding, reply.CPU
-	if reply.Refused != 0 && !slices.Contains(t.refused, reply.Refused) {
-		t.refused = append(t.refused, reply.Refused)
+	if reply.Decoding != 0 {
+		t.decoding[reply.Decoding] = true
+	}
+	if id := reply.Done; id != 0 {
+		delete(t.decoding, id)
+		t.took[id] += min(max(0, reply.CPU), jobSteps*stepLimit)
+		t.refused[id] = t.refused[id] || reply.Refused
 	}
 	if len(reply.Frame.Data) > 0 {
 		if t.scenes[len(t.frames)].Key && !reply.Frame.Key {
 			return errors.New("it did not make the keyframe that it was asked for")
 		}
-		t.frames, t.bytesLeft = append(t.frames, reply.Frame), t.bytesLeft-len(reply.Frame.Data)
+		t.frames, t.cpu, t.bytesLeft = append(t.frames, reply.Frame), reply.CPU, t.bytesLeft-len(reply.Frame.Data)
 	}
 	return nil
 }
@@ -139,10 +142,10 @@ func reap(cmd *exec.Cmd) {
 	_ = cmd.Wait()
 }
 
-// firstWords keeps the start of what is written to it, and then closes the pipe by failing.
-type firstWords struct{ text []byte }
+// stderrHead keeps the start of what is written to it, and then closes the pipe by failing.
+type stderrHead struct{ text []byte }
 
-func (f *firstWords) Write(p []byte) (int, error) {
+func (f *stderrHead) Write(p []byte) (int, error) {
 	n := min(len(p), 512-len(f.text))
 	if f.text = append(f.text, p[:n]...); n < len(p) {
 		return n, io.ErrShortWrite
@@ -150,7 +153,7 @@ func (f *firstWords) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-func (f *firstWords) line() []byte {
+func (f *stderrHead) line() []byte {
 	line, _, _ := bytes.Cut(f.text, []byte("\n"))
 	return line
 }

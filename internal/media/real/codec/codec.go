@@ -1,6 +1,9 @@
-// Package codec is the inside of kitecodec: it decodes one room's cameras, draws
-// them on a canvas and encodes that. It is the only code that calls C, and the
-// mixer expects it to crash now and then.
+// Package codec is the inside of kitecodec: it decodes one room's cameras, draws them on a canvas
+// and encodes that, all with FFmpeg's libraries. It is the only code that calls C, and the mixer
+// expects it to crash now and then.
+//
+// One core cannot decode nine cameras of 720p in real time. So each camera works through a job on a
+// goroutine of its own (camera.go), and the encoder takes their scaled pictures in the order of the scenes.
 package codec
 
 import (
@@ -9,34 +12,18 @@ import (
 	"image"
 	"io"
 	"slices"
-	"syscall"
+	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/media"
+	"golang.org/x/sys/unix"
+
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
-// A Library is one set of video codecs.
-type Library interface {
-	newEncoder(job.Format) (encoder, error)
-	newDecoder(media.Codec) (decoder, error)
-}
-
-type encoder interface {
-	canvas() *image.YCbCr
-	encode(key bool) (job.Frame, error)
-}
-
-type decoder interface {
-	decode(frame []byte) (ok bool)
-	picture() *image.YCbCr
-	close()
-}
-
 // Serve does the jobs that come from in until it ends. It calls busy before each
 // job, and idle after.
-func Serve(lib Library, in io.Reader, out io.Writer, busy, idle func()) error {
-	c := compositor{lib: lib, replies: out, decoders: map[uint64]decoder{}}
+func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error {
+	c := compositor{lib: lib, replies: out, cameras: map[uint64]*camera{}, workers: make(chan struct{}, job.Workers)}
 	for jobs := gob.NewDecoder(in); ; idle() {
 		var j job.Job
 		if err := jobs.Decode(&j); errors.Is(err, io.EOF) {
@@ -53,12 +40,17 @@ func Serve(lib Library, in io.Reader, out io.Writer, busy, idle func()) error {
 
 // A compositor holds what lasts from one job to the next.
 type compositor struct {
-	lib      Library
+	lib     *Library
+	encoder *encoder
+	tiles   []job.Tile // as they are on the canvas
+	cameras map[uint64]*camera
+
+	// A camera holds one of workers while it decodes, and isolation: exclusively if it must decode alone.
+	workers   chan struct{}
+	isolation sync.RWMutex
+
+	replying sync.Mutex
 	replies  io.Writer
-	encoder  encoder
-	tiles    []job.Tile               // as they are on the canvas
-	decoders map[uint64]decoder       // by camera
-	budgets  map[uint64]time.Duration // what is left of the job's, by camera
 }
 
 func (c *compositor) do(j job.Job) (err error) {
@@ -68,31 +60,54 @@ func (c *compositor) do(j job.Job) (err error) {
 		}
 		c.clear()
 	}
-	c.budgets = j.Budgets
+	pictures := c.startCameras(j)
 	for _, scene := range j.Scenes {
-		if err := c.draw(scene.Tiles); err != nil {
-			return err
-		}
+		c.draw(scene.Tiles, pictures)
 		frame, err := c.encoder.encode(scene.Key)
 		if err != nil {
 			return err
 		}
-		if err := c.reply(job.Reply{Frame: frame}); err != nil {
-			return err
+		c.reply(job.Reply{Frame: frame, CPU: cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)})
+	}
+	for id, cam := range c.cameras {
+		if !slices.ContainsFunc(c.tiles, func(t job.Tile) bool { return t.Camera == id }) {
+			cam.close()
+			delete(c.cameras, id)
 		}
 	}
 	return nil
 }
 
-func (c *compositor) reply(r job.Reply) error {
-	r.CPU = cpuTime()
-	return r.Write(c.replies)
+// startCameras returns a channel for each of a job's cameras, which yields a picture for each of its tiles.
+func (c *compositor) startCameras(j job.Job) map[uint64]chan *image.YCbCr {
+	tiles := map[uint64][]job.Tile{}
+	for _, scene := range j.Scenes {
+		for _, tile := range scene.Tiles {
+			tiles[tile.Camera] = append(tiles[tile.Camera], tile)
+		}
+	}
+	pictures := map[uint64]chan *image.YCbCr{}
+	for id := range tiles {
+		if c.cameras[id] == nil {
+			c.cameras[id] = &camera{compositor: c}
+		}
+		pictures[id] = make(chan *image.YCbCr, len(tiles[id]))
+		go c.cameras[id].run(j.Terms[id], tiles[id], pictures[id])
+	}
+	return pictures
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+// draw repaints the tiles that have new frames, or all of them if any has moved.
+func (c *compositor) draw(tiles []job.Tile, pictures map[uint64]chan *image.YCbCr) {
+	moved := !slices.EqualFunc(tiles, c.tiles, func(a, b job.Tile) bool { return a.Camera == b.Camera && a.Place == b.Place })
+	if c.tiles = tiles; moved {
+		c.clear()
+	}
+	for _, tile := range tiles {
+		if picture := <-pictures[tile.Camera]; moved || len(tile.Frames) > 0 {
+			paste(c.encoder.canvas(), tile.Place, picture)
+		}
+	}
 }
 
 func (c *compositor) clear() {
@@ -100,58 +115,14 @@ func (c *compositor) clear() {
 	fill(canvas, canvas.Rect, backdrop)
 }
 
-// draw repaints the tiles that have a new picture, or all of them if any has moved.
-func (c *compositor) draw(tiles []job.Tile) error {
-	moved := !slices.EqualFunc(tiles, c.tiles, func(a, b job.Tile) bool { return a.Camera == b.Camera && a.Place == b.Place })
-	if c.tiles = tiles; moved {
-		c.clear()
-		c.closeUnused()
-	}
-	for _, tile := range tiles {
-		if err := c.decode(tile); err != nil {
-			return err
-		}
-		if d := c.decoders[tile.Camera]; d != nil && (moved || len(tile.Frames) > 0) {
-			fit(c.encoder.canvas(), tile.Place, d.picture())
-		}
-	}
-	return nil
+func (c *compositor) reply(r job.Reply) {
+	c.replying.Lock()
+	defer c.replying.Unlock()
+	_ = r.Write(c.replies) // If the mixer has gone, SIGPIPE ends the process.
 }
 
-// closeUnused closes the decoders of the cameras that have no tile any more.
-func (c *compositor) closeUnused() {
-	for id, d := range c.decoders {
-		if !slices.ContainsFunc(c.tiles, func(t job.Tile) bool { return t.Camera == id }) {
-			d.close()
-			delete(c.decoders, id)
-		}
-	}
-}
-
-// decode gives a tile's frames to its decoder, until one fails or the camera's budget runs out.
-func (c *compositor) decode(tile job.Tile) (err error) {
-	if len(tile.Frames) == 0 {
-		return nil
-	}
-	d := c.decoders[tile.Camera]
-	if d == nil || tile.Reset {
-		if d != nil {
-			d.close()
-		}
-		if d, err = c.lib.newDecoder(tile.Codec); err != nil {
-			return err
-		}
-		c.decoders[tile.Camera] = d
-	}
-	for _, frame := range tile.Frames {
-		if err := c.reply(job.Reply{Decoding: tile.Camera}); err != nil {
-			return err
-		}
-		began := cpuTime()
-		ok := c.budgets[tile.Camera] > 0 && d.decode(frame)
-		if c.budgets[tile.Camera] -= cpuTime() - began; !ok {
-			return c.reply(job.Reply{Refused: tile.Camera})
-		}
-	}
-	return c.reply(job.Reply{}) // Whatever happens next is not this camera's doing.
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // fails only for an unknown clock
+	return time.Duration(t.Nano())
 }

@@ -41,53 +41,41 @@ func fill(dst *image.YCbCr, r image.Rectangle, c color.YCbCr) {
 	}
 }
 
-// fit draws src as large as it will go in place, whole and in its own shape.
-func fit(dst *image.YCbCr, place image.Rectangle, src *image.YCbCr) {
-	fill(dst, place, letterbox)
-	if src.Rect.Empty() {
+// paste copies a picture to the middle of a place that is large enough. With nil, the place is left black.
+func paste(dst *image.YCbCr, place image.Rectangle, src *image.YCbCr) {
+	if src == nil || src.Rect.Size() != place.Size() {
+		fill(dst, place, letterbox)
+	}
+	if src == nil {
 		return
 	}
-	size := image.Pt(place.Dx(), src.Rect.Dy()*place.Dx()/src.Rect.Dx())
-	if size.Y > place.Dy() {
-		size = image.Pt(src.Rect.Dx()*place.Dy()/src.Rect.Dy(), place.Dy())
-	}
-	even := func(p image.Point) image.Point { return image.Pt(p.X&^1, p.Y&^1) }
-	corner := place.Min.Add(even(place.Size().Sub(size).Div(2)))
+	corner := place.Min.Add(even(place.Size().Sub(src.Rect.Size()).Div(2)))
 	from := planesOf(src, src.Rect)
-	for i, to := range planesOf(dst, image.Rectangle{corner, corner.Add(even(size))}) {
-		scale(to, from[i])
-	}
-}
-
-// scale interpolates bilinearly, first between two rows and then along the result.
-// x/image/draw has no fast path for single channels.
-func scale(dst, src plane) {
-	columns := make([]sample, dst.width)
-	for x := range columns {
-		columns[x] = sampleAt(x, dst.width, src.width)
-	}
-	line := make([]uint32, src.width)
-	for y := range dst.height {
-		s := sampleAt(y, dst.height, src.height)
-		above, below := src.row(s.before)[:len(line)], src.row(s.after)[:len(line)]
-		for x := range line {
-			line[x] = uint32(above[x])*(256-s.weight) + uint32(below[x])*s.weight
-		}
-		row := dst.row(y)[:len(columns)]
-		for x, c := range columns {
-			row[x] = byte((line[c.before]*(256-c.weight) + line[c.after]*c.weight) >> 16)
+	for i, to := range planesOf(dst, src.Rect.Add(corner)) {
+		for y := range to.height {
+			copy(to.row(y), from[i].row(y))
 		}
 	}
 }
 
-// A sample lies between two pixels, weight 256ths of the way to the second.
-type sample struct {
-	before, after int
-	weight        uint32
-}
+func even(p image.Point) image.Point { return image.Pt(p.X&^1, p.Y&^1) }
 
-// sampleAt returns where the centre of the i-th of n pixels falls among of.
-func sampleAt(i, n, of int) sample {
-	at := max(0, (2*i+1)*of*128/n-128)
-	return sample{at >> 8, min(at>>8+1, of-1), uint32(at & 255)}
+// fit sets dst to src, as large as it will go in space, whole and in its own shape. It reports whether it could.
+func (lib *Library) fit(s *scaler, dst *image.YCbCr, space image.Point, src *avFrame) bool {
+	w, h := int(src.width), int(src.height)
+	if w == 0 || h == 0 {
+		return false
+	}
+	size := even(image.Pt(min(space.X, w*space.Y/h), min(space.Y, h*space.X/w)))
+	if size.X == 0 || size.Y == 0 {
+		return false
+	}
+	if dst.Rect.Size() != size {
+		// libswscale writes whole vectors, so rows are padded to 32 bytes of chroma, and a spare pair follows the last.
+		*dst = *image.NewYCbCr(image.Rect(0, 0, (size.X+63)&^63, size.Y+2), image.YCbCrSubsampleRatio420)
+		dst.Rect.Max = size
+	}
+	*s = lib.prepareScaler(*s, uintptr(w), uintptr(h), uintptr(src.format), uintptr(size.X), uintptr(size.Y), formatYUV420, scaleByArea, 0, 0, 0)
+	planes, strides := [8]*byte{&dst.Y[0], &dst.Cb[0], &dst.Cr[0]}, [8]int32{int32(dst.YStride), int32(dst.CStride), int32(dst.CStride)}
+	return *s != 0 && lib.scale(*s, &src.planes, &src.strides, 0, src.height, &planes, &strides) > 0
 }

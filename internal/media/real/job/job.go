@@ -23,8 +23,18 @@ const MaxMacroblocks = 120 * 68
 type Job struct {
 	Format Format // the same in all of a codec's jobs
 	Scenes []Scene
-	// Budgets has the CPU time that each camera's decoding may take. Once that is spent, its frames are refused.
-	Budgets map[uint64]time.Duration
+	Terms  map[uint64]Terms // by camera
+}
+
+// Workers is how many cameras a codec decodes at once. The encoder has a thread beside them.
+const Workers = 4
+
+// Terms say how one camera's frames are decoded in a job.
+type Terms struct {
+	// Budget is the CPU time that they may take. Once that is spent, the rest are refused.
+	Budget time.Duration
+	// Alone has no other camera decoded at the same time, so that a crash can be traced to this one.
+	Alone bool
 }
 
 // Format describes the feed's video.

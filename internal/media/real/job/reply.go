@@ -10,14 +10,15 @@ import (
 // A Reply is one step of a job. The mixer must not trust it, since a speaker's frame may have taken
 // the codec over. So replies have a fixed layout, and are not gobs, which are not safe to read from an enemy.
 type Reply struct {
-	// Decoding names the camera whose frame is next. If nothing follows, that
-	// camera is to blame.
+	// Decoding names a camera that has begun on a frame. If the codec ends before that camera is Done, it may be to blame.
 	Decoding uint64
-	// Refused names a camera whose frames did not decode, or were over its budget. Its last picture stays.
-	Refused uint64
+	// Done names a camera that has finished a tile, and Refused says that one of its frames did not
+	// decode, or was over the budget. Its last good picture is then shown.
+	Done    uint64
+	Refused bool
 	// Frame is a scene, encoded, unless it has no data.
 	Frame Frame
-	// CPU is all that the codec has used so far.
+	// CPU is, with Done, what the tile took, and with a Frame, all that the codec has used so far.
 	CPU time.Duration
 }
 
@@ -29,15 +30,15 @@ type Frame struct {
 
 // A header is a Reply on the wire, where Size bytes of its frame follow it.
 type header struct {
-	Decoding, Refused uint64
-	CPU               time.Duration
-	Size              uint32
-	Key               bool
+	Decoding, Done uint64
+	CPU            time.Duration
+	Size           uint32
+	Refused, Key   bool
 }
 
 // Write sends the reply.
 func (r Reply) Write(w io.Writer) error {
-	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Refused, r.CPU, uint32(len(r.Frame.Data)), r.Frame.Key})
+	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Done, r.CPU, uint32(len(r.Frame.Data)), r.Refused, r.Frame.Key})
 	if err == nil {
 		_, err = w.Write(append(b, r.Frame.Data...))
 	}
@@ -55,5 +56,5 @@ func ReadReply(r io.Reader, maxFrame int) (Reply, error) {
 	}
 	data := make([]byte, h.Size)
 	_, err := io.ReadFull(r, data)
-	return Reply{h.Decoding, h.Refused, Frame{h.Key, data}, h.CPU}, err
+	return Reply{h.Decoding, h.Done, h.Refused, Frame{h.Key, data}, h.CPU}, err
 }
