@@ -14,7 +14,7 @@ type metrics struct {
 	rooms prometheus.Gauge
 	lag   prometheus.Histogram
 
-	decoded, late, undecodable, overflowed, overLimit, keyframes, jumps prometheus.Counter
+	decoded, late, undecodable, concealed, overflowed, overLimit, keyframes, jumps prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -31,6 +31,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		decoded:     counter("frames_decoded", "Speakers' video frames decoded."),
 		late:        counter("frames_late", "Frames decoded only for the sake of the next, as their part was cut already."),
 		undecodable: counter("frames_undecodable", "Frames and audio packets that a decoder refused."),
+		concealed:   counter("audio_gaps_concealed", "Gaps that lost Opus packets left, and that in-band FEC or concealment filled."),
 		overflowed:  counter("packets_overflowed", "Packets dropped because their speaker sent more than a share."),
 		overLimit:   counter("frames_over_limit", "Video frames and audio packets refused because decoding them would cost more than a speaker's share."),
 		keyframes:   counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
@@ -43,6 +44,7 @@ func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
 	m.decoded.Add(float64(r.Decoded))
 	m.late.Add(float64(r.Late))
 	m.undecodable.Add(float64(r.Undecodable))
+	m.concealed.Add(float64(r.Concealed))
 	m.overflowed.Add(float64(r.Overflowed))
 	m.overLimit.Add(float64(r.OverLimit))
 	m.keyframes.Add(float64(len(r.Stuck)))

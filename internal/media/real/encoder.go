@@ -86,7 +86,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
-	j := job.Job{Format: formatOf(e.profile), Terms: map[uint64]job.Terms{}}
+	j := job.Job{Format: formatOf(e.profile)}
 	clear(e.charged)
 	cast := map[uint64]media.Tile{} // by camera
 	for i, tiles := range c.Frames {
@@ -97,13 +97,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 			cast[cameraOf(tile).id] = tile
 		}
 	}
-	work := 0
-	for _, tile := range cast {
-		work += tile.Usage.Work
-	}
-	for id, tile := range cast {
-		j.Terms[id] = job.Terms{Budget: budget(tile.Usage, len(cast), e.charged[id]), Alone: work < parallelWork || tile.Usage.Crashes > 0}
-	}
+	j.Terms = e.terms(cast)
 	frames, outcome, err := e.codec.run(j)
 	for id, tile := range cast {
 		surcharge(tile.Usage, e.charged[id], outcome.took[id])
@@ -117,6 +111,18 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 	}
 	return frames, err
+}
+
+// terms returns how the codec shall decode each of a job's cameras, whose frames have been charged for.
+func (e *encoder) terms(cast map[uint64]media.Tile) map[uint64]job.Terms {
+	terms, work := map[uint64]job.Terms{}, 0
+	for _, tile := range cast {
+		work += tile.Usage.Work
+	}
+	for id, tile := range cast {
+		terms[id] = job.Terms{Budget: budget(tile.Usage, len(cast), e.charged[id]), Alone: work < parallelWork || tile.Usage.Crashes > 0}
+	}
+	return terms
 }
 
 // blame counts a crash or a hang against a speaker whose video was being decoded. If theirs was the only

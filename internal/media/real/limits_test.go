@@ -144,11 +144,12 @@ func TestACodecThatLiesIsReplaced(t *testing.T) {
 // BenchmarkHostileCamera reports the cores that a room takes whose one camera is as dear as it can be.
 func BenchmarkHostileCamera(b *testing.B) {
 	for name, next := range map[string]func(v *hostile.Video, n int) []byte{
-		"skips":       func(v *hostile.Video, _ int) []byte { return v.Skips(1) },
-		"forty skips": func(v *hostile.Video, _ int) []byte { return v.Skips(40) },
-		"keyframes":   func(v *hostile.Video, _ int) []byte { return v.Keyframe() },
-		"overlaps":    func(v *hostile.Video, _ int) []byte { return v.Overlaps(7) },
-		"new sizes":   func(v *hostile.Video, n int) []byte { v.Height, v.References = 68-n%2, 4; return v.Keyframe() },
+		"skips":             func(v *hostile.Video, _ int) []byte { return v.Skips(1) },
+		"forty skips":       func(v *hostile.Video, _ int) []byte { return v.Skips(40) },
+		"keyframes":         func(v *hostile.Video, _ int) []byte { return v.Keyframe() },
+		"overlaps":          func(v *hostile.Video, _ int) []byte { return v.Overlaps(7) },
+		"overlapping skips": func(v *hostile.Video, _ int) []byte { return v.OverlappingSkips(48) },
+		"new sizes":         func(v *hostile.Video, n int) []byte { v.Height, v.References = 68-n%2, 4; return v.Keyframe() },
 	} {
 		b.Run(name, func(b *testing.B) {
 			v := hostile.FullHD()

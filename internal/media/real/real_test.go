@@ -3,6 +3,7 @@ package real
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"image"
 	"io"
@@ -73,19 +74,24 @@ type show struct {
 	media.Engine
 	encoder   *encoder
 	films     [][][][]byte
+	codecs    [room.MaxSeats]media.Codec
+	speed     int // camera frames in each frame of the feed
 	decoders  []media.VideoDecoder
 	pictures  []media.Picture
 	usage     [room.MaxSeats]media.Usage
 	refusals  [room.MaxSeats]error // the last
+	excesses  []error
+	cast      map[uint64]media.Tile // by camera
 	spotlight int
 	next      feed.Part
 	feed      []byte
 }
 
 func newShow(films ...[][][]byte) *show {
-	s := &show{Engine: must(NewEngine(profile, must(buildCodec()))), films: films, spotlight: -1}
+	s := &show{Engine: must(NewEngine(profile, must(buildCodec()))), films: films, speed: 1, cast: map[uint64]media.Tile{}, spotlight: -1}
 	s.encoder, s.feed, s.pictures = s.NewEncoder().(*encoder), slices.Clone(s.Init()), make([]media.Picture, len(films))
-	for range films {
+	for seat := range films {
+		s.codecs[seat] = media.H264
 		s.decoders = append(s.decoders, s.NewVideoDecoder())
 	}
 	return s
@@ -97,18 +103,28 @@ func (s *show) run(parts int, spans ...media.Span) {
 		for n := profile.FirstFrame(s.next); n < profile.FirstFrame(s.next+1); n++ {
 			var tiles []media.Tile
 			for seat, film := range s.films {
-				if p, err := s.decoders[seat].Decode(media.H264, film[int(n)%len(film)]); err == nil {
-					s.pictures[seat] = p
-				} else {
-					s.refusals[seat] = err
+				for i := range s.speed {
+					s.receive(seat, film[(int(n)*s.speed+i)%len(film)])
 				}
 				if s.pictures[seat] != nil {
 					tiles = append(tiles, media.Tile{Seat: seat, Picture: s.pictures[seat], Spotlit: seat == s.spotlight, Usage: &s.usage[seat]})
+					s.cast[cameraOf(tiles[len(tiles)-1]).id] = tiles[len(tiles)-1]
 				}
 			}
 			c.Frames = append(c.Frames, tiles)
 		}
 		s.feed = s.encoder.Encode(s.feed, &c)
+	}
+}
+
+func (s *show) receive(seat int, frame [][]byte) {
+	p, err := s.decoders[seat].Decode(s.codecs[seat], frame)
+	if err == nil {
+		s.pictures[seat] = p
+		return
+	}
+	if s.refusals[seat] = err; errors.Is(err, media.ErrOverLimit) {
+		s.excesses = append(s.excesses, err)
 	}
 }
 
@@ -267,11 +283,13 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte{0xFC, 0xFF, 0xFE}, []byte{0x7C, 0x85, 0x01})
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		_, _ = newCamera().Decode(media.H264, [][]byte{first, second})
+		_, _ = newCamera().Decode(media.VP8, [][]byte{first, second})
 		var m microphone
 		for _, packet := range [][]byte{first, second} {
 			if sound, _ := m.Decode(packet, len(first)%2 == 1); len(sound.PCM) > longestPacket {
 				t.Errorf("a packet gave %d samples", len(sound.PCM))
 			}
+			_, _ = m.Conceal(1+len(second)*40%longestPacket, first)
 		}
 	})
 }

@@ -63,6 +63,7 @@ type Report struct {
 	Decoded     int // frames of video
 	Late        int // of those, the ones that came after their part was composed
 	Undecodable int // frames and packets that the engine refused
+	Concealed   int // gaps in audio that were filled from in-band FEC or by concealment
 	Overflowed  int // packets dropped because their speaker sent more than a share
 	OverLimit   int // frames and packets refused because decoding them would cost more than a share
 

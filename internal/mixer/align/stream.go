@@ -84,13 +84,12 @@ type stream struct {
 	id     trunk.Stream
 	latest clock.Time // the capture time of the last packet to come
 
-	audio        inbox
-	audioDecoder media.AudioDecoder
-	layers       []*layer
+	audio  audioTrack
+	layers []*layer
 }
 
 func newStream(id trunk.Stream, engine media.Engine) *stream {
-	return &stream{id: id, audioDecoder: engine.NewAudioDecoder(), audio: inbox{next: math.MinInt64}}
+	return &stream{id: id, audio: audioTrack{inbox: inbox{next: math.MinInt64}, decoder: engine.NewAudioDecoder()}}
 }
 
 func (s *stream) layer(id trunk.Layer) *layer {
@@ -120,26 +119,4 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine) (d
 		l.latest = p.Capture
 	}
 	return l.add(p)
-}
-
-// decodeAudio decodes the packets that begin within the part, or before it.
-func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
-	s.audio.place(&to.estimator, maxShift-2*audioSlack)
-	due := s.audio.due(g.at.Add(g.length() + audioSlack))
-	for _, p := range s.audio.packets[:due] {
-		if len(p.Payload) == 0 || p.placed.Unbounded || p.placed.Capture < g.at.Add(-stale) {
-			continue
-		}
-		if to.audioWork > audioBurst*audioSpeed*g.samples {
-			to.exceed(media.Audio, errAudioRate, report)
-			continue
-		}
-		decoded, err := s.audioDecoder.Decode(p.Payload, p.Opus)
-		if to.audioWork += len(decoded.PCM); err != nil {
-			report.Undecodable++
-		} else {
-			to.audio = insert(to.audio, audioFrame{place{s.id, 0, p.Seq, p.placed, p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded})
-		}
-	}
-	s.audio.drop(due)
 }

@@ -1,0 +1,99 @@
+package align
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/media"
+)
+
+// maxConcealed is how many samples of Opus are made up for one gap: 120 ms, by when concealment has faded out.
+const maxConcealed = 120 * 48
+
+// An audioTrack is one stream's audio.
+type audioTrack struct {
+	inbox
+	decoder media.AudioDecoder
+	// expected is the frame that would follow the last one decoded: it has a place and an RTP time, but no
+	// samples. It is zero unless that one was Opus, so that the decoder can conceal a loss after it.
+	expected audioFrame
+}
+
+// lostBefore returns how many samples are missing before p because packets never came. A
+// sender that uses DTX leaves gaps too, but not in its sequence numbers, and those stay silent.
+func (t *audioTrack) lostBefore(p *packet) int64 {
+	if t.expected.Capture == 0 || p.Seq == t.expected.seq {
+		return 0
+	}
+	return max(0, p.Time-t.expected.rtpTime)
+}
+
+// decodeAudio decodes the packets that begin within the part, or before it, and fills in for those that were lost.
+func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
+	t := &s.audio
+	t.place(&to.estimator, maxShift-2*audioSlack)
+	due := t.due(g.at.Add(g.length() + audioSlack))
+	for i := range due {
+		s.decodePacket(&t.packets[i], to, g, report)
+	}
+	// If the part's last packets were lost, the one after them has their FEC.
+	if due < len(t.packets) {
+		if p := &t.packets[due]; !p.placed.Unbounded && t.lostBefore(p) > 0 && t.lostBefore(p) <= maxConcealed {
+			s.decodePacket(p, to, g, report)
+			due++
+		}
+	}
+	t.drop(due)
+}
+
+func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {
+	t := &s.audio
+	switch {
+	case len(p.Payload) == 0:
+		if p.Seq == t.expected.seq {
+			t.expected.seq++ // Padding is no loss.
+		}
+		return
+	case p.placed.Unbounded || p.placed.Capture < g.at.Add(-stale):
+		t.expected = audioFrame{}
+		return
+	case to.audioWork > audioBurst*audioSpeed*g.samples:
+		to.exceed(media.Audio, errAudioRate, report)
+		t.expected = audioFrame{}
+		return
+	}
+	t.conceal(p, to, report)
+	decoded, err := t.decoder.Decode(p.Payload, p.Opus)
+	if to.audioWork += len(decoded.PCM); err != nil {
+		report.Undecodable++
+		t.expected = audioFrame{}
+		return
+	}
+	frame := audioFrame{place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture}, p.Time * int64(g.sampleRate) / int64(p.SoundRate()), decoded}
+	to.audio = insert(to.audio, frame)
+	if p.Opus && g.sampleRate == p.SoundRate() {
+		length := time.Duration(len(decoded.PCM)) * time.Second / time.Duration(g.sampleRate)
+		t.expected = audioFrame{
+			place:   place{stream: s.id, seq: p.Seq + 1, Stamp: p.placed.After(length), relayed: p.Capture.Add(length)},
+			rtpTime: frame.rtpTime + int64(len(decoded.PCM)),
+		}
+	}
+}
+
+// conceal has the decoder make up the audio that was lost before p, if any was.
+func (t *audioTrack) conceal(p *packet, to *speaker, report *Report) {
+	concealer, ok := t.decoder.(media.Concealer)
+	lost, next := t.lostBefore(p), p.Payload
+	if !ok || lost == 0 {
+		return
+	}
+	if lost > maxConcealed {
+		lost, next = maxConcealed, nil
+	}
+	frame := t.expected
+	to.audioWork += int(lost)
+	var err error
+	if frame.Sound, err = concealer.Conceal(int(lost), next); err == nil {
+		to.audio = insert(to.audio, frame)
+		report.Concealed++
+	}
+}
