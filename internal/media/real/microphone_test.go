@@ -96,9 +96,11 @@ func TestLostOpusIsConcealedInEveryModeAndPacketLength(t *testing.T) {
 	for mode, args := range modes {
 		for i, ms := range []int{10, 20, 40, 60} {
 			packets := speak(t, ms, 1+i%2, args...)
-			pcm, missing, report := hear(t, ms, lose(packets))
+			clean, _, _ := hear(t, ms, packets)
+			lossy, missing, report := hear(t, ms, lose(packets))
 			const voiceLevel = 4300 // RMS
-			if level := math.Sqrt(energy(pcm, nil) / float64(len(pcm))); math.Abs(level/voiceLevel-1) > 0.2 || missing > 0 || report.Concealed == 0 {
+			level := math.Sqrt(energy(clean, nil) / float64(len(clean)))
+			if math.Abs(level/voiceLevel-1) > 0.1 || energy(lossy, nil) < energy(clean, nil)/2 || missing > 0 || report.Concealed == 0 {
 				t.Errorf("%s, %d ms: the level is %.0f, and %d samples are missing after %d gaps were concealed", mode, ms, level, missing, report.Concealed)
 			}
 		}
