@@ -64,12 +64,12 @@ var mutants = []mutant{
 	{
 		// The same cut on the way into the mix, where no speaker can see it.
 		name: "cut-packets-to-mixer", scenario: "plain.yaml", breaks: "mix_complete",
-		file: "internal/mixer/align/stream.go",
-		old:  "decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)",
-		new: `for i := 1; i < len(s.payloads); i++ {
-			s.payloads[i] = s.payloads[i][:1]
+		file: "internal/mixer/align/layer.go",
+		old:  "decoded, err := l.decoder.Decode(packets[0].Codec(), l.payloads)",
+		new: `for i := 1; i < len(l.payloads); i++ {
+			l.payloads[i] = l.payloads[i][:1]
 		}
-		decoded, err := s.videoDecoder.Decode(packets[0].Codec(), s.payloads)`,
+		decoded, err := l.decoder.Decode(packets[0].Codec(), l.payloads)`,
 	},
 	{
 		// Every feed is saved and served with an init section that is not fMP4.
