@@ -12,33 +12,32 @@ import (
 )
 
 const (
-	// consentLife is how long a silent connection is kept (RFC 7675). We stop
-	// sending to it after deliveryLife, which is two of a browser's checks, and
-	// give up one that is being set up after as long.
+	// consentLife is how long a silent connection is kept (RFC 7675). We stop sending to it after
+	// deliveryLife, which is two of a browser's consent checks. An unfinished connection is closed after as long.
 	consentLife  = 30 * time.Second
 	deliveryLife = 10 * time.Second
-	// maxAddresses is how many checked addresses a connection may send from. Past
-	// it the oldest is forgotten.
+	// maxAddresses is how many addresses that have passed an ICE check a connection may send from.
+	// The oldest is forgotten first.
 	maxAddresses = 4
 
 	// moveOverlap is how long we go on delivering to a speaker who has moved to
 	// the other relay, which needs a moment to start.
 	moveOverlap = 200 * time.Millisecond
 	// standbyLife is how long after their last media a standby delivers to a speaker.
-	// It outlasts the loss of one of a muted speaker's reports.
+	// A muted speaker sends only RTCP, once a second, so this allows for one lost report.
 	standbyLife = 2500 * time.Millisecond
-	// keysDoubt is how long we wait for a sign that the speaker has the keys too.
-	// Before that, the opening keyframes would be thrown away.
+	// keysDoubt is how long we wait for SRTP from the speaker, which shows that their DTLS handshake has finished too.
+	// Keyframes that reach them before it has are discarded.
 	keysDoubt = 500 * time.Millisecond
 )
 
-// A handshake agrees on a connection's keys. It is an *rtc.Handshake.
+// A handshake is a connection's DTLS handshake. It is an *rtc.Handshake.
 type handshake interface {
 	Feed([]byte) bool
 	Close()
 }
 
-// A conn is one speaker's WebRTC connection. This file is its inward half.
+// A conn is one speaker's WebRTC connection. This file receives from it, and downlink.go sends.
 type conn struct {
 	stage *stage
 	seat  int
@@ -48,7 +47,7 @@ type conn struct {
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats
 	addr        netip.AddrPort   // where we send
-	checked     []netip.AddrPort // from where we accept
+	checked     []netip.AddrPort // the addresses that have passed an ICE check
 	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
 	rank        int              // how many of the room's speakers were queued shortly before it
 	handshake   handshake        // from its turn in the queue until the first SRTP
@@ -58,9 +57,9 @@ type conn struct {
 	proven      bool // the speaker has used the keys
 	closed      bool
 
-	heard     clock.Time // anything authentic
-	mediaAt   clock.Time // RTP, muted or not
-	elsewhere bool       // the other relay has had media since
+	heard     clock.Time // the last authenticated datagram
+	mediaAt   clock.Time // the last RTP packet, even while muted
+	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
 	policer    policer
@@ -68,7 +67,7 @@ type conn struct {
 
 	// receivers has one for the audio, and then one for each layer of the video.
 	receivers []*rtc.Receiver
-	inline    [1 + rtc.MaxLayers]*rtc.Receiver // holds them
+	inline    [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
 	simulcast *rtc.Simulcast                   // nil if the video has one layer
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
@@ -116,16 +115,16 @@ func (c *conn) nackDue(kind rtc.Kind) clock.Time {
 
 func (c *conn) core() *core { return c.stage.core }
 
-// listens reports whether it is for us to deliver to this speaker. They listen
-// where they send, and at the primary if they send nothing.
+// listens reports whether this relay is the one to send this speaker the others' media.
+// That is the relay to which they send, or the primary if they send nothing.
 func (c *conn) listens(now clock.Time) bool {
 	ready := c.proven || now.Sub(c.secured) > keysDoubt
 	ours := c.stage.assignment.primary || now.Sub(c.mediaAt) < standbyLife
 	return ready && ours && !c.elsewhere && now.Sub(c.heard) < deliveryLife
 }
 
-// authentic notes a datagram that only the speaker could have made. We answer to
-// where the last one came from, so a change of network needs no more than a check.
+// authentic notes a datagram that has passed SRTP authentication. We send to the address
+// that the last one came from, so a change of network needs only an ICE check.
 func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
 	c.moveTo(from)
 	c.heard, c.proven = now, true
@@ -225,7 +224,8 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 	if !c.admitFeedback(now) {
 		return countFlood
 	}
-	// A sender report and an echo bound the sender's clock only together, so they are gathered first.
+	// A sender report and a receiver report that names one of ours bound the sender's clock
+	// only together, so they are gathered first.
 	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0
 	for m := range rtc.Messages(messages) {
 		feedback, hasFeedback := rtc.ParseTransportFeedback(m.Body)
@@ -271,7 +271,7 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 		}
 	}
 	if !c.listening {
-		c.stage.hurry() // they may be moving here, and need a report to echo
+		c.stage.hurry() // They may be moving here, and need a sender report for the RTT.
 	}
 	if !c.stage.seats[c.seat].Live() || c.core().shedder.dropped() > 0 {
 		c.mediaAt = now // A speaker who is muted, or whose video we drop, may have no other way to show where they listen.

@@ -38,7 +38,7 @@ type driver interface {
 // driver gives it what has arrived, and then calls step.
 type core struct {
 	driver driver
-	lane   uint8
+	index  uint8
 	tick   time.Duration // how long a room's packets gather before they are sent
 	// lead is how far the room clock is ahead of the times that the core is handed.
 	// Those never step, so a room clock that does cannot hold up the speakers.
@@ -74,9 +74,9 @@ type core struct {
 
 // newCore returns a core that numbers its streams from seed on, which must be far
 // from any other core's.
-func newCore(d driver, lane uint8, seed trunk.Stream) *core {
+func newCore(d driver, index uint8, seed trunk.Stream) *core {
 	return &core{
-		driver: d, tick: shortTick, lane: lane, lastStream: seed,
+		driver: d, tick: shortTick, index: index, lastStream: seed,
 		stagesByRoom: map[room.ID]*stage{}, byUfrag: map[string]*conn{}, byAddr: map[netip.AddrPort]*conn{},
 		outbox: outbox{write: d.write}, feedback: make([]byte, 0, rtc.MaxDatagram),
 	}

@@ -11,17 +11,17 @@ const (
 	// pageSize holds half a second of the standard profile.
 	pageSize = 16 << 10
 	// maxPages bounds a history at 8 MiB, which is the longest replay at the most that a
-	// speaker may send. Past it the oldest page goes early.
+	// speaker may send. Beyond that, the oldest page is dropped early.
 	maxPages = 512
-	// maxSparePages is what a loop keeps for reuse. The rest go back to the runtime.
+	// maxSparePages is how many free pages a loop keeps for reuse.
 	maxSparePages = 512
 )
 
 // A position is a place in a history. Positions only grow, and 0 is before all.
 type position int64
 
-// A history is one stream's recent packets, as trunk records in order of arrival.
-// Listeners are served, resends answered and subscribers fed from this one copy.
+// A history is the recent packets of a stream or of a simulcast layer, as trunk records in order of arrival.
+// Forwarding, retransmissions and subscriptions all read this one copy.
 // It is made of pages, so its memory follows the stream's rate.
 type history struct {
 	spare   *sparePages

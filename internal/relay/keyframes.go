@@ -20,11 +20,11 @@ const (
 	requestPace  = 5 * time.Millisecond
 	requestBurst = 50 * requestPace
 
-	// A stream that has yielded no decodable frame for this long needs a keyframe: soon if
+	// A layer that has yielded no decodable frame for this long needs a keyframe: soon if
 	// it has not shown one yet, and otherwise only once retransmission has had its chance.
 	stuckOpening = 300 * time.Millisecond
 	stuckShowing = 800 * time.Millisecond
-	// videoPause is the silence after which a stream's video counts as stopped.
+	// videoPause is the silence after which a layer counts as stopped.
 	// It is over a frame interval of the thin profile.
 	videoPause = 300 * time.Millisecond
 )
@@ -33,12 +33,12 @@ const (
 type keyframeDemand struct {
 	wanted bool       // until a keyframe comes
 	heard  clock.Time // the last video packet
-	useful clock.Time // when the stream last yielded a frame, or started afresh
+	useful clock.Time // when the layer last yielded a frame, or started afresh
 	asked  clock.Time // the last request, to the speaker or to the other relay
 }
 
-// observe notes a video packet. If showing, the stream is the one that listeners
-// get of its seat, and if grew, the packet completed a frame.
+// observe notes a video packet. If showing, the layer has had a keyframe and is of the stream
+// that listeners get, and if grew, the packet completed a frame.
 func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew bool) {
 	if p.Key || showing && grew || now.Sub(d.heard) > videoPause {
 		d.useful = now
@@ -48,14 +48,14 @@ func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew 
 	d.wanted = d.wanted && !p.Key || stuck > stuckShowing || stuck > stuckOpening && !showing
 }
 
-// pending reports whether a request is called for. Only a stream that is running is
-// asked: the speaker of one that is not has stopped, or has moved to the other relay.
+// pending reports whether a request is called for. Only a layer that is running is asked
+// for a keyframe: otherwise its sender has stopped it, or has moved to the other relay.
 func (d *keyframeDemand) pending(now clock.Time) bool {
 	return d.wanted && now.Sub(d.heard) <= videoPause
 }
 
 // A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of
-// their relays together, without the relays exchanging a word.
+// their relays together, with no message between the relays.
 //
 // A relay may ask once in two spacings. It may ask sooner only if the speaker has stayed with
 // it for one whole spacing since its last request. Four requests would be two from each relay.

@@ -6,22 +6,22 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// What one connection may send, as the time that each thing uses up. What is over
-// the limit is dropped, so a flood costs its own room a bounded amount and other
-// rooms only the reading.
+// These are one connection's rate limits, each as the time that one item takes from a token bucket. The excess
+// is dropped, so a flood costs its own room a bounded amount, and other rooms only the time to read it.
 const (
 	// In a synthetic room media may come at 500 packets or 1.3 Mbit a second: four times
 	// the standard profile, which leaves room for repair and for a browser's keyframes.
 	mediaPacketCost = 2 * time.Millisecond
 	mediaByteCost   = 6 * time.Microsecond
-	// A listener in a full room, losing 15%, sends about 150 requests a second.
+	// A listener in a full room, losing 15%, sends about 150 NACKs a second.
 	feedbackCost = 2 * time.Millisecond
 	// Four bytes of a NACK name 17 packets, so a datagram pays feedbackCost again for
 	// each messagesPerCost reports and packets that it names.
 	messagesPerCost = 128
-	// Checks and handshakes come by the dozen.
+	// ICE checks and DTLS datagrams may come at 50 a second.
 	setupCost = 20 * time.Millisecond
 
+	// connBurst is the depth of each of those buckets.
 	connBurst = 1500 * time.Millisecond
 )
 
@@ -49,7 +49,7 @@ const (
 // leave it to IP to fragment. Any other datagram must fit rtc.MaxDatagram, since its cost grows with its size.
 const maxDTLSDatagram = 8192
 
-// An allowance is a token bucket whose tokens are time. The zero value is full.
+// A tokenBucket is a rate limiter whose tokens are time. The zero value is full.
 type tokenBucket struct {
 	spent clock.Time
 }

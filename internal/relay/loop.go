@@ -81,13 +81,13 @@ type roomRun struct {
 	run  trunk.Run
 }
 
-func newLoop(r *relay, lane int, socket *rtc.Socket, public netip.AddrPort) *loop {
+func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
 	l.readUpTo = l.clock.Now()
 	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
-	l.core = newCore(l, uint8(lane), trunk.Stream(rand.Uint64()))
+	l.core = newCore(l, uint8(index), trunk.Stream(rand.Uint64()))
 	return l
 }
 

@@ -150,7 +150,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 	}()
 
-	if err := r.listen(cmp.Or(config.Loops, min(runtime.GOMAXPROCS(0), trunk.MaxLanes))); err != nil {
+	if err := r.listen(cmp.Or(config.Loops, min(runtime.GOMAXPROCS(0), trunk.MaxLoops))); err != nil {
 		return err
 	}
 	for _, l := range r.loops {
@@ -180,8 +180,8 @@ func (r *relay) report() (report heartbeat.Report) {
 }
 
 func (r *relay) listen(loops int) error {
-	if loops < 1 || loops > trunk.MaxLanes {
-		return fmt.Errorf("--loops must be from 1 to %d, not %d", trunk.MaxLanes, loops)
+	if loops < 1 || loops > trunk.MaxLoops {
+		return fmt.Errorf("--loops must be from 1 to %d, not %d", trunk.MaxLoops, loops)
 	}
 	local, err := resolve(r.ctx, r.node.Listen)
 	if err != nil {
@@ -191,13 +191,13 @@ func (r *relay) listen(loops int) error {
 	if err != nil {
 		return err
 	}
-	for lane := range loops {
-		port := uint16(r.node.Port + lane)
+	for index := range loops {
+		port := uint16(r.node.Port + index)
 		socket, err := rtc.Listen(netip.AddrPortFrom(local, port))
 		if err != nil {
 			return fmt.Errorf("%w; a relay needs %d UDP ports from --port on", err, loops)
 		}
-		r.loops = append(r.loops, newLoop(r, lane, socket, netip.AddrPortFrom(public, port)))
+		r.loops = append(r.loops, newLoop(r, index, socket, netip.AddrPortFrom(public, port)))
 	}
 	return nil
 }

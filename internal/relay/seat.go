@@ -10,32 +10,31 @@ import (
 )
 
 const (
-	// maxStreams allows a seat one stream from each relay, and the remains of those
-	// they replaced. Past it the oldest ends.
+	// maxStreams allows a seat one stream from each relay, and the two that those replaced.
+	// A further one ends the oldest.
 	maxStreams = 4
 	// captureError is how far a capture time may be off, on a good link.
 	captureError = 20 * time.Millisecond
-	// replayedAudio is the age up to which replayed sound is still worth hearing.
+	// replayedAudio is the age up to which replayed audio is still forwarded to listeners.
 	replayedAudio = 200 * time.Millisecond
 )
 
-// A seat is one speaker as this relay sees them. While they move between relays
-// it has several streams, and picks the one that listeners get by capture time,
-// so both relays come to the same choice without a word.
+// A seat is one speaker as this relay sees them. While they move between relays it has several
+// streams. It picks the one that listeners get by capture time, so both relays make the same choice on their own.
 type seat struct {
 	room.Seat
-	conn       *conn // the one that has keys
+	conn       *conn // the connection that has finished its handshake
 	pending    *conn // the one that is being set up, and will replace it
 	streams    []*stream
-	onAirSince clock.Time // when we learned of the spell
+	onAirSince clock.Time // when we learned of the join or the unmute
 	requests   requestLimit
 	contact    contact
 	codecs     videoCodecs
 
-	video   *stream    // the one with the latest whole keyframe
-	audio   *stream    // the one with the latest sound
+	video   *stream    // the stream with the latest whole keyframe
+	audio   *stream    // the stream with the latest audio
 	audioAt clock.Time // when that was captured
-	audios  []audio    // since the last tick
+	audios  []audio    // the packets that have come since the last tick
 }
 
 type audio struct {
@@ -43,8 +42,8 @@ type audio struct {
 	seq  int64
 }
 
-// onAir reports whether something was captured within the seat's spell. What was
-// said while muted may still be on its way at an unmute.
+// onAir reports whether something was captured since the seat's join or unmute.
+// Media that was captured while muted may still be in flight at an unmute.
 func (s *seat) onAir(capture clock.Time) bool {
 	return s.Live() && capture >= s.onAirSince.Add(captureError)
 }
@@ -104,7 +103,7 @@ func (s *seat) find(id trunk.Stream) *stream {
 	return nil
 }
 
-// endStreams ends those for which over is true.
+// endStreams ends the streams for which over is true.
 func (s *seat) endStreams(over func(*stream) bool) {
 	s.streams = slices.DeleteFunc(s.streams, func(st *stream) bool {
 		if !over(st) {

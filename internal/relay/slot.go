@@ -8,8 +8,8 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// A numbering is one SSRC as a listener sees it: continuous, whoever is behind it.
-// Its timestamps follow the room clock, so they need no care at a change of source.
+// A numbering is the sequence numbers and timestamps of one slot's SSRC, which stay continuous whichever
+// speaker or layer the slot forwards. The timestamps follow the room clock, so a change of source does not move them.
 type numbering struct {
 	newest rtc.Seq
 	bytes  uint32

@@ -11,24 +11,24 @@ import (
 
 const (
 	// exportEvery is how often a mixer gets a batch and every subscriber a tick.
-	// A mixer works 300 ms behind, and pays for each batch.
+	// A mixer works 300 ms behind capture, and each batch costs it CPU.
 	exportEvery = 50 * time.Millisecond
-	// spareEvery is the same for a relay, whose batches are spare sound. It must have
-	// all that was said 500 ms before our death, and repair may have taken half of that.
+	// spareEvery is the same interval for a standby relay's backup copy of the audio. When we die it must
+	// have all that was captured over 500 ms before, and retransmission may have taken half of that.
 	spareEvery = 200 * time.Millisecond
 
-	// A subscriber with maxBacklog unwritten gets nothing more, and so no ticks,
+	// A subscriber with maxBacklog bytes unwritten gets nothing more, and so no ticks,
 	// until it has caught up. What it misses waits in the histories.
 	maxBacklog = 8 << 20
-	// Replays come after what is live: only below replayBacklog, and about
-	// replayStep in one step, so that a takeover holds up no listener.
+	// Live packets go first, so that a mixer's takeover delays no listener. Replays are sent only while
+	// the backlog is below replayBacklog bytes, and about replayStep bytes in each step.
 	replayBacklog = 2 << 20
 	replayStep    = 1 << 20
-	// They leave in batches of about replayBatch. Each larger one would take fresh
+	// Replays leave in batches of about replayBatch bytes. A larger one would take fresh
 	// memory, and the loop would wait for the system to supply it.
 	replayBatch = 128 << 10
 
-	// linkWait is how long a replay of everything waits for the other relay's part.
+	// linkWait is how long a replay of the scope Everything waits for the other relay's part.
 	linkWait = 200 * time.Millisecond
 )
 
@@ -54,7 +54,7 @@ type subscriber struct {
 }
 
 // A subscription is a cursor in each of a room's streams, so a replay and the
-// live flow that follows it are one thing, and neither needs a queue.
+// live packets that follow it are read in the same way, and neither needs a queue.
 type subscription struct {
 	id      uint32
 	scope   trunk.Scope
@@ -125,7 +125,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
 			switch {
-			case !st.local && r.Scope == trunk.Local: // for the replay alone: ours may be the last copy
+			case !st.local && r.Scope == trunk.Local: // Its audio is replayed, since ours may be the last copy.
 				sub.cursors = append(sub.cursors, cursor{stream: st, at: st.history.seek(r.Since)})
 			case len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.captured() >= r.Since):
 				sub.follow(st, st.layers[0].replayFrom(r.Since))
@@ -167,7 +167,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.replay(now, s)
 	}
 	if due {
-		s.say(trunk.Message{Kind: trunk.Tick, Lane: c.lane, UpTo: now.Add(c.lead)})
+		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: now.Add(c.lead)})
 		if s.due = now.Add(exportEvery); s.relay {
 			s.due = now.Add(spareEvery)
 		}
@@ -210,7 +210,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			return false
 		}
 		sub.export(now, s, true)
-		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Lane: c.lane})
+		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Loop: c.index})
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {
 			s.prompt = append(s.prompt, sub)

@@ -32,7 +32,7 @@ var ufragSeed = maphash.MakeSeed()
 // finds the loop, and tells which of its connections belong to one speaker.
 func (l *loop) newCredentials(who seated) rtc.Credentials {
 	c := rtc.NewCredentials()
-	c.Ufrag = fmt.Sprintf("%d+%x+%s", l.core.lane, maphash.Comparable(ufragSeed, who), c.Ufrag)
+	c.Ufrag = fmt.Sprintf("%d+%x+%s", l.core.index, maphash.Comparable(ufragSeed, who), c.Ufrag)
 	return c
 }
 

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// patience is how long a dial, a write or a silence may last before we start
+	// ioTimeout is how long a dial, a write or a silence may last before we start
 	// again. A dead relay sends no reset, and TCP backs off for seconds after a cut.
-	patience = 1500 * time.Millisecond
+	ioTimeout = 1500 * time.Millisecond
 	// retry spaces the attempts at a relay that refuses, or does not know a room.
 	retry = 100 * time.Millisecond
 	// overlap is how far before the last tick a subscription resumes. A packet
@@ -43,7 +43,7 @@ type Client struct {
 	mu        sync.Mutex
 	subs      map[uint32]*Subscription
 	lastID    uint32
-	lanes     *[MaxLanes]atomic.Int64 // this connection's ticks; nil without one
+	loops     *[MaxLoops]atomic.Int64 // this connection's ticks; nil without one
 	outbox    []byte                  // requests that wait to be written
 	keyframes int
 	unknown   []*Subscription // to be asked for again
@@ -54,7 +54,7 @@ type Subscription struct {
 	client  *Client
 	request Request
 	deliver func(Run)
-	lane    atomic.Pointer[atomic.Int64] // nil until the first replay has ended
+	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended
 }
 
 // Connect returns a client for the relay whose mesh address is addr. It lasts
@@ -97,15 +97,15 @@ func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Want
 // delivered. It is 0 until the first replay has ended, and stands still while
 // the trunk is down or replays again.
 func (s *Subscription) UpTo() clock.Time {
-	if lane := s.lane.Load(); lane != nil {
-		return clock.Time(lane.Load())
+	if loop := s.loop.Load(); loop != nil {
+		return clock.Time(loop.Load())
 	}
 	return 0
 }
 
 // Queued reports whether the first replay has yet to end, and the relay has not
 // said that it does not know the room.
-func (s *Subscription) Queued() bool { return s.lane.Load() == nil }
+func (s *Subscription) Queued() bool { return s.loop.Load() == nil }
 
 // RequestKeyframe asks the sender of a layer for a keyframe. The relay merges
 // and paces such requests, so ask again if none has come after a second.
@@ -141,7 +141,7 @@ func (s *Subscription) Close() {
 
 // send queues r if there is a connection. The caller holds c.mu.
 func (c *Client) send(r Request) {
-	if c.lanes == nil {
+	if c.loops == nil {
 		return
 	}
 	c.outbox = r.Append(c.outbox)
@@ -160,14 +160,14 @@ func (c *Client) resume(s *Subscription) {
 
 // session serves one connection until it fails.
 func (c *Client) session(ctx context.Context, dialer Dialer, addr string) error {
-	dialing, cancel := context.WithTimeout(ctx, patience)
+	dialing, cancel := context.WithTimeout(ctx, ioTimeout)
 	conn, err := dialer.Dial(dialing, addr, Protocol)
 	cancel()
 	if err != nil {
 		return err
 	}
-	lanes := new([MaxLanes]atomic.Int64)
-	c.restart(lanes)
+	loops := new([MaxLoops]atomic.Int64)
+	c.restart(loops)
 	defer c.restart(nil)
 
 	var writer sync.WaitGroup
@@ -175,14 +175,14 @@ func (c *Client) session(ctx context.Context, dialer Dialer, addr string) error 
 	ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	writer.Go(func() { c.write(ctx, conn) })
-	return c.read(conn, lanes)
+	return c.read(conn, loops)
 }
 
-// restart forgets the last connection and, given a new one's lanes, subscribes again.
-func (c *Client) restart(lanes *[MaxLanes]atomic.Int64) {
+// restart forgets the last connection and, given a new one's loops, subscribes again.
+func (c *Client) restart(loops *[MaxLoops]atomic.Int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.lanes, c.outbox, c.keyframes, c.unknown = lanes, nil, 0, nil
+	c.loops, c.outbox, c.keyframes, c.unknown = loops, nil, 0, nil
 	for _, s := range c.subs {
 		c.resume(s)
 	}
@@ -204,7 +204,7 @@ func (c *Client) write(ctx context.Context, conn net.Conn) {
 			requests := c.outbox
 			c.outbox, c.keyframes = nil, 0
 			c.mu.Unlock()
-			_ = conn.SetWriteDeadline(time.Now().Add(patience)) // fails only where Write does
+			_ = conn.SetWriteDeadline(time.Now().Add(ioTimeout)) // fails only where Write does
 			if _, err := conn.Write(requests); err != nil {
 				return
 			}
@@ -225,11 +225,11 @@ func (c *Client) askAgain() {
 
 // read delivers messages from where they were read, and moves only the
 // unfinished one at the buffer's end.
-func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
+func (c *Client) read(conn net.Conn, loops *[MaxLoops]atomic.Int64) error {
 	buf := make([]byte, 2*(messageHeader+MaxRun))
 	var m Message
 	for held := 0; ; {
-		_ = conn.SetReadDeadline(time.Now().Add(patience)) // fails only where Read does
+		_ = conn.SetReadDeadline(time.Now().Add(ioTimeout)) // fails only where Read does
 		n, err := conn.Read(buf[held:])
 		if err != nil {
 			return err
@@ -243,16 +243,16 @@ func (c *Client) read(conn net.Conn, lanes *[MaxLanes]atomic.Int64) error {
 			if size == 0 {
 				break
 			}
-			c.dispatch(&m, lanes)
+			c.dispatch(&m, loops)
 			rest = rest[size:]
 		}
 		held = copy(buf, rest)
 	}
 }
 
-func (c *Client) dispatch(m *Message, lanes *[MaxLanes]atomic.Int64) {
+func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 	if m.Kind == Tick {
-		lanes[m.Lane].Store(int64(m.UpTo))
+		loops[m.Loop].Store(int64(m.UpTo))
 		c.heard.Store(max(c.heard.Load(), int64(m.UpTo)))
 		return
 	}
@@ -266,13 +266,13 @@ func (c *Client) dispatch(m *Message, lanes *[MaxLanes]atomic.Int64) {
 	switch {
 	case s == nil: // closed, and the relay has not heard yet
 	case m.Kind == Current:
-		lane := &lanes[m.Lane]
-		lane.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
-		s.lane.Store(lane)
+		loop := &loops[m.Loop]
+		loop.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
+		s.loop.Store(loop)
 	case m.Kind == Unknown:
 		stopped := new(atomic.Int64)
 		stopped.Store(int64(s.UpTo()))
-		s.lane.Store(stopped)
+		s.loop.Store(stopped)
 	default:
 		s.deliver(m.Run)
 	}

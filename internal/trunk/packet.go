@@ -22,23 +22,22 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A Stream names what a speaker sends over one connection, during one spell on
-// air. Its audio and its video each have their own numbering, which means
+// A Stream names what a speaker sends over one connection, from a join or an unmute until the next
+// mute. Its audio and each layer of its video have their own numbering, which means
 // nothing in another stream.
 type Stream uint64
 
-// serialBits leaves a Stream enough of its spell to tell it from any recent one.
+// serialBits leaves a Stream enough bits of the seats' version to tell it from any recent one.
 const serialBits = 44
 
-// NewStream names a stream of the spell that began at a version of the seats.
-// The serial tells it from the spell's other streams.
+// NewStream names a stream of a speaker who has been on air since a version of the seats.
+// The serial tells it from their other streams since then.
 func NewStream(since, serial uint64) Stream {
 	return Stream(since<<serialBits | serial%(1<<serialBits))
 }
 
-// Within reports whether the stream belongs to the spell that began at since. A
-// relay that has missed a mute goes on with the old spell's stream, and this
-// keeps that out of the next spell, whatever any clock says.
+// Within reports whether the stream began with the join or unmute at version since. A relay that has missed
+// a mute goes on with the old stream, and this keeps that out of the feed after the unmute, whatever any clock says.
 func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(s)) }
 
 // A Packet is one RTP packet as the relay understood it.
@@ -69,8 +68,8 @@ func (p *Packet) Codec() media.Codec {
 	return media.PCMU
 }
 
-// SoundRate returns the ticks in a second of the Time of an audio packet.
-func (p *Packet) SoundRate() int {
+// AudioRate returns the ticks in a second of the Time of an audio packet.
+func (p *Packet) AudioRate() int {
 	if p.Opus {
 		return 48000
 	}

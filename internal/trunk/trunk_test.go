@@ -86,20 +86,20 @@ func TestASubscriptionOutlivesItsConnection(t *testing.T) {
 
 		want := []Packet{{Video: true, Key: true, Seq: 1 << 20, Time: 1 << 33, Stamp: capture.Stamp{Capture: 4 * second, Error: 40 * time.Millisecond, Sender: 7, Unbounded: true}, Payload: []byte("a")}, {Marker: true, Payload: []byte{}}}
 		run := Run{Speaker: 2, Stream: 9, Records: want[1].Append(want[0].Append(nil))}
-		far.say(t, Message{Kind: Packets, ID: 1, Run: run}, Message{Kind: Tick, Lane: 3, UpTo: 6 * second})
+		far.say(t, Message{Kind: Packets, ID: 1, Run: run}, Message{Kind: Tick, Loop: 3, UpTo: 6 * second})
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
 		}
 		upTo("during the replay", 0)
-		far.say(t, Message{Kind: Current, ID: 1, Lane: 3}, Message{Kind: Tick, Lane: 3, UpTo: 7 * second}, Message{Kind: Tick, Lane: 4, UpTo: 8 * second})
-		upTo("with its own lane's tick", 7*second)
+		far.say(t, Message{Kind: Current, ID: 1, Loop: 3}, Message{Kind: Tick, Loop: 3, UpTo: 7 * second}, Message{Kind: Tick, Loop: 4, UpTo: 8 * second})
+		upTo("with its own loop's tick", 7*second)
 
 		far = <-relay // the first has gone silent
 		request.Since = (7 * second).Add(-overlap)
 		far.expect(t, request)
-		far.say(t, Message{Kind: Tick, Lane: 3, UpTo: 10 * second})
+		far.say(t, Message{Kind: Tick, Loop: 3, UpTo: 10 * second})
 		upTo("during the second replay", 7*second)
-		far.say(t, Message{Kind: Current, ID: 1, Lane: 3})
+		far.say(t, Message{Kind: Current, ID: 1, Loop: 3})
 		upTo("after it", 10*second)
 
 		sub.RequestKeyframe(Source{9, 2})

@@ -22,7 +22,7 @@ const (
 	// Peer is Local for the other relay, whose speakers are waiting: packets are
 	// sent as they come, where a mixer gets them in larger and cheaper batches.
 	Peer
-	// AudioOnly is the sound of Local, in rare batches, for the standby to keep.
+	// AudioOnly is the audio of Local, in rare batches, for the standby to keep.
 	AudioOnly
 )
 
@@ -87,20 +87,20 @@ type Kind uint8
 const (
 	// Packets carries a Run, of at most MaxRun bytes, for subscription ID.
 	Packets Kind = iota + 1
-	// Current says that the replay for ID is over, and that Lane's ticks cover it.
+	// Current says that the replay for ID is over, and that Loop's ticks cover it.
 	Current
 	// Unknown ends subscription ID because the relay does not carry its room, or
 	// not yet. The client asks again.
 	Unknown
-	// Tick says that all the packets that Lane had at time UpTo have been sent.
+	// Tick says that all the packets that Loop had at time UpTo have been sent.
 	Tick
 )
 
 const (
 	// MaxRun is the most bytes of records in one message.
 	MaxRun = 1<<16 - 1
-	// MaxLanes bounds the lanes of one relay.
-	MaxLanes = 256
+	// MaxLoops bounds the loops of one relay.
+	MaxLoops = 256
 
 	messageHeader = 20
 	replayBit     = 0x80
@@ -110,11 +110,11 @@ const (
 
 // A Message goes from a relay to a subscriber.
 //
-// A relay serves each room on one lane, which is one of its loops. Lanes share
-// the connection and tick apart, so a busy one holds back only its own rooms.
+// A relay serves each room on one of its loops. The loops share
+// the connection and tick separately, so a busy one holds back only its own rooms.
 type Message struct {
 	Kind Kind
-	Lane uint8
+	Loop uint8
 	ID   uint32
 	UpTo clock.Time
 	Run  Run
@@ -135,7 +135,7 @@ func (m Message) Append(b []byte) []byte {
 	if m.Kind == Tick {
 		value = uint64(m.UpTo)
 	}
-	b = le.AppendUint16(append(b, kind, m.Lane), uint16(len(m.Run.Records)))
+	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
 	b = le.AppendUint32(le.AppendUint32(b, m.ID), uint32(m.Run.Speaker))
 	return append(le.AppendUint64(b, value), m.Run.Records...)
 }
@@ -150,7 +150,7 @@ func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit)), Lane: b[1], ID: le.Uint32(b[4:])}
+	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit)), Loop: b[1], ID: le.Uint32(b[4:])}
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
 		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[messageHeader:size]}

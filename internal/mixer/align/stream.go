@@ -59,7 +59,7 @@ func (in *inbox) place(e *capture.Estimator, tolerance time.Duration) {
 		return
 	}
 	newest := &in.packets[len(in.packets)-1]
-	tick := float64(time.Second) / float64(newest.SoundRate())
+	tick := float64(time.Second) / float64(newest.AudioRate())
 	if newest.Video {
 		tick = float64(time.Second) / media.VideoClockRate
 	}
