@@ -320,9 +320,10 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 		}
 		return
 	}
-	// A slot's sound and picture share a stream, so that a browser keeps them in step.
+	// A browser delays audio to match the video of the same stream, and after loss it expects video to be up to 400 ms
+	// late. So a slot's audio and video are streams of their own.
 	w.line("a=sendonly")
-	w.line("a=msid:slot%d slot%[1]d-%s", s.slot, s.kind)
+	w.line("a=msid:slot%d-%s slot%[1]d-%[2]s", s.slot, s.kind)
 	w.line("a=ssrc:%d cname:slot%d", SlotSSRC(s.slot, s.kind), s.slot)
 	pair := func(semantics string, ssrc uint32) {
 		w.line("a=ssrc:%d cname:slot%d\r\na=ssrc-group:%s %d %[1]d", ssrc, s.slot, semantics, SlotSSRC(s.slot, Video))

@@ -172,6 +172,8 @@ export class Connection {
  */
 function add(peer, kind, init) {
   const transceiver = peer.addTransceiver(kind, init);
+  // Chromium's video jitter buffer leaves no time for a retransmission unless it is told to.
+  if (kind === "video") transceiver.receiver.jitterBufferTarget = 200;
   transceiver.setCodecPreferences((RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType, sdpFmtpLine }) =>
     /opus|PCMU|audio\/red|video\/rtx|flexfec-03/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
   return transceiver;
