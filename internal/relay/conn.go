@@ -75,6 +75,9 @@ type conn struct {
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
 
+	// uplinkLoss is the share of the speaker's packets whose first transmission has lately been lost.
+	uplinkLoss float32
+
 	path     path
 	reports  reports
 	fir      fir

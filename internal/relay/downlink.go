@@ -52,6 +52,9 @@ func (c *conn) deliver(now clock.Time) {
 }
 
 func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
+	if c.formats.SlotPlayoutDelay != 0 {
+		c.downlink.videos[slot].playout = c.playoutDelay(slot)
+	}
 	var p trunk.Packet
 	for ; sent < quota; sent++ {
 		h, record := c.downlink.videos[slot].take(now, &c.formats.SlotVideo, &p)
@@ -67,6 +70,9 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
 	h.SSRC, h.TransportID = rtc.SlotSSRC(slot, kindOf(p)), c.formats.SlotTransportCC[kindOf(p)]
 	h.Type, _ = c.formats.SlotType(p.Codec())
+	if p.Video {
+		h.PlayoutID = c.formats.SlotPlayoutDelay
+	}
 	return h
 }
 

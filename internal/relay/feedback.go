@@ -13,7 +13,7 @@ const (
 	// tick. They move after 300 ms, so several in a row must be lost for that.
 	keepalive = 40 * time.Millisecond
 	// A receiver report lets the speaker choose how much FEC to send, a sender
-	// report keeps a slot's audio and video in step, and transport-cc feeds a
+	// report is echoed and so gives us the RTT, and transport-cc feeds a
 	// browser's rate control.
 	receiverReportEvery = 500 * time.Millisecond
 	senderReportEvery   = time.Second
@@ -153,7 +153,9 @@ func (c *conn) appendReceptions(now clock.Time, b []byte) []byte {
 	receptions := make([]rtc.Reception, 0, len(c.inline))
 	for _, receiver := range c.receivers {
 		if receiver.SSRC() != 0 {
-			receptions = append(receptions, receiver.Report(now))
+			reception := receiver.Report(now)
+			c.uplinkLoss += (float32(reception.FractionLost)/256 - c.uplinkLoss) / uplinkLossMemory
+			receptions = append(receptions, reception)
 		}
 	}
 	return rtc.AppendReceiverReport(b, rtc.RelaySSRC, receptions...)

@@ -38,7 +38,8 @@ type videoSlot struct {
 	rewound   clock.Time
 
 	midFrame bool
-	time     int64 // the timestamp of the newest frame
+	time     int64            // the timestamp of the newest frame
+	playout  rtc.PlayoutDelay // for the packets that are taken next
 
 	// What was sent is remembered exactly, because a retransmission on the same SSRC has the same nonce.
 	// Packets from begun up to switched came from the earlier layer.
@@ -51,6 +52,7 @@ type sentPacket struct {
 	seq  uint32 // the low bits of its number in the source
 	time uint32
 	wireRecord
+	playout rtc.PlayoutDelay
 }
 
 // catchUp returns how many packets of a layer a listener may be behind when they start.
@@ -192,8 +194,8 @@ func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Pac
 		s.newest++
 		s.note(now, s.newest, p)
 		sent := s.record(s.newest)
-		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time)}
-		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker}, sent
+		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time), playout: s.playout}
+		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker, Playout: sent.playout}, sent
 	}
 	return rtc.Header{}, nil
 }
@@ -216,7 +218,7 @@ func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, sent *sen
 		return h, nil, false
 	}
 	ok = from.get(from.newest-int64(uint32(from.newest)-sent.seq), p)
-	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker}, sent, ok
+	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker, Playout: sent.playout}, sent, ok
 }
 
 // rewind answers a listener who has lost the chain, from what we hold if possible.

@@ -39,6 +39,8 @@ type Formats struct {
 	SlotRED         [Codecs]uint8
 	SlotFEC         uint8
 	SlotTransportCC [Kinds]uint8
+	// SlotPlayoutDelay is the header extension that bounds the video slots' jitter buffers.
+	SlotPlayoutDelay uint8
 
 	draftFEC bool // FEC is flexfec-03
 }

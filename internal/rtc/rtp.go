@@ -20,11 +20,6 @@ const (
 	headerSize = 12
 	version    = 2
 
-	// These open a block of header extensions (RFC 8285). The shorter form has ids up to maxOneByteID.
-	oneByteProfile, twoByteProfile, maxOneByteID = 0xbede, 0x1000, 14
-	// transportCCSize is the size of a block that holds only a transport-wide sequence number, in either form.
-	transportCCSize = 8
-
 	paddingBit   = 0x20
 	extensionBit = 0x10
 	markerBit    = 0x80
@@ -42,14 +37,14 @@ type Header struct {
 	// of transport-cc. They are for sending: read a received packet's with Packet.Extension.
 	TransportID  uint8
 	TransportSeq uint16
+	// If PlayoutID is not 0, the header extension of that id carries Playout. They are for sending too.
+	PlayoutID uint8
+	Playout   PlayoutDelay
 }
 
 // Overhead returns the most that a sealed packet with this header, and no CSRC, has beside its payload and padding.
 func (h *Header) Overhead() int {
-	if h.TransportID != 0 {
-		return Overhead + transportCCSize
-	}
-	return Overhead
+	return Overhead + h.extensionsSize()
 }
 
 func (h Header) append(dst []byte, padded bool) []byte {
@@ -60,7 +55,7 @@ func (h Header) append(dst []byte, padded bool) []byte {
 	if h.CSRC != 0 {
 		first++
 	}
-	if h.TransportID != 0 {
+	if h.extended() {
 		first |= extensionBit
 	}
 	if h.Marker {
@@ -71,11 +66,8 @@ func (h Header) append(dst []byte, padded bool) []byte {
 	if h.CSRC != 0 {
 		dst = be.AppendUint32(dst, h.CSRC)
 	}
-	switch id, seq := uint32(h.TransportID), uint32(h.TransportSeq); {
-	case id > maxOneByteID:
-		dst = be.AppendUint32(be.AppendUint32(dst, twoByteProfile<<16|1), id<<24|2<<16|seq)
-	case id > 0:
-		dst = be.AppendUint32(be.AppendUint32(dst, oneByteProfile<<16|1), id<<28|1<<24|seq<<8)
+	if h.extended() {
+		dst = h.appendExtensions(dst)
 	}
 	return dst
 }
@@ -129,31 +121,4 @@ func parse(b []byte, seq Seq) (Packet, bool) {
 	}
 	p.Payload = b[start : len(b)-p.Padding]
 	return p, true
-}
-
-// Extension returns the header extension with the given id, or nil (RFC 8285).
-func (p Packet) Extension(id uint8) []byte {
-	end, ok := headerLength(p.raw)
-	if !ok || id == 0 || p.raw[0]&extensionBit == 0 {
-		return nil
-	}
-	b := p.raw[headerSize+4*int(p.raw[0]&0x0f) : end]
-	oneByte := be.Uint16(b) == oneByteProfile
-	for b = b[4:]; len(b) > 1; {
-		found, start, size := b[0], 2, int(b[1])
-		if oneByte {
-			found, start, size = b[0]>>4, 1, int(b[0]&0x0f)+1
-		}
-		switch {
-		case b[0] == 0:
-			b = b[1:]
-		case start+size > len(b):
-			return nil
-		case found == id:
-			return b[start : start+size]
-		default:
-			b = b[start+size:]
-		}
-	}
-	return nil
 }

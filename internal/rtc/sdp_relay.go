@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	transportCCURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
-	audioLevelURI  = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	transportCCURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
+	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 
 	// RelaySSRC is the sender of the relay's feedback.
 	RelaySSRC = 0x4b4c00ff
@@ -319,6 +320,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 			w.line("a=extmap:%d %s", id, audioLevelURI)
 		}
 		return
+	}
+	if id := o.Formats.SlotPlayoutDelay; s.kind == Video && id != 0 {
+		w.line("a=extmap:%d %s", id, playoutDelayURI)
 	}
 	// A browser delays audio to match the video of the same stream, and after loss it expects video to be up to 400 ms
 	// late. So a slot's audio and video are streams of their own.

@@ -43,6 +43,7 @@ func (o *Offer) chooseVideo(s section) error {
 	} else {
 		fec, _ := s.findFormat("flexfec-03/90000")
 		f.SlotFEC = s.agree(f.SlotFEC, fec)
+		f.SlotPlayoutDelay = s.agree(f.SlotPlayoutDelay, s.extensionID(playoutDelayURI))
 	}
 	return nil
 }

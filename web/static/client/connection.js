@@ -2,6 +2,7 @@
 
 import { backOff } from "./control.js";
 import { fitEncodings, offeredEncodings } from "./layers.js";
+import { LipSync } from "./lipsync.js";
 
 const KINDS = /** @type {const} */ (["audio", "video"]);
 const SLOTS = 8;
@@ -24,6 +25,7 @@ export class Connection {
   /** @type {RTCPeerConnection | undefined} */
   #peer;
   #counts = { bytes: 0, answers: 0 };
+  #lipSync = new LipSync();
   #closed = false;
   /** When the relay answered the present offer. */
   #answeredAt = Infinity;
@@ -159,6 +161,11 @@ export class Connection {
     return [...((await this.#peer?.getStats().catch(() => undefined))?.values() ?? [])];
   }
 
+  /** @param {any[]} stats The result of `stats()`. */
+  syncLips(stats) {
+    if (this.ready) this.#lipSync.update(stats, this.#peer?.getTransceivers() ?? []);
+  }
+
   close() {
     this.#closed = true;
     this.#peer?.close();
@@ -172,8 +179,6 @@ export class Connection {
  */
 function add(peer, kind, init) {
   const transceiver = peer.addTransceiver(kind, init);
-  // Chromium's video jitter buffer leaves no time for a retransmission unless it is told to.
-  if (kind === "video") transceiver.receiver.jitterBufferTarget = 200;
   transceiver.setCodecPreferences((RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType, sdpFmtpLine }) =>
     /opus|PCMU|audio\/red|video\/rtx|flexfec-03/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
   return transceiver;

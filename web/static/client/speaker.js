@@ -108,7 +108,9 @@ export class Speaker extends EventTarget {
     });
     this.#every(KEYFRAME_MS, () => this.#active?.sendKeyframe());
     this.#every(ACTIVITY_MS, async () => {
-      this.#activity.update(await this.stats());
+      const stats = await this.stats();
+      this.#activity.update(stats);
+      this.#active?.syncLips(stats);
       this.dispatchEvent(new Event("change"));
     });
   }

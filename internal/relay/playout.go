@@ -1,0 +1,40 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// Under loss, Chromium sizes its video jitter buffer badly, in either direction. It leaves every frame for which it
+// sent a NACK out of its estimate, so on a downlink that loses or reorders packets it holds almost nothing, and freezes at
+// each retransmission. And it takes the wait for a retransmission on the speaker's uplink for jitter, so on a clean
+// downlink it holds up to 400 ms. The relay knows both hops, and bounds the buffer with the playout-delay extension.
+// journal/mouth-to-ear.md has the measurements.
+const (
+	// maxPlayoutDelay is what the promised 400 ms leave for the buffer, after two mobile links and the codecs.
+	maxPlayoutDelay = 200 * time.Millisecond
+	// uplinkLossMemory is the number of reception reports, of any of the speaker's SSRCs, over which loss is averaged.
+	uplinkLossMemory = 32
+)
+
+// playoutDelay returns the bounds for a slot's jitter buffer: at least enough for one retransmission on either hop.
+// The uplink of a speaker who sends to the other relay is not known.
+func (c *conn) playoutDelay(slot int) rtc.PlayoutDelay {
+	least := retransmissionTime(c.randomLoss(), c.path.rtt())
+	if speaker := c.stage.seats[room.SeatInSlot(c.seat, slot)].conn; speaker != nil {
+		least = max(least, retransmissionTime(float64(speaker.uplinkLoss), speaker.path.rtt()))
+	}
+	return rtc.NewPlayoutDelay(min(least, maxPlayoutDelay), maxPlayoutDelay)
+}
+
+// retransmissionTime returns how much later a lost packet arrives over a hop, or zero if too few are lost to wait for
+// them. The request and its answer take an RTT. Before that, the loss must show, at the next frame or in the next
+// transport-cc feedback. Two intervals of the latter allow for either, and for jitter.
+func retransmissionTime(loss float64, rtt time.Duration) time.Duration {
+	if loss <= residualLoss {
+		return 0
+	}
+	return rtt + 2*arrivalsEvery
+}

@@ -1,0 +1,86 @@
+package rtc
+
+import "time"
+
+const (
+	// These open a block of header extensions (RFC 8285). The shorter form has ids up to maxOneByteID.
+	oneByteProfile, twoByteProfile, maxOneByteID = 0xbede, 0x1000, 14
+	// maxExtensionsSize is the size of the largest block that we send.
+	maxExtensionsSize = 16
+)
+
+// A PlayoutDelay bounds how long a browser holds video in its jitter buffer, in units of 10 ms. Within the bounds, the
+// browser follows its own estimate of the jitter.
+type PlayoutDelay struct{ Min, Max uint8 }
+
+// NewPlayoutDelay rounds two bounds of up to 2.5 s. Neither becomes zero, which would ask Chromium to show each
+// frame as it arrives, however unevenly.
+func NewPlayoutDelay(least, most time.Duration) PlayoutDelay {
+	units := func(d time.Duration) uint8 { return uint8(max(1, (d.Milliseconds()+5)/10)) }
+	return PlayoutDelay{units(least), units(most)}
+}
+
+func (h *Header) extended() bool { return h.TransportID|h.PlayoutID != 0 }
+
+func (h *Header) needsTwoByteForm() bool { return max(h.TransportID, h.PlayoutID) > maxOneByteID }
+
+// extensionsSize returns the size of the header's block of extensions, which is padded to whole words of four bytes.
+func (h *Header) extensionsSize() int {
+	switch {
+	case !h.extended():
+		return 0
+	case h.needsTwoByteForm():
+		return 4 + 4*int(min(1, h.TransportID)) + 8*int(min(1, h.PlayoutID))
+	}
+	return 4 + 4*int(min(1, h.TransportID)+min(1, h.PlayoutID))
+}
+
+func (h *Header) appendExtensions(dst []byte) []byte {
+	profile, end := uint16(oneByteProfile), len(dst)+h.extensionsSize()
+	if h.needsTwoByteForm() {
+		profile = twoByteProfile
+	}
+	dst = be.AppendUint16(be.AppendUint16(dst, profile), uint16(h.extensionsSize()/4-1))
+	element := func(id uint8, data ...byte) {
+		switch {
+		case id == 0:
+		case profile == twoByteProfile:
+			dst = append(append(dst, id, byte(len(data))), data...)
+		default:
+			dst = append(append(dst, id<<4|byte(len(data)-1)), data...)
+		}
+	}
+	element(h.TransportID, byte(h.TransportSeq>>8), byte(h.TransportSeq))
+	element(h.PlayoutID, h.Playout.Min>>4, h.Playout.Min<<4, h.Playout.Max) // Each bound has 12 bits.
+	for len(dst) < end {
+		dst = append(dst, 0)
+	}
+	return dst
+}
+
+// Extension returns the header extension with the given id, or nil (RFC 8285).
+func (p Packet) Extension(id uint8) []byte {
+	end, ok := headerLength(p.raw)
+	if !ok || id == 0 || p.raw[0]&extensionBit == 0 {
+		return nil
+	}
+	b := p.raw[headerSize+4*int(p.raw[0]&0x0f) : end]
+	oneByte := be.Uint16(b) == oneByteProfile
+	for b = b[4:]; len(b) > 1; {
+		found, start, size := b[0], 2, int(b[1])
+		if oneByte {
+			found, start, size = b[0]>>4, 1, int(b[0]&0x0f)+1
+		}
+		switch {
+		case b[0] == 0:
+			b = b[1:]
+		case start+size > len(b):
+			return nil
+		case found == id:
+			return b[start : start+size]
+		default:
+			b = b[start+size:]
+		}
+	}
+	return nil
+}
