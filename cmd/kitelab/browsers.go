@@ -21,6 +21,7 @@ type browsersCmd struct {
 	For       time.Duration    `placeholder:"TIME" help:"Replace the length of each phase."`
 	Warmup    time.Duration    `placeholder:"TIME" help:"Replace the time before the first phase."`
 	Loss      float64          `default:"0.05" help:"The share of packets that each link loses, each way."`
+	LossOn    string           `default:"both" enum:"both,uplink,downlink" help:"The direction that loses packets, to tell which one adds a delay."`
 	Burst     float64          `placeholder:"N" help:"The mean length of a run of losses. By default they are independent."`
 	Delay     time.Duration    `default:"40ms" help:"Each link's one-way delay."`
 	Jitter    time.Duration    `default:"20ms" help:"The most that a link adds to its delay."`
@@ -62,7 +63,14 @@ func (c *browsersCmd) Run(ctx context.Context) (err error) {
 // chosen returns the case as the flags change it.
 func (c *browsersCmd) chosen() browsers.Case {
 	chosen := browsers.Cases()[c.Case]
-	chosen.Link = scenario.Link{Loss: c.Loss, Burst: c.Burst, Delay: c.Delay, Jitter: c.Jitter}
+	chosen.Up = scenario.Link{Loss: c.Loss, Burst: c.Burst, Delay: c.Delay, Jitter: c.Jitter}
+	chosen.Down = chosen.Up
+	switch c.LossOn {
+	case "uplink":
+		chosen.Down.Loss = 0
+	case "downlink":
+		chosen.Up.Loss = 0
+	}
 	chosen.Speakers = cmp.Or(c.Speakers, chosen.Speakers)
 	chosen.Listeners = min(cmp.Or(c.Listeners, chosen.Listeners), chosen.Speakers)
 	chosen.Camera = *cmp.Or(c.Camera, &chosen.Camera)

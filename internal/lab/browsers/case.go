@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
@@ -15,9 +16,9 @@ type Case struct {
 	// The rest receive and decode just the same. Sparing them the display lets a large room fit a small machine.
 	Listeners int
 	Camera    Camera
-	// Link is every speaker's, with one exception: if a phase caps the first speaker's downlink, that speaker's
-	// link has no loss and no jitter.
-	Link scenario.Link
+	// Up and Down are the directions of every speaker's link, with one exception: if a phase caps the first speaker's
+	// downlink, that speaker's link has no loss and no jitter.
+	Up, Down scenario.Link
 	// Warmup is not measured. It lets the senders' bandwidth estimates reach their full bitrate.
 	Warmup time.Duration
 	Phases []Phase
@@ -58,8 +59,8 @@ func Cases() map[string]Case {
 		{Name: "cap300", Speakers: 4, Listeners: 2, Camera: small, Phases: capped(300)},
 		{Name: "nine", Speakers: 9, Listeners: 1, Camera: small, Phases: minute},
 	} {
-		c.Link = scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
-		c.Warmup = 20 * time.Second
+		c.Up = scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
+		c.Down, c.Warmup = c.Up, 20*time.Second
 		cases[c.Name] = c
 	}
 	return cases
@@ -72,11 +73,11 @@ func (c Case) measured() (total time.Duration) {
 	return total
 }
 
-func (c Case) linkOf(speaker int) scenario.Link {
+func (c Case) pathsOf(speaker int, seed uint64) (up, down *link.Path) {
 	for _, p := range c.Phases {
 		if speaker == 0 && p.Kbps > 0 {
-			return scenario.Link{Delay: c.Link.Delay}
+			c.Up, c.Down = scenario.Link{Delay: c.Up.Delay}, scenario.Link{Delay: c.Down.Delay}
 		}
 	}
-	return c.Link
+	return link.New(c.Up, seed, time.Now()).Up, link.New(c.Down, seed, time.Now()).Down
 }

@@ -41,6 +41,7 @@ func (f Figure) text(decimals int) string {
 // Delays sums up delays. What never arrived counts as infinitely late, so over 1% of it leaves no p99.
 type Delays struct {
 	P50          Figure `json:"p50_ms"`
+	P95          Figure `json:"p95_ms"`
 	P99          Figure `json:"p99_ms"`
 	NeverPercent Figure `json:"never_percent"`
 	Samples      int    `json:"samples"`
@@ -56,7 +57,7 @@ func summarize(delays []delay, w window) Delays {
 			}
 		}
 	}
-	return Delays{percentile(ms, 0.5), percentile(ms, 0.99), Figure(100 * never / float64(len(ms))), len(ms)}
+	return Delays{percentile(ms, 0.5), percentile(ms, 0.95), percentile(ms, 0.99), Figure(100 * never / float64(len(ms))), len(ms)}
 }
 
 func percentile(values []float64, share float64) Figure {

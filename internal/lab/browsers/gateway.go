@@ -31,7 +31,7 @@ type gateway struct {
 }
 
 // newGateway returns a gateway that serves until ctx ends.
-func newGateway(ctx context.Context, api string, l *link.Link, prelude string) (*gateway, error) {
+func newGateway(ctx context.Context, api string, up, down *link.Path, prelude string) (*gateway, error) {
 	target, err := url.Parse(api)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func newGateway(ctx context.Context, api string, l *link.Link, prelude string) (
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{url: "http://" + listener.Addr().String(), up: newDelayLine(ctx, l.Up), down: newDelayLine(ctx, l.Down)}
+	g := &gateway{url: "http://" + listener.Addr().String(), up: newDelayLine(ctx, up), down: newDelayLine(ctx, down)}
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // The signaling stream always ends by being cut.
 	proxy.ModifyResponse = func(r *http.Response) error { return g.rerouteAnswer(ctx, r) }

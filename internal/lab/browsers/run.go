@@ -20,7 +20,6 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/cluster"
-	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
@@ -127,7 +126,8 @@ func (t *talk) open(ctx context.Context, cell cluster.Access, opts Options, dir 
 		if err := writeSpeech(ctx, audio, i, t.Speakers, t.Warmup+t.measured(), seed); err != nil {
 			return err
 		}
-		g, err := newGateway(ctx, cell.API[0], link.New(t.linkOf(i), seed, time.Now()), opts.Prelude)
+		up, down := t.pathsOf(i, seed)
+		g, err := newGateway(ctx, cell.API[0], up, down, opts.Prelude)
 		if err != nil {
 			return err
 		}
