@@ -312,7 +312,7 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 
 func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 3)
-	camera := api.NewRoom{Engine: room.Real, Speakers: 2}
+	camera := api.NewRoom{Engine: room.Real, Speakers: 1}
 	if len(w.Open(1, camera)) > 0 {
 		t.Fatal("a real room was admitted with no engine for it")
 	}

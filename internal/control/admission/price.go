@@ -52,7 +52,9 @@ type tariff struct {
 var (
 	standardTariff = tariff{receive: 350, forward: 90, encode: 2000, decode: 250, store: 900, stream: 43_000, feed: 102_000}
 	thinTariff     = tariff{receive: 150, forward: 30, encode: 800, decode: 100, store: 350, stream: 8_000, feed: 13_000}
-	realTariff     = tariff{receive: 800, forward: 250, encode: 250_000, store: 1800, stream: 95_000, feed: 200_000}
+	// A real speaker is priced as a camera of 720p at 30 frames/s and 2.5 Mbit/s that has no smaller layer,
+	// since a seat is booked before we know what will be sent. journal/codec-libraries.md has the measurements.
+	realTariff = tariff{receive: 800, forward: 250, encode: 140_000, decode: 90_000, store: 1800, stream: 95_000, feed: 200_000}
 
 	// roomOfSix is the room that the nodes' benchmarks measure. Prices only have to be right in proportion to it.
 	roomOfSix = price(&room.Placement{}, 6)
@@ -64,7 +66,7 @@ func price(p *room.Placement, speakers int) (u usage) {
 	t, n := standardTariff, int64(speakers)
 	switch {
 	case p.Engine == room.Real:
-		t, u[realCPU] = realTariff, realTariff.encode
+		t, u[realCPU] = realTariff, realTariff.encode+realTariff.decode*n
 	case p.Profile == feed.Thin:
 		t = thinTariff
 	}
