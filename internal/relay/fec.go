@@ -14,7 +14,12 @@ import (
 var experiment = func() (e struct {
 	acks, eager, noFEC, allFEC bool
 	tick                       time.Duration
-}) { has := func(word string) bool { return strings.Contains(os.Getenv("KITELINE_REPAIR"), word) }; e.acks, e.eager, e.noFEC, e.allFEC = !has("nack-only"), has("eager"), has("no-fec"), has("all-fec"); e.tick, _ = time.ParseDuration(os.Getenv("KITELINE_TICK")); return e }()
+}) {
+	has := func(word string) bool { return strings.Contains(os.Getenv("KITELINE_REPAIR"), word) }
+	e.acks, e.eager, e.noFEC, e.allFEC = !has("nack-only"), has("eager"), has("no-fec"), has("all-fec")
+	e.tick, _ = time.ParseDuration(os.Getenv("KITELINE_TICK"))
+	return e
+}()
 
 const (
 	// repairDeadline is how long after its capture a frame should be whole at a listener. It leaves a browser

@@ -79,9 +79,9 @@ type section struct {
 	formats []format
 }
 
-// ParseOffer reads a speaker's offer, and has them send sound in the given codec
+// ParseOffer reads a speaker's offer, and has them send audio in the given codec
 // if they can. Its errors are fit to show to the speaker.
-func ParseOffer(text string, sound Codec) (*Offer, error) {
+func ParseOffer(text string, audio Codec) (*Offer, error) {
 	d, err := parseSession(text)
 	if err != nil {
 		return nil, err
@@ -91,7 +91,7 @@ func ParseOffer(text string, sound Codec) (*Offer, error) {
 	}
 	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264}
 	for _, m := range d.MediaDescriptions {
-		if err := o.add(m, sound); err != nil {
+		if err := o.add(m, audio); err != nil {
 			return nil, err
 		}
 	}
@@ -101,7 +101,7 @@ func ParseOffer(text string, sound Codec) (*Offer, error) {
 	return o, nil
 }
 
-func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
+func (o *Offer) add(m *sdp.MediaDescription, audio Codec) error {
 	s := o.assign(m)
 	if s.mid() == "" {
 		return errors.New("every section of the offer needs an a=mid")
@@ -120,7 +120,7 @@ func (o *Offer) add(m *sdp.MediaDescription, sound Codec) error {
 	case s.role == refused:
 		return nil
 	case s.kind == Audio:
-		return o.chooseAudio(s, sound)
+		return o.chooseAudio(s, audio)
 	}
 	return o.chooseVideo(s)
 }
@@ -293,7 +293,7 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	echo("rtcp-rsize", "")
 	for _, f := range formats {
 		if s.kind == Audio {
-			// Chromium resends sound, and asks for it, if an answer says so, but never offers to.
+			// Chromium retransmits audio, and sends NACKs for it, if an answer says so, but never offers to.
 			w.line("a=rtcp-fb:%d nack", f.payloadType)
 			continue
 		}

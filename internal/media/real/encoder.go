@@ -32,14 +32,14 @@ type encoder struct {
 	decoded map[*camera]*picture
 	// charged is the work that each camera has been charged for the current job, in macroblocks.
 	charged map[uint64]int
-	sound   soundTrack
+	audio   flacEncoder
 }
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	first := e.profile.FirstFrame(c.Part)
 	audio := media.Run{Track: media.AudioTrack, Start: media.FirstSample(e.profile, sampleRate, first)}
 	samples := media.FirstSample(e.profile, sampleRate, uint64(len(c.Frames)))
-	body, blocks := e.sound.encode(mix(c.Spans, int(samples)))
+	body, blocks := e.audio.encode(mix(c.Spans, int(samples)))
 	audio.Samples = blocks
 
 	ticks := uint32(media.VideoClockRate / e.profile.FrameRate())

@@ -17,11 +17,11 @@ func (e *engine) Tiles(n, spotlight int) []image.Rectangle {
 // layout places n tiles: in a grid, or with tile spotlight, unless that is
 // negative, large above a row of the others.
 func layout(f job.Format, n, spotlight int) []image.Rectangle {
-	stage := image.Rect(0, 0, f.Width, f.Height)
+	canvas := image.Rect(0, 0, f.Width, f.Height)
 	if spotlight < 0 || n == 1 {
-		return grid(stage, n, int(math.Ceil(math.Sqrt(float64(n)))))
+		return grid(canvas, n, int(math.Ceil(math.Sqrt(float64(n)))))
 	}
-	top, row := stage, stage
+	top, row := canvas, canvas
 	top.Max.Y = f.Height * 4 / 5
 	row.Min.Y = top.Max.Y
 	others := grid(row, n-1, max(n-1, 5))

@@ -30,7 +30,7 @@ const (
 	// A frame counts as at least minFrameCost, and as one MB for every bytesPerMB.
 	minFrameCost = 256
 	bytesPerMB   = 8
-	// nanosPerMB is the CPU time that one MB of work pays for. Honest 720p takes 600 to 1,400 on a busy server.
+	// nanosPerMB is the CPU time that one MB of work pays for. Honest 720p takes 500 to 1,600 on a busy server.
 	nanosPerMB = 2000
 )
 

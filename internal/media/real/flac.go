@@ -13,7 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 )
 
-// blockSize is the samples in a FLAC frame. It divides a picture's time in both profiles.
+// blockSize is the samples in a FLAC frame. It divides a video frame's time in both profiles.
 const blockSize = sampleRate / 30
 
 // mix adds the spans up.
@@ -30,15 +30,15 @@ func mix(spans []media.Span, samples int) []int32 {
 	return sum
 }
 
-// A soundTrack encodes FLAC. Its frames owe nothing to the ones before, so the
-// sound has no seam where one mixer takes over from another.
-type soundTrack struct {
+// A flacEncoder encodes FLAC. Its frames owe nothing to the ones before, so the
+// audio has no seam where one mixer takes over from another.
+type flacEncoder struct {
 	flac *flac.Encoder
 	out  bytes.Buffer
 }
 
 // encode returns the frames, which are valid until the next call, and their description.
-func (t *soundTrack) encode(samples []int32) (data []byte, blocks []media.Sample) {
+func (t *flacEncoder) encode(samples []int32) (data []byte, blocks []media.Sample) {
 	if t.flac == nil {
 		var err error
 		info := &meta.StreamInfo{BlockSizeMin: blockSize, BlockSizeMax: blockSize, SampleRate: sampleRate, NChannels: 1, BitsPerSample: 16}
