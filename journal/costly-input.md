@@ -56,6 +56,8 @@ the charge is made where frames are handed to the codec, and the aligner keeps t
 **Overlapping slices** pass a check of where slices start. We expected forty to cost forty pictures, but OpenH264 gave up after 18 ms, where one
 costs 6. Fed one NAL unit at a time it stops after 10.
 
+Slices that overlap and skip their macroblocks still got past this, so a speaker now [also pays for the CPU time taken](codec-libraries.md#wrong-guesses).
+
 **Opus** packets of 50 bytes can hold 120 ms. 500 a second took a tenth of a core, under the room's lock. Audio is now decoded at twice real time at most.
 A frame that never ends costs the aligner 1 millicore, and was left alone.
 

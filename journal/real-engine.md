@@ -1,5 +1,8 @@
 # Where do the real codecs run?
 
+**The rule:** in a sandboxed process for each room, `kitecodec`, which is told exactly what each frame holds. It began with OpenH264, as below,
+and [now loads FFmpeg's libraries](codec-libraries.md), which also has today's costs.
+
 ## The problem
 
 Real rooms need H.264 decoded and encoded, and no encoder for it is written in Go. Every
