@@ -48,6 +48,10 @@ func printSeats(w io.Writer, seats seating) {
 		case seat.Speaker == seats.Spotlight:
 			state = "in the spotlight"
 		}
+		if seat.MicOff {
+			state += ", microphone off"
+		}
+		state += map[room.VideoSource]string{room.NoVideo: ", video off", room.Screen: ", sharing a screen"}[seat.Video]
 		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", i, seat.Speaker, seat.Name, state)
 	}
 	for _, asker := range seats.Asking {

@@ -75,7 +75,7 @@ type Invitation struct {
 
 // SeatChange asks for a change of one speaker's seat.
 type SeatChange struct {
-	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight"`
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
 	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks, and for a spotlight nobody, which shows the grid."`
 	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call a speaker who joins."`
 }

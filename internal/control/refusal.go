@@ -40,6 +40,7 @@ var codes = []struct {
 	{room.ErrNotSeated, api.NotSeated},
 	{room.ErrForbidden, api.Forbidden},
 	{room.ErrKickHost, api.Forbidden},
+	{room.ErrNotOwn, api.Forbidden},
 	{room.ErrWaiting, api.Forbidden},
 	{room.ErrNotAsking, api.NotSeated},
 	{room.ErrQueueFull, api.Full},

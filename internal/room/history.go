@@ -23,7 +23,7 @@ const (
 	byCell      = 0x40
 )
 
-var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End}
+var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff}
 
 // split returns the packed events.
 func (h History) split() (events []History) {

@@ -56,7 +56,7 @@ type Change struct {
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
 	Version uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight"`
+	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,mic_on,mic_off,camera_on,screen_on,video_off"`
 	Speaker Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
 	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
 	Seat    int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
@@ -77,6 +77,7 @@ var (
 	ErrSeated     = errors.New("that speaker has a seat already")
 	ErrNotSeated  = errors.New("that speaker has no seat")
 	ErrForbidden  = errors.New("only the host may do that")
+	ErrNotOwn     = errors.New("only a speaker may switch their own microphone or video; the host can mute them instead")
 	ErrKickHost   = errors.New("the host cannot be kicked; end the room instead")
 	ErrWaiting    = errors.New("the host has not accepted the request for a seat yet")
 	ErrNotAsking  = errors.New("that guest is not asking for a seat")
@@ -107,6 +108,7 @@ type Seat struct {
 	// Since is the version of the join or unmute that began the current spell on
 	// air. It tells a reader that skipped versions whether the spell was broken.
 	Since uint64 `json:"since,omitempty"`
+	Devices
 }
 
 // Live reports whether the seat's sound and picture may be shown.
@@ -182,10 +184,11 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	return next, e, nil
 }
 
-// permit lets the host do anything, a guest look after their own seat, a viewer ask,
-// and the cell make the change that a reason stands for.
+// permit lets the host do anything but switch a guest's devices, a guest look after their own seat,
+// a viewer ask, and the cell make the change that a reason stands for.
 func (s *Seats) permit(c Change) error {
-	own := c.Speaker == c.By && slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op)
+	device := slices.Contains(deviceOps, c.Op)
+	own := c.Speaker == c.By && (device || slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op))
 	switch {
 	case s.Ended:
 		return ErrEnded
@@ -197,6 +200,8 @@ func (s *Seats) permit(c Change) error {
 		return nil
 	case !s.Knows(c.By):
 		return ErrNotInvited
+	case device && !own:
+		return ErrNotOwn
 	case c.By != Host && !own:
 		return ErrForbidden
 	}
@@ -234,7 +239,7 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 		default:
 			err = s.alter(*e)
 		}
-	case Mute, Unmute:
+	case Mute, Unmute, MicOn, MicOff, CameraOn, ScreenOn, VideoOff:
 		err = s.alter(*e)
 	case Spotlight:
 		if e.Seat < 0 && e.Speaker != Nobody {
@@ -322,6 +327,8 @@ func (s *Seats) alter(e Event) error {
 		return ErrForbidden
 	case e.Op == Unmute && seat.MutedBy != Nobody:
 		seat.MutedBy, seat.Since = Nobody, s.Version
+	default:
+		seat.apply(e.Op)
 	}
 	return nil
 }

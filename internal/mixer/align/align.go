@@ -38,11 +38,12 @@ type Aligner struct {
 	profile feed.Profile
 	engine  media.Engine
 
-	spotlight room.Speaker
-	speakers  []*speaker
-	spells    [room.MaxSeats]spell
-	cursors   [room.MaxSeats]cursor
-	rewound   bool // the cursors may be another mixer's
+	featured room.Speaker
+	videoOff [room.MaxSeats]bool
+	speakers []*speaker
+	spells   [room.MaxSeats]spell
+	cursors  [room.MaxSeats]cursor
+	rewound  bool // the cursors may be another mixer's
 
 	composition media.Composition
 	report      Report
@@ -86,8 +87,9 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 // Seat takes the room's seats, which were learned just now. Whoever is off air
 // is in no part composed from here on, whatever time that part covers.
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
-	a.spotlight = seats.Spotlight
+	a.featured = seats.Featured()
 	for i, seat := range seats.Seat {
+		a.videoOff[i] = seat.Video == room.NoVideo
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {
@@ -151,7 +153,11 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
-		s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.spotlight, Usage: &s.usage}, cur, g)
+		if a.videoOff[seat] {
+			cur.showing = false // The last frame is not held, as it is for video that may only be late.
+		} else {
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, cur, g)
+		}
 		s.play(c, seat, cur, g)
 	}
 	a.rewound = false
@@ -183,7 +189,7 @@ func (a *Aligner) Wants() (wants trunk.Wants) {
 			} else if spell.since == 0 || !a.cursors[other].showing {
 				continue
 			}
-			if spell.speaker == a.spotlight {
+			if spell.speaker == a.featured {
 				spotlight = tiles
 			}
 			tiles++

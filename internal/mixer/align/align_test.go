@@ -333,6 +333,31 @@ func TestAMutedSpeakerIsOutAndComesBack(t *testing.T) {
 	}
 }
 
+func TestVideoThatIsTurnedOffIsNotHeldByAnyMixer(t *testing.T) {
+	off := between(2500*ms, 5*second)
+	g := &guest{link: func(s *sending, _ *rand.Rand) {
+		if s.Video && off(s.truth.At) {
+			s.copies = 0
+		}
+	}}
+	r := newRig(t, feed.Standard, g)
+	r.runTo(2 * second)
+	r.change(room.VideoOff, 0)
+	for _, end := range []time.Duration{3 * second, 4 * second} {
+		if r.runTo(end); g.showing || g.lastMixed < end-100*ms {
+			t.Fatalf("at %v, the tile is shown: %v, and audio was last mixed at %v", end, g.showing, g.lastMixed)
+		}
+		r.takeOver()
+	}
+	r.change(room.CameraOn, 0)
+	if r.runTo(5 * second); g.showing {
+		t.Error("the frame from before is back")
+	}
+	if r.runTo(7 * second); !g.showing {
+		t.Error("the camera is not back")
+	}
+}
+
 func TestASuccessorDoesNotMixTheMutedGapOfASpellThatItNeverSaw(t *testing.T) {
 	g := new(guest)
 	r := newRig(t, feed.Standard, new(guest), g)

@@ -1,0 +1,58 @@
+package room
+
+import "slices"
+
+// Devices is what a speaker has said of their own microphone and video. The zero value is a
+// microphone and a camera, so a client that says nothing, such as a WHIP encoder, has both.
+//
+// Unlike a mute, none of this is enforced by a relay or fenced by a commit: the speaker's own client stops the media.
+// It is in the room's order so that the others, a later guest and a successor mixer can tell a camera
+// that was turned off from one whose frames are late.
+type Devices struct {
+	MicOff bool        `json:"mic_off,omitempty" doc:"The speaker has turned off their microphone, or has none."`
+	Video  VideoSource `json:"video,omitempty" enum:"off,screen" doc:"Absent while the speaker's video is their camera."`
+}
+
+// A VideoSource is what a speaker's video shows.
+type VideoSource string
+
+// The sources of video.
+const (
+	Camera  VideoSource = ""
+	Screen  VideoSource = "screen"
+	NoVideo VideoSource = "off"
+)
+
+// The changes with which a speaker describes their own devices. Nobody else may make them, not even the host.
+const (
+	MicOn    Op = "mic_on"
+	MicOff   Op = "mic_off"
+	CameraOn Op = "camera_on" // in place of a screen, or of no video
+	ScreenOn Op = "screen_on" // in place of the camera, or of no video
+	VideoOff Op = "video_off"
+)
+
+var deviceOps = []Op{MicOn, MicOff, CameraOn, ScreenOn, VideoOff}
+
+func (d *Devices) apply(op Op) {
+	switch op {
+	case MicOn, MicOff:
+		d.MicOff = op == MicOff
+	case CameraOn:
+		d.Video = Camera
+	case ScreenOn:
+		d.Video = Screen
+	case VideoOff:
+		d.Video = NoVideo
+	}
+}
+
+// Featured returns whose tile is the large one in the feed, or Nobody for the grid. Text on a screen
+// cannot be read in a small tile, so without a spotlight it is the first speaker on air who shares one.
+func (s *Seats) Featured() Speaker {
+	sharing := slices.IndexFunc(s.Seat[:], func(seat Seat) bool { return seat.Live() && seat.Video == Screen })
+	if s.Spotlight == Nobody && sharing >= 0 {
+		return s.Seat[sharing].Speaker
+	}
+	return s.Spotlight
+}
