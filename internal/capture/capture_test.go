@@ -406,3 +406,33 @@ func TestAListenerThatReportsWithoutEchoesIsSoonMixed(t *testing.T) {
 		}
 	}
 }
+
+// The encoder starts with what it had buffered while it connected, and its keyframes are slow to send.
+func TestAnEncoderWithASlowHandshakeIsSoonMixedAndNeverAskedForReports(t *testing.T) {
+	const flight, buffered = 40 * ms, time.Second
+	line := &pipeline{Connection: NewConnection(epoch, rtc.PCMU, 2200*ms)}
+	line.SendOnly()
+	var reported, placed time.Duration
+	for age := -buffered; age < 30*time.Second; age += 20 * ms {
+		sent := max(0, age)
+		if sent-reported >= 40*ms {
+			line.SentReport(false)
+			reported = sent
+		}
+		for kind := range rtc.Kind(rtc.Kinds) {
+			now := epoch.Add(sent + flight + when(kind == rtc.Video && age%(2*time.Second) == 0, 150*ms))
+			s := line.packet(now, kind, rtc.Seq((age+buffered)/ms), uint32(line.tracks[kind].codec.Ticks(epoch.Add(age))))
+			if miss := s.Capture.Sub(epoch.Add(age)); s.Unbounded {
+				placed = age
+			} else if miss.Abs() > 25*ms {
+				t.Fatalf("the %v of %v is stamped %v from its capture", kind, age, miss)
+			}
+			if line.WantsReport(now, uint32(kind)) {
+				t.Fatalf("at %v, a sender report is requested", age)
+			}
+		}
+	}
+	if placed > 1200*ms {
+		t.Errorf("a packet of %v was left out", placed)
+	}
+}

@@ -68,6 +68,7 @@ type Connection struct {
 	steady   int        // how many frames in a row have had a steady delay
 	ignored  int        // our reports since the last echo
 	receives bool       // the sender has media to receive
+	sendOnly bool       // it never will
 	deaf     bool       // it has reported on that media without an echo, so it does not read our reports
 	echoDue  clock.Time // no first echo is overdue before this
 }
@@ -88,6 +89,13 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 	}
 }
 
+// SendOnly notes that the sender can receive no media, like a WHIP encoder.
+//
+// No echo is expected of it, so a slow handshake is no reason to wait for one: an encoder that had to
+// retransmit a DTLS flight would be left out of the feed for 11 s. It is not asked for sender reports either.
+// They would only place it after a move, which it never makes, and such a request hangs GStreamer 1.22.
+func (c *Connection) SendOnly() { c.sendOnly, c.echoDue = true, 0 }
+
 // SentReport notes that we have sent a sender report, and whether the speaker has media to
 // receive. A browser echoes only then, so one that is alone in a room has to be believed.
 func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
@@ -106,7 +114,7 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 // no time on the sender's clock, so the mixer cannot place them by what it learned before a move.
 func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
 	t := c.trackOf(ssrc)
-	return t != nil && !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
+	return t != nil && !c.sendOnly && !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
 }
 
 func (c *Connection) believed(now clock.Time) bool {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -46,6 +47,7 @@ type conn struct {
 	credentials rtc.Credentials
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats
+	passive     bool             // the speaker waits for us to start DTLS
 	addr        netip.AddrPort   // where we send
 	checked     []netip.AddrPort // the addresses that have passed an ICE check
 	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
@@ -85,7 +87,7 @@ type conn struct {
 }
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
-	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, heard: now}
+	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
 	c.downlink = &downlink{slots: offer.Slots, width: width{videos: room.Slots}}
 	for slot := range c.downlink.videos {
 		c.downlink.videos[slot].target = topLayer
@@ -117,6 +119,14 @@ func (c *conn) nackDue(kind rtc.Kind) clock.Time {
 }
 
 func (c *conn) core() *core { return c.stage.core }
+
+// sendOnly reports whether the speaker has no slots, like a WHIP encoder.
+func (c *conn) sendOnly() bool { return c.downlink.slots == [rtc.Kinds]int{} }
+
+// logger returns a logger that names the speaker.
+func (c *conn) logger() *slog.Logger {
+	return slog.With("room", c.stage.assignment.room, "speaker", c.stage.seats[c.seat].Speaker)
+}
 
 // listens reports whether this relay is the one to send this speaker the others' media.
 // That is the relay to which they send, or the primary if they send nothing.
@@ -151,7 +161,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	c.authentic(now, d.Addr)
 	kind, ok := c.formats.KindOf(p.Type)
-	if !c.admitMedia(now, kind, len(d.Data)) {
+	if !c.admitMedia(now, kind, p.Header, len(d.Data)) {
 		return countFlood
 	}
 	c.arrivals.Record(now, p, c.formats.TransportCC)

@@ -152,6 +152,9 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
 	conn.capture = capture.NewConnection(now, conn.formats.AudioCodec, now.Sub(conn.greeted))
+	if conn.sendOnly() {
+		conn.capture.SendOnly()
+	}
 	conn.stage.hurry()
 	c.pending--
 }
@@ -232,6 +235,10 @@ func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	c.byAddr[d.Addr], conn.heard = conn, now
 	if check.Nominates {
 		conn.moveTo(d.Addr)
+	}
+	if conn.passive && conn.greeted == 0 {
+		conn.moveTo(d.Addr) // An agent may take seconds to nominate an address that already works.
+		conn.queueHandshake(now)
 	}
 	c.outbox.send(d.Addr, answer)
 	return countReceived

@@ -143,7 +143,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 func (c *conn) receivesMedia() bool {
 	for i := range c.stage.seats {
 		if i != c.seat && c.stage.seats[i].Live() {
-			return c.downlink.slots != [rtc.Kinds]int{}
+			return !c.sendOnly()
 		}
 	}
 	return false
@@ -168,8 +168,9 @@ func (c *conn) sendNACKs(now clock.Time) {
 	b := core.feedback[:0]
 	for i, receiver := range c.receivers {
 		core.missing = receiver.Missing(now, c.path.rtt(), core.missing[:0])
-		if kindOfReceiver(i) == rtc.Video && c.dropsVideo(now) {
-			core.missing = core.missing[:0] // Most of these are packets that we had dropped.
+		// While the loop sheds video, most gaps are of its own making.
+		if kindOfReceiver(i) == rtc.Video && (c.formats.NoVideoNACK || core.shedder.dropped() > 0) {
+			core.missing = core.missing[:0]
 		}
 		core.counts[countNACKed] += uint64(len(core.missing))
 		b = rtc.AppendNack(b, rtc.RelaySSRC, receiver.SSRC(), core.missing)

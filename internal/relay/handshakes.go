@@ -2,6 +2,9 @@ package relay
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -19,7 +22,7 @@ const (
 	maxHello = 4
 )
 
-// A handshakeQueue holds the connections whose ClientHello has arrived, until the loop can afford
+// A handshakeQueue holds the connections whose ClientHello has arrived, or is ours to send, until the loop can afford
 // their handshakes. Waiting here costs a speaker no signaling, and any DTLS client does it by itself,
 // so the pace and the order hold even if every speaker connects at once.
 type handshakeQueue struct {
@@ -41,13 +44,43 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 		return countFlood
 	case c.handshake != nil || len(c.hello) == maxHello:
 		return countReceived
-	case len(c.hello) == 0:
-		q := &c.core().handshakes
+	}
+	c.queueHandshake(now)
+	c.hello = append(c.hello, slices.Clone(d.Data))
+	return countReceived
+}
+
+// queueHandshake puts the connection in the queue, unless it has been there.
+func (c *conn) queueHandshake(now clock.Time) {
+	if q := &c.core().handshakes; c.greeted == 0 {
 		c.rank, c.greeted = c.stage.newcomers(now), now
 		q.waiting = append(q.waiting, c)
 	}
-	c.hello = append(c.hello, slices.Clone(d.Data))
-	return countReceived
+}
+
+// logFailure logs why a connection did not come up. Our clients tell their users, and fail by the thousand when
+// a network does. An encoder seldom shows a reason, so for one it is a warning.
+func (c *conn) logFailure(reason error) {
+	level := slog.LevelDebug
+	if c.sendOnly() {
+		level = slog.LevelWarn
+	}
+	c.logger().Log(context.Background(), level, "a speaker could not connect", "err", reason)
+}
+
+var (
+	errNoICE  = errors.New("no ICE check has arrived; see that the speaker can reach this relay's public address and ports")
+	errNoDTLS = errors.New("ICE succeeded, but the DTLS handshake did not finish")
+)
+
+// abandon closes a connection that has fallen silent while it was being set up.
+func (c *conn) abandon() {
+	if len(c.checked) == 0 {
+		c.logFailure(errNoICE)
+	} else {
+		c.logFailure(errNoDTLS)
+	}
+	c.core().close(c)
 }
 
 // newcomers counts the room's connections that began a handshake lately. Older ones are left out, so

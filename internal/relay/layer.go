@@ -138,8 +138,9 @@ func (l *layer) scan() (grew bool) {
 		case padding && c.scanned == c.end+1:
 			c.end = c.scanned
 		case p.Marker && l.get(c.end, &p):
-			if p.Key {
-				c.key, c.keyEnd, l.stream.keyed = c.end, c.scanned, max(l.stream.keyed, p.Capture)
+			// A keyframe's SPS need not be in its first packet: x264 puts an access unit delimiter before it.
+			if i := l.keyframeAfter(c.end - 1); i < len(l.keyframes) && l.keyframes[i].seq < c.scanned {
+				c.key, c.keyEnd, l.stream.keyed = l.keyframes[i].seq, c.scanned, max(l.stream.keyed, p.Capture)
 			}
 			c.end, c.capture, grew = c.scanned, p.Capture, true
 		}

@@ -242,15 +242,19 @@ func (l *loop) write(datagrams []rtc.Datagram) {
 }
 
 func (l *loop) accept(c *conn) handshake {
-	id := c.stage.assignment.room
 	send := func(flight []byte) {
 		l.post(func(clock.Time) { l.core.outbox.send(c.addr, flight) })
 	}
 	done := func(cipher *rtc.Cipher, err error) {
-		if err != nil {
-			slog.Debug("a speaker could not connect", "room", id, "err", err)
-		}
-		l.post(func(now clock.Time) { l.core.secure(now, c, cipher) })
+		l.post(func(now clock.Time) {
+			if err != nil && !c.closed {
+				c.logFailure(err)
+			}
+			l.core.secure(now, c, cipher)
+		})
+	}
+	if c.passive {
+		return l.relay.identity.Connect(c.fingerprint, send, done)
 	}
 	return l.relay.identity.Accept(c.fingerprint, send, done)
 }

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"log/slog"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -21,13 +20,12 @@ const (
 // A policer holds one connection to its limits.
 type policer struct {
 	media, feedback tokenBucket
-	videoDropped    clock.Time // when video was last over the limit
-	logged          uint8      // a bit for each offence
+	logged          uint8 // a bit for each offence
 }
 
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit.
 // Video cannot use the last tenth of a burst, so that a camera over the limit does not take the microphone with it.
-func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, size int) bool {
+func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int) bool {
 	packetCost, byteCost := mediaCosts(c.stage.assignment.real)
 	var reserve time.Duration
 	if kind == rtc.Video {
@@ -36,8 +34,8 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, size int) bool {
 	if c.policer.media.take(now.Add(-reserve), max(packetCost, time.Duration(size)*byteCost), connBurst-reserve) {
 		return true
 	}
-	if kind == rtc.Video {
-		c.policer.videoDropped = now
+	for _, r := range c.receivers {
+		r.Discard(h)
 	}
 	c.offend(tooMuchMedia)
 	return false
@@ -52,18 +50,13 @@ func (c *conn) admitFeedback(now clock.Time) bool {
 	return false
 }
 
-// dropsVideo reports whether the gaps in the speaker's video may be of our own making, so that a NACK would only add to the load.
-func (c *conn) dropsVideo(now clock.Time) bool {
-	return c.core().shedder.dropped() > 0 || now.Sub(c.policer.videoDropped) < rtc.Patience
-}
-
 // offend logs why a speaker's packets are dropped, once for each reason and connection.
 func (c *conn) offend(o offence) {
 	if c.policer.logged&(1<<o) != 0 {
 		return
 	}
 	c.policer.logged |= 1 << o
-	log := slog.With("room", c.stage.assignment.room, "speaker", c.stage.seats[c.seat].Speaker)
+	log := c.logger()
 	switch o {
 	case tooMuchMedia:
 		packetCost, byteCost := mediaCosts(c.stage.assignment.real)

@@ -250,7 +250,7 @@ func (s *stage) tidy(now clock.Time) {
 			s.core.close(c)
 		}
 		if c := seat.pending; c != nil && now.Sub(c.heard) > deliveryLife {
-			s.core.close(c)
+			c.abandon()
 		}
 	}
 	for _, sub := range s.subscriptions {

@@ -57,7 +57,7 @@ type Handshake struct {
 	stop  context.CancelFunc
 }
 
-// Accept starts the passive end of a handshake, which is the relay's. Both
+// Accept starts the passive end of a handshake, which is usually the relay's. Both
 // callbacks run on other goroutines and must not block: send gets each datagram
 // for the peer, to keep; done gets the outcome, once, even after Close.
 func (id *Identity) Accept(peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {

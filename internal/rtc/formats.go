@@ -31,6 +31,7 @@ type Formats struct {
 	FEC         uint8 // the payload type of FlexFEC for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
 	AudioLevel  uint8 // the header extension of audio levels
+	NoVideoNACK bool  // the sender does not retransmit video
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -14,6 +15,8 @@ type Receiver struct {
 	ssrc     uint32
 	losses   losses
 	recovery *recovery // nil until the first parity packet
+	// unwanted is one past the newest packet that the caller has discarded. Nothing before it is NACKed.
+	unwanted Seq
 
 	report   NTP // the newest sender report, and when it came
 	reportAt clock.Time
@@ -115,7 +118,17 @@ func (r *Receiver) Missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	if now < r.losses.due() {
 		return dst
 	}
-	return r.losses.missing(now, rtt, dst)
+	missing := r.losses.missing(now, rtt, dst)
+	wanted := slices.DeleteFunc(missing[len(dst):], func(seq Seq) bool { return seq < r.unwanted })
+	return missing[:len(dst)+len(wanted)]
+}
+
+// Discard notes a packet that arrived and will not be given to Receive, because its sender is over a limit.
+// A NACK for it, or for an earlier one, would only have them send more. Another stream's packet is ignored.
+func (r *Receiver) Discard(h Header) {
+	if h.SSRC == r.ssrc {
+		r.unwanted = max(r.unwanted, h.Seq+1)
+	}
 }
 
 // Due returns the earliest time at which Missing may have something to ask for.

@@ -98,6 +98,15 @@ func (d *session) attribute(key string) string {
 	return value
 }
 
+// bundles reports whether one BUNDLE group has all these sections.
+func (d *session) bundles(mids []string) bool {
+	return slices.ContainsFunc(d.Attributes, func(a sdp.Attribute) bool {
+		group := strings.Fields(a.Value)
+		apart := func(mid string) bool { return !slices.Contains(group[1:], mid) }
+		return a.Key == "group" && len(group) > 0 && group[0] == "BUNDLE" && !slices.ContainsFunc(mids, apart)
+	})
+}
+
 // sectionSize is more than most media sections take.
 const sectionSize = 400
 

@@ -58,6 +58,8 @@ type Offer struct {
 	Formats     Formats
 	// Slots is how many slots the speaker has for each kind.
 	Slots [Kinds]int
+	// Passive says that the speaker waits for the relay to start DTLS, as FFmpeg's WHIP muxer does.
+	Passive bool
 	// Simulcast is nil unless the camera comes in layers.
 	Simulcast *Simulcast
 	// MaxVideoBitrate, unless it is 0, is the limit in bits a second that the answer sets for the camera.
@@ -86,19 +88,29 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.attribute("setup") == "passive" {
-		return nil, errors.New("the offer must let the speaker start DTLS: use a=setup:actpass")
-	}
-	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264, Passive: d.attribute("setup") == "passive"}
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, audio); err != nil {
 			return nil, err
 		}
 	}
-	if !slices.ContainsFunc(o.sections, func(s section) bool { return s.role != refused }) {
+	switch mids := o.mids(); {
+	case len(mids) == 0:
 		return nil, errors.New("the offer has no audio or video")
+	case len(mids) > 1 && !d.bundles(mids):
+		return nil, errors.New("the offer must have all its sections in one a=group:BUNDLE: set the bundle policy to max-bundle")
 	}
 	return o, nil
+}
+
+// mids returns those of the sections that the answer accepts.
+func (o *Offer) mids() (mids []string) {
+	for _, s := range o.sections {
+		if s.role != refused {
+			mids = append(mids, s.mid())
+		}
+	}
+	return mids
 }
 
 func (o *Offer) add(m *sdp.MediaDescription, audio Codec) error {
@@ -145,6 +157,9 @@ func (o *Offer) chooseAudio(s section, preferred Codec) error {
 	f := &o.Formats
 	pcmu := s.lists(pcmuType)
 	opus, _ := s.findFormat("opus/48000/2")
+	if opus == 0 {
+		opus, _ = s.findFormat("opus/48000") // GStreamer writes this unless it is told of the channels.
+	}
 	switch {
 	case s.role == downlink && pcmu:
 		f.SlotOpus = s.agree(f.SlotOpus, opus)
@@ -246,11 +261,9 @@ func (s section) has(key, value string) bool {
 // Answer returns the relay's answer: ICE-lite, with a UDP candidate, and a passive
 // TCP one of lower priority for networks that block UDP.
 func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) string {
-	var mids []string
-	for _, s := range o.sections {
-		if s.role != refused {
-			mids = append(mids, s.mid())
-		}
+	mids, setup := o.mids(), "passive"
+	if o.Passive {
+		setup = "active"
 	}
 	w := beginSession(mids, id)
 	w.line("a=ice-lite")
@@ -266,7 +279,7 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 			formats = o.Formats.listVideo(s.role, o.PreferredVideo, &o.parameters[s.role])
 		}
 		w.section(s.mid(), s.kind, o.maxBitrate(s), formats)
-		w.transport(ours, "passive")
+		w.transport(ours, setup)
 		if s.mid() == mids[0] {
 			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
 			w.line("a=candidate:2 1 tcp 1671430143 %s %d typ host tcptype passive", tcp.Addr(), tcp.Port())

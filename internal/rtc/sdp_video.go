@@ -38,6 +38,7 @@ func (o *Offer) chooseVideo(s section) error {
 	}
 	if s.role == uplink {
 		f.Media[Video] = agreed[VideoCodecs[first]].Type
+		f.NoVideoNACK = !s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " nack")) && !s.has("rtcp-fb", "* nack")
 		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
 		f.FEC, _ = s.findFormat("flexfec/90000")
 	} else {
@@ -53,16 +54,29 @@ func (s section) findVideo(codec Codec) (payloadType uint8, parameters string) {
 	if codec == VP8 {
 		return s.findFormat("VP8/90000")
 	}
+	if payloadType, parameters = s.findH264("packetization-mode=1"); payloadType != 0 || s.role != uplink {
+		return payloadType, parameters
+	}
+	// Mode 0 is a subset of mode 1, so any listener can play what such a sender sends. GStreamer also
+	// names no mode if it makes its offer before its encoder has started.
+	if interleaved, _ := s.findFormat("H264/90000", "packetization-mode=2"); interleaved != 0 {
+		return 0, ""
+	}
+	return s.findH264("")
+}
+
+// findH264 returns the most widely decodable H.264 format that has a parameter.
+func (s section) findH264(parameter string) (payloadType uint8, parameters string) {
 	for _, profile := range h264Profiles {
-		if payloadType, parameters = s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id="+profile); payloadType != 0 {
+		if payloadType, parameters = s.findFormat("H264/90000", parameter, "profile-level-id="+profile); payloadType != 0 {
 			return payloadType, parameters
 		}
 	}
 	// A format that names no profile is Baseline (RFC 6184, section 8.1).
-	if named, _ := s.findFormat("H264/90000", "packetization-mode=1", "profile-level-id="); named != 0 {
+	if named, _ := s.findFormat("H264/90000", parameter, "profile-level-id="); named != 0 {
 		return 0, ""
 	}
-	return s.findFormat("H264/90000", "packetization-mode=1")
+	return s.findFormat("H264/90000", parameter)
 }
 
 // listVideo returns the formats of a video section. A browser sends the first codec of an answer unless its page chooses another.

@@ -60,7 +60,7 @@ func TestABadOfferSaysWhatIsWrong(t *testing.T) {
 		{"v=0", "hello", "malformed"},
 		{"a=ice-pwd", "a=other", "ice-pwd"},
 		{"sha-256", "sha-1", "sha-256"},
-		{"actpass", "passive", "actpass"},
+		{"a=group:BUNDLE", "a=group:LS", "BUNDLE"},
 		{"a=mid", "a=other", "a=mid"},
 		{"SAVPF 0", "SAVPF 8", "PCMU"},
 		{"H264", "VP9", "no video codec in common"},

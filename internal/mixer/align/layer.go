@@ -74,7 +74,11 @@ func (l *layer) decode(to *speaker, g *grid, report *Report) {
 // skipStale drops all before the last keyframe that is older than a time.
 func (l *layer) skipStale(before clock.Time) {
 	for i, p := range slices.Backward(l.packets[:l.due(before)]) {
-		if p.Key && (i == 0 || l.packets[i-1].Time != p.Time) {
+		if p.Key {
+			// The frame may open with another SPS, or with an access unit delimiter.
+			for i > 0 && l.packets[i-1].Time == p.Time {
+				i--
+			}
 			l.drop(i)
 			return
 		}
