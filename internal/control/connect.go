@@ -95,47 +95,6 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
 }
 
-type whipSession struct {
-	Location    string `header:"Location"`
-	ContentType string `header:"Content-Type"`
-	Body        []byte
-}
-
-// whip is RFC 9725: one request takes a seat and connects it. A speaker has one
-// session, so the token tells them apart and they can share a URL. An encoder has
-// no standby; when its relay dies it posts again, and still has its seat.
-func (s *server) whip(ctx context.Context, in *struct {
-	InRoom
-	Name    string `query:"name" maxLength:"40" doc:"What to call the speaker."`
-	RawBody []byte `contentType:"application/sdp"`
-},
-) (*whipSession, error) {
-	if refusal := checkOffer(in.Room, string(in.RawBody)); refusal != nil {
-		return nil, reply(refusal)
-	}
-	who := holder(ctx).Speaker
-	_, refusal := s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Join, Speaker: who, Name: in.Name})
-	joined := refusal == nil
-	if !joined && refusal.Code != api.Seated {
-		return nil, reply(refusal)
-	}
-	answer, refusal := s.connect(ctx, in.Room, Keyed{}, api.Offer{SDP: string(in.RawBody)})
-	if refusal != nil {
-		if joined {
-			// With no session, the encoder would never give the seat back. If this fails too, the host can.
-			undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-			defer cancel()
-			_, _ = s.change(undo, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: who})
-		}
-		return nil, reply(refusal)
-	}
-	return &whipSession{"/v1/rooms/" + string(in.Room) + "/whip", "application/sdp", []byte(answer.SDP)}, nil
-}
-
-func (s *server) endWHIP(ctx context.Context, in *InRoom) (*output[room.Event], error) {
-	return respond(s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: holder(ctx).Speaker}))
-}
-
 // iceServers returns the TURN servers, with the kind of expiring credential that
 // coturn checks under use-auth-secret. Any viewer can become an asker, so askers get none.
 func (s *server) iceServers(h token.Holder, seats *room.Seats) []api.ICEServer {

@@ -34,6 +34,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
 		"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
 		"POST /v1/rooms/{room}/whip":        {"v=0", "operator host guest"},
+		"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
+		"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker"},
 		"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
 		"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
 		"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},

@@ -50,6 +50,8 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", token.Guest, "Change a seat"), s.changeSeat)
 	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", token.Guest, "Connect to a relay")), s.offer)
 	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", token.Guest, "Take a seat by WHIP"))), s.whip)
+	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", token.Guest, "Trickle ICE candidates by WHIP")), s.trickle)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", token.Guest, "Check a WHIP endpoint"), s.checkWHIP)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", token.Guest, "End a WHIP session"), s.endWHIP)
 	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", token.Guest, "Follow a room")), s.follow)
 	huma.Register(a, s.route("GET /v1/nodes", token.Operator, "List the nodes"), s.listNodes)
@@ -104,8 +106,11 @@ func welcome(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w.Header())
 		if r.Method == http.MethodOptions {
-			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, DELETE")
-			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
+			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
+			if strings.HasSuffix(r.URL.Path, "/whip") {
+				w.Header().Set("Accept-Post", sdpType)
+			}
 			w.Header().Set("Access-Control-Max-Age", "7200")
 			w.WriteHeader(http.StatusNoContent)
 			return
@@ -117,5 +122,5 @@ func welcome(next http.Handler) http.Handler {
 
 func allowAnyOrigin(h http.Header) {
 	h.Set("Access-Control-Allow-Origin", "*")
-	h.Set("Access-Control-Expose-Headers", "Retry-After, Location")
+	h.Set("Access-Control-Expose-Headers", "Retry-After, Location, Link")
 }

@@ -345,11 +345,15 @@ func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
 	}{
 		{"POST " + whip, "hello", 400, room.Nobody},
 		{"POST " + whip + "?name=OBS", "v=0", 201, 2},
+		{"PATCH " + whip, "a=candidate:1 1 udp 1 192.0.2.1 9 typ host", 204, 2},
+		{"POST /v1/rooms/" + string(id) + "/changes", `{"op": "video_off"}`, 200, 2}, // from a page that has since been closed
 		{"POST " + whip, "v=0", 201, 2},
+		{"GET " + whip, "", 204, 2},
 		{"DELETE " + whip, "", 200, room.Nobody},
+		{"PATCH " + whip, "a=end-of-candidates", 409, room.Nobody},
 	} {
 		res, body := f.raw(step.request, guest, "", step.body)
-		if seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]; res.StatusCode != step.status || seat.Speaker != step.seat {
+		if seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]; res.StatusCode != step.status || seat.Speaker != step.seat || step.status == 201 && seat.Devices != (room.Devices{}) {
 			t.Fatalf("%s: got %s %s, and the seat is %+v", step.request, res.Status, body, seat)
 		}
 		if step.status == 201 && (res.Header.Get("Location") != whip || res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
