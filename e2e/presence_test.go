@@ -321,7 +321,7 @@ func closeTheTab(t *testing.T, c *cell) {
 	ctx, closeTab := chromedp.NewContext(otherTab.ctx)
 	defer closeTab()
 	check(chromedp.Do(ctx, chromedp.Navigate(link)))
-	(&browser{t, ctx}).enter(bob.name)
+	(&browser{t: t, ctx: ctx}).enter(bob.name)
 	host.seesMoving(2)
 	c.expectFeed(id, "AnnBob")
 
@@ -340,7 +340,7 @@ func closeTheTab(t *testing.T, c *cell) {
 
 	check(chromedp.Do(otherTab.ctx, chromedp.Navigate(link)))
 	otherTab.enter(bob.name)
-	host.until(`tiles.querySelector('[aria-label="Bob"]:not(.disconnected)')`)
+	host.until(`tiles.querySelector('[aria-label="Bob"]:not(.dark)')`)
 	c.expectFeed(id, "AnnBob")
 
 	// A guest whose media is lost while the page lives on is told why the seat is gone, and can take one again.

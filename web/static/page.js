@@ -35,14 +35,13 @@ export const trying = (handler) => async (event) => {
     say("");
     await handler(event);
   } catch (error) {
-    const words = explanations[error.code] ?? explanations[error.name] ?? error.message;
-    say(words[0].toUpperCase() + words.slice(1).replace(/\.?$/, "."), true);
+    say(explain(error), true);
   }
 };
 
-const explanations = {
-  unauthorized: "This link has expired, or is not complete. Ask for a new one",
-  NotAllowedError: "The browser was not allowed to use your camera and microphone. Allow them beside the address, and try again",
-  NotFoundError: "No camera or microphone was found. Connect one, and try again",
-  NotReadableError: "Another program is using your camera or microphone. Close it, and try again",
-};
+/** Returns an error as a sentence. */
+export function explain(error) {
+  const link = /expired/.test(error.message) ? "this link has expired" : "this link is not complete, or is for another service";
+  const words = error.code === "unauthorized" ? `${link}. Ask for a new one` : error.message.replace(/^room \S+: /, "");
+  return words[0].toUpperCase() + words.slice(1).replace(/\.?$/, ".");
+}

@@ -1,11 +1,20 @@
 // The studio. With the operator's token it starts a room; with a host's or a
 // guest's it takes a seat in theirs.
 
-import { Control, HOST, Speaker } from "./client/kiteline.js";
-import { cell, link, make, say, show, trying, ui } from "./page.js";
+import { Control, HOST, openDevice, Speaker } from "./client/kiteline.js";
+import { cell, explain, link, make, say, show, trying, ui } from "./page.js";
 
-// One of nine pictures needs no more, and the others must download eight.
+// The top simulcast layer. Listeners get a smaller one if their link needs it.
 const CAMERA = { width: 1280, height: 720, frameRate: 30 };
+// The feed is no larger than this.
+const SCREEN = { width: { max: 1280 }, height: { max: 720 }, frameRate: { max: 15 } };
+const CONSTRAINTS = { camera: CAMERA, screen: SCREEN };
+// What each device's button says while the device is off, and on.
+const SWITCHES = {
+  microphone: ["Turn microphone on", "Turn microphone off"],
+  camera: ["Turn camera on", "Turn camera off"],
+  screen: ["Share screen", "Stop sharing"],
+};
 const FAREWELLS = {
   left: "You have left your seat.",
   kicked: "The host has removed you from the room.",
@@ -13,39 +22,79 @@ const FAREWELLS = {
   disconnected: "Your connection was lost for too long, so your seat was freed.",
   empty: "The show has ended, as nobody was connected any more.",
   refused: "You have lost your seat, as this link no longer works.",
+  failed: "You could not be connected, so your seat was given back.",
 };
 
-let control, speaker, media;
+let control, speaker, micOff = false, shownError;
+const tracks = {}; // by source
 const tiles = new Map();
 const isHost = () => control.speaker === HOST;
 const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Guest ${speaker - HOST}`);
 
 async function openLobby() {
   if (!link.has("token")) throw new Error("this page needs a link from a host. To host a show yourself, run `kiteline pages`");
-  if (!navigator.mediaDevices) throw new Error("a browser gives the camera only to a page that is served over HTTPS, or from localhost");
   control = new Control(cell.control, link.get("token"));
   ui.go.textContent = control.room ? "Take a seat" : "Start the show";
   ui.name.value ||= link.get("name") ?? "";
+  if (control.room) await control.show(); // A link that no longer works is refused before the person is asked for a camera.
   show(ui.lobby);
   await openDevices();
 }
 
+/** Opens the microphone and the camera. If one fails the other is still opened, and can be joined with. */
 async function openDevices() {
-  closeDevices();
-  const chosen = (select) => (select.value ? { deviceId: { exact: select.value } } : {});
-  media = await navigator.mediaDevices.getUserMedia({ video: { ...CAMERA, ...chosen(ui.videoinput) }, audio: chosen(ui.audioinput) });
-  ui.preview.srcObject = media;
-  const devices = await navigator.mediaDevices.enumerateDevices();
-  for (const track of media.getTracks()) {
-    const select = ui[`${track.kind}input`];
-    select.replaceChildren(...devices.filter(({ kind }) => kind === select.id).map(({ label, deviceId }) => new Option(label, deviceId)));
-    select.value = track.getSettings().deviceId;
+  const failures = [];
+  for (const source of ["microphone", "camera"]) await turnOn(source).catch((error) => failures.push(error));
+  if (failures.length > 0) throw new Error(failures.map(explain).join(" "));
+}
+
+async function turnOn(source) {
+  const select = { microphone: ui.audioinput, camera: ui.videoinput }[source];
+  const chosen = select?.value ? { deviceId: { exact: select.value } } : {};
+  tracks[source]?.stop(); // Some phones open only one camera at a time.
+  try {
+    tracks[source] = await openDevice(source, { ...CONSTRAINTS[source], ...chosen });
+    tracks[source].onended = drawDevices;
+  } catch (error) {
+    if (select) select.value = ""; // The chosen device may be gone, so the next try takes any.
+    throw error;
+  } finally {
+    useDevice(source);
   }
-  showLevel(media);
+  if (!select) return;
+  const devices = await navigator.mediaDevices.enumerateDevices();
+  select.replaceChildren(...devices.filter(({ kind }) => kind === select.id).map(({ label, deviceId }) => new Option(label, deviceId)));
+  select.value = tracks[source].getSettings().deviceId;
+  if (source === "microphone") showLevel(new MediaStream([tracks.microphone]));
+}
+
+const isOn = (source) => tracks[source]?.readyState === "live" && !(source === "microphone" && micOff);
+
+/** A camera is stopped, so that its light goes out. A microphone stays open, so that no first word is lost. */
+async function toggle(source) {
+  const on = !isOn(source);
+  if (source === "microphone") micOff = !on;
+  else tracks[source]?.stop();
+  if (on && !isOn(source)) await turnOn(source);
+  else useDevice(source);
+}
+
+function useDevice(source) {
+  speaker?.setTrack(source, isOn(source) ? tracks[source] : null);
+  if (source === "camera") ui.preview.srcObject = isOn(source) ? new MediaStream([tracks.camera]) : null;
+  drawDevices();
+}
+
+function drawDevices() {
+  for (const button of document.querySelectorAll("[data-source]")) {
+    const { source } = button.dataset;
+    button.textContent = SWITCHES[source][Number(isOn(source))];
+    button.classList.toggle("danger", source !== "screen" && !isOn(source));
+  }
 }
 
 function closeDevices() {
-  for (const track of media?.getTracks() ?? []) track.stop();
+  for (const track of Object.values(tracks)) track.stop();
 }
 
 function showLevel(stream) {
@@ -56,12 +105,13 @@ function showLevel(stream) {
     if (!stream.active || ui.lobby.hidden) return clearInterval(timer), audio.close();
     audio.resume();
     analyser.getFloatTimeDomainData(samples);
-    ui.level.value = Math.max(...samples);
+    ui.level.value = micOff ? 0 : Math.max(...samples);
   }, 80);
 }
 
 async function takeSeat() {
-  if (!media?.active) await openDevices();
+  // Someone whose devices have all failed is told why again. One who has turned them off may join to listen.
+  if (!tracks.microphone && !tracks.camera) await openDevices().catch((error) => tracks.microphone || tracks.camera || Promise.reject(error));
   if (!control.room) {
     const { host_token: token } = await control.request("POST", "/v1/rooms", {});
     // From here on the page holds only the host's token, and a reload returns to this room.
@@ -72,7 +122,7 @@ async function takeSeat() {
   const room = await control.show();
   ui.watch.href = room.watch[0];
   ui.watch.hidden = false;
-  speaker = new Speaker(control, media, { iceServers: room.ice_servers ?? [] });
+  speaker = new Speaker(control, new MediaStream(["microphone", "camera"].filter(isOn).map((source) => tracks[source])), { iceServers: room.ice_servers ?? [] });
   speaker.addEventListener("change", draw);
   await speaker.join(ui.name.value);
   for (const element of document.querySelectorAll("[data-host]")) element.hidden = !isHost();
@@ -80,7 +130,9 @@ async function takeSeat() {
 }
 
 function draw() {
-  const { seats, state } = speaker;
+  const { seats, state, error } = speaker;
+  if (error !== shownError) say(error && state === "seated" ? `${explain(error)} Trying again…` : "", true);
+  shownError = error;
   const own = seats.find(({ self }) => self);
   ui.onAir.hidden = !own || own.mutedBy !== 0 || own.disconnected || !speaker.relay;
   for (const [id, tile] of tiles) {
@@ -91,7 +143,7 @@ function draw() {
   drawAsking();
 
   const mutedByHost = own?.mutedBy === HOST && !isHost();
-  ui.mute.textContent = mutedByHost ? "The host has muted you" : own?.mutedBy ? "Unmute me" : "Mute me";
+  ui.mute.textContent = mutedByHost ? "The host has muted you" : own?.mutedBy ? "Go on air" : "Go off air";
   ui.mute.disabled = mutedByHost;
   ui.mute.dataset.op = own?.mutedBy ? "unmute" : "mute";
   ui.grid.ariaPressed = !seats.some(({ spotlit }) => spotlit);
@@ -99,10 +151,12 @@ function draw() {
 
 function drawTile(seat) {
   const tile = tiles.get(seat.speaker) ?? addTile(seat);
-  const [video, note] = [tile.querySelector("video"), tile.querySelector("span")];
+  const [video, note] = [tile.querySelector("video"), tile.querySelector(".row span")];
   if (video.srcObject !== seat.stream) video.srcObject = seat.stream;
   tile.classList.toggle("talking", seat.talking);
-  tile.classList.toggle("disconnected", seat.disconnected && !seat.self);
+  tile.classList.toggle("dark", !seat.showsVideo);
+  tile.classList.toggle("screen", seat.video === "screen" && seat.showsVideo);
+  video.classList.toggle("mirror", seat.self && seat.video === "camera");
   tile.style.order = seat.seat;
   [note.textContent, note.className] =
     seat.disconnected ? [seat.self ? "reconnecting…" : "disconnected", "bad"]
@@ -110,18 +164,22 @@ function drawTile(seat) {
     : !speaker.relay ? ["connecting…", "warn"]
     : seat.late ? ["too late for the feed: viewers miss them", "bad"]
     : seat.poor ? ["poor link", "warn"]
-    : [seat.talking ? "talking" : "", "quiet"];
+    : [describe(seat), "quiet"];
 
   const [spotlight, mute] = tile.querySelectorAll("button");
   spotlight.ariaPressed = seat.spotlit;
   [mute.textContent, mute.dataset.op] = seat.mutedBy ? ["Unmute", "unmute"] : ["Mute", "mute"];
 }
 
+function describe({ talking, micOff, video, showsVideo }) {
+  const picture = video === "screen" ? "sharing a screen" : showsVideo ? "" : video === "off" ? "camera off" : "no video";
+  return [micOff ? "microphone off" : talking ? "talking" : "", picture].filter(Boolean).join(", ");
+}
+
 function addTile(seat) {
   const tile = ui.tile.content.firstElementChild.cloneNode(true);
-  const video = tile.querySelector("video");
-  video.muted = seat.self;
-  video.classList.toggle("mirror", seat.self);
+  tile.querySelector("video").muted = seat.self;
+  tile.querySelector(".picture").dataset.initial = [...nameOf(seat)][0];
   tile.ariaLabel = nameOf(seat);
   tile.querySelector("b").textContent = nameOf(seat) + (seat.self ? " (you)" : "");
   tile.querySelector("[data-host]").hidden = !isHost();
@@ -147,7 +205,8 @@ function drawAsking() {
 function farewell(state) {
   closeDevices();
   ui.why.textContent = FAREWELLS[speaker.reason ?? state];
-  ui.again.hidden = state !== "left";
+  ui.detail.textContent = state === "failed" || state === "refused" ? explain(speaker.error) : "";
+  ui.again.hidden = state !== "left" && state !== "failed";
   if (state === "ended") Object.assign(ui.watch, { search: "?replay", textContent: "Watch the recording" });
   show(ui.over);
 }
@@ -164,7 +223,15 @@ ui.enter.onsubmit = trying(async () => {
   ui.go.disabled = true;
   await takeSeat().finally(() => (ui.go.disabled = false));
 });
-ui.videoinput.onchange = ui.audioinput.onchange = trying(openDevices);
+ui.videoinput.onchange = trying(() => turnOn("camera"));
+ui.audioinput.onchange = trying(() => turnOn("microphone"));
+for (const button of document.querySelectorAll("[data-source]")) {
+  button.hidden = button.dataset.source === "screen" && !navigator.mediaDevices?.getDisplayMedia;
+  button.onclick = trying(async () => {
+    button.disabled = true; // A second click while a device opens would leave one open for good.
+    await toggle(button.dataset.source).finally(() => ((button.disabled = false), button.focus()));
+  });
+}
 ui.mute.onclick = trying(() => control.change(ui.mute.dataset.op));
 ui.invite.onclick = trying(async () => share("This link seats one guest", `${location.origin}/studio`, (await control.invite()).token));
 ui.share.onclick = trying(async () => share("Viewers with this link can ask for a seat", ui.watch.href, await control.audienceToken()));
@@ -172,4 +239,5 @@ ui.grid.onclick = trying(() => control.change("spotlight", 0));
 ui.leave.onclick = trying(() => speaker.leave());
 ui.end.onclick = trying(() => confirm("End the show for everyone? The recording stays.") && control.end());
 ui.again.onclick = trying(openLobby);
+drawDevices();
 await trying(openLobby)();

@@ -1,4 +1,4 @@
-// Who is talking and whose link is poor, as the browser's own figures show them.
+// Who is talking, whose video moves and whose link is poor, as the browser's own figures show them.
 
 // About -34 dB: above a quiet room, below a quiet voice.
 const TALKING_LEVEL = 0.02;
@@ -8,6 +8,8 @@ const POOR_LOSS = 0.08;
 const POOR_ROUND_TRIP_S = 0.5;
 // A link stays marked for this long, so that the mark does not flicker.
 const POOR_FOR_MS = 5000;
+// Video that has had no frame for this long has stopped. The feed drops a tile after as long.
+const VIDEO_STOP_MS = 3000;
 
 /** Our own place among the slots. */
 export const SELF = -1;
@@ -19,12 +21,20 @@ export class Activity {
   receiving = new Set();
   /** @type {Map<number, number>} */
   #poorAt = new Map();
+  /** When each slot's present run of video frames began, and its latest frame. @type {Map<number, {from: number, to: number}>} */
+  #videoRuns = new Map();
   /** @type {Map<string, any>} */
   #last = new Map();
 
   /** @param {number} slot */
   isPoor(slot) {
     return performance.now() - (this.#poorAt.get(slot) ?? -Infinity) < POOR_FOR_MS;
+  }
+
+  /** Returns the times of the first and the latest frame of a slot's video, unless that has stopped. @param {number} slot */
+  videoRun(slot) {
+    const run = this.#videoRuns.get(slot);
+    return run && performance.now() - run.to < VIDEO_STOP_MS ? run : undefined;
   }
 
   /** @param {any[]} stats A connection's, whose sections are ours and then two for each slot. */
@@ -37,7 +47,12 @@ export class Activity {
       const slot = now.type === "inbound-rtp" ? Math.floor(now.mid / 2) - 1 : SELF;
       if (Math.sqrt(grown("totalAudioEnergy") / grown("totalSamplesDuration")) > TALKING_LEVEL) this.talking.add(slot);
       if (slot !== SELF && grown("packetsReceived") > 0) this.receiving.add(slot);
-      if (grown("totalFreezesDuration") > POOR_FREEZE || now.fractionLost > POOR_LOSS || now.roundTripTime > POOR_ROUND_TRIP_S) {
+      // The pause of a camera that was turned off counts as a freeze when it ends, and says nothing of the link.
+      const froze = grown("totalFreezesDuration") > POOR_FREEZE && this.videoRun(slot);
+      if (now.framesDecoded > 0 && now.framesDecoded !== this.#last.get(now.id)?.framesDecoded) {
+        this.#videoRuns.set(slot, { from: this.videoRun(slot)?.from ?? performance.now(), to: performance.now() });
+      }
+      if (froze || now.fractionLost > POOR_LOSS || now.roundTripTime > POOR_ROUND_TRIP_S) {
         this.#poorAt.set(slot, performance.now());
       }
     }

@@ -1,6 +1,6 @@
 // One WebRTC connection to one relay. A speaker holds two, and sends on one.
 
-import { backOff } from "./control.js";
+import { backOff, Failure, Refusal } from "./control.js";
 import { fitEncodings, offeredEncodings } from "./layers.js";
 import { LipSync } from "./lipsync.js";
 
@@ -8,6 +8,8 @@ const KINDS = /** @type {const} */ (["audio", "video"]);
 const SLOTS = 8;
 // A connection that is not up by then is offered again.
 const CONNECT_MS = 8000;
+// The refusals of an offer that a busy cell or a change of relays explains.
+const PASSING = ["unavailable", "rate_limited", "moved"];
 
 export class Connection {
   /** When the relay last sent media or feedback, which it does only while we send to it. */
@@ -21,6 +23,10 @@ export class Connection {
   roundTripMs = 100;
   /** What each slot plays. @type {MediaStream[]} */
   slots = [];
+  /** Why the last attempt to connect failed, until one succeeds. @type {Failure | undefined} */
+  failure;
+  /** How many attempts in a row have failed for a reason that waiting is unlikely to cure. */
+  strikes = 0;
 
   /** @type {RTCPeerConnection | undefined} */
   #peer;
@@ -77,10 +83,10 @@ export class Connection {
    */
   async keep(control, configuration, lost) {
     const turn = new Promise((done) => (this.#endWait = () => done(null)));
-    for (let failures = 0, failure; !this.#closed; await backOff(failures++, failure)) {
-      const peer = this.#open(configuration);
+    for (let failures = 0; !this.#closed; await backOff(failures++, this.failure)) {
       try {
-        // Without this, a keyframe whose first packet is late passes for whole, and cannot be decoded.
+        const peer = this.#open(configuration);
+        // Without this, a keyframe whose first packet is late passes for whole in Chromium, and cannot be decoded.
         const offer = (await peer.createOffer()).sdp?.replaceAll("packetization-mode=1", "sps-pps-idr-in-keyframe=1;$&");
         await peer.setLocalDescription({ type: "offer", sdp: offer });
         await turn; // The browser has made its certificate and its sockets meanwhile.
@@ -88,12 +94,15 @@ export class Connection {
         const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
         await peer.setRemoteDescription({ type: "answer", sdp });
         this.#answeredAt = performance.now();
-        if (await lifetime(peer)) failures = 0;
+        await connected(peer, sdp);
+        [failures, this.strikes, this.failure] = [0, 0, undefined];
+        await new Promise((failed) => (peer.onconnectionstatechange = () => peer.connectionState === "failed" && failed(null)));
       } catch (error) {
-        failure = error;
+        this.failure = explain(error);
+        if (!PASSING.includes(this.failure.code)) this.strikes++;
         if (!this.#closed) console.warn(`kiteline: connecting to ${this.post.node}:`, error);
       }
-      peer.close();
+      this.#peer?.close();
       lost();
     }
   }
@@ -143,7 +152,9 @@ export class Connection {
   async listen() {
     if (!this.ready) return;
     const stats = await this.#peer?.getSenders()[0].getStats().catch(() => undefined);
-    const pair = stats?.get([...stats.values()].find((s) => s.type === "transport")?.selectedCandidatePairId);
+    const all = [...(stats?.values() ?? [])];
+    // An older Firefox has no statistics of the transport, and marks the pair instead.
+    const pair = stats?.get(all.find((s) => s.type === "transport")?.selectedCandidatePairId) ?? all.find((s) => s.selected);
     if (!pair) return;
     const now = performance.now();
     const fed = pair.bytesReceived !== this.#counts.bytes;
@@ -179,21 +190,42 @@ export class Connection {
  */
 function add(peer, kind, init) {
   const transceiver = peer.addTransceiver(kind, init);
-  transceiver.setCodecPreferences((RTCRtpReceiver.getCapabilities(kind)?.codecs ?? []).filter(({ mimeType, sdpFmtpLine }) =>
-    /opus|PCMU|audio\/red|video\/rtx|flexfec-03/.test(mimeType) || /packetization-mode=1;profile-level-id=42e0/.test(sdpFmtpLine ?? "")));
+  const codecs = RTCRtpReceiver.getCapabilities(kind)?.codecs ?? [];
+  // Each browser lists H.264's parameters in an order of its own. One profile is enough, and any decoder has Constrained Baseline.
+  const h264 = codecs.filter((c) => c.mimeType === "video/H264" && c.sdpFmtpLine?.includes("packetization-mode=1"));
+  const chosen = h264.find((c) => c.sdpFmtpLine?.includes("profile-level-id=42e0")) ?? h264[0];
+  transceiver.setCodecPreferences(codecs.filter((c) => c === chosen || /^(audio\/(opus|PCMU|red)|video\/(VP8|rtx|flexfec-03))$/.test(c.mimeType)));
   return transceiver;
 }
 
-/** Resolves when the connection is beyond saving, with whether it was ever up. @param {RTCPeerConnection} peer */
-function lifetime(peer) {
-  return new Promise((ended) => {
-    const deadline = setTimeout(ended, CONNECT_MS, false);
-    let connected = false;
-    peer.onconnectionstatechange = () => {
-      if (peer.connectionState === "failed") ended(connected);
-      if (peer.connectionState !== "connected") return;
-      connected = true;
-      clearTimeout(deadline);
+/** Resolves when a connection is up, or rejects with the step that failed. @param {RTCPeerConnection} peer @param {string} answer */
+function connected(peer, answer) {
+  return new Promise((resolve, reject) => {
+    let reached = false;
+    const fail = () => reject(reached ? new Failure("dtls_failed", DTLS_FAILED) : unreachable(answer));
+    setTimeout(fail, CONNECT_MS);
+    peer.onconnectionstatechange = peer.oniceconnectionstatechange = () => {
+      reached ||= ["connected", "completed"].includes(peer.iceConnectionState);
+      if (peer.connectionState === "connected") resolve(null);
+      if (peer.connectionState === "failed") fail();
     };
   });
+}
+
+const DTLS_FAILED = "the media server was reached, but the encrypted connection (DTLS) failed; a firewall, proxy or VPN may be interfering";
+
+/** @param {string} answer */
+function unreachable(answer) {
+  const [, host, port] = / udp \d+ (\S+) (\d+) /.exec(answer) ?? [];
+  const advice = host?.startsWith("127.")
+    ? "that address works only on the server's own machine, and in Firefox only with media.peerconnection.ice.loopback set in about:config"
+    : "a firewall may block both UDP and TCP to it, so try another network";
+  return new Failure("ice_failed", `the media server at ${host}:${port} cannot be reached (ICE failed); ${advice}`);
+}
+
+/** Turns whatever ended an attempt to connect into a Failure. @param {unknown} error */
+function explain(error) {
+  if (error instanceof Refusal && error.code === "bad_request") return new Failure("offer_refused", error.message);
+  if (error instanceof Failure) return error;
+  return new Failure("unsupported", `this browser could not set up a WebRTC connection (${error})`);
 }

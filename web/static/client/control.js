@@ -1,10 +1,11 @@
 // The HTTP API and the signaling of a cell, through whichever control node answers.
 
 /**
- * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end"} Op
+ * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end" | DeviceOp} Op
+ * @typedef {"mic_on" | "mic_off" | "camera_on" | "screen_on" | "video_off"} DeviceOp
  * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string, reason?: "disconnected" | "empty"}} SeatEvent
  * @typedef {{speaker?: number, name?: string}} Person
- * @typedef {{version: number, seats: (Person & {muted_by?: number})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
+ * @typedef {{version: number, seats: (Person & {muted_by?: number, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[]}}} Signal
@@ -22,12 +23,20 @@ const BUSY_PING = /^:busy (\d)$/;
 const MIN_BACKOFF_MS = 400;
 const MAX_BACKOFF_MS = 3000;
 
-/** A request that the cell refused. Its message is fit to show to a person. */
-export class Refusal extends Error {
-  /** @param {string} code One of the codes in the API's description. @param {string} reason */
-  constructor(code, reason, retryAfterMs = 0) {
+/** Why something did not work. Its code is for a program, and its message is fit to show to a person. */
+export class Failure extends Error {
+  /** @param {string} code @param {string} reason */
+  constructor(code, reason) {
     super(reason);
     this.code = code;
+  }
+}
+
+/** A request that the cell refused. */
+export class Refusal extends Failure {
+  /** @param {string} code One of the codes in the API's description. @param {string} reason */
+  constructor(code, reason, retryAfterMs = 0) {
+    super(code, reason);
     this.retryAfterMs = retryAfterMs;
   }
 }
@@ -101,7 +110,7 @@ export class Control {
 
   /**
    * Changes a seat, and returns the change's place in the room's order.
-   * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight"} op
+   * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | DeviceOp} op
    * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
    * @param {string} [name] What to call whoever joins.
    * @returns {Promise<SeatEvent>}

@@ -5,6 +5,9 @@
 //   const speaker = new Speaker(control, await navigator.mediaDevices.getUserMedia({ audio: true, video: true }));
 //   speaker.addEventListener("change", () => draw(speaker.seats));
 //   await speaker.join("Ann");
+//   speaker.setTrack("microphone", null);
+//   speaker.setTrack("screen", await openDevice("screen"));
 
-export { Control, HOST, Refusal } from "./control.js";
+export { Control, Failure, HOST, Refusal } from "./control.js";
+export { openDevice } from "./devices.js";
 export { Speaker } from "./speaker.js";

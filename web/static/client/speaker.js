@@ -2,7 +2,8 @@
 
 import { Activity, SELF } from "./activity.js";
 import { Connection } from "./connection.js";
-import { HOST, Refusal } from "./control.js";
+import { backOff, HOST, isFinal, Refusal } from "./control.js";
+import { Devices } from "./devices.js";
 
 /**
  * @typedef {object} Seat A taken seat.
@@ -11,11 +12,14 @@ import { HOST, Refusal } from "./control.js";
  * @property {string} name
  * @property {boolean} self
  * @property {number} mutedBy Who muted it, or 0.
+ * @property {boolean} micOff They have turned off their microphone, or have none.
+ * @property {"camera" | "screen" | "off"} video What they say that their video is.
+ * @property {boolean} showsVideo False while the stream has no video, or only an old frame. Hide it then, and play on.
  * @property {boolean} spotlit
  * @property {boolean} talking
  * @property {boolean} poor Their link, or ours, has lately been bad enough to notice.
  * @property {boolean} late Their frames keep coming too late for the feed.
- * @property {boolean} disconnected Nothing has come from them for 3 s. Hide their video, which is frozen. They keep the seat for a minute.
+ * @property {boolean} disconnected Nothing has come from them for 3 s. They keep the seat for a minute.
  * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
  */
 
@@ -23,8 +27,8 @@ import { HOST, Refusal } from "./control.js";
 // losses in a row, and one look at the counters.
 const SILENCE_MS = 350;
 const LISTEN_MS = 50;
-// A browser checks an idle connection every 2.5 s, so one that is heard this recently is alive.
-const ALIVE_MS = 6000;
+// Chromium checks an idle connection every 2.5 s, and Firefox every 4 to 6. One that is heard this recently is alive.
+const ALIVE_MS = 7000;
 // The primary must answer for this long before we go back, as each move costs a keyframe.
 const PROBATION_MS = 3000;
 // The longest that a joining speaker puts off the offer to the standby.
@@ -35,15 +39,23 @@ const KEYFRAME_MS = 2000;
 // A relay drops what may have been captured before it knew of an unmute.
 const AIR_LEAD_MS = 50;
 const ACTIVITY_MS = 300;
+// Video that runs for this long is live: it is not what was on its way, nor a relay's catch-up from an old keyframe.
+const LIVE_VIDEO_MS = 1500;
+// A speaker who has never connected gives up their seat after so many failures at each relay.
+const STRIKES = 2;
 
 /**
- * Fires "change" whenever `seats`, `asking`, `relay` or `state` may have changed, and "event",
+ * Fires "change" whenever `seats`, `asking`, `relay`, `error` or `state` may have changed, and "event",
  * with a SeatEvent as its detail, for each change in the room's order.
  */
 export class Speaker extends EventTarget {
-  /** @type {"new" | "seated" | "left" | "kicked" | "ended" | "refused"} */
+  /** @type {"new" | "seated" | "left" | "kicked" | "ended" | "refused" | "failed"} */
   state = "new";
-  /** Why the state is "refused". @type {Error | undefined} */
+  /**
+   * Why the state is "refused", which is by signaling, or "failed", which is for want of a media connection.
+   * While the state is "seated", it is why we have none at the moment, and are trying again.
+   * @type {import("./control.js").Failure | undefined}
+   */
   error;
   /** Set if a timeout made the state "left" or "ended". @type {import("./control.js").SeatEvent["reason"]} */
   reason;
@@ -53,7 +65,12 @@ export class Speaker extends EventTarget {
   asking = [];
 
   #control;
-  #media;
+  #devices = new Devices();
+  /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
+  #announced;
+  #announcing = false;
+  /** When signaling said that each speaker's video is off, by their seat. @type {number[]} */
+  #videoOffAt = [];
   #configuration;
   #stop = new AbortController();
   #joinedAt = 0;
@@ -79,17 +96,18 @@ export class Speaker extends EventTarget {
 
   /**
    * @param {import("./control.js").Control} control With a host's or a guest's token.
-   * @param {MediaStream} media The camera and the microphone.
+   * @param {MediaStream} media The camera and the microphone, or one, or neither. See setTrack.
    * @param {RTCConfiguration} configuration TURN servers, for one.
    */
-  constructor(control, media, configuration = {}) {
+  constructor(control, media = new MediaStream(), configuration = {}) {
     super();
     this.#control = control;
-    this.#media = media;
+    this.#devices.set("microphone", media.getAudioTracks()[0]);
+    this.#devices.set("camera", media.getVideoTracks()[0]);
     this.#configuration = configuration;
   }
 
-  /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. */
+  /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. A failure to connect comes later, as `error`. */
   async join(name = "") {
     try {
       this.#joinedAt = (await this.#control.change("join", undefined, name)).version;
@@ -97,6 +115,7 @@ export class Speaker extends EventTarget {
       if (!(error instanceof Refusal && error.code === "seated")) throw error;
     }
     this.state = "seated";
+    this.#updateDevices();
     this.#control.follow((signal) => this.#hear(signal), this.#stop.signal).catch((error) => {
       this.error = error;
       this.#finish({ not_invited: "kicked", ended: "ended" }[String(error.code)] ?? "refused");
@@ -111,8 +130,20 @@ export class Speaker extends EventTarget {
       const stats = await this.stats();
       this.#activity.update(stats);
       this.#active?.syncLips(stats);
+      this.#updateDevices(); // A track that the page stops fires no event.
       this.dispatchEvent(new Event("change"));
     });
+  }
+
+  /**
+   * Turns a device on, changes it, or with null turns it off, and tells the room. A screen takes the camera's
+   * place until it is turned off or ends. It acts at once, even while signaling is down.
+   * @param {import("./devices.js").Source} source @param {MediaStreamTrack | null} track
+   */
+  setTrack(source, track) {
+    this.#devices.set(source, track);
+    this.#updateDevices();
+    this.dispatchEvent(new Event("change"));
   }
 
   /** Gives up the seat. */
@@ -124,16 +155,21 @@ export class Speaker extends EventTarget {
   /** The taken seats, in order. @returns {Seat[]} */
   get seats() {
     const own = this.#seats.findIndex(({ speaker }) => speaker === this.#control.speaker);
-    return this.#seats.flatMap(({ speaker, name = "", muted_by: mutedBy = 0 }, seat) => {
+    return this.#seats.flatMap(({ speaker, name = "", muted_by: mutedBy = 0, ...said }, seat) => {
       if (!speaker) return [];
-      const slot = seat === own ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
+      const self = seat === own;
+      const slot = self ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
+      // Media that arrives outranks signaling, which may be down while a speaker returns or turns their camera on.
+      const disconnected = this.#disconnected.includes(speaker) && !this.#activity.receiving.has(slot);
+      const run = this.#activity.videoRun(slot);
+      const moving = !!run && (said.video !== "off" || run.to - Math.max(run.from, this.#videoOffAt[seat]) > LIVE_VIDEO_MS);
+      const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
       return {
-        seat, speaker, name, mutedBy, self: slot === SELF, spotlit: speaker === this.#spotlight,
+        seat, speaker, name, mutedBy, self, micOff, video, disconnected, spotlit: speaker === this.#spotlight,
+        showsVideo: !mutedBy && (self ? video !== "off" : moving && !disconnected),
         talking: !mutedBy && this.#activity.talking.has(slot), poor: this.#activity.isPoor(slot), late: this.#late.has(speaker),
-        // Media that arrives outranks signaling, which may be down while a speaker returns.
-        disconnected: this.#disconnected.includes(speaker) && !this.#activity.receiving.has(slot),
         // A seat is discarded as soon as we are told, whatever a relay still sends.
-        stream: mutedBy ? null : slot === SELF ? this.#media : (this.#active?.slots[slot] ?? null),
+        stream: mutedBy ? null : self ? this.#devices.stream : (this.#active?.slots[slot] ?? null),
       };
     });
   }
@@ -151,7 +187,7 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Signal} signal */
   #hear({ seats, event, relays, notice, presence }) {
     if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
-    if (seats) this.#silenced = new Set(seats.silenced);
+    if (seats) [this.#silenced, this.#videoOffAt] = [new Set(seats.silenced), seats.seats.map(() => performance.now())];
     // A stream opens with the relays, and then repeats the notices that still stand.
     if (relays && relays.version === this.#relays.version) this.#late.clear();
     if (event) this.#apply(event);
@@ -160,8 +196,7 @@ export class Speaker extends EventTarget {
     if (presence) this.#disconnected = presence.disconnected;
 
     const own = this.seats.find(({ self }) => self);
-    // The relay enforces a mute. Not to send at all is for our own peace of mind.
-    for (const track of this.#media.getTracks()) track.enabled = !own?.mutedBy;
+    this.#updateDevices();
     if (seats?.ended || event?.op === "end") this.#finish("ended", event?.reason);
     else if (event?.op === "kick" && event.speaker === this.#control.speaker) this.#finish("kicked");
     else if (!own && ((event ?? seats)?.version ?? -1) >= this.#joinedAt) this.#finish("left", event?.reason);
@@ -182,7 +217,39 @@ export class Speaker extends EventTarget {
     if (op === "mute" && this.#seats[seat].muted_by !== HOST) this.#seats[seat].muted_by = by;
     if (op === "unmute") this.#seats[seat].muted_by = 0;
     if (op === "unmute" && speaker === this.#control.speaker) setTimeout(() => this.#active?.sendKeyframe(), AIR_LEAD_MS);
+    if (op === "mic_on" || op === "mic_off") this.#seats[seat].mic_off = op === "mic_off";
+    if (op === "camera_on") delete this.#seats[seat].video;
+    if (op === "screen_on") this.#seats[seat].video = "screen";
+    if (op === "video_off") [this.#seats[seat].video, this.#videoOffAt[seat]] = ["off", performance.now()];
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
+  }
+
+  /** Sends what the devices now have, and tells the room of any change. */
+  #updateDevices() {
+    if (this.state !== "seated") return;
+    const own = this.#seats.find(({ speaker }) => speaker === this.#control.speaker);
+    if (this.#devices.update(Boolean(own?.muted_by))) this.#active?.send(this.#devices.stream);
+    if (!own || this.#announcing) return;
+    this.#announce((this.#announced ??= deviceOps({ micOff: own.mic_off, video: own.video })));
+  }
+
+  /** Makes one change at a time until the room knows our devices, so quick toggles stay in order. @param {(string | undefined)[]} announced */
+  async #announce(announced) {
+    this.#announcing = true;
+    for (let failures = 0; this.state === "seated"; ) {
+      const wanted = deviceOps(this.#devices);
+      const i = wanted.findIndex((op, i) => op !== announced[i]);
+      if (i < 0) break;
+      try {
+        announced[i] = undefined; // A request that fails may have been applied.
+        await this.#control.change(wanted[i]);
+        announced[i] = wanted[i];
+      } catch (error) {
+        if (isFinal(error)) return; // We have lost the seat or the token, and #announcing stays set.
+        await backOff(++failures, error);
+      }
+    }
+    this.#announcing = false;
   }
 
   /**
@@ -209,8 +276,22 @@ export class Speaker extends EventTarget {
   #connect(post) {
     const connection = new Connection(post);
     this.#connections.push(connection);
-    connection.keep(this.#control, this.#configuration, () => this.#active === connection && this.#move(undefined));
+    connection.keep(this.#control, this.#configuration, () => this.#lost(connection));
     return connection;
+  }
+
+  /** Handles the end of a connection, or of an attempt at one. @param {Connection} connection */
+  #lost(connection) {
+    if (this.#active === connection) this.#move(undefined);
+    if (this.#active || this.state !== "seated" || !this.#connections.includes(connection)) return;
+    this.error = connection.failure;
+    // A speaker who has been connected keeps trying, as the outage may be a tunnel. The cell frees their seat in the end.
+    if (!this.#movedAt && this.#connections.every((c) => c.strikes >= STRIKES)) {
+      this.#finish("failed");
+      this.#control.change("leave").catch(() => {}); // If this fails too, the seat times out.
+    } else {
+      this.dispatchEvent(new Event("change"));
+    }
   }
 
   /**
@@ -267,10 +348,11 @@ export class Speaker extends EventTarget {
     const from = this.#active;
     if (to && this.#movedAt) this.moves++;
     this.#active = to;
+    if (to) this.error = undefined;
     this.#movedAt = performance.now();
     if (from) from.leftAt = this.#movedAt;
     from?.send(null);
-    to?.send(this.#media);
+    to?.send(this.#devices.stream);
     this.dispatchEvent(new Event("change"));
   }
 
@@ -281,8 +363,17 @@ export class Speaker extends EventTarget {
     this.reason = reason;
     this.#stop.abort();
     for (const c of this.#connections) c.close();
+    this.#devices.close();
     this.#active = undefined;
     this.#seats = [];
     this.dispatchEvent(new Event("change"));
   }
+}
+
+/**
+ * Returns the changes that describe a speaker's microphone and their video.
+ * @param {{micOff?: boolean, video?: string}} devices @returns {import("./control.js").DeviceOp[]}
+ */
+function deviceOps({ micOff, video }) {
+  return [micOff ? "mic_off" : "mic_on", video === "off" ? "video_off" : video === "screen" ? "screen_on" : "camera_on"];
 }

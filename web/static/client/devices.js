@@ -1,0 +1,100 @@
+// A speaker's microphone, camera and screen: opening them, and choosing what is sent.
+
+import { Failure } from "./control.js";
+
+/** @typedef {"microphone" | "camera" | "screen"} Source */
+
+/**
+ * Opens one device, or asks the person for a screen to share. It throws a Failure with the code
+ * insecure_origin, unsupported, permission_denied, no_device or device_busy.
+ * @param {Source} source @param {MediaTrackConstraints} [constraints]
+ * @returns {Promise<MediaStreamTrack>}
+ */
+export async function openDevice(source, constraints = {}) {
+  if (!isSecureContext) throw new Failure("insecure_origin", `a browser gives the ${source} only to a page that is served over HTTPS, or from localhost`);
+  const open = source === "screen" ? "getDisplayMedia" : "getUserMedia";
+  if (!navigator.mediaDevices?.[open]) throw new Failure("unsupported", `this browser cannot send a ${source}`);
+  try {
+    return (await navigator.mediaDevices[open]({ [source === "microphone" ? "audio" : "video"]: constraints })).getTracks()[0];
+  } catch (error) {
+    switch (error instanceof Error && error.name) {
+      case "NotAllowedError":
+        throw new Failure("permission_denied", `the browser was not allowed to use your ${source}; allow it beside the address, and try again`);
+      case "NotFoundError":
+      case "OverconstrainedError":
+        throw new Failure("no_device", `no ${source} was found; connect one, and try again`);
+      case "NotReadableError":
+      case "AbortError":
+        throw new Failure("device_busy", `your ${source} did not start; close any other program that uses it, and try again`);
+    }
+    throw error;
+  }
+}
+
+/**
+ * The tracks that a speaker has, and the stream that is made of them. The tracks belong to the page,
+ * which stops them. One that has ended counts as off.
+ *
+ * The stream always has audio, if only silence. RTP is what tells a relay that we listen there and keeps
+ * our clock known, so a speaker with everything off still moves between relays like any other.
+ */
+export class Devices {
+  /** What to send. It is a new object whenever its tracks have changed. */
+  stream = new MediaStream();
+
+  /** @type {Partial<Record<Source, MediaStreamTrack | null>>} */
+  #tracks = {};
+  /** @type {AudioContext | undefined} */
+  #silence;
+
+  /** @param {Source} source @param {MediaStreamTrack | null} track */
+  set(source, track) {
+    // An encoder that is short of bits then lowers the frame rate, and keeps text sharp.
+    if (source === "screen" && track) track.contentHint ||= "detail";
+    this.#tracks[source] = track;
+  }
+
+  /** @param {Source} source */
+  #live(source) {
+    const track = this.#tracks[source];
+    return track?.readyState === "live" ? track : undefined;
+  }
+
+  get micOff() {
+    return !this.#live("microphone");
+  }
+
+  /** @returns {"camera" | "screen" | "off"} */
+  get video() {
+    return this.#live("screen") ? "screen" : this.#live("camera") ? "camera" : "off";
+  }
+
+  /** Brings the stream up to date, and reports whether it is a new one. @param {boolean} muted The seat is. */
+  update(muted) {
+    // A microphone that is turned off goes on, disabled, while it lives. Its timestamps then have no break.
+    const audio = this.#live("microphone") ?? this.stream.getAudioTracks().find((track) => track.readyState === "live") ?? this.#silentTrack();
+    const video = this.#live("screen") ?? this.#live("camera");
+    // The relay enforces a mute. Not to send at all is for our own peace of mind.
+    audio.enabled = !muted && !this.micOff;
+    if (video) video.enabled = !muted;
+    // A browser may have kept the silence from starting until the person has touched the page.
+    if (this.#silence?.state === "suspended") this.#silence.resume();
+
+    if (this.stream.getAudioTracks()[0] === audio && this.stream.getVideoTracks()[0] === video) return false;
+    this.stream = new MediaStream(video ? [audio, video] : [audio]);
+    return true;
+  }
+
+  #silentTrack() {
+    const context = (this.#silence ??= new AudioContext());
+    const source = new ConstantSourceNode(context, { offset: 0 });
+    const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
+    source.connect(destination);
+    source.start();
+    return destination.stream.getAudioTracks()[0];
+  }
+
+  close() {
+    this.#silence?.close();
+  }
+}
