@@ -2,6 +2,8 @@
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
+# For the WHIP encoder of the end-to-end tests.
+GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
 # How many cells the end-to-end tests run at once: one for every eight cores, up to four.
 CELLS := $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 16 ? 1 : n > 32 ? 4 : n / 8)))
 HLS := web/static/vendor/hls.min.js
@@ -39,7 +41,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish
+	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr $(GSTREAMER)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

@@ -11,10 +11,13 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-// A browser is one headless Chromium, with a fake camera and microphone.
+const scriptTimeout = 2 * time.Minute
+
+// A browser is one headless Chromium or Firefox, with a fake camera and microphone.
 type browser struct {
-	t   *testing.T
-	ctx context.Context
+	t       *testing.T
+	ctx     context.Context // a Chromium's
+	firefox *marionette
 }
 
 // openBrowser starts a Chromium at url. It finds `chromium` on the PATH.
@@ -37,16 +40,21 @@ func openBrowser(t *testing.T, url string, flags ...chromedp.ExecAllocatorOption
 	if err := chromedp.Do(ctx, chromedp.Navigate(url)); err != nil {
 		t.Fatalf("open %s in Chromium: %v", url, err)
 	}
-	return &browser{t, ctx}
+	return &browser{t: t, ctx: ctx}
 }
 
 // eval runs the body of an async function in the page, and returns its result.
-func eval[T any](b *browser, format string, args ...any) T {
+func eval[T any](b *browser, format string, args ...any) (result T) {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, 2*time.Minute)
-	defer cancel()
 	script := "(async () => {" + fmt.Sprintf(format, args...) + "})()"
-	result, err := chromedp.Run(ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
+	var err error
+	if b.firefox != nil {
+		err = b.firefox.evaluate(script, &result)
+	} else {
+		ctx, cancel := context.WithTimeout(b.ctx, scriptTimeout)
+		defer cancel()
+		result, err = chromedp.Run(ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
+	}
 	if err != nil {
 		b.t.Fatalf("%s: %v", script, err)
 	}
@@ -63,7 +71,12 @@ func (b *browser) until(format string, args ...any) {
 // screenshot saves the page into the folder that KITELINE_SCREENSHOTS names, if any.
 func (b *browser) screenshot(name string) {
 	if dir := os.Getenv("KITELINE_SCREENSHOTS"); dir != "" {
-		png := must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))
+		var png []byte
+		if b.firefox != nil {
+			png = must(b.firefox.screenshot())
+		} else {
+			png = must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot()))
+		}
 		if err := os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644); err != nil {
 			b.t.Error(err)
 		}

@@ -1,5 +1,5 @@
 // Package e2e tests real cells, as `kiteline up` starts them, with clients that
-// we did not write. It needs `make build` first, and ffmpeg and Chromium.
+// we did not write. It needs `make build` first, and ffmpeg, GStreamer, Chromium and Firefox.
 package e2e
 
 import (

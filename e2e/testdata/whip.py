@@ -1,0 +1,101 @@
+#!/usr/bin/python3
+"""A WHIP encoder made of GStreamer's webrtcbin, x264 and Opus. It runs until SIGINT, and then deletes its session.
+
+It sends coloured noise, which no encoder can compress, and one note. It prints "posting" just before it posts its offer.
+Like a broadcast encoder, it has no RTX, and sends a keyframe every 2 s.
+"""
+
+import argparse
+import signal
+import sys
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import gi
+
+for module in ("Gst", "GstSdp", "GstWebRTC"):
+    gi.require_version(module, "1.0")
+from gi.repository import GLib, Gst, GstSdp, GstWebRTC
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("url")
+parser.add_argument("token")
+parser.add_argument("--kbps", type=int, default=800, help="of the video; 0 sends none")
+parser.add_argument("--hertz", type=int, default=300, help="of the note; 0 sends no audio")
+parser.add_argument("--colour", default="ff0000")
+parser.add_argument("--height", type=int, default=360)
+parser.add_argument("--profile", default="constrained-baseline")
+parser.add_argument("--x264", default="tune=zerolatency speed-preset=superfast", help="properties of x264enc")
+parser.add_argument("--passive", action="store_true", help="wait for the other end to start DTLS, as FFmpeg's muxer does")
+parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
+args = parser.parse_args()
+
+colour = int(args.colour, 16)
+video = f"""
+    videotestsrc is-live=true pattern=snow foreground-color={0xFF000000 | colour} background-color={0xFF000000 | colour & 0xC0C0C0}
+    ! video/x-raw,format=I420,width={args.height * 16 // 9},height={args.height},framerate=30/1
+    ! x264enc bitrate={args.kbps} key-int-max=60 {args.x264} ! video/x-h264,profile={args.profile}
+    ! rtph264pay config-interval=-1 mtu=1200 pt=96 ! queue ! peer."""
+audio = f"""
+    audiotestsrc is-live=true freq={args.hertz} volume=0.3 ! audio/x-raw,rate=48000,channels=2
+    ! opusenc ! rtpopuspay pt=111 ! queue ! peer."""
+
+Gst.init(None)
+pipeline = Gst.parse_launch("webrtcbin name=peer bundle-policy=max-bundle" + (video if args.kbps else "") + (audio if args.hertz else ""))
+peer, loop, session = pipeline.get_by_name("peer"), GLib.MainLoop(), None
+
+
+def request(method, url, sdp=None):
+    headers = {"Authorization": "Bearer " + args.token, "Content-Type": "application/sdp"}
+    return urllib.request.urlopen(urllib.request.Request(url, sdp, headers, method=method))
+
+
+def call(action, *arguments):
+    promise = Gst.Promise.new()
+    peer.emit(action, *arguments, promise)
+    promise.wait()
+    return promise
+
+
+def describe(kind, text):
+    return GstWebRTC.WebRTCSessionDescription.new(kind, GstSdp.SDPMessage.new_from_text(text)[1])
+
+
+def negotiate():
+    global session
+    for pad in peer.sinkpads:
+        pad.props.transceiver.set_properties(direction=GstWebRTC.WebRTCRTPTransceiverDirection.SENDONLY, do_nack=args.nack)
+    created = call("create-offer", None)
+    reply = created.get_reply()
+    offer = reply.get_value("offer").sdp.as_text()
+    if args.passive:
+        offer = offer.replace("a=setup:actpass", "a=setup:passive")
+    call("set-local-description", describe(GstWebRTC.WebRTCSDPType.OFFER, offer))
+    print("posting", flush=True)
+    try:
+        response = request("POST", args.url, offer.encode())
+    except urllib.error.HTTPError as refusal:
+        print(refusal, refusal.read().decode(), file=sys.stderr)
+        return loop.quit()
+    session = urllib.parse.urljoin(args.url, response.headers["Location"])
+    call("set-remote-description", describe(GstWebRTC.WebRTCSDPType.ANSWER, response.read().decode()))
+
+
+def negotiate_when_ready():
+    """The offer names the encoders' parameters, which are known once each has put out a frame."""
+    if not all(pad.has_current_caps() for pad in peer.sinkpads):
+        return GLib.SOURCE_CONTINUE
+    negotiate()
+    return GLib.SOURCE_REMOVE
+
+
+pipeline.get_bus().add_signal_watch()
+pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
+GLib.timeout_add(10, negotiate_when_ready)
+GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
+pipeline.set_state(Gst.State.PLAYING)
+loop.run()
+if not session:
+    sys.exit(1)
+request("DELETE", session)
