@@ -51,6 +51,7 @@ type conn struct {
 	addr        netip.AddrPort   // where we send
 	checked     []netip.AddrPort // the addresses that have passed an ICE check
 	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
+	early       []rtc.Datagram   // SRTP that has overtaken the end of the handshake
 	rank        int              // how many of the room's speakers were queued shortly before it
 	handshake   handshake        // from its turn in the queue until the first SRTP
 	greeted     clock.Time       // when it was queued, and then when its handshake started

@@ -157,6 +157,10 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	}
 	conn.stage.hurry()
 	c.pending--
+	for _, d := range conn.early {
+		c.route(now, d) // It has been counted.
+	}
+	conn.early = nil
 }
 
 // close forgets a connection, if there is one. Its stream stays for replays.
@@ -202,7 +206,7 @@ func (c *core) route(now clock.Time, d rtc.Datagram) count {
 	case protocol == rtc.DTLS:
 		return conn.receiveDTLS(now, d)
 	case conn.cipher == nil:
-		return countGarbage
+		return conn.keepEarly(d)
 	case protocol == rtc.RTP:
 		return conn.receiveRTP(now, d)
 	case protocol == rtc.RTCP:

@@ -20,6 +20,8 @@ const (
 	// maxHello bounds the datagrams kept for a handshake that waits. It holds two copies of a
 	// ClientHello in two fragments. The speaker retransmits whatever is dropped.
 	maxHello = 4
+	// maxEarly bounds the datagrams kept while a handshake ends. It holds a 1080p keyframe.
+	maxEarly = 256
 )
 
 // A handshakeQueue holds the connections whose ClientHello has arrived, or is ours to send, until the loop can afford
@@ -47,6 +49,18 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 	}
 	c.queueHandshake(now)
 	c.hello = append(c.hello, slices.Clone(d.Data))
+	return countReceived
+}
+
+// keepEarly keeps a datagram that came before the keys, to be read when they do.
+//
+// The passive end of DTLS finishes first, and its media follows its last flight at once. That is its
+// first keyframe, and an encoder that ignores keyframe requests would not send another for seconds.
+func (c *conn) keepEarly(d rtc.Datagram) count {
+	if !c.passive || c.handshake == nil || len(c.early) == maxEarly {
+		return countGarbage
+	}
+	c.early = append(c.early, rtc.Datagram{Addr: d.Addr, Data: slices.Clone(d.Data)})
 	return countReceived
 }
 
