@@ -3,7 +3,7 @@
 **The rule.** Control names new relays quickly, and paces the connections to them. A placement carries the length of a *turn*,
 which is the time that the relay needs for one speaker of every room that is connecting to it. A room's speakers offer in successive turns, in
 the order of their seats. Displaced speakers get the relay's whole share of the cores, standbys at an empty relay 60% of it, and
-standbys at a loaded relay 9% or less. The relay enforces the same order in a queue before the DTLS handshake. A feed with no relay goes on after 600 ms.
+standbys at a loaded relay 9% or less. A loaded relay is also given its standbys no sooner and no faster than any other room that can wait: 2 s after the last move, and 15 a second for each core. The relay enforces the same order in a queue before the DTLS handshake. A feed with no relay goes on after 600 ms.
 
 ## The problem
 

@@ -41,34 +41,42 @@ func (s *sweep) handoverRate(n *cell.Node) float64 {
 	return max(fewestHandovers, ease*handovers) * max(1, s.coreShare(n))
 }
 
-// connectRate returns how many connections a second a relay should be sent. Speakers who have no other
-// relay may have all of its cores, as its handshake queue protects the rooms that it already carries.
-// Standbys can wait, and go faster than other handovers only as far as the relay carries less than the
-// average. So a relay that has just restarted is warm within seconds, and a survivor is left in peace.
-func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
-	cores := s.coreShare(relay)
-	if primary {
-		return cores / connectCost.Seconds()
-	}
+// idleRate returns how many connections a second a relay has time for because it carries less than the average.
+func (s *sweep) idleRate(relay *cell.Node) float64 {
 	relays, total := s.cell.Available(ledger.Relay), int64(1)
 	for _, other := range relays {
 		total += other.Load
 	}
 	empty := max(0, 1-float64(relay.Load)*float64(len(relays))/float64(total))
-	return max(roomSpeakers*s.handoverRate(relay), empty*emptyDuty*cores/connectCost.Seconds())
+	return empty * emptyDuty * s.coreShare(relay) / connectCost.Seconds()
 }
 
-// fillStandby gives a room the standby that it lacks. In one sweep a relay is given as many rooms as it
-// can connect one speaker of, so the writes are spread out, and a relay that comes up next gets its share.
+// connectRate returns how many connections a second a relay should be sent. Speakers who have no other
+// relay may have all of its cores, as its handshake queue protects the rooms that it already carries.
+// Standbys can wait, and go faster than other handovers only at a relay that is idle.
+func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
+	if primary {
+		return s.coreShare(relay) / connectCost.Seconds()
+	}
+	return max(roomSpeakers*s.handoverRate(relay), s.idleRate(relay))
+}
+
+// fillStandby gives a room the standby that it lacks. On a relay that carries its share of the rooms, that is a
+// handover like any other, so a survivor is left in peace. An idle relay is given in one sweep as many rooms as
+// it can connect one speaker of. It is warm within seconds, and a relay that comes up next still gets its share.
 func (s *sweep) fillStandby(r *cell.Room) bool {
 	to := bestStandby(s.cell, r)
 	if to == nil || to.State != ledger.Up || s.cell.Suspect(to) {
 		return false
 	}
+	rate := s.idleRate(to)
+	if rate <= roomSpeakers*s.handoverRate(to) {
+		return s.settled(r, settleTime) && s.moveStandby(r, to, 1)
+	}
 	if s.filled == nil {
 		s.filled = map[string]int{}
 	}
-	if float64(s.filled[to.Name]) >= s.connectRate(to, false)*sweepInterval.Seconds() {
+	if float64(s.filled[to.Name]) >= rate*sweepInterval.Seconds() {
 		s.unfilled++
 		return false
 	}

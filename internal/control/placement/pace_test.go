@@ -46,8 +46,12 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	ids := openSeated(w, 120)
 	w.Node("relay-0").Dead = true
 	w.Pass(1100 * time.Millisecond)
-	w.Want(ByRelay, Counts{"relay-1": 60, "relay-2": 60})
-	w.Pass(5 * time.Second)
+	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
+	w.Pass(2 * time.Second)
+	if made := w.Actions[placement.Reconciled]; made == 0 || made > 2*(placement.Handovers+2*placement.RebalanceCost) {
+		t.Errorf("%d standbys were made in the first 3 s", made)
+	}
+	w.Pass(3 * time.Second)
 	w.Want(ByPair, Counts{"relay-1 relay-2": 60, "relay-2 relay-1": 60})
 	if rate := connectRate(w, ids, "relay-1"); !(rate > 0 && rate <= 1.05*6*placement.Handovers) {
 		t.Errorf("a relay that carries rooms was sent %.0f standby connections a second", rate)
@@ -98,17 +102,20 @@ func TestRelaysThatHaveRestartedAreWarmWithinSeconds(t *testing.T) {
 }
 
 func TestAPromotionShortensTheTurnsOfThoseWhoStillConnect(t *testing.T) {
-	w := NewWorld(t, Config{}, 3, 3)
+	w := NewWorld(t, Config{}, 2, 3)
+	w.Node("relay-1").Dead = true
+	w.Pass(2 * time.Second)
 	ids := openSeated(w, 240)
-	w.Node("relay-0").Dead = true
-	w.Pass(3 * time.Second)
+	w.Start(ledger.Relay, 1, "z1")
+	openSeated(w, 80) // They go to relay-1, which is then half idle, and so is given long turns.
+	w.Pass(3 * placement.SweepInterval)
 	before := map[room.ID]room.Placement{}
 	for _, id := range ids {
-		if r, _ := w.Mirror.Room(id); r.Placement.Relay.Node == "relay-1" && r.Placement.Turn > 0 {
+		if r, _ := w.Mirror.Room(id); r.Placement.Relay.Node == "relay-0" && r.Placement.Turn > 0 {
 			before[id] = r.Placement
 		}
 	}
-	w.Start(ledger.Relay, 1, "z1")
+	w.Start(ledger.Relay, 0, "z0")
 	w.Pass(PlanInterval)
 	shortened := 0
 	for id, was := range before {
