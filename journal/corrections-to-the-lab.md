@@ -395,14 +395,14 @@ A reader who wrote none of these held each changed test to its old form.
 | The property test's losses: 6 s for 4, and 400 ms for 240 | Restored. A browser's loss at a move was a regression, and [is fixed](capture-times.md). A sender without reports misses the 4 s in one seed of 4,000, which is a [known issue](../docs/known-issues.md). |
 | The simulation forgave any one video frame | Too lax. But the old check assumed a capture time whose error never changes, and a camera as fast as the feed must lose a frame when its estimate becomes earlier (seed 91). Now one is forgiven only if its neighbours fill two feed frames in a row. 2,000 fresh seeds pass. |
 | A planted bug had 1,000 seeds in which to be found, for 200 | No cause. Restored: 200 find all thirteen, the rarest three times. |
-| A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. |
+| A second keyframe request after a swap: 2 s, for 1, 1 and 4 | The 1 s needed the relays to tell each other of their requests, and that is deleted. Tightened to 1.7 s. **Laxer than before**, as is a lost PLI's 1.55 s, which `docs/promises.md` lists. The limit of three in 3 s is tested as it was. Since then we have [shown](keyframe-requests.md#why-a-second-request-after-a-swap-takes-17-s-and-cannot-take-1) that no local limit can meet the 1 s, and a new test holds the repair of a lost request to it. |
 | The last primary's word; probing an idle standby | Gone with their mechanisms. |
 | Copies of a FIR count once | The relay's tests and the lab follow `docs/scenarios.md`. The audit had no bound on time or sender, and now has both. It takes the RTT on loopback for 20 ms. |
 | The audit itself, which had not changed | It stopped at its start, because its speakers were not in the feed. [Fixed](capture-times.md#what-went-wrong-on-the-way) in the relay. |
 | A loop that is behind | The limits on delay and on NACKs are kept. The count of trips and the order of restoring rooms went with their mechanism. |
 | Lag, limping, beats in the ledger, the meter of prices | Gone with their mechanisms. The cases of failover keep their times. A slow node now loses its rooms even if its feeds keep up. |
 | A mixer keeps its rooms through an outage | It must now report a backlog, as a real one does after 2 s. The 4 s are the same. |
-| New standbys are paced | Connections are counted, where rooms were. The bound is the same for rooms of six, and **three times laxer** for the test's rooms of two. |
+| New standbys are paced | Connections are counted, where rooms were. The bound is the same for rooms of six, and **three times laxer** for the test's rooms of two. Since restored: the test has its old counts and times again, beside the bound on connections, and on a loaded relay a new standby is a handover like any other. |
 | A feed with no relay waits 600 ms | The design changed. Both bounds moved with it, and are as close together. |
 | `starve` in the lab's excuses | As `docs/scenarios.md` has it. The existing scenario files changed only in their comments. |
 

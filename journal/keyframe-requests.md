@@ -35,6 +35,23 @@ another *request*. RFC 5104 lets a FIR be repeated under its sequence number, an
 | fields of state | 14, on both relays and the trunk | 11, all local |
 | named durations | 8 | 6 |
 
+## Why a second request after a swap takes 1.7 s, and cannot take 1
+
+At 108a10a a new primary made its second request within 1 s of a swap, because the old primary told it that it had not just asked twice.
+No limit that a relay applies alone can do that. Three checks contradict each other:
+
+1. `TestUnmutesInARowShareTheLimitOnRequests` wants eight requests in 14 s, since each unmute must show within 2 s. So a primary sometimes makes two requests less than 2 s apart.
+2. The old limit wants two requests within 1 s of a swap, at least when the old primary has made none.
+3. `calm` forbids four requests in 3 s.
+
+Let the speaker move, and the relays swap, just after such a pair. The new primary sees the same packets and the same placement as if there had been no pair, so by 2 it
+asks twice within 1 s. That makes four requests in less than 3 s. It does not help to hold back after a recent unmute, which both relays see in the ledger:
+the old primary's mirror may be any time behind, so the unmutes that it answers may be older than whatever the new primary remembers.
+
+The 1 s was there so that a request lost at a swap would soon be made good. The FIR's copies now do that, and
+`TestAfterASwapALostRequestIsMadeGoodWithinASecond` holds them to the same 1 s, whatever the old primary has asked. The old test allowed 4 s after a pair.
+`TestAfterASwapTheTwoRelaysShareTheLimitOnRequests` keeps 1.7 s for a second *distinct* request, and has gained the swap just after a pair.
+
 ## What is left
 
 - A lost PLI waits 1.55 s to be repeated, where it waited about 0.5 s. So does a FIR if a burst of loss takes all three copies.

@@ -256,8 +256,9 @@ func (c *cell) expectCalm(asked []clock.Time) {
 }
 
 func TestAfterASwapTheTwoRelaysShareTheLimitOnRequests(t *testing.T) {
+	// No local limit can make the second request within 1 s: see journal/keyframe-requests.md.
 	const within = 1700 * ms // the way to the standby and back, a tick, and one requestSpacing
-	for _, before := range []time.Duration{0, 200 * ms, time.Second} {
+	for _, before := range []time.Duration{0, 200 * ms, time.Second, 1650 * ms} {
 		c, guests := start(t, clean, clean)
 		c.run(4 * time.Second)
 		g := guests[1]

@@ -150,3 +150,23 @@ func TestARequestIsThreeFIRsOrOnePLI(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterASwapALostRequestIsMadeGoodWithinASecond(t *testing.T) {
+	for _, before := range []time.Duration{0, 200 * ms, time.Second, 1650 * ms} {
+		c, guests := start(t, clean, clean)
+		c.run(4 * time.Second)
+		g := guests[1]
+		c.insist(before, primary)
+		c.appoint(primary, false, relayNames[standby])
+		c.appoint(standby, true, relayNames[primary])
+		g.move(standby)
+		swapped := c.now
+		for g.down.loss = 1; c.relays[standby].core.counts[countKeyframeAsked] == 0; {
+			c.insist(ms, standby)
+		}
+		g.down.loss, g.keyRequests = 0, nil
+		if c.insist(time.Second-c.now.Sub(swapped), standby); len(g.keyRequests) == 0 || g.active.firCopies == firCopies {
+			t.Errorf("after %v of requests by the old primary, %d of the new one's reached the speaker, in %d datagrams", before, len(g.keyRequests), g.active.firCopies)
+		}
+	}
+}
