@@ -25,6 +25,10 @@ const (
 	// A room on a full relay at 5% loss costs about costFactor times what it does here, plus extraCores. The benchmark has
 	// no repair, no trunk TLS, and no packets that cross cores. Both are fitted to the runs in journal/admission.md.
 	costFactor, extraCores = 2, 0.0015
+
+	// maxRoomsPerCore is the best result that counts. A virtual core that carries 260 rooms on a quiet host carries 150
+	// when the host is busy, and no steal shows that. The cores that we have seen measure less than this varied little.
+	maxRoomsPerCore = 197
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.
@@ -54,7 +58,7 @@ func measureRoomsPerCore() (float64, error) {
 		return 0, errors.New("no UDP datagram got through the loopback interface")
 	}
 	cores := float64(spent) / float64(gopSteps*stepEvery) / benchmarkRooms
-	return 1 / (costFactor*cores + extraCores), nil
+	return min(maxRoomsPerCore, 1/(costFactor*cores+extraCores)), nil
 }
 
 func newBenchmark() (b *benchmark, err error) {

@@ -76,12 +76,12 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"cores that the nodes share", Config{}, 2, func(w *World) {
 			w.Equip(on("m", 0), "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
 		}, 1 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
-		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 52},
-		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 52},
+		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 65},
+		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 65},
 		{"the best benchmark on a machine", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
-		}, 52},
+		}, 65},
 		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2") }, 54},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")
