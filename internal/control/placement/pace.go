@@ -16,7 +16,7 @@ const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
 	connectCost = time.Millisecond
 	// emptyDuty is the share of its cores that a relay with no rooms of its own spends on standbys' connections.
-	emptyDuty = 0.6
+	emptyDuty = 2.0 / 3
 	// roomSpeakers is the size of room that the pace of handovers assumes.
 	roomSpeakers = 6
 )
@@ -111,9 +111,7 @@ func (s *sweep) schedule(moved []*cell.Room) {
 		switch left := p.ConnectBy.Sub(s.now); {
 		case post.Epoch == p.Version:
 			p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
-		case turn < p.Turn && left > turn*time.Duration(r.Seated):
-			// A standby has been promoted while its speakers still connect. If they are nearly done they
-			// keep their pace, since the cell is never busier than just after a death.
+		case turn < p.Turn && left > 0: // A standby has been promoted while its speakers still connect.
 			p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
 		}
 	}
