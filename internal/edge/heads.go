@@ -36,15 +36,12 @@ const (
 	firstLag = 500 * time.Millisecond
 	lagStep  = 5 * time.Millisecond
 	maxLag   = 700 * time.Millisecond
-	// blockLimit is three target durations, after which LL-HLS has us give up. The
-	// waiters of a stalled feed are woken to check it, which spares each a timer.
-	blockLimit   = 3 * feed.SegmentDuration
-	stalledAfter = 2 * time.Second
-	// trustFor is how long a head is used without being read again, and so how long
-	// a deleted recording is still served.
+	// blockLimit is three target durations, after which LL-HLS has a server give up a blocked request.
+	// Once a feed has stood still for as long, each read wakes its waiters to check, which spares each a timer.
+	blockLimit = 3 * feed.SegmentDuration
+	// trustFor is how long a head is used without being read again, and so how long a deleted
+	// recording is still served. A head that nobody has asked for in that time is forgotten.
 	trustFor = 5 * time.Second
-	// forgetAfter is how long a head that nobody asks for is kept.
-	forgetAfter = 30 * time.Second
 )
 
 var (
@@ -332,7 +329,7 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 		switch {
 		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
 			ids, w.wanted = append(ids, id), false
-		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
+		case w.waiters == 0 && now.Sub(w.used) > trustFor:
 			delete(h.rooms, id)
 		}
 	}
@@ -355,7 +352,7 @@ func (w *watched) due(now clock.Time) bool {
 func (w *watched) advance(head feed.Head, now clock.Time) {
 	if w.view != nil && head.Next <= w.view.Next && head.Ended == w.view.Ended {
 		w.missed = w.missed || w.due(now)
-		if now.Sub(w.advanced).Abs() > stalledAfter {
+		if now.Sub(w.advanced).Abs() >= blockLimit {
 			w.wake()
 		}
 		return

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -20,8 +19,6 @@ const (
 	locatorParts = 256
 	// maxLayoutParts bounds the cached layouts at about 100 MB, or twelve days of recordings.
 	maxLayoutParts = 2 << 20
-	// layoutLife is how long a layout that nobody asks for is kept.
-	layoutLife = 5 * time.Minute
 )
 
 // A layout says where each piece of a recording's file is saved: first the initialization
@@ -41,9 +38,8 @@ type layouts struct {
 
 func newLayouts(c *cache) *layouts {
 	return &layouts{cache: c, known: otter.Must(&otter.Options[room.ID, layout]{
-		MaximumWeight:    maxLayoutParts,
-		Weigher:          func(_ room.ID, l layout) uint32 { return uint32(len(l.refs)) },
-		ExpiryCalculator: otter.ExpiryAccessing[room.ID, layout](layoutLife),
+		MaximumWeight: maxLayoutParts,
+		Weigher:       func(_ room.ID, l layout) uint32 { return uint32(len(l.refs)) },
 	})}
 }
 
