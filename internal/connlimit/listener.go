@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 )
 
 const (
@@ -12,6 +13,17 @@ const (
 	reserveShare, minReserve = 10, 256
 	// maxConns bounds memory where the limit on open files is very high.
 	maxConns = 200_000
+)
+
+// The time limits of every TCP port. The pool is what protects a node from a flood, so
+// they only have to free the connections of clients that have gone.
+const (
+	// HandshakeTimeout bounds a TLS handshake, and the arrival of each request.
+	HandshakeTimeout = 10 * time.Second
+	// WriteTimeout is how long a client may leave a response unread. A handler that streams renews it with each write.
+	WriteTimeout = time.Minute
+	// IdleTimeout is how long a connection may carry no request. It outlasts that of common load balancers.
+	IdleTimeout = 2 * time.Minute
 )
 
 // Process returns the pool that all of this process's listeners share. Its size

@@ -22,8 +22,6 @@ const (
 	// pingGrid makes the pings of many streams fall due together, so that they
 	// wake the process twenty times a second and not once each.
 	pingGrid = 50 * time.Millisecond
-	// writePatience is how long a client may leave its socket full.
-	writePatience = 10 * time.Second
 	// maxStreams bounds one speaker's streams at one node. A further one closes their oldest,
 	// which is most likely a connection that has died unnoticed.
 	maxStreams = 8
@@ -220,7 +218,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 
 func send(w http.ResponseWriter, text []byte) error {
 	conn := http.NewResponseController(w)
-	_ = conn.SetWriteDeadline(time.Now().Add(writePatience)) // A connection without deadlines can still be written to.
+	_ = conn.SetWriteDeadline(time.Now().Add(connlimit.WriteTimeout)) // A connection without deadlines can still be written to.
 	if _, err := w.Write(text); err != nil {
 		return err
 	}

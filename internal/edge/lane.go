@@ -16,12 +16,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-const (
-	// idleLimit is how long a viewer may leave a connection unused, or an answer unread.
-	idleLimit = time.Minute
-	// requestSize holds a browser's request. A longer one goes back to net/http.
-	requestSize = 1536
-)
+// requestSize holds a browser's request. A longer one goes back to net/http.
+const requestSize = 1536
 
 // A lane serves a player's stream of requests without net/http, whose work for
 // each request costs more than sending the answer (journal/edge-lane.md).
@@ -56,7 +52,7 @@ func (l lane) serve(server *http.Server, conn *laneConn, r request) {
 		a, now := l.hls.answer(context.Background(), r), time.Now()
 		head = appendHead(head[:0], &a, now)
 		reply = append(append(vector[:0], head), a.body[:]...)
-		_ = conn.SetDeadline(now.Add(idleLimit)) // if it is closed, the write says so
+		_ = conn.SetDeadline(now.Add(connlimit.IdleTimeout)) // if it is closed, the write says so
 		slot.Progress(connlimit.Anonymous)
 		_, err := reply.WriteTo(conn.Conn)
 		if err == nil && len(conn.ahead) == 0 {

@@ -24,8 +24,6 @@ const (
 	downloadReads = 8
 	// maxDownloads bounds their memory. One more evicts the one that has been stalled longest.
 	maxDownloads = 128
-	// downloadStall is how long a client may take over one part.
-	downloadStall = 30 * time.Second
 )
 
 // downloads serves each feed's whole segments as one fragmented MP4, which is its
@@ -104,9 +102,9 @@ type writeDeadline struct {
 	w  http.ResponseWriter // nil once the deadline is final, or the handler has returned
 }
 
-func (d *writeDeadline) renew()  { d.set(time.Now().Add(downloadStall), false) }
+func (d *writeDeadline) renew()  { d.set(time.Now().Add(connlimit.WriteTimeout), false) }
 func (d *writeDeadline) expire() { d.set(time.Unix(0, 0), true) }
-func (d *writeDeadline) detach() { d.set(time.Now().Add(downloadStall), true) }
+func (d *writeDeadline) detach() { d.set(time.Now().Add(connlimit.WriteTimeout), true) }
 
 func (d *writeDeadline) set(t time.Time, final bool) {
 	d.mu.Lock()

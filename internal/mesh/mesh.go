@@ -15,13 +15,8 @@ import (
 	"kiteline.dev/kiteline/internal/connlimit"
 )
 
-const (
-	// handshakeTimeout bounds a stranger's hold on a connection.
-	handshakeTimeout = 10 * time.Second
-	// idlePerPeer keeps enough connections that a burst of reads needs no handshakes.
-	idlePerPeer = 64
-	idleTimeout = 90 * time.Second
-)
+// idlePerPeer keeps enough connections that a burst of reads needs no handshakes.
+const idlePerPeer = 64
 
 // A Mesh is one node's way to and from the others.
 type Mesh struct {
@@ -40,11 +35,11 @@ func New(id *Identity) *Mesh {
 	return &Mesh{
 		Mux: http.NewServeMux(),
 		HTTP: &http.Client{Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: handshakeTimeout}).DialContext,
+			DialContext:         (&net.Dialer{Timeout: connlimit.HandshakeTimeout}).DialContext,
 			TLSClientConfig:     id.TLS(),
-			TLSHandshakeTimeout: handshakeTimeout,
+			TLSHandshakeTimeout: connlimit.HandshakeTimeout,
 			MaxIdleConnsPerHost: idlePerPeer,
-			IdleConnTimeout:     idleTimeout,
+			IdleConnTimeout:     connlimit.IdleTimeout / 2, // The client closes first, so it never writes to a closed connection.
 			DisableCompression:  true,
 		}},
 		identity: id,
@@ -82,8 +77,8 @@ func (m *Mesh) Serve(ctx context.Context, l net.Listener) error {
 	requests := &requestListener{Listener: l, conns: make(chan net.Conn), ctx: ctx}
 	server := &http.Server{
 		Handler:           m.Mux,
-		ReadHeaderTimeout: handshakeTimeout,
-		IdleTimeout:       2 * idleTimeout, // the client closes first, so it never writes to a closed connection
+		ReadHeaderTimeout: connlimit.HandshakeTimeout,
+		IdleTimeout:       connlimit.IdleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	go server.Serve(requests) //nolint:errcheck // it ends only by Close
@@ -118,7 +113,7 @@ func (m *Mesh) negotiate(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 
 // route hands a connection to its stream's handler, or else to the HTTP server.
 func (m *Mesh) route(ctx context.Context, conn *tls.Conn, requests *requestListener) {
-	handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	handshake, cancel := context.WithTimeout(ctx, connlimit.HandshakeTimeout)
 	err := conn.HandshakeContext(handshake)
 	cancel()
 	if err != nil {

@@ -25,11 +25,6 @@ import (
 )
 
 const (
-	// readTimeout bounds a TLS handshake, and then the arrival of each request with its body.
-	readTimeout = 10 * time.Second
-	// writeTimeout bounds each response. A handler that streams renews it as its client reads.
-	writeTimeout = time.Minute
-	idleTimeout  = 2 * time.Minute
 	// maxStreams bounds the requests in flight on one HTTP/2 connection, and
 	// maxUnreadBody the bytes of their bodies that are buffered before a handler reads them.
 	maxStreams    = 32
@@ -90,12 +85,12 @@ func (n *Node) serve(ctx context.Context, l net.Listener, handler http.Handler) 
 	server := &http.Server{
 		Handler:        recordProgress(handler),
 		ConnContext:    connContext,
-		ReadTimeout:    readTimeout,
-		WriteTimeout:   writeTimeout,
-		IdleTimeout:    idleTimeout,
+		ReadTimeout:    connlimit.HandshakeTimeout,
+		WriteTimeout:   connlimit.WriteTimeout,
+		IdleTimeout:    connlimit.IdleTimeout,
 		MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreams, WriteByteTimeout: writeTimeout, MaxReadFrameSize: 16 << 10,
+			MaxConcurrentStreams: maxStreams, WriteByteTimeout: connlimit.WriteTimeout, MaxReadFrameSize: 16 << 10,
 			MaxReceiveBufferPerConnection: maxUnreadBody, MaxReceiveBufferPerStream: maxUnreadBody,
 		},
 		ErrorLog: log.New(serverLog{n.Log}, "", 0),

@@ -16,9 +16,6 @@ import (
 // Anyone can open a connection to etcd's two ports. Until its TLS handshake has shown it
 // to be a node of this cell, it counts against the process's limit and may be evicted.
 
-// handshakeTimeout bounds how long a stranger can hold such a connection.
-const handshakeTimeout = 10 * time.Second
-
 // releasePeer exempts a connection to the peer port from the limit. net/http reports a
 // connection as active only after its handshake has succeeded.
 func releasePeer(conn net.Conn, state http.ConnState) {
@@ -31,7 +28,7 @@ func releasePeer(conn net.Conn, state http.ConnState) {
 func clientPortOptions(config *tls.Config) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.Creds(releasingCredentials{credentials.NewTLS(config)}),
-		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ConnectionTimeout(connlimit.HandshakeTimeout),
 		// gRPC sets TCP_USER_TIMEOUT only on a bare TCP connection, so pings must find dead clients.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	}

@@ -114,7 +114,7 @@ func (l peerListener) Accept() (net.Conn, error) {
 	}
 	limited := conn.(*connlimit.Conn)
 	// Each read renews the deadline, so a stranger could otherwise trickle a handshake for ever.
-	time.AfterFunc(handshakeTimeout, func() {
+	time.AfterFunc(connlimit.HandshakeTimeout, func() {
 		if limited.Held() {
 			_ = limited.Close()
 		}
