@@ -21,9 +21,6 @@ const (
 	// that takes a few rounds. A call never waits this long for a dead member: it ends
 	// as soon as the client turns to another.
 	patience = 2 * time.Second
-	// breather follows each failure, so that a caller who tries again at once
-	// does not spin, and the probes have time to find a better member.
-	breather = 10 * time.Millisecond
 )
 
 // Client is a [Ledger] in etcd.
@@ -117,7 +114,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 			return res, nil
 		}
 		c.router.probeAll()
-		clock.Sleep(ctx, breather)
+		clock.Sleep(ctx, probeInDoubt)
 		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
 		if mayHaveApplied || trying.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
@@ -131,12 +128,11 @@ func (c *Client) attempt(ctx context.Context, via *route, t Txn) (Result, error)
 	ctx, release := via.bind(ctx)
 	defer release()
 	defer time.AfterFunc(patience, func() {
-		for c.router.serves(via) && clock.Sleep(ctx, probeInUse) {
+		for c.router.serves(via) && clock.Sleep(ctx, ProbeInterval) {
 			continue
 		}
 		release()
 	}).Stop()
-	defer c.router.expectAnswer()()
 	res, err := c.fence.do(ctx, connection{c.keys, via.endpoint}, t)
 	if errors.Is(err, errFenced) {
 		c.router.refuse(via.endpoint)

@@ -27,5 +27,5 @@ func (q *queueing) timeout() time.Duration { return min(probeTimeout+4*q.peak, r
 
 // stretch returns the pause before the next probe, given what it would be for an idle member.
 func (q *queueing) stretch(pause time.Duration) time.Duration {
-	return max(pause, min(4*q.last, probeSpare))
+	return max(pause, min(4*q.last, redialAfter))
 }

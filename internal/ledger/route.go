@@ -21,16 +21,12 @@ import (
 )
 
 const (
-	// The member in use is probed often enough that a node that only watches
-	// leaves a dead one within 300 ms. The others are only kept connected.
-	probeInUse = 100 * time.Millisecond
-	probeSpare = time.Second
-	// While anything is amiss all are probed at this pace, which is the most that
-	// the client adds to an election.
+	// ProbeInterval is how often a client asks each member who leads. It leaves a dead member within
+	// this time and probeTimeout, and follows a handover within this time and an RTT.
+	ProbeInterval = 100 * time.Millisecond
+	// probeInDoubt replaces it while the client reaches no leader, and so is the most that the client adds to
+	// an election. A call that has failed waits as long, so that the probes can find a better member first.
 	probeInDoubt = 25 * time.Millisecond
-	// overdue is how long an answer may take before it raises a doubt, which
-	// costs only probes. It is less than the shortest election.
-	overdue = 100 * time.Millisecond
 	// probeTimeout is the silence after which an idle member is passed over. It leaves
 	// room for the RTT between two distant sites. A busy one gets longer: see queueing.
 	probeTimeout = 200 * time.Millisecond
@@ -95,7 +91,7 @@ func (e *endpoint) redial() error {
 		// A fixed window spares the ping with which gRPC measures each answer.
 		grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: probeInUse, MaxDelay: probeInUse, Multiplier: 1, Jitter: 0.2},
+			Backoff:           backoff.Config{BaseDelay: ProbeInterval, MaxDelay: ProbeInterval, Multiplier: 1, Jitter: 0.2},
 			MinConnectTimeout: redialAfter,
 		}))
 	if err != nil {
@@ -141,7 +137,7 @@ func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
 		if e.acceptsConnection(ctx) {
 			break
 		}
-		clock.Sleep(ctx, probeInUse-time.Since(began))
+		clock.Sleep(ctx, ProbeInterval-time.Since(began))
 	}
 	return wasAway
 }
@@ -166,7 +162,6 @@ func (r *route) bind(ctx context.Context) (context.Context, context.CancelFunc) 
 type router struct {
 	ctx       context.Context             // Ends when the client is closed.
 	endpoints atomic.Pointer[[]*endpoint] // Replaced under mu.
-	late      atomic.Int32                // How many answers are overdue.
 	trouble   atomic.Pointer[error]       // Why a member was last given up on.
 	// vet returns nil if a member that was refused may be used again.
 	vet func(context.Context, *endpoint) error
@@ -257,20 +252,6 @@ func (r *router) serves(via *route) bool {
 	return r.found == nil && r.route == via && via.view.leads()
 }
 
-// expectAnswer raises a doubt unless the function that it returns is called in time.
-func (r *router) expectAnswer() (answered func()) {
-	timer := time.AfterFunc(overdue, func() {
-		if r.late.Add(1) == 1 {
-			r.probeAll()
-		}
-	})
-	return func() {
-		if !timer.Stop() {
-			r.late.Add(-1)
-		}
-	}
-}
-
 func (r *router) probeAll() {
 	for _, e := range r.all() {
 		signal(e.wake)
@@ -284,21 +265,15 @@ func (r *router) keepProbing(e *endpoint) {
 		_ = e.conn.Load().Close() // It fails only if it was closed before.
 	}()
 	var queue queueing
-	heard, failures, inUse := time.Now(), 0, false
+	heard, failures := time.Now(), 0
 	for e.ctx.Err() == nil {
-		answered := func() {}
-		if inUse {
-			answered = r.expectAnswer()
-		}
 		asked := time.Now()
 		v, err := e.probe(queue.timeout())
 		rtt := time.Since(asked)
-		answered()
 		if e.refused.Load() {
 			r.reconsider(e, v)
 		}
-		var sound bool
-		inUse, sound = r.update(e, v)
+		hasLeader := r.update(e, v)
 
 		if failures++; err == nil {
 			heard, failures = time.Now(), 0
@@ -312,13 +287,9 @@ func (r *router) keepProbing(e *endpoint) {
 			}
 		}
 
-		pause := probeSpare
-		switch {
-		case e.refused.Load():
-		case !sound || r.late.Load() > 0:
+		pause := ProbeInterval
+		if !hasLeader && !e.refused.Load() {
 			pause = probeInDoubt
-		case inUse || err != nil:
-			pause = probeInUse
 		}
 		select {
 		case <-time.After(queue.stretch(pause)):
@@ -328,9 +299,8 @@ func (r *router) keepProbing(e *endpoint) {
 	}
 }
 
-// update records what e said, and chooses the route anew. It reports whether
-// the route goes through e, and whether it goes straight to a leader.
-func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
+// update records what e said, and chooses the route anew. It reports whether the route goes straight to a leader.
+func (r *router) update(e *endpoint, v view) (hasLeader bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if e.refused.Load() {
@@ -341,10 +311,7 @@ func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
 		r.choose()
 		r.probeAll()
 	}
-	if r.found != nil {
-		return false, false
-	}
-	return r.route.endpoint == e, r.route.view.leads()
+	return r.found == nil && r.route.view.leads()
 }
 
 func (r *router) choose() {

@@ -45,8 +45,6 @@ const (
 	// passTimeout is how long to wait for a handover, which Raft gives up after one
 	// election's worth of ticks. On a lossy link it takes a few tries.
 	passTimeout = 2 * electionTicks * tick
-	// clientsTurn is the time that clients take to turn to a new leader.
-	clientsTurn = 200 * time.Millisecond
 )
 
 // etcd is the server of one incarnation.

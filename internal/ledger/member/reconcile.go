@@ -151,7 +151,7 @@ func (m *Member) handOver(e *etcd, list ledger.Members) {
 	for _, addr := range list.Addrs {
 		if id := p.of[addr].ID; addr != m.cfg.Self && r.votes(addr, id) && r.hasMajority(list) {
 			e.passLead(id)
-			time.Sleep(clientsTurn)
+			time.Sleep(2 * ledger.ProbeInterval) // One interval, and as much for the RTT.
 			return
 		}
 	}
