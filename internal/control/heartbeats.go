@@ -10,9 +10,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// outOfTouch is how long this node may be without the ledger before it acts on that. An election is over well before.
-const outOfTouch = time.Second
-
 // hear takes one heartbeat. It must wait for nothing, since the next is not read until it returns.
 func (s *server) hear(h heartbeat.Heartbeat, waited time.Duration) {
 	if s.health.Hear(s.monotonic.Now(), waited, h) {
@@ -53,4 +50,4 @@ func (s *server) passOnHealth(ctx context.Context) {
 }
 
 // hasLedger reports whether this node is in touch with the ledger.
-func (s *server) hasLedger() bool { return s.ledgerLost() < outOfTouch }
+func (s *server) hasLedger() bool { return s.ledgerLost() < ledger.MaxElection }

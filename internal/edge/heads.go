@@ -29,8 +29,6 @@ const (
 	// parallelReads is how many requests may be under way. One at a time, a ledger that
 	// takes 30 ms could tell us of only a thousand feeds.
 	parallelReads = 8
-	// readTimeout outlasts an election. A ledger that is silent for longer, and has no leader in reach, is lost.
-	readTimeout = time.Second
 	// firstLag is the first guess at how long after its capture a part is committed.
 	// Each room's guess then moves by lagStep towards what is seen, up to maxLag.
 	firstLag = 500 * time.Millisecond
@@ -243,10 +241,11 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	if len(ids) == 0 {
 		return
 	}
+	// A ledger that is silent for longer than an election, with no leader in reach, is lost.
 	// A leader that answers its probes is as slow for every edge, and a new read would only queue behind this one.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(readTimeout, func() {
+	defer time.AfterFunc(ledger.MaxElection, func() {
 		for h.leaderInReach() && clock.Sleep(ctx, pollTick) {
 			continue
 		}

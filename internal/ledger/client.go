@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// patience is how long a call goes on without a live leader. It outlasts an election, even one
-	// that takes a few rounds. A call never waits this long for a dead member: it ends
-	// as soon as the client turns to another.
-	patience = 2 * time.Second
+	// MaxElection is time for a few rounds of election. Whoever has known no leader for longer is in an outage.
+	MaxElection = time.Second
+	// patience is how long a call goes on without a live leader. A call never waits this
+	// long for a dead member: it ends as soon as the client turns to another.
+	patience = 2 * MaxElection
 )
 
 // Client is a [Ledger] in etcd.

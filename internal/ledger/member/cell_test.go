@@ -302,7 +302,7 @@ func (c *cell) verify(members ...int) {
 // expectSilence checks that the members let no client in, for longer than a return takes.
 func (c *cell) expectSilence(members ...int) {
 	c.Helper()
-	for end := time.Now().Add(2 * leaderlessLimit); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(2 * ledger.MaxElection); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		if i := slices.IndexFunc(members, c.answers); i >= 0 {
 			c.Fatalf("member %d answers, though it cannot know that it has caught up", members[i])
 		}

@@ -17,9 +17,6 @@ import (
 const (
 	// pollInterval paces every step of a return. A step is a few small requests.
 	pollInterval = 100 * time.Millisecond
-	// leaderlessLimit is how long a member goes without a leader before it asks
-	// whether there can be one. It is time for a few rounds of election.
-	leaderlessLimit = time.Second
 	// warnInterval paces the log of a member that is kept waiting for one reason.
 	warnInterval = 10 * time.Second
 )
@@ -177,7 +174,7 @@ func (l *obstacleLog) note(obstacle error) string {
 	}
 	switch now := time.Now(); {
 	case text != l.obstacle:
-		l.obstacle, l.due = text, now.Add(leaderlessLimit)
+		l.obstacle, l.due = text, now.Add(ledger.MaxElection)
 	case text == "" || now.Before(l.due):
 	case errors.Is(obstacle, errNotListed):
 		l.log.Info(text)
@@ -204,11 +201,11 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 		case e.CommittedIndex() > committed:
 			led, committed = time.Now(), e.CommittedIndex()
 			m.forced.Store(nil)
-		case time.Since(led) > leaderlessLimit/2:
+		case time.Since(led) > ledger.MaxElection/2:
 			p := m.pollWidely(ctx, in.list)
 			if _, invited := p.invitation(m.cfg.Self); invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > leaderlessLimit && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
+			} else if time.Since(led) > ledger.MaxElection && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
