@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/retry"
 )
 
 // ServerName is in every node's certificate. Nodes prove that they belong to
@@ -118,7 +119,7 @@ func (id *Identity) TLS() *tls.Config {
 }
 
 // formatWarnings keeps a peer that tries again and again from filling the log.
-var formatWarnings = rate.Sometimes{Interval: 10 * time.Second}
+var formatWarnings = rate.Sometimes{Interval: retry.LogInterval}
 
 // CheckPeerFormat ends the handshake with a peer whose messages this binary might misread, and
 // with one of format 1, which checks no format itself and would misread ours.

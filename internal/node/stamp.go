@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 )
 
 const (
@@ -122,7 +123,7 @@ type stampLog struct {
 }
 
 func newStampLog(n *Node) stampLog {
-	return stampLog{n, &rate.Sometimes{Interval: 10 * stampInterval}, &rate.Sometimes{Interval: 10 * stampInterval}}
+	return stampLog{n, &rate.Sometimes{Interval: retry.LogInterval}, &rate.Sometimes{Interval: retry.LogInterval}}
 }
 
 // verdict records the outcome of a call to the ledger. A ledger that is out of reach changes nothing.

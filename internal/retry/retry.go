@@ -23,6 +23,9 @@ const (
 	maxBackoff = 3 * time.Second
 )
 
+// LogInterval is the least time between two log lines about one failure that keeps recurring.
+const LogInterval = 10 * time.Second
+
 // A Budget limits extra tries to a fifth of the recent successes, plus a reserve. With no successes at
 // all, it allows the reserve at once and then as many again every 10 s. It is safe for concurrent use.
 type Budget struct {

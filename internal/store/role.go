@@ -24,6 +24,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 )
@@ -111,7 +112,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 }
 
 func (c chore) repeat(ctx context.Context, n *node.Node) {
-	warnings := rate.Sometimes{Interval: warningGap}
+	warnings := rate.Sometimes{Interval: retry.LogInterval}
 	for again := true; again; again = clock.Sleep(ctx, round) {
 		if err := c(ctx); err != nil && ctx.Err() == nil {
 			warnings.Do(func() { n.Log.Warn("a chore failed, and will be tried again", "err", err) })
@@ -132,6 +133,3 @@ func inParallel(n int, do func(i int) error) error {
 	}
 	return group.Wait()
 }
-
-// warningGap keeps a fault that lasts from filling the log.
-const warningGap = 5 * time.Second

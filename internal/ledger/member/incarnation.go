@@ -12,13 +12,12 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 )
 
 const (
 	// pollInterval paces every step of a return. A step is a few small requests.
 	pollInterval = 100 * time.Millisecond
-	// warnInterval paces the log of a member that is kept waiting for one reason.
-	warnInterval = 10 * time.Second
 )
 
 var errNotListed = errors.New("this node is not a member of the ledger, and serves the API only; `kiteline node add` makes it one")
@@ -181,7 +180,7 @@ func (l *obstacleLog) note(obstacle error) string {
 		l.due = now.Add(math.MaxInt64) // It is no fault, and is said once.
 	default:
 		l.log.Warn("the ledger's member waits", "why", text)
-		l.due = now.Add(warnInterval)
+		l.due = now.Add(retry.LogInterval)
 	}
 	return text
 }
