@@ -21,6 +21,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
 )
@@ -29,9 +30,7 @@ const (
 	// hookInterval is how often the rooms that are behind are looked at.
 	hookInterval = 100 * time.Millisecond
 	hookPatience = 5 * time.Second
-	// A room whose delivery failed waits minHookWait, and twice as long each time
-	// up to maxHookWait.
-	minHookWait = 250 * time.Millisecond
+	// maxHookWait is the ceiling of the backoff after a room's delivery has failed.
 	maxHookWait = 30 * time.Second
 	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
 	maxDeliveries = 3 * ledger.RoomsPerTxn
@@ -54,7 +53,7 @@ func WebhookSecret(secret mesh.Secret) string {
 type webhook struct {
 	*server
 	client *http.Client
-	behind map[room.ID]retry // The rooms that may have something to tell.
+	behind map[room.ID]backoff // The rooms that may have something to tell.
 
 	inFlight map[room.ID]bool
 	done     chan delivery // It has space for all that are in flight.
@@ -67,9 +66,10 @@ type delivery struct {
 	err    error
 }
 
-type retry struct {
-	at   time.Time
-	wait time.Duration
+// A backoff is when a room's next delivery may start, and how many in a row have failed.
+type backoff struct {
+	at       time.Time
+	failures int
 }
 
 func (s *server) callWebhook(ctx context.Context) {
@@ -79,7 +79,7 @@ func (s *server) callWebhook(ctx context.Context) {
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	w := &webhook{
 		server: s, client: &http.Client{Transport: transport, Timeout: hookPatience, CheckRedirect: stay},
-		behind: map[room.ID]retry{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
+		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
 	}
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
@@ -93,7 +93,7 @@ func (s *server) callWebhook(ctx context.Context) {
 			if _, live := s.mirror.Room(id); !live {
 				delete(w.behind, id)
 			} else if _, known := w.behind[id]; !known {
-				w.behind[id] = retry{}
+				w.behind[id] = backoff{}
 			}
 		}
 		s.cell.Open()
@@ -146,12 +146,12 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 		d := <-w.done
 		delete(w.inFlight, d.room)
 		if d.err != nil {
-			wait := min(max(2*w.behind[d.room].wait, minHookWait), maxHookWait)
-			w.behind[d.room], err = retry{time.Now().Add(wait), wait}, d.err
+			failures := w.behind[d.room].failures
+			w.behind[d.room], err = backoff{time.Now().Add(retry.BackoffUpTo(maxHookWait, failures)), failures + 1}, d.err
 			continue
 		}
 		// The room stays behind until the next read shows that this was recorded.
-		accepted, w.behind[d.room] = append(accepted, d.record), retry{}
+		accepted, w.behind[d.room] = append(accepted, d.record), backoff{}
 	}
 	for batch := range slices.Chunk(accepted, ledger.RoomsPerTxn) {
 		if _, _, err := ledger.DoEach(ctx, w.ledger, batch); err != nil {

@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
@@ -154,14 +155,12 @@ func (c *Command) unnamed(known []ledger.Node) (addrs []string) {
 	return addrs
 }
 
-const pollInterval = 100 * time.Millisecond
-
 // await calls ask until it succeeds or the ledger refuses it, or until the time is up.
 func await[T any](ctx context.Context, patience time.Duration, ask func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
-		if v, err := ask(ctx); err == nil || errors.Is(err, ledger.ErrChanged) || !clock.Sleep(ctx, pollInterval) {
+	for failures := 0; ; failures++ {
+		if v, err := ask(ctx); err == nil || errors.Is(err, ledger.ErrChanged) || !clock.Sleep(ctx, retry.Backoff(failures)) {
 			return v, err
 		}
 	}

@@ -85,7 +85,14 @@ func (b *Budget) decay() {
 func Backoff(failures int) time.Duration { return rand.N(BackoffLimit(failures)) }
 
 // BackoffLimit returns the longest wait that [Backoff] may draw.
-func BackoffLimit(failures int) time.Duration {
+func BackoffLimit(failures int) time.Duration { return min(doubled(failures), maxBackoff) }
+
+// BackoffUpTo is [Backoff] with another ceiling, for a server that need not be found again within seconds.
+func BackoffUpTo(ceiling time.Duration, failures int) time.Duration {
+	return rand.N(min(doubled(failures), ceiling))
+}
+
+func doubled(failures int) time.Duration {
 	const maxDoublings = 8 // keeps the shift from overflowing
-	return min(minBackoff<<min(failures, maxDoublings), maxBackoff)
+	return minBackoff << min(failures, maxDoublings)
 }
