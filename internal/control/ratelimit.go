@@ -33,12 +33,8 @@ var rateLimits = map[token.Role]rateLimit{
 // crowdLimit bounds each of a room's crowds together.
 var crowdLimit = rateLimit{10, 100}
 
-const (
-	// maxLimiters bounds the token buckets. One that is pushed out starts afresh.
-	maxLimiters = 100_000
-	// limiterLife is longer than any bucket takes to fill up again.
-	limiterLife = time.Minute
-)
+// maxLimiters bounds the token buckets. One that is pushed out starts afresh.
+const maxLimiters = 100_000
 
 // A client is who made a request.
 type client struct {
@@ -54,11 +50,13 @@ type crowd struct {
 	kind string
 }
 
-// newLimiters returns token buckets by client and by crowd.
+// newLimiters returns token buckets by client and by crowd. One is forgotten when it has had time to fill up again.
 func newLimiters() *otter.Cache[any, *rate.Limiter] {
 	return otter.Must(&otter.Options[any, *rate.Limiter]{
-		MaximumSize:      maxLimiters,
-		ExpiryCalculator: otter.ExpiryAccessing[any, *rate.Limiter](limiterLife),
+		MaximumSize: maxLimiters,
+		ExpiryCalculator: otter.ExpiryAccessingFunc(func(e otter.Entry[any, *rate.Limiter]) time.Duration {
+			return time.Duration(float64(e.Value.Burst()) / float64(e.Value.Limit()) * float64(time.Second))
+		}),
 	})
 }
 
