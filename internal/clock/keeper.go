@@ -19,8 +19,6 @@ const Route = "/clock"
 const (
 	// period leaves a 500 ppm crystal half a millisecond to stray.
 	period = time.Second
-	// askTimeout is generous, as a slow answer is discounted anyway.
-	askTimeout = 800 * time.Millisecond
 	// stepBeyond is an error that no drift explains: two halves of the cell
 	// started from different wall clocks. Slewing would take minutes.
 	stepBeyond = time.Second
@@ -129,7 +127,7 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 
 // ask reads the peers' clocks, and leaves out those that do not answer.
 func (k *Keeper) ask(ctx context.Context, peers []string) []offset {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 	defer cancel()
 	offsets := make([]offset, len(peers))
 	var all sync.WaitGroup

@@ -7,10 +7,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 )
 
 // maxSize is ten minutes of a standard feed. What is beyond it is not read.
 const maxSize = 64 << 20
+
+// PeerTimeout is how long a node waits for a small answer from another that may be dead. It allows
+// for a new TLS connection between distant sites.
+const PeerTimeout = 500 * time.Millisecond
 
 // Get returns the body at url. Any status but 200 is an error.
 func Get(ctx context.Context, client *http.Client, url string) ([]byte, error) {

@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 )
-
-// witnessTimeout is how long a silent store delays another node's start.
-const witnessTimeout = 500 * time.Millisecond
 
 // witnesses checks a ledger against the stamps of the stores. A node's own stamp proves
 // nothing if its folder is new, or was restored together with the ledger, whereas the
@@ -60,7 +57,7 @@ func (w *witnesses) ask(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 	defer cancel()
 	if w.node.S3 != "" {
 		stamp, err := w.bucketStamp(ctx, w.node)

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -78,7 +79,7 @@ func PlanForcedQuorum(ctx context.Context, seeds []string, config *tls.Config) (
 }
 
 func servesClients(ctx context.Context, addr string, config *tls.Config) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 	defer cancel()
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", shiftPort(addr, clientPortOffset))
 	if err == nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/retry"
 )
@@ -153,9 +154,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 // hasListened reports whether the member may act on list although no other disk confirms it,
 // because the list comes from --join or names this member alone. If the flag is wrong or the
 // disk is old, the members of the real list are polling this address, and it takes them up to
-// askTimeout to be heard.
+// fetch.PeerTimeout to be heard.
 func (m *Member) hasListened(list ledger.Members) bool {
-	return list.Version > 0 && len(list.Addrs) > 1 || time.Since(m.started) > askTimeout
+	return list.Version > 0 && len(list.Addrs) > 1 || time.Since(m.started) > fetch.PeerTimeout
 }
 
 // An obstacleLog tells the operator what keeps a member waiting.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -160,5 +161,5 @@ func (m *Member) timeMajority(ctx context.Context, list ledger.Members) time.Dur
 			return time.Since(start)
 		}
 	}
-	return askTimeout
+	return fetch.PeerTimeout
 }

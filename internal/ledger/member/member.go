@@ -38,6 +38,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 )
@@ -152,7 +153,7 @@ func (m *Member) open() (err error) {
 	m.tls.VerifyConnection = mesh.CheckPeerFormat
 	// The client port stays closed until the member votes, but a port that is taken
 	// should be reported now. Listening on it to find out would open it for an instant.
-	if conn, err := net.DialTimeout("tcp", m.listenAddr(clientPortOffset), askTimeout); err == nil {
+	if conn, err := net.DialTimeout("tcp", m.listenAddr(clientPortOffset), fetch.PeerTimeout); err == nil {
 		_ = conn.Close()
 		return fmt.Errorf("listen on %s: %w", m.listenAddr(clientPortOffset), syscall.EADDRINUSE)
 	}

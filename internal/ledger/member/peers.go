@@ -21,8 +21,6 @@ import (
 const (
 	statusPath      = "/kiteline/status"
 	etcdMembersPath = "/members"
-	// askTimeout allows a new TLS connection between distant sites.
-	askTimeout = 500 * time.Millisecond
 	// answerTTL is how long what a peer said is believed. It outlasts the latency samples that find a leader slow.
 	answerTTL = 2 * time.Second
 )
@@ -49,7 +47,7 @@ func (m *Member) openPeerPort() error {
 
 func newPeerClient(config *tls.Config) *http.Client {
 	return &http.Client{Timeout: answerTTL, Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: askTimeout}).DialContext,
+		DialContext:         (&net.Dialer{Timeout: fetch.PeerTimeout}).DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: answerTTL,
 		MaxIdleConnsPerHost: 8, // Questions to a slow peer overlap, and must not cost it a handshake each.
@@ -88,7 +86,7 @@ func (m *Member) ask(ctx context.Context, addr string) status {
 		return m.status(m.current.Load())
 	}
 	// A starved leader must not take its own lateness for its peers' silence, or it would find no successor.
-	ctx, cancel := context.WithTimeout(ctx, askTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
+	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
 	defer cancel()
 	s := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
 	m.contacts.heard(addr, s)
