@@ -7,12 +7,10 @@ import (
 	"syscall"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 )
-
-// cpuWindow spans a feed's whole cycle of parts and keyframes.
-const cpuWindow = time.Second
 
 // withCPU adds to each of a role's reports how many cores the process has kept busy
 // lately, how promptly it gets one, and whether it reaches the ledger.
@@ -23,7 +21,7 @@ func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func
 		go measureWakeDelay(ctx, &wakeDelay)
 	}
 	return func() heartbeat.Report {
-		if elapsed := time.Since(since); elapsed >= cpuWindow {
+		if elapsed := time.Since(since); elapsed >= feed.SegmentDuration { // A feed's work repeats with each segment.
 			now := n.cpuTime()
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
