@@ -131,9 +131,6 @@ type Server interface {
 	List(shelf pack.Shelf) ([]uint64, error)
 }
 
-// stallTimeout frees what a request holds when its client has gone silent.
-const stallTimeout = 4 * callTimeout
-
 // Serve answers the requests on one stream until it breaks.
 func Serve(ctx context.Context, conn net.Conn, s Server) error {
 	for {
@@ -141,7 +138,8 @@ func Serve(ctx context.Context, conn net.Conn, s Server) error {
 		if err != nil {
 			return err
 		}
-		_ = conn.SetDeadline(time.Now().Add(stallTimeout)) // it fails only if the next call will too
+		// After callTimeout the client has given up, or has gone silent.
+		_ = conn.SetDeadline(time.Now().Add(callTimeout)) // it fails only if the next call will too
 		if err := answer(ctx, conn, s, req); err != nil {
 			return err
 		}
