@@ -20,9 +20,6 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
-	// keyframeSpacing is the least time between two requests for one stream. The
-	// relay paces them too, and a keyframe takes an RTT to come.
-	keyframeSpacing = 1500 * time.Millisecond
 )
 
 // An inbox holds one track's packets, in the order of their numbers, until they are decoded.
@@ -96,7 +93,6 @@ type stream struct {
 	// noChain while only a keyframe will do.
 	follows  int64
 	blocked  bool // at the last part, frames that were due could not be decoded
-	asked    clock.Time
 	payloads [][]byte
 }
 
@@ -236,14 +232,14 @@ func (s *stream) decodeFrame(packets []packet, to *speaker, g *grid, report *Rep
 
 // askForKeyframe asks once a gap has outlasted a whole part, which is longer
 // than any retransmission takes, while the speaker still sends and no keyframe is on its way.
+// It asks again with each part. The relay merges the requests, and limits their rate.
 func (s *stream) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := s.blocked && stood && waiting
 	s.blocked = waiting
-	if !stuck || s.latest < at.Add(-stale) || at.Sub(s.asked) < keyframeSpacing {
+	if !stuck || s.latest < at.Add(-stale) {
 		return
 	}
 	if !slices.ContainsFunc(s.video.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {
-		s.asked = at
 		report.Stuck = append(report.Stuck, s.id)
 	}
 }
