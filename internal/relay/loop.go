@@ -35,10 +35,6 @@ const (
 	// streams resume at the next keyframe.
 	maxInbox = 32 << 20
 
-	// maxClockRead is the longest that reading two clocks can take. After longer, the thread was preempted in
-	// between, and their difference means nothing.
-	maxClockRead = 100 * time.Microsecond
-
 	// reportEvery is how often a loop publishes its counters.
 	reportEvery = 500 * time.Millisecond
 	// trimEvery is how often pooled memory is released. It would otherwise stay as large as the worst burst made it.
@@ -155,9 +151,8 @@ func (l *loop) report(now clock.Time) {
 
 // step takes in all that has arrived, and has the core send what is due.
 func (l *loop) step(began clock.Time) {
-	if lead := l.relay.node.Clock.Now().Sub(began); l.clock.Now().Sub(began) < maxClockRead {
-		l.core.lead = lead
-	}
+	instant := time.Now()
+	l.core.lead = l.relay.node.Clock.When(instant).Sub(l.clock.When(instant))
 	for range len(l.mailbox) {
 		(<-l.mailbox)(began)
 	}
