@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -35,8 +37,6 @@ const (
 	// streams resume at the next keyframe.
 	maxInbox = 32 << 20
 
-	// reportEvery is how often a loop publishes its counters.
-	reportEvery = 500 * time.Millisecond
 	// trimEvery is how often pooled memory is released. It would otherwise stay as large as the worst burst made it.
 	trimEvery = 30 * time.Second
 )
@@ -104,7 +104,7 @@ func (l *loop) run(ctx context.Context) {
 			waited = began.Sub(l.readUpTo)
 		}
 		l.step(began)
-		if began.Sub(reported) >= reportEvery {
+		if began.Sub(reported) >= heartbeat.Interval(ledger.Relay) {
 			l.report(began)
 			reported = began
 		}
