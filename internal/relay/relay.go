@@ -47,13 +47,6 @@ type Config struct {
 	Nice  int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
 }
 
-const (
-	// roomLinger is how long we go on with a room that was taken from us. Its
-	// speakers may not have been told yet, and they move before they let go.
-	roomLinger = 2 * time.Second
-	sweepEvery = 250 * time.Millisecond
-)
-
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.
 type relay struct {
 	steps    prometheus.Histogram
@@ -214,7 +207,7 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 func (r *relay) followLedger() error {
 	changes := r.node.Mirror.Subscribe()
 	defer changes.Close()
-	sweep := time.NewTicker(sweepEvery)
+	sweep := time.NewTicker(tidyEvery)
 	defer sweep.Stop()
 	for {
 		select {
@@ -255,7 +248,8 @@ func (r *relay) update(id room.ID) *loop {
 	p.weigh(primary, weightOf(state))
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
-		p.expires = min(p.expires, r.node.Clock.Now().Add(roomLinger))
+		// The speakers may not have been told yet, and they move before they let go.
+		p.expires = min(p.expires, r.node.Clock.Now().Add(room.MoveTime))
 		return nil
 	}
 	p.expires = never

@@ -7,6 +7,10 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 )
 
+// MoveTime is how long speakers are given to follow a change of their room's relays. Control makes
+// no further move that can wait in that time, and a relay goes on forwarding a room that it has lost.
+const MoveTime = 2 * time.Second
+
 // A Post is one node's appointment to carry a room. The zero Post is vacant.
 type Post struct {
 	Node string `json:"node"`

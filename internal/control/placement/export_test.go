@@ -5,13 +5,14 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
 	Handovers         = handovers
 	RebalanceCost     = rebalanceCost
 	PacedCores        = pacedCores
-	SettleTime        = settleTime
+	SettleTime        = room.MoveTime
 	FormerPrimaryTime = formerPrimaryTime
 	SweepInterval     = sweepInterval
 	FullGrace         = fullGrace

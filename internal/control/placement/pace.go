@@ -71,7 +71,7 @@ func (s *sweep) fillStandby(r *cell.Room) bool {
 	}
 	rate := s.idleRate(to)
 	if rate <= roomSpeakers*s.handoverRate(to) {
-		return s.settled(r, settleTime) && s.moveStandby(r, to, 1)
+		return s.settled(r, room.MoveTime) && s.moveStandby(r, to, 1)
 	}
 	if s.filled == nil {
 		s.filled = map[string]int{}

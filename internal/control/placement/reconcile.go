@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// settleTime is how long a room stays as it is between moves that can wait. It
-	// lets the speakers connect to a new standby, or leave an old primary.
-	settleTime = 2 * time.Second
 	// formerPrimaryTime is how long after a move a room's relays are left alone by rebalancing. The
 	// speakers may take 4 s to leave the old primary, and a mixer that dies may need what only that holds.
 	formerPrimaryTime = 8 * time.Second
@@ -95,7 +92,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	case r.Ended || primary == nil:
 	case standby == nil:
 		return s.settled(r, 0) && s.fillStandby(r) || mixed
-	case !s.settled(r, settleTime):
+	case !s.settled(r, room.MoveTime):
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
 			return s.moveStandby(r, target, 1) || mixed
@@ -119,7 +116,7 @@ func (s *sweep) rebalance(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
 	primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
 	// If the primary is in trouble, the old mixer may hold media that a new one could not get from it.
-	if r.Ended || !s.settled(r, settleTime) || primary == nil || c.Suspect(primary) {
+	if r.Ended || !s.settled(r, room.MoveTime) || primary == nil || c.Suspect(primary) {
 		return false
 	}
 	if to := bestMixer(c, r); to != nil && mixer != nil && mixer.Name != p.Booking.Mixer {
