@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/retry"
 )
 
 // idlePerPeer keeps enough connections that a burst of reads needs no handshakes.
@@ -92,7 +93,7 @@ func (m *Mesh) Serve(ctx context.Context, l net.Listener) error {
 			return nil
 		case err != nil: // out of files, most likely; the peers that we have must go on
 			slog.Warn("cannot accept a peer", "err", err)
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(retry.Backoff(0))
 		default:
 			go m.route(ctx, tls.Server(&corked{Conn: conn}, config), requests)
 		}

@@ -9,9 +9,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -22,8 +23,6 @@ const (
 	// maxSeatBridges bounds one speaker's. A browser opens one from each of its addresses, and
 	// keeps those of its last offer until the next has connected.
 	maxSeatBridges = 2 * maxAddresses
-	// acceptPause keeps us from spinning while the process is out of files.
-	acceptPause = 100 * time.Millisecond
 )
 
 var ufragSeed = maphash.MakeSeed()
@@ -60,7 +59,7 @@ func (r *relay) listenTCP(running *sync.WaitGroup) error {
 		for r.ctx.Err() == nil {
 			conn, err := listener.Accept()
 			if err != nil {
-				time.Sleep(acceptPause)
+				clock.Sleep(r.ctx, retry.Backoff(0)) // The process may be out of files.
 				continue
 			}
 			running.Go(func() { b.serve(conn.(*connlimit.Conn)) })

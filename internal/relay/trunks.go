@@ -11,14 +11,12 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
-	// writeTimeout ends a trunk whose subscriber has stopped reading. One that is
-	// alive has long since dialled again.
-	writeTimeout = 3 * time.Second
 	// maxBatches bounds the batches that wait for one subscriber, as maxBacklog
 	// bounds their bytes, and with the same effect.
 	maxBatches = 1024
@@ -81,7 +79,7 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 		}
 		began := time.Now()
 		p.writeBegan.Store(&began)
-		_ = conn.SetWriteDeadline(began.Add(writeTimeout)) // fails only where Write does
+		_ = conn.SetWriteDeadline(began.Add(connlimit.WriteTimeout)) // fails only where Write does
 		if err := mesh.Send(conn, b); err != nil {
 			return
 		}

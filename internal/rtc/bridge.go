@@ -12,13 +12,11 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/connlimit"
 )
 
 const (
-	// A stranger has strangerLife to make a check that is answered. After that the
-	// bridge lasts while the loop sends, which it does at least for each consent check.
-	strangerLife = 5 * time.Second
-	bridgeLife   = 30 * time.Second
 	// bridgeBuffer bounds each of a bridge's two queues to the peer, to well under a
 	// second of a full room. When TCP stalls, later datagrams are dropped, as a
 	// router would drop them, and repair and congestion control go on as for UDP.
@@ -42,7 +40,7 @@ func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (ne
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	// The deadline for reading moves only when the loop answers.
-	_ = conn.SetDeadline(time.Now().Add(strangerLife))
+	_ = conn.SetDeadline(time.Now().Add(connlimit.HandshakeTimeout))
 	_ = conn.SetWriteBuffer(bridgeBuffer)
 
 	frames, buffer := bufio.NewReader(conn), make([]byte, MaxDatagram)
@@ -60,7 +58,7 @@ func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (ne
 		return fmt.Errorf("opening a bridge to %s: %w", port, err)
 	}
 	_ = loop.SetReadBuffer(bridgeBuffer)
-	_ = loop.SetReadDeadline(time.Now().Add(strangerLife))
+	_ = loop.SetReadDeadline(time.Now().Add(connlimit.HandshakeTimeout))
 
 	var writing sync.WaitGroup
 	defer func() {
@@ -112,7 +110,7 @@ func writeFrames(to *net.TCPConn, from *net.UDPConn, beforeEach func()) {
 		}
 		beforeEach()
 		be.PutUint16(buffer, uint16(n))
-		deadline := time.Now().Add(bridgeLife)
+		deadline := time.Now().Add(connlimit.WriteTimeout)
 		_, _ = to.SetDeadline(deadline), from.SetReadDeadline(deadline)
 		if _, err := to.Write(buffer[:2+n]); err != nil {
 			return
