@@ -10,6 +10,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -21,8 +22,6 @@ const (
 	// the cell about as much for one change as for twenty: a sync on each member, and
 	// a message to every mirror.
 	roundInterval = 25 * time.Millisecond
-	// longOutage is how long the ledger must have been away for the mixers to have a backlog.
-	longOutage = 2 * time.Second
 	// headStart is how long changes wait when the ledger is back from an outage. It allows a
 	// mixer to find the new leader and make two reads.
 	headStart = 500 * time.Millisecond
@@ -78,7 +77,7 @@ func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock
 		}
 		if err := batcher.Decide(ctx, kv, clock.Now(), requests); err != nil {
 			slog.Debug("a round of changes must be repeated", "err", err)
-			if time.Since(began) >= longOutage {
+			if time.Since(began) >= feed.Replayable { // The mixers now have a backlog.
 				yieldToMixers(ctx, kv)
 			}
 			lastRound = 0 // The ledger was away, which says nothing of its speed.

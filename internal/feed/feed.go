@@ -15,6 +15,9 @@ const (
 	// MaxBacklog is how much of a feed its mixer keeps in memory while the ledger or the stores
 	// are down. A longer outage leaves a gap in the recording.
 	MaxBacklog = 40 * time.Second
+	// Replayable is how long after it is due a part can surely still be composed by another mixer, from
+	// what the relay has kept. After that its mixer has the only copy, and is said to have a backlog.
+	Replayable = 2 * time.Second
 )
 
 // Part numbers a room's parts from 0, across segments.

@@ -4,16 +4,12 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 )
 
-const (
-	// maxLate bounds the late guests in a heartbeat.
-	maxLate = 64
-	// replayable is how long after it is due a part can surely still be composed by another
-	// mixer, from what the relay has kept. After that ours is the only copy.
-	replayable = 2 * time.Second
-)
+// maxLate bounds the late guests in a heartbeat.
+const maxLate = 64
 
 // HasBacklog reports whether the room has uncommitted parts that no other mixer could compose again.
 func (r *Room) HasBacklog(now clock.Time) bool { return hasBacklog(now, r.backlogSince(now)) }
@@ -23,13 +19,13 @@ func (r *Room) HasBacklog(now clock.Time) bool { return hasBacklog(now, r.backlo
 // and keeping it on that mixer might keep it late for ever.
 func (r *Room) backlogSince(now clock.Time) clock.Time {
 	t := &r.turn
-	if _, cutting := r.Due(now); cutting && r.start(max(t.next, t.redo)).Sub(r.start(t.committed)) <= replayable {
+	if _, cutting := r.Due(now); cutting && r.start(max(t.next, t.redo)).Sub(r.start(t.committed)) <= feed.Replayable {
 		return 0
 	}
 	return r.Owed()
 }
 
-func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since) > replayable }
+func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since) > feed.Replayable }
 
 // A roundReport is what one round leaves for the heartbeats.
 type roundReport struct {

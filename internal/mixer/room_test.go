@@ -255,7 +255,7 @@ func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
 	s := started(t)
 	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
-	s.wait(replayable)
+	s.wait(feed.Replayable)
 	s.room.Buffer(s.now)
 	for _, run := range s.history {
 		s.room.Receive(run)
