@@ -40,8 +40,6 @@ const (
 	// history is how far back a watch can resume. Heads are rewritten twice a
 	// second, so it is this that sets the size of the database.
 	history = 5 * time.Second
-	// changeTimeout bounds a change of the roster.
-	changeTimeout = time.Second
 	// passTimeout is how long to wait for a handover, which Raft gives up after one
 	// election's worth of ticks. On a lossy link it takes a few tries.
 	passTimeout = 2 * electionTicks * tick
@@ -209,9 +207,9 @@ func (e *etcd) roster() roster {
 }
 
 // do carries out an action for the member at addr, which is enrolled under one ID and
-// runs under the same or another.
+// runs under the same or another. Raft drops a proposal only at an election, so the wait is bounded by that.
 func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
 	defer cancel()
 	switch a {
 	case remove:
@@ -228,7 +226,7 @@ func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr 
 
 // sync returns once this etcd's database holds every write that had been acknowledged.
 func (e *etcd) sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
 	defer cancel()
 	return e.linearize(ctx)
 }
@@ -264,7 +262,7 @@ func (e *etcd) members() (ledger.Members, error) {
 
 // setMembers writes list unless the record has changed since list.Rev, and returns the record.
 func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Members, error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
 	defer cancel()
 	if _, err := e.Txn(ctx, ledger.SetMembers(list).Request()); err != nil {
 		return list, fmt.Errorf("write the member list: %w", err)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -34,9 +35,6 @@ const (
 	// A store that was late is passed over for doubtFor at least, and pinged meanwhile.
 	doubtFor     = time.Second
 	pingInterval = 250 * time.Millisecond
-	// silentAfter is how long a ping may take. Control moves the rooms of a mixer
-	// that reaches too few stores, and should do so before viewers notice.
-	silentAfter = 500 * time.Millisecond
 )
 
 // A peer is the way to one run of one store.
@@ -154,7 +152,7 @@ func (p *peer) standing() (trusted, silent bool) {
 		p.pinging, p.asked = true, cmp.Or(p.asked, time.Now())
 		go p.ping()
 	}
-	return p.doubted.IsZero(), !p.asked.IsZero() && time.Since(p.asked) > silentAfter
+	return p.doubted.IsZero(), !p.asked.IsZero() && time.Since(p.asked) > fetch.PeerTimeout
 }
 
 func (p *peer) ping() {
