@@ -25,8 +25,6 @@ const (
 	offerPatience = 600 * time.Millisecond
 	// offerLimit allows for a bad mobile link, which takes seconds for one offer.
 	offerLimit = 5 * time.Second
-	// callLimit ends a call well within the time for which its key is remembered.
-	callLimit = 30 * time.Second
 )
 
 const (
@@ -188,7 +186,7 @@ type request struct {
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	ctx, cancel := context.WithTimeout(ctx, room.AnswerLife/2) // No try may come after its key has been forgotten.
 	defer cancel()
 	return hedge(ctx, c, request{method: method, path: path, body: body}, race[T]{hedgeAfter: HedgeAfter})
 }

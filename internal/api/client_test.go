@@ -102,7 +102,7 @@ func TestSilenceLeavesTheOutcomeUnknown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, client := play(func(*http.Request) (int, io.Reader) { return 0, nil })
 		_, err := client.Invite(t.Context(), "r")
-		if synctest.Wait(); CodeOf(err) != Unavailable || len(n.log) > int(callLimit/time.Second) {
+		if synctest.Wait(); CodeOf(err) != Unavailable || len(n.log) > int(room.AnswerLife/2/time.Second) {
 			t.Errorf("got %v after %d requests", err, len(n.log))
 		}
 	})

@@ -17,7 +17,7 @@ type Caller struct {
 	ID uint64
 }
 
-// A room remembers each answer for [ledger.AnswerLife], since forgetting one early could make a
+// A room remembers each answer for [room.AnswerLife], since forgetting one early could make a
 // change happen twice. To bound that record, callers have budgets, and are told to wait beyond them.
 // No budget is shared between classes, so nobody can use up that of someone more trusted.
 const (

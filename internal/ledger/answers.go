@@ -4,15 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
-
-// AnswerLife is how long every answer is remembered. Our own client stops trying after
-// half of that time.
-const AnswerLife = time.Minute
 
 // answersKey lies outside the state, so that recording a refusal wakes no mirror. It
 // outlasts the state, and goes when the head moves to the catalog.
@@ -41,7 +36,7 @@ type Answer struct {
 func (a Answer) SameCaller(b Answer) bool { return a.Event.By == b.Event.By && a.Caller == b.Caller }
 
 // Old reports whether the answer may be forgotten.
-func (a Answer) Old(now clock.Time) bool { return now.Sub(a.At) > AnswerLife }
+func (a Answer) Old(now clock.Time) bool { return now.Sub(a.At) > room.AnswerLife }
 
 // ForgetRefusals forgets the openings whose refusal is old.
 func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {

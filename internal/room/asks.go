@@ -6,6 +6,10 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
+// AnswerLife is how long the answer to a change is remembered under its idempotency key.
+// A client that tries again must do so within this time.
+const AnswerLife = time.Minute
+
 const (
 	// asksPerAddress is half the queue: honest viewers may share an address, behind a NAT.
 	asksPerAddress = MaxAsking / 2

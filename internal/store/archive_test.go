@@ -158,7 +158,7 @@ func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
 	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: answers})
 	c.must(err)
 	for _, remembered := range []bool{true, false} {
-		now = now.Add(ledger.AnswerLife)
+		now = now.Add(room.AnswerLife)
 		c.must(a.archive(t.Context()))
 		files, err := ledger.ReadFiles(t.Context(), c.kv, []room.ID{"ended", "refused"})
 		if c.must(err); len(files[0].Answers) > 0 != remembered || files[1].Refusal != nil != remembered {
