@@ -24,7 +24,7 @@ const (
 	// ProbeInterval is how often a client asks each member who leads. It leaves a dead member within
 	// this time and probeTimeout, and follows a handover within this time and an RTT.
 	ProbeInterval = 100 * time.Millisecond
-	// probeInDoubt replaces it while the client reaches no leader, and so is the most that the client adds to
+	// probeInDoubt replaces it while no leader answers promptly, and so is the most that the client adds to
 	// an election. A call that has failed waits as long, so that the probes can find a better member first.
 	probeInDoubt = 25 * time.Millisecond
 	// probeTimeout is the silence after which an idle member is passed over. It leaves
@@ -47,6 +47,8 @@ type endpoint struct {
 	conn  atomic.Pointer[grpc.ClientConn]
 	wake  chan struct{}
 	view  view // Guarded by the router's lock.
+	// overdue says that the probe under way has used half of its timeout.
+	overdue atomic.Bool
 	// refused says that the member was found to hold another ledger than the node's.
 	// It gets no route until it passes a check again.
 	refused atomic.Bool
@@ -111,7 +113,9 @@ func (e *endpoint) probe(timeout time.Duration) (view, error) {
 	defer cancel()
 	giveUp := time.AfterFunc(timeout, cancel)
 	defer giveUp.Stop()
+	defer e.overdue.Store(false)
 	defer time.AfterFunc(timeout/2, func() {
+		e.overdue.Store(true)
 		if e.acceptsConnection(ctx) {
 			giveUp.Stop()
 		}
@@ -299,7 +303,8 @@ func (r *router) keepProbing(e *endpoint) {
 	}
 }
 
-// update records what e said, and chooses the route anew. It reports whether the route goes straight to a leader.
+// update records what e said, and chooses the route anew. It reports whether the route goes
+// straight to a leader that answers promptly.
 func (r *router) update(e *endpoint, v view) (hasLeader bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -311,7 +316,7 @@ func (r *router) update(e *endpoint, v view) (hasLeader bool) {
 		r.choose()
 		r.probeAll()
 	}
-	return r.found == nil && r.route.view.leads()
+	return r.found == nil && r.route.view.leads() && !r.route.endpoint.overdue.Load()
 }
 
 func (r *router) choose() {
