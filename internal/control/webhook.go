@@ -27,11 +27,12 @@ import (
 )
 
 const (
-	// hookInterval is how often the rooms that are behind are looked at.
-	hookInterval = 100 * time.Millisecond
-	hookPatience = 5 * time.Second
-	// maxHookWait is the ceiling of the backoff after a room's delivery has failed.
-	maxHookWait = 30 * time.Second
+	// deliveryInterval is how often the rooms with undelivered events are looked at.
+	deliveryInterval = 100 * time.Millisecond
+	// deliveryTimeout bounds one POST to the receiver.
+	deliveryTimeout = 5 * time.Second
+	// maxDeliveryBackoff is the ceiling of the backoff after a room's delivery has failed.
+	maxDeliveryBackoff = 30 * time.Second
 	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
 	maxDeliveries = 3 * ledger.RoomsPerTxn
 )
@@ -78,12 +79,12 @@ func (s *server) callWebhook(ctx context.Context) {
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	w := &webhook{
-		server: s, client: &http.Client{Transport: transport, Timeout: hookPatience, CheckRedirect: stay},
+		server: s, client: &http.Client{Transport: transport, Timeout: deliveryTimeout, CheckRedirect: stay},
 		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
 	}
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
-	for tick := time.Tick(hookInterval); ; {
+	for tick := time.Tick(deliveryInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -147,7 +148,7 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 		delete(w.inFlight, d.room)
 		if d.err != nil {
 			failures := w.behind[d.room].failures
-			w.behind[d.room], err = backoff{time.Now().Add(retry.BackoffUpTo(maxHookWait, failures)), failures + 1}, d.err
+			w.behind[d.room], err = backoff{time.Now().Add(retry.BackoffUpTo(maxDeliveryBackoff, failures)), failures + 1}, d.err
 			continue
 		}
 		// The room stays behind until the next read shows that this was recorded.

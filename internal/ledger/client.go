@@ -19,9 +19,9 @@ import (
 const (
 	// MaxElection is time for a few rounds of election. Whoever has known no leader for longer is in an outage.
 	MaxElection = time.Second
-	// patience is how long a call goes on without a live leader. A call never waits this
+	// leaderlessTimeout is how long a call goes on without a live leader. A call never waits this
 	// long for a dead member: it ends as soon as the client turns to another.
-	patience = 2 * MaxElection
+	leaderlessTimeout = 2 * MaxElection
 )
 
 // Client is a [Ledger] in etcd.
@@ -103,7 +103,7 @@ func (c *Client) SetEndpoints(addrs []string) error {
 // answered, for up to two seconds. The error wraps a [*Mismatch] if the only
 // members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
-	trying, cancel := context.WithTimeout(ctx, patience)
+	trying, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	for {
 		via, err := c.router.await(trying)
@@ -115,7 +115,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 			return res, nil
 		}
 		c.router.probeAll()
-		clock.Sleep(ctx, probeInDoubt)
+		clock.Sleep(ctx, fastProbeInterval)
 		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
 		if mayHaveApplied || trying.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
@@ -128,7 +128,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 func (c *Client) attempt(ctx context.Context, via *route, t Txn) (Result, error) {
 	ctx, release := via.bind(ctx)
 	defer release()
-	defer time.AfterFunc(patience, func() {
+	defer time.AfterFunc(leaderlessTimeout, func() {
 		for c.router.serves(via) && clock.Sleep(ctx, ProbeInterval) {
 			continue
 		}
@@ -159,7 +159,7 @@ func (c connection) Do(ctx context.Context, t Txn) (Result, error) {
 // watches by it. A control node gives an empty ledger its identity. Bind may be called
 // again after an error, which is a [*Mismatch] if the node must not obey the ledger.
 func (c *Client) Bind(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	via, err := c.router.await(ctx)
 	if err != nil {

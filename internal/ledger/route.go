@@ -24,15 +24,15 @@ const (
 	// ProbeInterval is how often a client asks each member who leads. It leaves a dead member within
 	// this time and probeTimeout, and follows a handover within this time and an RTT.
 	ProbeInterval = 100 * time.Millisecond
-	// probeInDoubt replaces it while no leader answers promptly, and so is the most that the client adds to
+	// fastProbeInterval replaces it while no leader answers promptly, and so is the most that the client adds to
 	// an election. A call that has failed waits as long, so that the probes can find a better member first.
-	probeInDoubt = 25 * time.Millisecond
+	fastProbeInterval = 25 * time.Millisecond
 	// probeTimeout is the silence after which an idle member is passed over. It leaves
 	// room for the RTT between two distant sites. A busy one gets longer: see queueing.
 	probeTimeout = 200 * time.Millisecond
-	// knockAfter is how many probes in a row must fail before we ask whether the member's
+	// portProbeAfter is how many probes in a row must fail before we ask whether the member's
 	// machine answers at all. Until then TCP tries again soon enough by itself.
-	knockAfter = 2
+	portProbeAfter = 2
 	// redialAfter is the silence after which a connection is replaced although the
 	// machine answers. It may have restarted, or only this connection may be lost.
 	redialAfter = time.Second
@@ -65,10 +65,10 @@ type view struct {
 
 func (v view) leads() bool { return v.leader != 0 && v.leader == v.self }
 
-// beats reports whether v is a better guide than w. A later term wins, because
+// outranks reports whether v is a better guide than w. A later term wins, because
 // a leader that was cut off does not know yet that it has been replaced. A
 // follower serves when its leader is out of this client's reach.
-func (v view) beats(w view) bool {
+func (v view) outranks(w view) bool {
 	if v.leader == 0 || w.leader == 0 {
 		return v.leader != 0
 	}
@@ -134,16 +134,16 @@ func (e *endpoint) acceptsConnection(ctx context.Context) bool {
 
 // awaitMachine returns once the member's port takes a connection, and reports
 // whether it did not at first. TCP waits a second to try again, and then ever
-// longer, so each knock is a new connection.
-func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
-	for ; ctx.Err() == nil; wasAway = true {
+// longer, so each attempt is a new connection.
+func (e *endpoint) awaitMachine(ctx context.Context) (wasUnreachable bool) {
+	for ; ctx.Err() == nil; wasUnreachable = true {
 		began := time.Now()
 		if e.acceptsConnection(ctx) {
 			break
 		}
 		clock.Sleep(ctx, ProbeInterval-time.Since(began))
 	}
-	return wasAway
+	return wasUnreachable
 }
 
 // A route is the choice of one member under one leader. What was sent along it
@@ -221,7 +221,7 @@ func (r *router) refuse(e *endpoint) {
 func (r *router) reconsider(e *endpoint, v view) {
 	var mismatch *Mismatch
 	if v.leader != 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		ctx, cancel := context.WithTimeout(r.ctx, leaderlessTimeout)
 		defer cancel()
 		err := r.vet(ctx, e)
 		errors.As(err, &mismatch)
@@ -282,9 +282,9 @@ func (r *router) keepProbing(e *endpoint) {
 		if failures++; err == nil {
 			heard, failures = time.Now(), 0
 			queue.answered(rtt)
-		} else if failures >= knockAfter {
+		} else if failures >= portProbeAfter {
 			r.trouble.Store(&err)
-			if failures == knockAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
+			if failures == portProbeAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue
@@ -293,7 +293,7 @@ func (r *router) keepProbing(e *endpoint) {
 
 		pause := ProbeInterval
 		if !hasLeader && !e.refused.Load() {
-			pause = probeInDoubt
+			pause = fastProbeInterval
 		}
 		select {
 		case <-time.After(queue.stretch(pause)):
@@ -325,7 +325,7 @@ func (r *router) choose() {
 		best = r.route.endpoint
 	}
 	for _, e := range r.all() {
-		if e.view.beats(best.view) {
+		if e.view.outranks(best.view) {
 			best = e
 		}
 	}

@@ -50,7 +50,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, apply func(Update)) {
 			stopOld()
 			w.rev.Store(0)
 		}
-		clock.Sleep(ctx, probeInDoubt)
+		clock.Sleep(ctx, fastProbeInterval)
 	}
 }
 
