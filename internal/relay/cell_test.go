@@ -183,6 +183,8 @@ func (t *tap) UpTo() clock.Time {
 	return t.upTo.Add(t.relay.core.lead)
 }
 
+func (t *tap) Heard() clock.Time { return t.UpTo() }
+
 func (t *tap) RequestKeyframe(s trunk.Stream) { t.ask(trunk.Request{Verb: trunk.Keyframe, Stream: s}) }
 func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 

@@ -37,6 +37,7 @@ type assignment struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
+	Heard() clock.Time
 	RequestKeyframe(trunk.Stream)
 	Close()
 }

@@ -28,7 +28,8 @@ const (
 	// memory, and the loop would wait for the system to supply it.
 	replayBatch = 128 << 10
 
-	// linkWait is how long a replay of everything waits for the other relay's part.
+	// linkWait is how long a replay of everything waits for the other relay's part. If that relay's ticks
+	// were overdue before the request came, as they are after its death, the wait counts from then.
 	linkWait = 200 * time.Millisecond
 )
 
@@ -190,7 +191,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		}
 		if link := sub.stage.link; !sub.ready && sub.scope == trunk.Everything && link != nil {
 			// The link's packets reach us a step after it shows them as delivered.
-			sub.ready = link.UpTo() != 0 || now.Sub(sub.asked) > linkWait
+			sub.ready = link.UpTo() != 0 || now.Sub(min(sub.asked, c.nextTick(link))) > linkWait
 			return false
 		}
 		if left > 0 && len(s.batch) >= replayBatch {
@@ -213,6 +214,14 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		c.counts[countReplayed]++
 		return true
 	})
+}
+
+// nextTick returns when the other relay's next tick is due, or never if it has sent none.
+func (c *core) nextTick(l link) clock.Time {
+	if heard := l.Heard(); heard != 0 {
+		return heard.Add(spareEvery - c.lead)
+	}
+	return never
 }
 
 func (s *subscription) export(to *subscriber, replay bool) {

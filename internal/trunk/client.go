@@ -103,6 +103,9 @@ func (s *Subscription) UpTo() clock.Time {
 	return 0
 }
 
+// Heard returns the time of the relay's newest tick to any subscription. See [Client.Heard].
+func (s *Subscription) Heard() clock.Time { return s.client.Heard() }
+
 // Queued reports whether the first replay has yet to end, and the relay has not
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.lane.Load() == nil }
