@@ -17,13 +17,11 @@ import (
 )
 
 const (
-	// patience is how long a call goes on without a live leader. It outlasts an election, even one
-	// that takes a few rounds. A call never waits this long for a dead member: it ends
-	// as soon as the client turns to another.
-	patience = 2 * time.Second
-	// breather follows each failure, so that a caller who tries again at once
-	// does not spin, and the probes have time to find a better member.
-	breather = 10 * time.Millisecond
+	// MaxElection is time for a few rounds of election. Whoever has known no leader for longer is in an outage.
+	MaxElection = time.Second
+	// leaderlessTimeout is how long a call goes on without a live leader. A call never waits this
+	// long for a dead member: it ends as soon as the client turns to another.
+	leaderlessTimeout = 2 * MaxElection
 )
 
 // Client is a [Ledger] in etcd.
@@ -105,7 +103,7 @@ func (c *Client) SetEndpoints(addrs []string) error {
 // answered, for up to two seconds. The error wraps a [*Mismatch] if the only
 // members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
-	trying, cancel := context.WithTimeout(ctx, patience)
+	trying, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	for {
 		via, err := c.router.await(trying)
@@ -117,7 +115,7 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 			return res, nil
 		}
 		c.router.probeAll()
-		clock.Sleep(ctx, breather)
+		clock.Sleep(ctx, fastProbeInterval)
 		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
 		if mayHaveApplied || trying.Err() != nil || status.Code(err) == codes.InvalidArgument {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
@@ -130,13 +128,12 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 func (c *Client) attempt(ctx context.Context, via *route, t Txn) (Result, error) {
 	ctx, release := via.bind(ctx)
 	defer release()
-	defer time.AfterFunc(patience, func() {
-		for c.router.serves(via) && clock.Sleep(ctx, probeInUse) {
+	defer time.AfterFunc(leaderlessTimeout, func() {
+		for c.router.serves(via) && clock.Sleep(ctx, ProbeInterval) {
 			continue
 		}
 		release()
 	}).Stop()
-	defer c.router.expectAnswer()()
 	res, err := c.fence.do(ctx, connection{c.keys, via.endpoint}, t)
 	if errors.Is(err, errFenced) {
 		c.router.refuse(via.endpoint)
@@ -162,7 +159,7 @@ func (c connection) Do(ctx context.Context, t Txn) (Result, error) {
 // watches by it. A control node gives an empty ledger its identity. Bind may be called
 // again after an error, which is a [*Mismatch] if the node must not obey the ledger.
 func (c *Client) Bind(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	via, err := c.router.await(ctx)
 	if err != nil {

@@ -21,22 +21,18 @@ import (
 )
 
 const (
-	// The member in use is probed often enough that a node that only watches
-	// leaves a dead one within 300 ms. The others are only kept connected.
-	probeInUse = 100 * time.Millisecond
-	probeSpare = time.Second
-	// While anything is amiss all are probed at this pace, which is the most that
-	// the client adds to an election.
-	probeInDoubt = 25 * time.Millisecond
-	// overdue is how long an answer may take before it raises a doubt, which
-	// costs only probes. It is less than the shortest election.
-	overdue = 100 * time.Millisecond
+	// ProbeInterval is how often a client asks each member who leads. It leaves a dead member within
+	// this time and probeTimeout, and follows a handover within this time and an RTT.
+	ProbeInterval = 100 * time.Millisecond
+	// fastProbeInterval replaces it while no leader answers promptly, and so is the most that the client adds to
+	// an election. A call that has failed waits as long, so that the probes can find a better member first.
+	fastProbeInterval = 25 * time.Millisecond
 	// probeTimeout is the silence after which an idle member is passed over. It leaves
 	// room for the RTT between two distant sites. A busy one gets longer: see queueing.
 	probeTimeout = 200 * time.Millisecond
-	// knockAfter is how many probes in a row must fail before we ask whether the member's
+	// portProbeAfter is how many probes in a row must fail before we ask whether the member's
 	// machine answers at all. Until then TCP tries again soon enough by itself.
-	knockAfter = 2
+	portProbeAfter = 2
 	// redialAfter is the silence after which a connection is replaced although the
 	// machine answers. It may have restarted, or only this connection may be lost.
 	redialAfter = time.Second
@@ -51,6 +47,8 @@ type endpoint struct {
 	conn  atomic.Pointer[grpc.ClientConn]
 	wake  chan struct{}
 	view  view // Guarded by the router's lock.
+	// overdue says that the probe under way has used half of its timeout.
+	overdue atomic.Bool
 	// refused says that the member was found to hold another ledger than the node's.
 	// It gets no route until it passes a check again.
 	refused atomic.Bool
@@ -67,10 +65,10 @@ type view struct {
 
 func (v view) leads() bool { return v.leader != 0 && v.leader == v.self }
 
-// beats reports whether v is a better guide than w. A later term wins, because
+// outranks reports whether v is a better guide than w. A later term wins, because
 // a leader that was cut off does not know yet that it has been replaced. A
 // follower serves when its leader is out of this client's reach.
-func (v view) beats(w view) bool {
+func (v view) outranks(w view) bool {
 	if v.leader == 0 || w.leader == 0 {
 		return v.leader != 0
 	}
@@ -95,7 +93,7 @@ func (e *endpoint) redial() error {
 		// A fixed window spares the ping with which gRPC measures each answer.
 		grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: probeInUse, MaxDelay: probeInUse, Multiplier: 1, Jitter: 0.2},
+			Backoff:           backoff.Config{BaseDelay: ProbeInterval, MaxDelay: ProbeInterval, Multiplier: 1, Jitter: 0.2},
 			MinConnectTimeout: redialAfter,
 		}))
 	if err != nil {
@@ -115,7 +113,9 @@ func (e *endpoint) probe(timeout time.Duration) (view, error) {
 	defer cancel()
 	giveUp := time.AfterFunc(timeout, cancel)
 	defer giveUp.Stop()
+	defer e.overdue.Store(false)
 	defer time.AfterFunc(timeout/2, func() {
+		e.overdue.Store(true)
 		if e.acceptsConnection(ctx) {
 			giveUp.Stop()
 		}
@@ -134,16 +134,16 @@ func (e *endpoint) acceptsConnection(ctx context.Context) bool {
 
 // awaitMachine returns once the member's port takes a connection, and reports
 // whether it did not at first. TCP waits a second to try again, and then ever
-// longer, so each knock is a new connection.
-func (e *endpoint) awaitMachine(ctx context.Context) (wasAway bool) {
-	for ; ctx.Err() == nil; wasAway = true {
+// longer, so each attempt is a new connection.
+func (e *endpoint) awaitMachine(ctx context.Context) (wasUnreachable bool) {
+	for ; ctx.Err() == nil; wasUnreachable = true {
 		began := time.Now()
 		if e.acceptsConnection(ctx) {
 			break
 		}
-		clock.Sleep(ctx, probeInUse-time.Since(began))
+		clock.Sleep(ctx, ProbeInterval-time.Since(began))
 	}
-	return wasAway
+	return wasUnreachable
 }
 
 // A route is the choice of one member under one leader. What was sent along it
@@ -166,7 +166,6 @@ func (r *route) bind(ctx context.Context) (context.Context, context.CancelFunc) 
 type router struct {
 	ctx       context.Context             // Ends when the client is closed.
 	endpoints atomic.Pointer[[]*endpoint] // Replaced under mu.
-	late      atomic.Int32                // How many answers are overdue.
 	trouble   atomic.Pointer[error]       // Why a member was last given up on.
 	// vet returns nil if a member that was refused may be used again.
 	vet func(context.Context, *endpoint) error
@@ -222,7 +221,7 @@ func (r *router) refuse(e *endpoint) {
 func (r *router) reconsider(e *endpoint, v view) {
 	var mismatch *Mismatch
 	if v.leader != 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, patience)
+		ctx, cancel := context.WithTimeout(r.ctx, leaderlessTimeout)
 		defer cancel()
 		err := r.vet(ctx, e)
 		errors.As(err, &mismatch)
@@ -257,20 +256,6 @@ func (r *router) serves(via *route) bool {
 	return r.found == nil && r.route == via && via.view.leads()
 }
 
-// expectAnswer raises a doubt unless the function that it returns is called in time.
-func (r *router) expectAnswer() (answered func()) {
-	timer := time.AfterFunc(overdue, func() {
-		if r.late.Add(1) == 1 {
-			r.probeAll()
-		}
-	})
-	return func() {
-		if !timer.Stop() {
-			r.late.Add(-1)
-		}
-	}
-}
-
 func (r *router) probeAll() {
 	for _, e := range r.all() {
 		signal(e.wake)
@@ -284,41 +269,31 @@ func (r *router) keepProbing(e *endpoint) {
 		_ = e.conn.Load().Close() // It fails only if it was closed before.
 	}()
 	var queue queueing
-	heard, failures, inUse := time.Now(), 0, false
+	heard, failures := time.Now(), 0
 	for e.ctx.Err() == nil {
-		answered := func() {}
-		if inUse {
-			answered = r.expectAnswer()
-		}
 		asked := time.Now()
 		v, err := e.probe(queue.timeout())
 		rtt := time.Since(asked)
-		answered()
 		if e.refused.Load() {
 			r.reconsider(e, v)
 		}
-		var sound bool
-		inUse, sound = r.update(e, v)
+		hasLeader := r.update(e, v)
 
 		if failures++; err == nil {
 			heard, failures = time.Now(), 0
 			queue.answered(rtt)
-		} else if failures >= knockAfter {
+		} else if failures >= portProbeAfter {
 			r.trouble.Store(&err)
-			if failures == knockAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
+			if failures == portProbeAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue
 			}
 		}
 
-		pause := probeSpare
-		switch {
-		case e.refused.Load():
-		case !sound || r.late.Load() > 0:
-			pause = probeInDoubt
-		case inUse || err != nil:
-			pause = probeInUse
+		pause := ProbeInterval
+		if !hasLeader && !e.refused.Load() {
+			pause = fastProbeInterval
 		}
 		select {
 		case <-time.After(queue.stretch(pause)):
@@ -328,9 +303,9 @@ func (r *router) keepProbing(e *endpoint) {
 	}
 }
 
-// update records what e said, and chooses the route anew. It reports whether
-// the route goes through e, and whether it goes straight to a leader.
-func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
+// update records what e said, and chooses the route anew. It reports whether the route goes
+// straight to a leader that answers promptly.
+func (r *router) update(e *endpoint, v view) (hasLeader bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if e.refused.Load() {
@@ -341,10 +316,7 @@ func (r *router) update(e *endpoint, v view) (inUse, sound bool) {
 		r.choose()
 		r.probeAll()
 	}
-	if r.found != nil {
-		return false, false
-	}
-	return r.route.endpoint == e, r.route.view.leads()
+	return r.found == nil && r.route.view.leads() && !r.route.endpoint.overdue.Load()
 }
 
 func (r *router) choose() {
@@ -353,7 +325,7 @@ func (r *router) choose() {
 		best = r.route.endpoint
 	}
 	for _, e := range r.all() {
-		if e.view.beats(best.view) {
+		if e.view.outranks(best.view) {
 			best = e
 		}
 	}

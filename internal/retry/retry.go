@@ -23,6 +23,9 @@ const (
 	maxBackoff = 3 * time.Second
 )
 
+// LogInterval is the least time between two log lines about one failure that keeps recurring.
+const LogInterval = 10 * time.Second
+
 // A Budget limits extra tries to a fifth of the recent successes, plus a reserve. With no successes at
 // all, it allows the reserve at once and then as many again every 10 s. It is safe for concurrent use.
 type Budget struct {
@@ -82,7 +85,14 @@ func (b *Budget) decay() {
 func Backoff(failures int) time.Duration { return rand.N(BackoffLimit(failures)) }
 
 // BackoffLimit returns the longest wait that [Backoff] may draw.
-func BackoffLimit(failures int) time.Duration {
+func BackoffLimit(failures int) time.Duration { return min(doubled(failures), maxBackoff) }
+
+// BackoffUpTo is [Backoff] with another ceiling, for a server that need not be found again within seconds.
+func BackoffUpTo(ceiling time.Duration, failures int) time.Duration {
+	return rand.N(min(doubled(failures), ceiling))
+}
+
+func doubled(failures int) time.Duration {
 	const maxDoublings = 8 // keeps the shift from overflowing
-	return min(minBackoff<<min(failures, maxDoublings), maxBackoff)
+	return minBackoff << min(failures, maxDoublings)
 }

@@ -11,17 +11,14 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 )
 
 const (
 	// pollInterval paces every step of a return. A step is a few small requests.
 	pollInterval = 100 * time.Millisecond
-	// leaderlessLimit is how long a member goes without a leader before it asks
-	// whether there can be one. It is time for a few rounds of election.
-	leaderlessLimit = time.Second
-	// warnInterval paces the log of a member that is kept waiting for one reason.
-	warnInterval = 10 * time.Second
 )
 
 var errNotListed = errors.New("this node is not a member of the ledger, and serves the API only; `kiteline node add` makes it one")
@@ -157,9 +154,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 // hasListened reports whether the member may act on list although no other disk confirms it,
 // because the list comes from --join or names this member alone. If the flag is wrong or the
 // disk is old, the members of the real list are polling this address, and it takes them up to
-// askTimeout to be heard.
+// fetch.PeerTimeout to be heard.
 func (m *Member) hasListened(list ledger.Members) bool {
-	return list.Version > 0 && len(list.Addrs) > 1 || time.Since(m.started) > askTimeout
+	return list.Version > 0 && len(list.Addrs) > 1 || time.Since(m.started) > fetch.PeerTimeout
 }
 
 // An obstacleLog tells the operator what keeps a member waiting.
@@ -177,14 +174,14 @@ func (l *obstacleLog) note(obstacle error) string {
 	}
 	switch now := time.Now(); {
 	case text != l.obstacle:
-		l.obstacle, l.due = text, now.Add(leaderlessLimit)
+		l.obstacle, l.due = text, now.Add(ledger.MaxElection)
 	case text == "" || now.Before(l.due):
 	case errors.Is(obstacle, errNotListed):
 		l.log.Info(text)
 		l.due = now.Add(math.MaxInt64) // It is no fault, and is said once.
 	default:
 		l.log.Warn("the ledger's member waits", "why", text)
-		l.due = now.Add(warnInterval)
+		l.due = now.Add(retry.LogInterval)
 	}
 	return text
 }
@@ -204,11 +201,11 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 		case e.CommittedIndex() > committed:
 			led, committed = time.Now(), e.CommittedIndex()
 			m.forced.Store(nil)
-		case time.Since(led) > leaderlessLimit/2:
+		case time.Since(led) > ledger.MaxElection/2:
 			p := m.pollWidely(ctx, in.list)
 			if _, invited := p.invitation(m.cfg.Self); invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > leaderlessLimit && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
+			} else if time.Since(led) > ledger.MaxElection && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}

@@ -4,17 +4,12 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
-
-// keyframeSpacing is the least time between two keyframe requests for one layer. The
-// relay paces them too, and a keyframe takes an RTT to come.
-const keyframeSpacing = 1500 * time.Millisecond
 
 // A layer is the video of a stream, or one simulcast layer of it. The relay decides which layers come.
 type layer struct {
@@ -28,7 +23,6 @@ type layer struct {
 	// noChain while only a keyframe will do.
 	follows  int64
 	blocked  bool // at the last part, frames that were due could not be decoded
-	asked    clock.Time
 	payloads [][]byte
 }
 
@@ -144,14 +138,14 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 
 // askForKeyframe asks once a gap has outlasted a whole part, which is longer
 // than any retransmission takes, while the speaker still sends and no keyframe is on its way.
+// It asks again with each part. The relay merges the requests, and limits their rate.
 func (l *layer) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := l.blocked && stood && waiting
 	l.blocked = waiting
-	if !stuck || l.latest < at.Add(-stale) || at.Sub(l.asked) < keyframeSpacing {
+	if !stuck || l.latest < at.Add(-stale) {
 		return
 	}
 	if !slices.ContainsFunc(l.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {
-		l.asked = at
 		report.Stuck = append(report.Stuck, l.Source)
 	}
 }
