@@ -49,6 +49,7 @@ func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
 	if e.probeStart != 0 && now.Sub(e.probeStart) > probeInterval<<maxProbeDoublings/2 {
 		e.finishProbe(now) // No later packet has shown that its feedback is complete.
 	}
+	e.congested = e.congested && now < e.nextProbe // With all video paused, no packet may have shown the queue's end.
 	if p := &e.transport.probe; e.probeStart == 0 && now >= e.nextProbe && e.wantsProbe() {
 		e.probeStart, e.idle = now, now
 		*p = probe{offset: uint32(e.sent), rising: p.rising}
