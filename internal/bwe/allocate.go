@@ -28,6 +28,9 @@ type Demand struct {
 	Next float64 // the least estimate that would improve on the present allocation, or 0 if none would
 }
 
+// Fits reports whether the link can carry a rate, and have some room left.
+func (e *Estimator) Fits(rate float64) bool { return rate <= keepShare*e.Rate() }
+
 // Allocate chooses a layer for each video, in order of priority, from what the audio's rate leaves of the estimate.
 // Every video gets its lowest layer before any gets its second. Higher layers must also fit under a ceiling.
 func (e *Estimator) Allocate(audio, ceiling float64, videos []Video) {

@@ -7,7 +7,7 @@
 // A listener with transport-cc reports every packet (transportcc.go). Any other shows only an RTT and NACKs, and gets
 // the same pacer and allocator behind a coarser detector (reports.go).
 //
-// Everything here is a state machine that is handed the time, and allocates nothing after New.
+// Everything here is a state machine that is handed the time, and allocates nothing per packet.
 // Rates are in bit/s and sizes in bytes, both with IP and UDP headers. journal/bandwidth.md has the measurements.
 package bwe
 
@@ -34,7 +34,7 @@ const (
 	minRate = 100e3
 )
 
-// An Estimator is what is known of one downlink. The zero value is for a listener without transport-cc.
+// An Estimator is what is known of one downlink. The zero value is ready.
 type Estimator struct {
 	rate float64    // the estimate, or 0 while the link has shown no limit
 	idle clock.Time // when a link of that rate will have sent all that it was given
@@ -49,16 +49,11 @@ type Estimator struct {
 	failures   int // of probes, in a row
 
 	reports   reports
-	transport *transportCC
+	transport *transportCC // nil until a packet has had a transport-wide sequence number
 }
 
-// New returns an estimator for a listener who sends transport-cc feedback, or one who does not.
-func New(withTransportCC bool) Estimator {
-	if withTransportCC {
-		return Estimator{transport: new(transportCC)}
-	}
-	return Estimator{}
-}
+// perPacket reports whether the listener has sent transport-cc feedback. Some negotiate it and send none.
+func (e *Estimator) perPacket() bool { return e.transport != nil && e.transport.reported > 0 }
 
 // Limited reports whether the link has shown a limit.
 func (e *Estimator) Limited() bool { return e.rate != 0 }

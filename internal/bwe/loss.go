@@ -5,6 +5,8 @@ import "kiteline.dev/kiteline/internal/clock"
 const (
 	// lossMemory is over how many bursts the random loss is averaged: about 4 s of them.
 	lossMemory = 256
+	// firstLoss is assumed until the loss has been measured.
+	firstLoss = 0.02
 	// maxRandomLoss is the most loss that is put down to chance.
 	maxRandomLoss = 0.2
 	// Loss counts towards congestion as far as it is over lossMargin above the random loss. It takes minExcess such
@@ -29,10 +31,10 @@ type lossDetector struct {
 	delivered int64      // bytes since then
 }
 
-// RandomLoss returns the share of packets that the link loses whatever is sent. It is 0 without transport-cc.
+// RandomLoss returns the share of packets that the link loses whatever is sent.
 func (e *Estimator) RandomLoss() float64 {
 	if e.transport == nil {
-		return 0
+		return firstLoss
 	}
 	return e.transport.loss.random
 }
@@ -69,12 +71,13 @@ func (e *Estimator) observeFate(now clock.Time, p *sentPacket, size int64, first
 	if l.inARow > maxLossRun {
 		return
 	}
-	if first {
+	queued := e.congested || e.transport.queue.run.bytes > 0
+	if first && !queued {
 		l.bursts = min(l.bursts+1, lossMemory)
 		l.random += (lost - l.random) / float64(l.bursts)
 	}
 	l.excess = max(0, l.excess+lost-l.tolerated()-lossMargin)
-	if span := p.at.Sub(l.since); l.excess > minExcess+excessPerLoss*l.tolerated() && span >= Window && e.transport.queue.run.bytes == 0 {
+	if span := p.at.Sub(l.since); l.excess > minExcess+excessPerLoss*l.tolerated() && span >= Window && !queued {
 		e.congested, e.cutAt = true, now
 		e.cut(now, min(e.Rate(), bitrate(l.delivered, span)/(1-l.explained())), 0)
 		l.restart()

@@ -10,17 +10,18 @@ const (
 	// Probes go on until the estimate is headroom times what the listener could use, so that a keyframe is not held up.
 	headroom = 2
 	// A probe has succeeded if the link delivered passGain times the estimate.
-	passGain = 1.2
+	passGain        = 1.2
+	minProbePackets = minSamples * 3 / 2
 	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 67 ms of queue, once.
 	maxProbeDoublings = 2
 )
 
 // A probe is one Window in which padding tops the traffic up to probeGain times the estimate.
 type probe struct {
-	offset        uint32 // of its first byte, as in a sentPacket
-	delivery      line   // of arrival time against bytes sent
-	settled, lost float64
-	rising        bool // the last probe succeeded, and this one follows at once
+	offset              uint32  // of its first byte, as in a sentPacket
+	delivery            line    // of arrival time against bytes sent
+	sent, settled, lost float64 // packets
+	rising              bool    // the last probe succeeded, and this one follows at once
 }
 
 func (p *probe) arrived(offset uint32, arrival time.Duration) {
@@ -43,14 +44,16 @@ func (e *Estimator) rising() bool {
 // Padding returns how many bytes a probe needs now, from a caller who will be back after a tick. Media that is not yet
 // charged counts towards them. It must be called at every tick while the link is Limited.
 func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
-	if e.transport == nil {
+	if !e.perPacket() {
 		return 0
 	}
 	if e.probeStart != 0 && now.Sub(e.probeStart) > probeInterval<<maxProbeDoublings/2 {
 		e.finishProbe(now) // No later packet has shown that its feedback is complete.
 	}
 	e.congested = e.congested && now < e.nextProbe // With all video paused, no packet may have shown the queue's end.
-	if p := &e.transport.probe; e.probeStart == 0 && now >= e.nextProbe && e.wantsProbe() {
+	// A probe adds to whatever is queued, so it waits up to a Window for the link to be idle.
+	due := now >= e.nextProbe && (e.idle <= now || now.Sub(e.nextProbe) >= Window)
+	if p := &e.transport.probe; e.probeStart == 0 && due && e.wantsProbe() {
 		e.probeStart, e.idle = now, now
 		*p = probe{offset: uint32(e.sent), rising: p.rising}
 	}
@@ -58,7 +61,12 @@ func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
 		return 0
 	}
 	elapsed := min(Window, now.Add(tick).Sub(e.probeStart))
-	return e.bytesUntil(now, e.probeStart.Add(time.Duration(probeGain*float64(elapsed))))
+	bytes := e.bytesUntil(now, e.probeStart.Add(time.Duration(probeGain*float64(elapsed))))
+	// Firefox reports on video alone. If its audio fills the probe, there must still be packets enough to measure.
+	if e.transport.probe.sent < minProbePackets*float64(elapsed)/float64(Window) {
+		return max(1, bytes)
+	}
+	return bytes
 }
 
 func (e *Estimator) finishProbe(now clock.Time) {

@@ -40,20 +40,20 @@ func (e *Estimator) Nacked() { e.reports.nacked++ }
 
 // WantsReports reports whether the RTT should be sampled in every Window.
 func (e *Estimator) WantsReports() bool {
-	return e.transport == nil && (e.reports.signs > 0 || e.Limited())
+	return !e.perPacket() && (e.reports.signs > 0 || e.Limited())
 }
 
-// Report takes how far the RTT of a receiver report is above the minimum.
-func (e *Estimator) Report(now clock.Time, queue time.Duration) {
+// Report takes how far the RTT of a receiver report is above the minimum, and reports whether that shows new congestion.
+func (e *Estimator) Report(now clock.Time, queue time.Duration) (cut bool) {
 	r := &e.reports
-	if e.transport != nil || now.Sub(r.at) < Window/2 {
-		return
+	if e.perPacket() || now.Sub(r.at) < Window/2 {
+		return false
 	}
 	sign := r.at != 0 && (queue > deepQueues*fullQueue || queue > fullQueue && r.nacked*lostShare > r.packets)
 	onTrial := e.probeStart != 0
 	if r.at, e.congested = now, false; sign {
 		if r.signs++; r.signs < signsNeeded && !onTrial {
-			return
+			return false
 		}
 		e.congested, e.cutAt = true, now
 	}
@@ -74,4 +74,5 @@ func (e *Estimator) Report(now clock.Time, queue time.Duration) {
 		e.probeStart, e.nextProbe = now, now.Add(probeInterval)
 	}
 	r.signs, r.since, r.sentBefore, r.packets, r.nacked = 0, now, e.sent, 0, 0
+	return sign
 }

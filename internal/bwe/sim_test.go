@@ -82,7 +82,7 @@ type tally struct {
 func newSim(sh shape, seed uint64) *sim {
 	s := &sim{
 		shape: sh, now: epoch, random: rand.New(rand.NewPCG(seed, 99)), link: link.New(sh.Link, seed, epoch.UTC()),
-		events: map[clock.Time][]func(){}, recorder: twcc.NewRecorder(1), e: New(true),
+		events: map[clock.Time][]func(){}, recorder: twcc.NewRecorder(1),
 	}
 	for i := range s.slots {
 		s.slots[i] = simSlot{target: topLayer, layer: topLayer}

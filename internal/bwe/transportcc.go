@@ -47,27 +47,33 @@ func (t *transportCC) size(seq rtc.Seq) int64 {
 // Sent notes a packet with a transport-wide sequence number. The numbers must count from 1, in the order of the wire.
 func (e *Estimator) Sent(now clock.Time, seq rtc.Seq, size int) {
 	e.Charge(now, size)
+	if e.transport == nil {
+		e.transport = &transportCC{loss: lossDetector{random: firstLoss, bursts: lossMemory / 8}}
+	}
 	t := e.transport
+	if e.inProbe(now) {
+		t.probe.sent++
+	}
 	t.newest, t.settled = seq, max(t.settled, seq-historySize+1)
 	*t.packet(seq) = sentPacket{at: now, offset: uint32(e.sent)}
 }
 
 // Repeated notes that a packet was retransmitted byte for byte, and so under its old number.
-func (e *Estimator) Repeated(seq rtc.Seq) {
-	if t := e.transport; t != nil && seq > t.newest-historySize {
-		t.packet(seq).repeated = true
+func (e *Estimator) Repeated(seq uint16) {
+	if t := e.transport; t != nil && uint16(t.newest)-seq < historySize {
+		t.packet(rtc.Seq(seq)).repeated = true
 	}
 }
 
-// Feedback takes a transport-cc message.
-func (e *Estimator) Feedback(now clock.Time, f rtc.TransportFeedback) {
-	t := e.transport
+// Feedback takes a transport-cc message, and reports whether it shows new congestion.
+func (e *Estimator) Feedback(now clock.Time, f rtc.TransportFeedback) (cut bool) {
+	t, cutBefore := e.transport, e.cutAt
 	if t == nil {
-		return
+		return false
 	}
 	seq := t.newest.Widen(f.First)
 	if seq <= max(0, t.newest-historySize+1) {
-		return
+		return false
 	}
 	if seq > t.reported+1 {
 		t.queue.restart() // Feedback was lost, so some delivered bytes can't be counted.
@@ -93,6 +99,7 @@ func (e *Estimator) Feedback(now clock.Time, f rtc.TransportFeedback) {
 		t.reported = max(t.reported, seq)
 	}
 	e.settle(now)
+	return e.cutAt != cutBefore
 }
 
 // settle passes on the fate of each packet that later ones have overtaken by more than the link's jitter.

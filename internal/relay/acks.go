@@ -19,9 +19,6 @@ const (
 	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
 	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
 	marginGrowth, marginDecay = 16, 32
-	// lossMemory is the number of packets over which loss is averaged, and firstLoss what is assumed at the start.
-	lossMemory = 400
-	firstLoss  = 0.02
 )
 
 // A sendLog numbers the packets to one listener, and finds from transport-cc feedback which of them were lost.
@@ -31,7 +28,6 @@ type sendLog struct {
 	heard  clock.Time // when feedback last came
 	// margin is how much longer than the mean RTT feedback must come after a packet, to show that it was lost.
 	margin  time.Duration
-	loss    float32
 	entries [logSize]logEntry
 }
 
@@ -60,7 +56,7 @@ func (l *sendLog) holds(seq rtc.Seq) bool { return seq > 0 && seq < l.next && se
 func (c *conn) number(now clock.Time, p outgoing) uint16 {
 	l := c.downlink.repair.log
 	if l == nil {
-		l = &sendLog{next: 1, judged: 1, loss: firstLoss}
+		l = &sendLog{next: 1, judged: 1}
 		c.downlink.repair.log = l
 	}
 	seq, e := l.next, logEntry{sentAt: millis(now), slot: -1}
@@ -71,18 +67,13 @@ func (c *conn) number(now clock.Time, p outgoing) uint16 {
 	}
 	*l.entry(seq) = e
 	l.next, l.judged = seq+1, max(l.judged, seq+1-logSize)
-	return uint16(seq)
-}
-
-// repeated notes that a packet is sent again under its old transport-wide sequence number.
-func (c *conn) repeated(outgoing) {}
-
-// randomLoss returns the share of packets that the listener's downlink loses.
-func (c *conn) randomLoss() float64 {
-	if l := c.downlink.repair.log; l != nil {
-		return float64(l.loss)
+	// Without RTX there is no padding to probe with, and the estimate must do with receiver reports.
+	if b, size := &c.downlink.bandwidth, p.size()+udpOverhead; c.paddingType() != 0 {
+		b.Sent(now, seq, size)
+	} else {
+		b.Charge(now, size)
 	}
-	return firstLoss
+	return uint16(seq)
 }
 
 // receiveAcks takes a transport-cc feedback message, and plans the retransmission of the video that it shows lost.
@@ -104,7 +95,6 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 		}
 		if e.status == lost {
 			l.margin = min(l.margin+rtt/marginGrowth, rtt)
-			l.loss = max(0, l.loss-1.0/lossMemory)
 		}
 		e.status = acknowledged
 	}
@@ -119,7 +109,6 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 
 // judge settles the fate of the packet l.judged, which has had time to arrive.
 func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
-	l.loss -= l.loss / lossMemory
 	// The copies of a retransmission follow each other, and either will do.
 	twin := l.entry(l.judged + 1)
 	if l.judged+1 == l.next || e.slot < 0 || twin.slot != e.slot || twin.seq != e.seq {
@@ -131,7 +120,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 		}
 		return
 	}
-	e.status, l.loss = lost, l.loss+1.0/lossMemory
+	e.status = lost
 	if e.slot >= 0 && twin == nil && experiment.acks && c.isLatest(int(e.slot), e.seq, l.judged) {
 		c.plan(request{now, rtc.SlotSSRC(int(e.slot), rtc.Video), e.seq}, rtc.Video)
 	}

@@ -124,8 +124,7 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 			next.record = d.audios[slot].record(h.Seq)
 		}
 		if c.formats.SlotRED[p.Codec()] != 0 {
-			next.record.redDepth = c.addRED(&next, slot, &p, redDepth(c.randomLoss()))
-			d.repair.budget.red += float32(len(next.payload) - len(p.Payload))
+			next.record.redDepth = c.addRED(&next, slot, &p, d.bandwidth.redDepth())
 		}
 		out.add(next)
 		// The loss of a slot's first packets leaves no gap, so the listener would not NACK them. They go twice.
@@ -134,6 +133,8 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 			out.add(next)
 		}
 		d.repair.budget.media += float32(len(p.Payload))
+		d.bandwidth.audioPayloads.bytes += len(p.Payload)
+		d.bandwidth.audioHeaders.bytes += next.header.Overhead() + udpOverhead
 		sent++
 	}
 	return sent

@@ -27,15 +27,14 @@ const (
 // bytes of payload, and decay exponentially.
 type budget struct {
 	media float32
-	spent float32 // on retransmissions and FEC
-	red   float32 // which is limited by its depth, and not here
+	spent float32 // on retransmissions and FEC; RED is limited by its depth instead
 }
 
 // age lets so much time pass.
 func (b *budget) age(elapsed time.Duration) {
 	kept := float32(budgetMemory) / float32(budgetMemory+elapsed)
 	// Arithmetic on numbers near the smallest float is slow, so each count decays towards one byte.
-	b.media, b.spent, b.red = 1+(b.media-1)*kept, 1+(b.spent-1)*kept, 1+(b.red-1)*kept
+	b.media, b.spent = 1+(b.media-1)*kept, 1+(b.spent-1)*kept
 }
 
 // allows reports whether repair has lately added less than a share to the media.
@@ -43,5 +42,5 @@ func (b *budget) allows(share float32) bool { return b.spent < share*max(b.media
 
 func (b *budget) spend(bytes int) { b.spent += float32(max(bytes, leastCost)) }
 
-// overhead returns the share that repair of all kinds has lately added to the media.
-func (b *budget) overhead() float64 { return float64((b.spent + b.red) / max(b.media, rtc.MaxPayload)) }
+// overhead returns the share that retransmissions and FEC have lately added to the media.
+func (b *budget) overhead() float64 { return float64(b.spent / max(b.media, leastMedia)) }

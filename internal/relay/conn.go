@@ -7,7 +7,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -89,10 +88,7 @@ type conn struct {
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
-	c.downlink = &downlink{slots: offer.Slots, width: width{videos: room.Slots}}
-	for slot := range c.downlink.videos {
-		c.downlink.videos[slot].target = topLayer
-	}
+	c.downlink = &downlink{slots: offer.Slots}
 	c.receivers = c.inline[:rtc.Kinds]
 	if c.simulcast = offer.Simulcast; c.simulcast != nil {
 		c.receivers = c.inline[:1+c.simulcast.Layers()]
@@ -263,6 +259,9 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 			c.receiveNACK(now, m.SSRC, m.Seq)
 		case rtc.TransportCC:
 			if hasFeedback {
+				if c.downlink.bandwidth.Feedback(now, feedback) {
+					c.reactToCongestion(now)
+				}
 				c.receiveAcks(now, feedback)
 			}
 		case rtc.KeyframeRequest:
@@ -295,6 +294,8 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 func (c *conn) measure(now clock.Time, echo capture.Echo) {
 	if echo.Held <= maxHeld {
 		c.path.measure(echo.RTT)
-		c.reviewWidth(now)
+		if c.downlink.bandwidth.Report(now, c.path.latest-c.path.least) {
+			c.reactToCongestion(now)
+		}
 	}
 }

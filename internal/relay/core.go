@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -91,7 +92,7 @@ func (c *core) nextStream(since uint64) trunk.Stream {
 func (c *core) carry(now clock.Time, ch assignment) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
-		s = &stage{core: c}
+		s = &stage{core: c, talkers: bwe.NewTalkers()}
 		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].assignment.opened > ch.opened })
 		c.stages, c.stagesByRoom[ch.room] = slices.Insert(c.stages, i, s), s
 	}

@@ -694,13 +694,13 @@ func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
 	for _, g := range guests {
 		g.silent = false
 	}
-	c.run(maxCalm + 15*time.Second)
+	c.run(47 * time.Second)
 	c.expectAll(c.now.Add(-time.Second), 125*ms, guests...)
 }
 
 func TestRandomLossIsNotTakenForCongestion(t *testing.T) {
 	c, _ := start(t, wire{delay: 80 * ms, jitter: 60 * ms, loss: 0.15}, clean, clean)
-	if c.run(20 * time.Second); c.relays[primary].core.counts[countNarrowed] > 0 {
+	if c.run(20 * time.Second); c.relays[primary].core.counts[countCongestions] > 0 {
 		t.Error("pictures were cut down")
 	}
 }
@@ -724,7 +724,7 @@ func TestAStallIsNotTakenForCongestion(t *testing.T) {
 		guests[0].down = lossy
 		c.run(1200 * ms)
 	}
-	if c.relays[primary].core.counts[countNarrowed] > 0 {
+	if c.relays[primary].core.counts[countCongestions] > 0 {
 		t.Error("pictures were cut down")
 	}
 }

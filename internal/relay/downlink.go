@@ -24,33 +24,47 @@ type downlink struct {
 	videos [room.Slots]videoSlot
 	ticked clock.Time
 
-	repair repair
-	width  width
+	repair    repair
+	bandwidth bandwidth
+	turn      int // the slot whose video a pacer serves first
 }
 
-// deliver puts in the outbox what the other seats have for this listener.
-func (c *conn) deliver(now clock.Time) {
+// deliver queues what the other seats have for this listener, a tick after it last did.
+func (c *conn) deliver(now clock.Time, tick time.Duration) {
 	d := c.downlink
-	quota := max(minQuota, int(min(now.Sub(d.ticked), longTick)/catchUpPace))
+	if d.ticked == 0 {
+		c.allocate(now)
+	}
 	d.repair.budget.age(min(now.Sub(d.ticked), budgetMemory))
 	d.ticked = now
 
-	sent, withheld, shed := 0, c.stage.withheld != 0, c.stage.shed(now)
-	for slot := range room.Slots {
-		source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]
-		if len(source.audios) > 0 && slot < d.slots[rtc.Audio] {
+	sent := 0
+	for slot := range d.slots[rtc.Audio] {
+		if source := &c.stage.seats[room.SeatInSlot(c.seat, slot)]; len(source.audios) > 0 {
 			sent += c.deliverAudio(now, slot, source)
 		}
-		if video := &d.videos[slot]; d.width.hides(slot) || shed {
-			video.suspend(now)
-		} else if !withheld && slot < d.slots[rtc.Video] && video.follow(now, source.video) {
-			sent += c.deliverVideo(now, slot, quota*int(video.from.catchUp())/minCatchUp)
+	}
+	switch {
+	case c.stage.shed(now):
+		for slot := range d.videos {
+			d.videos[slot].suspend(now)
+		}
+	case c.stage.withheld != 0:
+	case d.bandwidth.Limited():
+		sent += c.deliverPaced(now, tick)
+	default:
+		quota := max(minQuota, int(tick/catchUpPace))
+		for slot := range d.slots[rtc.Video] {
+			if video := &d.videos[slot]; video.follow(now, c.stage.seats[room.SeatInSlot(c.seat, slot)].video) {
+				sent += c.deliverVideo(now, slot, quota*int(video.from.catchUp())/minCatchUp)
+			}
 		}
 	}
-	d.width.sent += sent
+	d.bandwidth.Forwarded(sent)
 	c.core().counts[countForwarded] += uint64(sent)
 }
 
+// deliverVideo queues up to quota packets of a slot, and returns their number.
 func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 	if c.formats.SlotPlayoutDelay != 0 {
 		c.downlink.videos[slot].playout = c.playoutDelay(slot)
@@ -88,7 +102,7 @@ func (d *downlink) stop() {
 }
 
 func (c *conn) receiveKeyframeRequest(now clock.Time, ssrc uint32) {
-	if slot, kind, ok := rtc.SlotOf(ssrc); ok && kind == rtc.Video && !c.downlink.width.congested {
+	if slot, kind, ok := rtc.SlotOf(ssrc); ok && kind == rtc.Video && !c.downlink.bandwidth.Congested() {
 		c.downlink.videos[slot].rewind(now)
 	}
 }

@@ -41,7 +41,8 @@ type fecGroup struct {
 // queueVideo queues a slot's video packet for its first transmission.
 func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packet, sent *sentPacket) {
 	core := c.core()
-	core.outbox.add(outgoing{header: c.address(h, slot, p), payload: p.Payload, paddable: true, record: &sent.wireRecord})
+	paddable := !c.downlink.bandwidth.Limited() // Padding for GSO saves our CPU at the cost of the listener's bandwidth.
+	core.outbox.add(outgoing{header: c.address(h, slot, p), payload: p.Payload, paddable: paddable, record: &sent.wireRecord})
 	c.downlink.repair.budget.media += float32(len(p.Payload))
 	if c.formats.SlotFEC == 0 || !c.needsFEC(now, p.Capture) {
 		return
@@ -61,7 +62,7 @@ func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packe
 func (c *conn) needsFEC(now, capture clock.Time) bool {
 	// The packet and its retransmission take half an RTT each, the feedback another half, and the wait for it about as long.
 	late := now.Sub(capture)+2*c.path.rtt() > repairDeadline
-	return (late || experiment.allFEC) && !experiment.noFEC && c.randomLoss() > residualLoss && !c.downlink.width.congested
+	return (late || experiment.allFEC) && !experiment.noFEC && c.downlink.bandwidth.RandomLoss() > residualLoss && !c.downlink.bandwidth.Congested()
 }
 
 // queueFEC queues an FEC packet for each group that queueVideo has noted. FEC covers the padding, so the groups'

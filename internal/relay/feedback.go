@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -30,8 +31,6 @@ const (
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
 
-	// rttJitter is how far a good link's RTT may be above its least without a queue.
-	rttJitter = 50 * time.Millisecond
 	// rttCreep lets the least RTT follow a route that has become longer.
 	rttCreep = time.Millisecond
 )
@@ -61,7 +60,9 @@ func (p *path) rtt() time.Duration {
 }
 
 // queue returns how long packets have lately waited along the way.
-func (p *path) queue() time.Duration { return max(0, max(p.latest, p.smooth)-p.least-rttJitter) }
+func (p *path) queue() time.Duration {
+	return max(0, max(p.latest, p.smooth)-p.least-bwe.QueueThreshold)
+}
 
 // emptyReport is the keepalive: a receiver report with no blocks.
 var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
@@ -74,8 +75,9 @@ type reports struct {
 // tick sends the speaker what has gathered for them, and any feedback that is due.
 func (c *conn) tick(now clock.Time) {
 	c.retransmit(now)
+	tick := min(now.Sub(c.downlink.ticked), longTick) // The next is likely to be as long.
 	if c.listening = c.listens(now); c.listening {
-		c.deliver(now)
+		c.deliver(now, tick)
 	} else {
 		c.downlink.stop()
 	}
@@ -88,6 +90,9 @@ func (c *conn) tick(now clock.Time) {
 	c.sendQueued(now, feedback)
 	if c.listening {
 		c.requestKeyframe(now)
+		if c.downlink.bandwidth.Limited() && c.stage.withheld == 0 {
+			c.probe(now, tick)
+		}
 	}
 }
 
@@ -99,10 +104,10 @@ func (c *conn) sendQueued(now clock.Time, feedback []byte) {
 	}
 	c.reports.anything = now
 	to := recipient{c.addr, c.cipher, now, c}
-	core.outbox.sendQueued(&to, feedback)
+	c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, feedback))
 	if len(core.fecGroups) > 0 {
 		c.queueFEC()
-		core.outbox.sendQueued(&to, nil)
+		c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, nil))
 	}
 }
 
@@ -111,7 +116,8 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	probing := c.path.samples < probeEchoes && now.Sub(c.secured) < probeTime
 	since := now.Sub(r.sender)
 	unbounded := since >= unboundedEvery && c.path.queue() < unboundedEvery && c.capture.WantsEcho(now)
-	if probing && since >= probeEvery || unbounded || c.listening && since >= c.downlink.width.reportEvery() {
+	regular := c.listening && (since >= senderReportEvery || since >= bwe.Window && c.downlink.bandwidth.WantsReports())
+	if probing && since >= probeEvery || unbounded || regular {
 		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport(c.receivesMedia())
 		for _, receiver := range c.receivers {

@@ -27,8 +27,9 @@ const (
 
 	// bitrateWindow is the time constant of a layer's bitrate. It is one usual GOP, so that keyframes average out.
 	bitrateWindow = 2 * time.Second
-	// wireOverhead is what RTP, SRTP, UDP and IPv4 add to each payload, in bytes.
-	wireOverhead = rtc.Overhead + 28
+	// udpOverhead is what UDP and IPv4 add to each datagram, in bytes. With RTP and SRTP, a payload gains wireOverhead.
+	udpOverhead  = 28
+	wireOverhead = rtc.Overhead + udpOverhead
 )
 
 // A layer is one encoding of a speaker's camera: a simulcast layer, or the only video of a speaker who sends no simulcast.

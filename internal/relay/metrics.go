@@ -19,7 +19,8 @@ const (
 	countUnsent
 	countNACKed
 	countKeyframeAsked
-	countNarrowed
+	countCongestions
+	countProbeBytes
 	countShed
 	countVideoDropped
 	countReplayed
@@ -44,7 +45,8 @@ var countNames = [counts]struct{ name, help string }{
 	countUnsent:            {"unsent_datagrams", "Datagrams that the kernel would not take."},
 	countNACKed:            {"repair_requests", "Packets that speakers were asked to resend."},
 	countKeyframeAsked:     {"keyframe_requests", "Keyframe requests sent to speakers."},
-	countNarrowed:          {"narrowings", "Times that a listener's pictures were cut down to fit its link."},
+	countCongestions:       {"congestions", "Times that a listener's downlink was found full, and its bandwidth estimate was cut."},
+	countProbeBytes:        {"probe_bytes", "Bytes of padding sent to probe listeners' bandwidth."},
 	countShed:              {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
 	countVideoDropped:      {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
 	countReplayed:          {"replays", "Subscriptions started with a replay."},

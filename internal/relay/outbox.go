@@ -88,16 +88,25 @@ type numberer interface {
 // trip. All segments of a batch must have one size, except that the last may be shorter. So video is padded to match,
 // and a tick's packets mostly leave as one batch of video and one of audio.
 type outbox struct {
-	write     func([]rtc.Datagram)
-	queued    []outgoing
-	composed  []byte // the payloads of queued packets that lie in no history
-	sealed    []byte
-	datagrams []rtc.Datagram
+	write      func([]rtc.Datagram)
+	queued     []outgoing
+	composed   []byte // the payloads of queued packets that lie in no history
+	sealed     []byte
+	datagrams  []rtc.Datagram
+	unnumbered int // see sendQueued
 }
 
 func (o *outbox) add(p outgoing) { o.queued = append(o.queued, p) }
 
 func (o *outbox) empty() bool { return len(o.queued) == 0 }
+
+// wireSize returns the size on the wire of the queued packets from an index on.
+func (o *outbox) wireSize(from int) (bytes int) {
+	for i := range o.queued[from:] {
+		bytes += o.queued[from+i].size() + udpOverhead
+	}
+	return bytes
+}
 
 // space returns an empty slice to which one payload may be appended, and then passed to keep.
 func (o *outbox) space() []byte {
@@ -111,22 +120,23 @@ func (o *outbox) keep(payload []byte) []byte {
 	return payload
 }
 
-// sendQueued seals the queued packets, and the RTCP in feedback, for one listener. It returns their size in bytes.
-func (o *outbox) sendQueued(to *recipient, feedback []byte) (bytes int) {
+// sendQueued seals the queued packets, and the RTCP in feedback, for one listener. It returns the size on the wire
+// of those that got no new transport-wide sequence number.
+func (o *outbox) sendQueued(to *recipient, feedback []byte) (unnumbered int) {
 	if len(feedback) > 0 {
 		o.add(outgoing{payload: feedback, feedback: true})
 	}
-	before := len(o.sealed)
+	o.unnumbered = 0
 	for queued := range slices.Chunk(o.queued, sortWindow) {
 		for len(queued) > 0 {
 			queued = o.sealBatch(queued, to)
 		}
 	}
-	o.queued, o.composed, bytes = o.queued[:0], o.composed[:0], len(o.sealed)-before
+	o.queued, o.composed = o.queued[:0], o.composed[:0]
 	if len(o.sealed) >= flushAt {
 		o.flush()
 	}
-	return bytes
+	return o.unnumbered
 }
 
 // sealBatch makes one GSO batch of all the packets that can have its size, and one smaller packet as its last segment.
@@ -175,6 +185,9 @@ func largestFree(queued []outgoing, limit int) int {
 }
 
 func (o *outbox) seal(to *recipient, p *outgoing) {
+	if p.header.TransportID == 0 || p.repeat {
+		o.unnumbered += p.size() + udpOverhead
+	}
 	if p.feedback {
 		o.sealed = to.cipher.SealRTCP(o.sealed, p.payload)
 		return

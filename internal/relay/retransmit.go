@@ -94,9 +94,9 @@ func (c *conn) plan(q request, kind rtc.Kind) {
 	r.turn++
 	answer := &r.answered[int(r.turn)%len(r.answered)]
 	*answer = q
-	d.width.resent += c.path.copies()
+	d.bandwidth.Nacked()
 	// Video that is retransmitted into a full queue would only push out something newer.
-	if len(r.waiting) == maxWaiting || kind == rtc.Video && (d.width.congested || c.stage.shed(q.at)) {
+	if len(r.waiting) == maxWaiting || kind == rtc.Video && (d.bandwidth.Congested() || c.stage.shed(q.at)) {
 		core.counts[countRetransmitRefused]++
 		return
 	}
@@ -138,7 +138,7 @@ func (c *conn) retransmitOne(q request) {
 			r.rtxSeq[slot]++
 			again.header.Seq = rtc.Seq(r.rtxSeq[slot])
 		} else if again.header.TransportID != 0 {
-			c.repeated(again)
+			c.downlink.bandwidth.Repeated(again.header.TransportSeq)
 		}
 		r.budget.spend(len(again.payload))
 		core.counts[countRetransmitted]++
@@ -165,18 +165,23 @@ func (c *conn) videoAgain(slot int, seq uint16) (outgoing, bool) {
 	return outgoing{header: h, payload: payload, paddable: true, rtx: true, record: &sent.wireRecord}, true
 }
 
+// paddingType returns the payload type of padding, which is 0 if the listener has no RTX.
+func (c *conn) paddingType() uint8 {
+	return max(c.formats.SlotVideo[rtc.H264].RTX, c.formats.SlotVideo[rtc.VP8].RTX)
+}
+
 // pad queues RTX packets that hold only padding, to probe the listener's bandwidth, until they take up at least so many
 // bytes. It returns their size, which is 0 if the listener has no RTX.
 func (c *conn) pad(bytes int) (queued int) {
 	d := c.downlink
-	rtx := max(c.formats.SlotVideo[rtc.H264].RTX, c.formats.SlotVideo[rtc.VP8].RTX)
+	rtx := c.paddingType()
 	h := rtc.Header{SSRC: rtc.SlotRTXSSRC(0), Type: rtx, Time: uint32(d.videos[0].time), TransportID: c.formats.SlotTransportCC[rtc.Video]}
 	for rtx != 0 && queued < bytes {
 		d.repair.rtxSeq[0]++
 		h.Seq = rtc.Seq(d.repair.rtxSeq[0])
 		padding := outgoing{header: h, padding: rtc.MaxPadding}
 		c.core().outbox.add(padding)
-		queued += padding.size()
+		queued += padding.size() + udpOverhead
 	}
 	return queued
 }

@@ -38,8 +38,9 @@ type seat struct {
 }
 
 type audio struct {
-	from *stream
-	seq  int64
+	from  *stream
+	seq   int64
+	level uint8
 }
 
 // onAir reports whether something was captured since the seat's join or unmute.
@@ -63,7 +64,7 @@ func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool
 	if s.audio != from || replay && now.Sub(p.Capture) > replayedAudio {
 		return false
 	}
-	s.audios = append(s.audios, audio{from, p.Seq})
+	s.audios = append(s.audios, audio{from, p.Seq, p.Level})
 	return true
 }
 

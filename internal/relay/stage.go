@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -63,6 +64,8 @@ type stage struct {
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
 	presence      roomPresence
+	talkers       bwe.Talkers
+	gallery       bool // see galleryCeiling
 
 	link       link
 	linkNeeded clock.Time
@@ -209,6 +212,9 @@ func (s *stage) tick(now clock.Time) {
 	remote := false
 	for i := range s.seats {
 		seat := &s.seats[i]
+		for _, audio := range seat.audios {
+			s.talkers.Hear(i, audio.level)
+		}
 		seat.audios = seat.audios[:0]
 		for _, st := range seat.streams {
 			remote = remote || !st.local
@@ -242,6 +248,7 @@ func (s *stage) sendNACKs(now clock.Time) {
 }
 
 func (s *stage) tidy(now clock.Time) {
+	elapsed := now.Sub(s.tidied)
 	s.tidied = now
 	s.notePresence(now)
 	for i := range s.seats {
@@ -254,6 +261,7 @@ func (s *stage) tidy(now clock.Time) {
 			c.abandon()
 		}
 	}
+	s.allocate(now, elapsed)
 	for _, sub := range s.subscriptions {
 		if sub.scope == trunk.Everything {
 			s.needLink(now, now)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -21,7 +22,7 @@ const (
 
 // These are the targets of a videoSlot that name no particular layer.
 const (
-	noLayer  = -1
+	noLayer  = bwe.Paused
 	topLayer = trunk.Layers
 )
 

@@ -52,3 +52,11 @@ func SeatInSlot(listener, slot int) int {
 	}
 	return slot
 }
+
+// SlotOfSeat is the inverse of SeatInSlot. A listener has no slot for their own seat.
+func SlotOfSeat(listener, seat int) (slot int, ok bool) {
+	if seat > listener {
+		return seat - 1, true
+	}
+	return seat, seat != listener
+}
