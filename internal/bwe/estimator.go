@@ -25,8 +25,8 @@ const (
 	// QueueThreshold is how far a good link's delay may be above its minimum without a queue.
 	QueueThreshold = 50 * time.Millisecond
 
-	// A probe tries probeGain times the estimate. On a link that has no more to give, that queues a third of a Window.
-	probeGain = 4.0 / 3
+	// A probe tries probeGain times the estimate. On a link that has no more to give, that queues 60 ms.
+	probeGain = 1.3
 	// The first probe follows congestion by probeInterval. Each failed probe doubles the wait.
 	probeInterval = time.Second
 

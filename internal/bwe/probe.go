@@ -12,7 +12,7 @@ const (
 	// A probe has succeeded if the link delivered passGain times the estimate.
 	passGain        = 1.2
 	minProbePackets = minSamples * 3 / 2
-	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 67 ms of queue, once.
+	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 60 ms of queue, once.
 	maxProbeDoublings = 2
 )
 
