@@ -25,8 +25,8 @@ const (
 	// QueueThreshold is how far a good link's delay may be above its minimum without a queue.
 	QueueThreshold = 50 * time.Millisecond
 
-	// A probe tries probeGain times the estimate. On a link that has no more to give, that queues 60 ms.
-	probeGain = 1.3
+	// A probe tries probeGain times the estimate. On a link that has no more to give, that queues 50 ms.
+	probeGain = 1.25
 	// The first probe follows congestion by probeInterval. Each failed probe doubles the wait.
 	probeInterval = time.Second
 
@@ -84,6 +84,11 @@ func (e *Estimator) VideoBudget(now clock.Time, tick time.Duration) int {
 		return math.MaxInt
 	}
 	return max(e.bytesUntil(now, now.Add(tick)), e.Padding(now, tick))
+}
+
+// Backlogged reports whether a link of the estimated rate has a queue by now, so that what can be left out should be.
+func (e *Estimator) Backlogged(now clock.Time) bool {
+	return e.congested || e.idle.Sub(now) > QueueThreshold
 }
 
 // bytesUntil returns how many more bytes would keep a link of the estimated rate busy until t.

@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -12,7 +13,7 @@ const (
 	// A probe has succeeded if the link delivered passGain times the estimate.
 	passGain        = 1.2
 	minProbePackets = minSamples * 3 / 2
-	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 60 ms of queue, once.
+	// maxProbeDoublings keeps probes 4 s apart at most. A failed one costs audio 50 ms of queue, once.
 	maxProbeDoublings = 2
 )
 
@@ -72,16 +73,21 @@ func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
 func (e *Estimator) finishProbe(now clock.Time) {
 	p, random := &e.transport.probe, e.transport.loss.explained()
 	p.rising = false
-	if p.delivery.n < minSamples || p.delivery.slope() <= 0 || p.lost > p.settled*(2*random+lossMargin) {
+	if p.delivery.n < minSamples || p.delivery.slope() <= 0 {
 		e.probeFailed(now, maxProbeDoublings)
 		return
 	}
 	// A receiver that stalls reports its packets closer together than they were sent.
 	delivered := min(1/p.delivery.slope(), probeGain*e.rate)
-	if delivered < passGain*e.rate {
+	// A short queue drops what a long one would delay. So loss counts, as far as it is a standard deviation above random.
+	dropped := max(0, p.lost-random*p.settled-math.Sqrt(random*p.settled)) / max(1, p.settled)
+	switch {
+	case delivered < passGain*e.rate:
 		e.rate = max(minRate, (e.rate+max(delivered, e.rate/probeGain))/2)
 		e.probeFailed(now, maxProbeDoublings)
-		return
+	case delivered*(1-dropped) < passGain*e.rate:
+		e.probeFailed(now, maxProbeDoublings)
+	default:
+		e.rate, e.probeStart, e.failures, p.rising = delivered*(1-dropped), 0, 0, true
 	}
-	e.rate, e.probeStart, e.failures, p.rising = delivered, 0, 0, true
 }

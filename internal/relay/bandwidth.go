@@ -16,6 +16,8 @@ const (
 	// layers must fit under galleryCeiling on any link. That is in bit/s, with the audio and the repair.
 	maxLargeTiles  = 4
 	galleryCeiling = 2.3e6
+	// The repair of random loss adds at most maxRepairPerLoss times that loss. More is left over from congestion, and will pass.
+	maxRepairPerLoss = 6
 	// Audio comes in talk spurts. So its reserve rises at once, and falls by this share at each allocation.
 	audioRelease = 1.0 / 16
 )
@@ -82,6 +84,7 @@ func (c *conn) allocate(now clock.Time) {
 		return
 	}
 
+	repair := min(d.repair.budget.overhead(), maxRepairPerLoss*b.RandomLoss())
 	videos, slots := make([]bwe.Video, 0, room.Slots), make([]*videoSlot, 0, room.Slots)
 	for _, seat := range c.stage.talkers.Order() {
 		i, ok := room.SlotOfSeat(c.seat, int(seat))
@@ -89,7 +92,7 @@ func (c *conn) allocate(now clock.Time) {
 			continue
 		}
 		slot := &d.videos[i]
-		if rates, ok := layerRates(c.stage.seats[seat].video, d.repair.budget.overhead()); ok {
+		if rates, ok := layerRates(c.stage.seats[seat].video, repair); ok {
 			videos, slots = append(videos, bwe.Video{Rates: rates, Layer: slot.target}), append(slots, slot)
 		} else if slot.target = 0; b.Limited() {
 			slot.target = noLayer // A camera that starts must wait until its bitrate is known.
@@ -149,6 +152,17 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 		}
 	}
 	return sent
+}
+
+// worthRetransmitting reports whether the listener's link has room for a video packet to be sent again. A limited
+// link has none while it is backlogged, nor for a layer that the slot is leaving or has left.
+func (d *downlink) worthRetransmitting(q request) bool {
+	if !d.bandwidth.Limited() {
+		return true
+	}
+	i, _, _ := rtc.SlotOf(q.ssrc)
+	slot := &d.videos[i]
+	return !d.bandwidth.Backlogged(q.at) && slot.from != nil && !slot.aboveTarget() && slot.newest.Widen(q.seq) >= slot.switched
 }
 
 // aboveTarget reports whether the slot still sends a layer that it has been told to leave for a lower one.

@@ -95,8 +95,7 @@ func (c *conn) plan(q request, kind rtc.Kind) {
 	answer := &r.answered[int(r.turn)%len(r.answered)]
 	*answer = q
 	d.bandwidth.Nacked()
-	// Video that is retransmitted into a full queue would only push out something newer.
-	if len(r.waiting) == maxWaiting || kind == rtc.Video && (d.bandwidth.Congested() || c.stage.shed(q.at)) {
+	if len(r.waiting) == maxWaiting || kind == rtc.Video && (!d.worthRetransmitting(q) || c.stage.shed(q.at)) {
 		core.counts[countRetransmitRefused]++
 		return
 	}
