@@ -1,7 +1,6 @@
 package bwe
 
 import (
-	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -79,8 +78,11 @@ func (e *Estimator) finishProbe(now clock.Time) {
 	}
 	// A receiver that stalls reports its packets closer together than they were sent.
 	delivered := min(1/p.delivery.slope(), probeGain*e.rate)
-	// A short queue drops what a long one would delay. So loss counts, as far as it is a standard deviation above random.
-	dropped := max(0, p.lost-random*p.settled-math.Sqrt(random*p.settled)) / max(1, p.settled)
+	// A short queue drops what a long one would delay. There loss counts, as far as it is above the random loss.
+	dropped := 0.0
+	if e.transport.shortQueue {
+		dropped = max(0, p.lost/max(1, p.settled)-random)
+	}
 	switch {
 	case delivered < passGain*e.rate:
 		e.rate = max(minRate, (e.rate+max(delivered, e.rate/probeGain))/2)

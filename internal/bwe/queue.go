@@ -89,7 +89,7 @@ func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, si
 		return
 	}
 	if !e.congested {
-		e.congested, e.cutAt, q.measurements = true, now, 0
+		e.congested, e.cutAt, e.transport.shortQueue, q.measurements = true, now, false, 0
 	}
 	switch {
 	case sent <= e.cutAt:
@@ -103,7 +103,7 @@ func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, si
 	default:
 		// The delay stays although video has stopped, so it is a longer route or another flow's queue, and not ours.
 		q.minDelay += q.run.minQueue
-		e.congested = false
+		e.congested, e.transport.shortQueue = false, true
 	}
 	q.restart()
 }

@@ -19,6 +19,8 @@ type transportCC struct {
 	queue queueDetector
 	loss  lossDetector
 	probe probe
+	// shortQueue is set if the latest congestion showed as loss and not as delay, or left a queue that may be full.
+	shortQueue bool
 }
 
 type sentPacket struct {
