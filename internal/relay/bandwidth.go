@@ -154,13 +154,13 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 	return sent
 }
 
-// worthRetransmitting reports whether the listener's link has room for a video packet to be sent again. A limited
-// link has none while it is backlogged, nor for a layer that the slot is leaving or has left.
+// worthRetransmitting reports whether the listener's link has room for a packet to be sent again. A congested link
+// has none. A limited one has none for video while it is backlogged, nor for a layer that the slot is leaving or has left.
 func (d *downlink) worthRetransmitting(q request) bool {
-	if !d.bandwidth.Limited() {
-		return true
+	i, kind, _ := rtc.SlotOf(q.ssrc)
+	if kind == rtc.Audio || !d.bandwidth.Limited() {
+		return !d.bandwidth.Congested()
 	}
-	i, _, _ := rtc.SlotOf(q.ssrc)
 	slot := &d.videos[i]
 	return !d.bandwidth.Backlogged(q.at) && slot.from != nil && !slot.aboveTarget() && slot.newest.Widen(q.seq) >= slot.switched
 }

@@ -95,7 +95,7 @@ func (c *conn) plan(q request, kind rtc.Kind) {
 	answer := &r.answered[int(r.turn)%len(r.answered)]
 	*answer = q
 	d.bandwidth.Nacked()
-	if len(r.waiting) == maxWaiting || kind == rtc.Video && (!d.worthRetransmitting(q) || c.stage.shed(q.at)) {
+	if len(r.waiting) == maxWaiting || !d.worthRetransmitting(q) || kind == rtc.Video && c.stage.shed(q.at) {
 		core.counts[countRetransmitRefused]++
 		return
 	}
