@@ -22,10 +22,11 @@ type Video struct {
 	Layer int
 }
 
-// A Demand is what a listener could use.
-type Demand struct {
-	All  float64 // the rate of the allocation that an unlimited link would get
-	Next float64 // the least estimate that would improve on the present allocation, or 0 if none would
+// A demand is what a listener uses, and could use.
+type demand struct {
+	used float64 // the rate of the present allocation
+	all  float64 // the rate of the allocation that an unlimited link would get
+	next float64 // the least estimate that would improve on the present allocation, or 0 if none would
 }
 
 // Fits reports whether the link can carry a rate, and have some room left.
@@ -34,8 +35,8 @@ func (e *Estimator) Fits(rate float64) bool { return rate <= keepShare*e.Rate() 
 // Allocate chooses a layer for each video, in order of priority, from what the audio's rate leaves of the estimate.
 // Every video gets its lowest layer before any gets its second. Higher layers must also fit under a ceiling.
 func (e *Estimator) Allocate(audio, ceiling float64, videos []Video) {
-	e.demand.All, _ = fill(audio, math.Inf(1), ceiling, videos, false, false)
-	_, e.demand.Next = fill(audio, e.Rate(), ceiling, videos, e.rising() || e.congested, true)
+	e.demand.all, _ = fill(audio, math.Inf(1), ceiling, videos, false, false)
+	e.demand.used, e.demand.next = fill(audio, e.Rate(), ceiling, videos, e.rising() || e.congested, true)
 }
 
 // fill returns the rate of the allocation that fits an estimate, and the least estimate at which more would fit.
@@ -49,6 +50,7 @@ func fill(audio, estimate, ceiling float64, videos []Video, hold, apply bool) (t
 	}
 	total = audio
 	for step := range MaxLayers {
+		full := false // A video has been refused a higher layer, so those after it must not move up.
 		for i := range videos {
 			v, c := &videos[i], &chosen[i]
 			if step == 0 {
@@ -63,10 +65,10 @@ func fill(audio, estimate, ceiling float64, videos []Video, hold, apply bool) (t
 				share = upgradeShare
 			}
 			switch {
-			case step > 0 && sum > ceiling*share/keepShare:
-				c.stopped = true
+			case step > 0 && sum > ceiling*share/keepShare || full && layer > v.Layer:
+				c.stopped, full = true, true
 			case sum > estimate*share || hold && layer > v.Layer:
-				if c.stopped = true; next == 0 || sum/share < next {
+				if c.stopped, full = true, step > 0; next == 0 || sum/share < next {
 					next = sum / share
 				}
 			default:

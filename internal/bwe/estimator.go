@@ -43,7 +43,7 @@ type Estimator struct {
 	congested bool
 	cutAt     clock.Time // when the latest congestion was detected
 
-	demand     Demand
+	demand     demand
 	probeStart clock.Time // of the probe that is running or awaits its result; otherwise 0
 	nextProbe  clock.Time
 	failures   int // of probes, in a row

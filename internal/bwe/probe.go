@@ -33,7 +33,7 @@ func (e *Estimator) inProbe(sent clock.Time) bool {
 }
 
 func (e *Estimator) wantsProbe() bool {
-	return e.Limited() && !e.congested && e.rate < headroom*e.demand.All
+	return e.Limited() && !e.congested && e.rate < headroom*e.demand.all
 }
 
 // rising reports whether the estimate is in the middle of a climb.

@@ -12,24 +12,29 @@ const (
 	fullQueue  = 150 * time.Millisecond
 	deepQueues = 3
 	lostShare  = 8
-	// A stall at either end looks the same for a moment, so it takes signsNeeded in a row, a Window apart.
-	signsNeeded = 7
+	// A stall at either end looks the same for a moment, so the signs must last for signWindows times a Window.
+	signWindows = 6
+	// A full queue drops most of our sender reports too. They go more often while one packet in heavyShare is NACKed.
+	heavyShare = 3
+
+	// A trial lasts trialIntervals times probeInterval: a wait for keyframes, and as long again for a queue to build.
+	trialIntervals = 3
 	// maxTrialDoublings keeps trials 32 s apart at most. A failed one fills the link's queue.
 	maxTrialDoublings = 5
 )
 
-// reports is the state of a listener without transport-cc. Their RTT is sampled too seldom to measure a delivery rate
-// or a short probe. So congestion halves the rate, and a probe is a trial: video at a higher rate, for a probeInterval.
+// reports is the state of a listener without transport-cc. Their RTT is sampled too seldom to time a queue or a short
+// probe. So the delivery rate comes from their NACKs, and a probe is a trial: video at a higher rate for a while.
 type reports struct {
-	at    clock.Time // of the last that was looked at
-	signs int
+	at        clock.Time // of the last that was looked at
+	firstSign clock.Time // of those in a row; 0 if the last report was none
 
 	// These count from the last report that was no sign.
 	since           clock.Time
 	sentBefore      int64 // bytes
 	packets, nacked int
 
-	proven float64 // the estimate before the trial
+	proven float64 // the estimate to go back to if the trial fails
 }
 
 // Forwarded notes media packets that were sent for the first time.
@@ -40,7 +45,8 @@ func (e *Estimator) Nacked() { e.reports.nacked++ }
 
 // WantsReports reports whether the RTT should be sampled in every Window.
 func (e *Estimator) WantsReports() bool {
-	return !e.perPacket() && (e.reports.signs > 0 || e.Limited())
+	r := &e.reports
+	return (r.firstSign != 0 || e.Limited() || r.nacked > minSamples && r.nacked*heavyShare > r.packets) && !e.perPacket()
 }
 
 // Report takes how far the RTT of a receiver report is above the minimum, and reports whether that shows new congestion.
@@ -49,30 +55,42 @@ func (e *Estimator) Report(now clock.Time, queue time.Duration) (cut bool) {
 	if e.perPacket() || now.Sub(r.at) < Window/2 {
 		return false
 	}
-	sign := r.at != 0 && (queue > deepQueues*fullQueue || queue > fullQueue && r.nacked*lostShare > r.packets)
-	onTrial := e.probeStart != 0
-	if r.at, e.congested = now, false; sign {
-		if r.signs++; r.signs < signsNeeded && !onTrial {
-			return false
-		}
-		e.congested, e.cutAt = true, now
+	onTrial, lossy := e.probeStart != 0, r.nacked*lostShare > r.packets
+	sign := r.at != 0 && (queue > deepQueues*fullQueue || queue > fullQueue && (lossy || onTrial))
+	r.at, e.congested = now, false
+	if sign && r.firstSign == 0 {
+		r.firstSign = now
 	}
 	switch {
-	case sign && onTrial:
-		e.failures = min(e.failures+1, maxTrialDoublings)
-		e.cut(now, r.proven, 0)
-	case sign:
-		e.cut(now, min(e.Rate(), bitrate(e.sent-r.sentBefore, now.Sub(r.since)))/2, 0)
+	case !sign:
+		e.tryMore(now)
+	case onTrial:
+		e.congested, e.failures = true, min(e.failures+1, maxTrialDoublings)
+		e.cut(now, r.proven, queue)
+	case now.Sub(r.firstSign) >= signWindows*Window:
+		// If a share p of packets is lost, each is NACKed p/(1-p) times until it arrives. A deep queue loses none.
+		delivered := min(0.5, float64(r.packets)/float64(1+r.packets+r.nacked))
+		e.congested, e.failures = true, max(1, e.failures)
+		e.cut(now, delivered*min(e.Rate(), bitrate(e.sent-r.sentBefore, now.Sub(r.since))), queue)
+	default:
+		return false
+	}
+	r.firstSign, r.since, r.sentBefore, r.packets, r.nacked = 0, now, e.sent, 0, 0
+	return sign
+}
+
+// tryMore starts a trial if one is due, and lifts the limit once the listener has had all that they could use.
+func (e *Estimator) tryMore(now clock.Time) {
+	switch {
 	case !e.Limited() || now < e.nextProbe:
-	case e.demand.Next == 0:
+	case e.demand.next == 0:
 		e.rate, e.probeStart, e.failures = 0, 0, 0
 	default:
-		if onTrial {
-			e.failures = 0
+		e.reports.proven = min(e.rate, e.demand.used/upgradeShare)
+		if e.probeStart != 0 {
+			e.rate *= 2 // The last trial passed.
 		}
-		r.proven, e.rate, e.idle = e.rate, max(probeGain*e.rate, e.demand.Next), now
-		e.probeStart, e.nextProbe = now, now.Add(probeInterval)
+		e.rate, e.idle = max(probeGain*e.rate, e.demand.next), now
+		e.probeStart, e.nextProbe = now, now.Add(trialIntervals*probeInterval)
 	}
-	r.signs, r.since, r.sentBefore, r.packets, r.nacked = 0, now, e.sent, 0, 0
-	return sign
 }

@@ -26,6 +26,7 @@ const (
 type bandwidth struct {
 	bwe.Estimator
 	allocated clock.Time
+	rationed  bool // the slots' targets come from chooseLayers
 	// The audio's payloads, which each level of RED repeats, and its headers.
 	audioPayloads, audioHeaders audioReserve
 	maxREDDepth                 uint8
@@ -77,12 +78,24 @@ func (c *conn) allocate(now clock.Time) {
 	for b.maxREDDepth = maxREDDepth; b.maxREDDepth > 0 && !b.Fits(b.audioRate(b.maxREDDepth)); {
 		b.maxREDDepth--
 	}
-	if !b.Limited() && !c.stage.gallery {
-		for i := range d.videos {
-			d.videos[i].target = topLayer
-		}
-		return
+	if b.Limited() || c.stage.gallery {
+		b.rationed = true
+		c.chooseLayers()
+	} else if b.rationed {
+		b.rationed = false
+		d.targetTopLayers()
 	}
+}
+
+func (d *downlink) targetTopLayers() {
+	for i := range d.videos {
+		d.videos[i].target = topLayer
+	}
+}
+
+// chooseLayers shares the estimate among the slots, the talker's first.
+func (c *conn) chooseLayers() {
+	d, b := c.downlink, &c.downlink.bandwidth
 
 	repair := min(d.repair.budget.overhead(), maxRepairPerLoss*b.RandomLoss())
 	videos, slots := make([]bwe.Video, 0, room.Slots), make([]*videoSlot, 0, room.Slots)

@@ -89,6 +89,7 @@ type conn struct {
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
 	c.downlink = &downlink{slots: offer.Slots}
+	c.downlink.targetTopLayers()
 	c.receivers = c.inline[:rtc.Kinds]
 	if c.simulcast = offer.Simulcast; c.simulcast != nil {
 		c.receivers = c.inline[:1+c.simulcast.Layers()]
