@@ -22,7 +22,7 @@ const (
 // playoutDelay returns the bounds for a slot's jitter buffer: at least enough for one retransmission on either hop.
 // The uplink of a speaker who sends to the other relay is not known.
 func (c *conn) playoutDelay(slot int) rtc.PlayoutDelay {
-	least := retransmissionTime(c.randomLoss(), c.path.rtt())
+	least := retransmissionTime(c.downlink.bandwidth.RandomLoss(), c.path.rtt())
 	if speaker := c.stage.seats[room.SeatInSlot(c.seat, slot)].conn; speaker != nil {
 		least = max(least, retransmissionTime(float64(speaker.uplinkLoss), speaker.path.rtt()))
 	}
