@@ -72,7 +72,14 @@ func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
 // behind opens a Chromium whose UDP to any relay crosses an emulated link. The
 // page's answers are changed to name a detour in place of the relay's UDP port.
 func (c *cell) behind(settings scenario.Link, seed uint64, allowTCP bool) *browser {
-	n := &network{t: c.t, link: link.New(settings, seed, time.Now())}
+	return c.through(c.newNetwork(settings, seed), allowTCP)
+}
+
+func (c *cell) newNetwork(settings scenario.Link, seed uint64) *network {
+	return &network{t: c.t, link: link.New(settings, seed, time.Now())}
+}
+
+func (c *cell) through(n *network, allowTCP bool) *browser {
 	detours := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		fmt.Fprint(w, n.detour(must(net.ResolveUDPAddr("udp", r.URL.RawQuery))))
@@ -94,6 +101,8 @@ type network struct {
 	t    *testing.T
 	mu   sync.Mutex
 	link *link.Link
+	// downlink, if not nil, sees each datagram from a relay, and returns what decides at the link's end whether it arrives.
+	downlink func(datagram []byte) (arrives func() bool)
 }
 
 // detour returns a port that leads to a relay's.
@@ -134,8 +143,16 @@ func (n *network) carry(socket *net.UDPConn, path *link.Path, route func(from ne
 		delays, copies := path.Pass(time.Now(), size)
 		n.mu.Unlock()
 		datagram, send := slices.Clone(buffer[:size]), route(from)
+		arrives := func() bool { return true }
+		if path == n.link.Down && n.downlink != nil {
+			arrives = n.downlink(datagram)
+		}
 		for _, delay := range delays[:copies] {
-			time.AfterFunc(delay, func() { send(datagram) })
+			time.AfterFunc(delay, func() {
+				if arrives() {
+					send(datagram)
+				}
+			})
 		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 const (
 	// logSize is how many packets may await feedback: half a second of 20 Mbit/s.
 	logSize = 1024
+	// A slot opens with a burst of up to openingBurst packets, and a browser never NACKs those before the first that it
+	// gets. So these count as lost unless they are acknowledged.
+	openingBurst = minQuota
 	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
 	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
 	marginGrowth, marginDecay = 16, 32
@@ -25,17 +28,18 @@ const (
 type sendLog struct {
 	next   rtc.Seq    // the next transport-wide sequence number
 	judged rtc.Seq    // the first packet that may still be on its way
-	heard  clock.Time // when feedback last came
+	heard  clock.Time // when feedback last came, or when the first is expected
 	// margin is how much longer than the mean RTT feedback must come after a packet, to show that it was lost.
 	margin  time.Duration
 	entries [logSize]logEntry
 }
 
 type logEntry struct {
-	sentAt uint16 // in milliseconds that wrap
-	seq    uint16 // in its slot's video, as a first transmission or as RTX
-	slot   int8   // -1 if it is not video
-	status status
+	// sentAt is in milliseconds that wrap, as is firstSentAt, which for RTX is when the original was sent.
+	sentAt, firstSentAt uint16
+	seq                 uint16 // in its slot's video, as a first transmission or as RTX
+	slot                int8   // -1 if it is not video
+	status              status
 }
 
 // A status is what is known of a packet's fate. It only rises, but from lost to acknowledged.
@@ -56,14 +60,20 @@ func (l *sendLog) holds(seq rtc.Seq) bool { return seq > 0 && seq < l.next && se
 func (c *conn) number(now clock.Time, p outgoing) uint16 {
 	l := c.downlink.repair.log
 	if l == nil {
-		l = &sendLog{next: 1, judged: 1}
+		l = &sendLog{next: 1, judged: 1, heard: now.Add(c.path.rtt())}
 		c.downlink.repair.log = l
 	}
-	seq, e := l.next, logEntry{sentAt: millis(now), slot: -1}
+	seq, e := l.next, logEntry{sentAt: millis(now), firstSentAt: millis(now), slot: -1}
 	if slot, kind, ok := rtc.SlotOf(p.header.SSRC); ok && kind == rtc.Video {
 		e.slot, e.seq = int8(slot), uint16(p.header.Seq)
+		if p.header.Seq <= openingBurst {
+			e.status = missing
+		}
 	} else if slot, ok := rtc.SlotOfRepair(p.header.SSRC); ok && p.rtx {
 		e.slot, e.seq = int8(slot), binary.BigEndian.Uint16(p.payload)
+		if earlier := l.next.Widen(p.record.transportSeq); l.holds(earlier) {
+			e.firstSentAt = l.entry(earlier).firstSentAt
+		}
 	}
 	*l.entry(seq) = e
 	l.next, l.judged = seq+1, max(l.judged, seq+1-logSize)
@@ -98,8 +108,9 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 		}
 		e.status = acknowledged
 	}
+	// While the budget is spent the packets stay unjudged, so that those which were lost get their turn.
 	sentBy := millis(now.Add(-rtt - l.margin))
-	for ; l.judged < l.next && int16(sentBy-l.entry(l.judged).sentAt) >= 0; l.judged++ {
+	for ; l.judged < l.next && int16(sentBy-l.entry(l.judged).sentAt) >= 0 && c.downlink.repair.budget.allows(videoShare); l.judged++ {
 		// An unreported packet before this message's range was in a message that got lost, and has most likely arrived.
 		if e := l.entry(l.judged); e.status != unreported || l.judged >= first {
 			c.judge(now, l, e)
@@ -121,17 +132,13 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 		return
 	}
 	e.status = lost
-	if e.slot >= 0 && twin == nil && experiment.acks && c.isLatest(int(e.slot), e.seq, l.judged) {
+	if e.slot < 0 || twin != nil || !experiment.acks || time.Duration(millis(now)-e.firstSentAt)*time.Millisecond > rtc.Patience {
+		return
+	}
+	// The packet may have been sent again since, in answer to a NACK.
+	if sent := c.downlink.videos[e.slot].find(e.seq); sent != nil && sent.transportSeq == uint16(l.judged) {
 		c.plan(request{now, rtc.SlotSSRC(int(e.slot), rtc.Video), e.seq}, rtc.Video)
 	}
-}
-
-// isLatest reports whether a video packet has not been sent again since it had a transport-wide sequence number, and is
-// recent enough to be worth it.
-func (c *conn) isLatest(slot int, seq uint16, transportSeq rtc.Seq) bool {
-	s := &c.downlink.videos[slot]
-	sent := s.find(seq)
-	return sent != nil && sent.transportSeq == uint16(transportSeq) && int32(uint32(s.time)-sent.time) < int32(rtc.H264.Ticks(clock.Time(rtc.Patience)))
 }
 
 // leaveToFeedback reports whether a NACK of video needs no answer, because feedback has acknowledged the packet or

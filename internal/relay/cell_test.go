@@ -40,6 +40,7 @@ type cell struct {
 	thin   bool
 	real   bool
 	offer  func() *rtc.Offer // of each new connection
+	stock  bool              // new guests repair loss as browsers do
 	seats  room.Seats
 	relays [2]*testRelay
 	guests []*guest
@@ -305,6 +306,7 @@ type end struct {
 	seen        map[rtc.Header][]byte
 	receivers   [room.Slots * rtc.Kinds]*rtc.Receiver
 	got         [room.Slots * rtc.Kinds][]rtc.Packet
+	stock       *stockEnd
 }
 
 // join seats a new guest, connected to both relays and sending to the primary.
@@ -330,6 +332,9 @@ func (g *guest) connect(relay int) {
 	e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
 	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, c.offer(), e.credentials); err != nil {
 		c.Fatal(err)
+	}
+	if c.stock {
+		e.stock = newStockEnd(e, c.offer().Formats)
 	}
 	client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(relay)})
 	conn := r.core.byUfrag[e.credentials.Ufrag]
@@ -397,6 +402,10 @@ func (g *guest) step() {
 		if age%(2*time.Second) == 0 {
 			e.send(e.check())
 		}
+		if e.stock != nil {
+			e.stock.step(age)
+			continue
+		}
 		for _, r := range e.receivers {
 			if r != nil {
 				e.sendRTCP(rtc.AppendNack(nil, rtc.AudioSSRC, r.SSRC(), r.Missing(g.cell.now, 2*g.up.delay+g.up.jitter, nil)))
@@ -460,8 +469,18 @@ func (e *end) receiveMedia(data []byte) {
 		g.cell.Fatalf("packet %d of SSRC %x does not open, or its nonce was used for other bytes", p.Seq, p.SSRC)
 	}
 	e.seen[key] = sealed
-	r, i := e.receiver(p.SSRC)
+	ssrc, carrier := p.SSRC, p.Type
+	if e.stock != nil {
+		if e.stock.drop(p) {
+			return
+		}
+		ssrc = e.stock.arrive(p)
+	}
+	r, i := e.receiver(ssrc)
 	r.Receive(g.cell.now, p, func(p rtc.Packet) {
+		if e.stock != nil {
+			e.stock.decoded(p, carrier)
+		}
 		e.got[i] = append(e.got[i], p)
 		s := readStamp(p.Payload)
 		id := frameID{s.Speaker, s.Video, s.Frame}
@@ -482,7 +501,7 @@ func (e *end) receiveFeedback(data []byte) {
 			g.camera.receiveNACK(e, m)
 		case m.Type == rtc.Nack:
 			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
-			if packet := e.sent[key]; packet != nil {
+			if packet := e.sent[key]; packet != nil && (e.stock == nil || e.stock.mayRetransmit(key)) {
 				e.send(packet)
 			}
 		case m.Type == rtc.SenderReport && m.SSRC == rtc.SlotSSRC(0, rtc.Audio):

@@ -179,7 +179,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		layer = trunk.Layer(i + 1)
 		receiver = c.videoReceiver(layer)
 	}
-	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
+	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, receiver, kind, layer, p) }); !repair {
 		c.mediaAt, c.elsewhere = now, false
 		if seat := &c.stage.seats[c.seat]; seat.Live() {
 			seat.requests.see(now)
@@ -194,11 +194,14 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 
 // receiveMedia takes each of the speaker's packets once. Those of a muted seat
 // keep the bounds on capture time up to date, and go no further.
-func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
+func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Layer: layer, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	if codec, ok := c.formats.Camera.Find(p.Type); ok && packet.Video {
 		packet.Key = rtc.StartsKeyframe(codec, p.Payload)
+		if !packet.Key {
+			receiver.NoOpening(now, p.Seq)
+		}
 		if packet.VP8 = codec == rtc.VP8; packet.VP8 {
 			packet.Payload = rtc.AppendPlainVP8(c.core().vp8[:0], p.Payload)
 		}

@@ -70,6 +70,9 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 		c.downlink.videos[slot].playout = c.playoutDelay(slot)
 	}
 	var p trunk.Packet
+	if c.downlink.videos[slot].newest == 0 {
+		quota = min(quota, openingBurst)
+	}
 	for ; sent < quota; sent++ {
 		h, record := c.downlink.videos[slot].take(now, &c.formats.SlotVideo, &p)
 		if record == nil {

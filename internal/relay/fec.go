@@ -23,8 +23,8 @@ var experiment = func() (e struct {
 
 const (
 	// repairDeadline is how long after its capture a frame should be whole at a listener. It leaves a browser
-	// 100 ms of the promised 400 to decode and show it.
-	repairDeadline = 300 * time.Millisecond
+	// 70 ms of the promised 400 to decode and show it.
+	repairDeadline = 330 * time.Millisecond
 	// fecGroupSize is the most packets that one FEC packet protects. At 5% loss, one such group in 45 loses two.
 	fecGroupSize = 4
 	// maxFECDatagram fits an Ethernet frame over IPv6. An FEC packet is a little larger than those that it protects.

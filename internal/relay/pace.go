@@ -8,6 +8,9 @@ import "time"
 const (
 	shortTick = 10 * time.Millisecond
 	longTick  = 80 * time.Millisecond
+	// A client that sends no FEC, as no browser does, needs that slack for retransmissions. A browser also sizes its
+	// jitter buffers for the longest wait, so all its packets pay it. stockTick bounds the tick of a room that has one.
+	stockTick = 20 * time.Millisecond
 
 	// The tick grows linearly from shortTick at easyLoad to longTick at hardLoad.
 	easyLoad = 0.2
@@ -28,6 +31,14 @@ func (l *load) observe(worked, elapsed time.Duration) {
 func (l load) tick() time.Duration {
 	share := max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad)))
 	return shortTick + time.Duration(share*load(longTick-shortTick))
+}
+
+// tickFor returns the tick of one room on a loop whose tick is given.
+func tickFor(tick time.Duration, stock bool) time.Duration {
+	if stock {
+		return min(tick, stockTick)
+	}
+	return tick
 }
 
 // average returns an exponential moving average after a sample that held for some time.

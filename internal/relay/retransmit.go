@@ -57,12 +57,13 @@ func (p *path) copies() int {
 }
 
 // sameRequest returns how long after a retransmission a NACK of the same packet is ignored. If the RTT is short, that
-// is until the retransmission could have arrived: to answer twice would make a late loop later.
+// is until the retransmission could have arrived: to answer twice would make a late loop later. It is an eighth
+// less, so that jitter does not void the NACKs of a client that repeats them once in each RTT.
 func (p *path) sameRequest() time.Duration {
 	if p.copies() == 1 {
 		return max(sameRequest, p.least/4)
 	}
-	return max(sameRequest, p.least)
+	return max(sameRequest, p.least*7/8)
 }
 
 func (c *conn) receiveNACK(now clock.Time, ssrc uint32, seq uint16) {

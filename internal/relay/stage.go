@@ -54,6 +54,7 @@ type stage struct {
 	nackAt   [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
+	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
@@ -141,7 +142,7 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 // keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
 	if !s.thin() {
-		s.due = s.ticked.Add(cmp.Or(experiment.tick, s.core.tick))
+		s.due = s.ticked.Add(cmp.Or(experiment.tick, tickFor(s.core.tick, s.stock)))
 	}
 }
 
@@ -201,10 +202,12 @@ func (s *stage) tick(now clock.Time) {
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
 	}
+	s.stock = false
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
 			c.tick(now)
 			if c.listening {
+				s.stock = s.stock || c.formats.FEC == 0
 				s.needLink(now, now)
 			}
 		}

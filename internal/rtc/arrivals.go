@@ -9,11 +9,9 @@ import (
 )
 
 const (
-	// maxArrivals bounds one report, so that it fits a datagram. At a report every
-	// 100 ms that is over 20 Mbit/s. Past it, the oldest go unreported.
-	maxArrivals = 256
-	// keptArrivals is how many packets are remembered after a report, in case one of them was only overtaken.
-	keptArrivals = 32
+	// maxArrivals bounds one report, so that it fits a datagram. It covers the burst with which eight slots open.
+	// Past it, the oldest go unreported.
+	maxArrivals = 512
 
 	referenceUnit = clock.Time(64 * time.Millisecond)
 	deltaUnit     = clock.Time(250 * time.Microsecond)
@@ -26,6 +24,7 @@ type Arrivals struct {
 	times    []clock.Time // zero for a packet that has not come
 	reported int          // how many of times the next report can leave out
 	started  bool
+	trimmed  bool // packets before first have been forgotten
 	reports  uint8
 }
 
@@ -36,15 +35,30 @@ func (a *Arrivals) Record(now clock.Time, p Packet, id uint8) {
 		return
 	}
 	seq := a.first.Widen(be.Uint16(number))
-	if !a.started || seq >= a.first+maxArrivals || seq < a.first-maxArrivals {
-		a.first, a.times, a.reported, a.started = seq, a.times[:0], 0, true
+	if !a.started || seq >= a.first+2*maxArrivals || seq < a.first-maxArrivals {
+		a.first, a.times, a.reported, a.started, a.trimmed = seq, a.times[:0], 0, true, false
+	}
+	// The first packet to arrive need not be the first that was sent.
+	if early := int(a.first - seq); early > 0 && !a.trimmed && len(a.times)+early <= maxArrivals {
+		a.times = append(a.times, make([]clock.Time, early)...)
+		copy(a.times[early:], a.times)
+		clear(a.times[:early])
+		a.first, a.reported = seq, 0
 	}
 	for a.first+Seq(len(a.times)) <= seq {
 		a.times = append(a.times, 0)
 	}
+	a.forget(len(a.times) - maxArrivals)
 	// A packet that was reported missing is reported again, with all that followed it, as libwebrtc does.
 	if i := int(seq - a.first); i >= 0 && a.times[i] == 0 {
 		a.times[i], a.reported = now, min(a.reported, i)
+	}
+}
+
+// forget drops the n oldest packets, if n is positive.
+func (a *Arrivals) forget(n int) {
+	if n > 0 {
+		a.first, a.times, a.reported, a.trimmed = a.first+Seq(n), slices.Delete(a.times, 0, n), max(0, a.reported-n), true
 	}
 }
 
@@ -82,8 +96,17 @@ func (a *Arrivals) AppendFeedback(dst []byte, from, ssrc uint32) []byte {
 		b = append(b, 0, 2)
 		b[len(dst)] |= paddingBit
 	}
-	old := max(0, len(a.times)-keptArrivals)
-	a.first, a.times = a.first+Seq(old), slices.Delete(a.times, 0, old)
+	// A missing packet may only have been overtaken, so it is remembered until a later one is two reference units old.
+	newest := a.times[len(a.times)-1]
+	old := 0
+	for i, t := range a.times {
+		if t > newest-2*referenceUnit {
+			break
+		} else if t != 0 {
+			old = i + 1
+		}
+	}
+	a.forget(old)
 	a.reported, a.reports = len(a.times), a.reports+1
 	return finishMessage(b, len(dst))
 }

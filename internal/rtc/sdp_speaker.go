@@ -29,6 +29,7 @@ var SpeakerFormats = Formats{
 var StockFormats = Formats{
 	Media: SpeakerFormats.Media, Camera: VideoFormats{H264: {Type: 96, RTX: 99}}, SlotVideo: VideoFormats{H264: {Type: 96, RTX: 99}},
 	RED: 97, TransportCC: 3, FIR: true, SlotRED: [Codecs]uint8{PCMU: 97}, SlotFEC: 100, SlotTransportCC: [Kinds]uint8{3, 3},
+	SlotPlayoutDelay: 5,
 }
 
 // SpeakerOffer returns the offer of SpeakerFormats.
@@ -69,6 +70,9 @@ func (f Formats) Offer(ours Credentials, id *Identity) string {
 		pair("FID", RTXSSRC, f.Camera[H264].RTX)
 		if f.TransportCC != 0 {
 			w.line("a=rtcp-fb:%d transport-cc\r\na=extmap:%d %s", f.Media[kind], f.TransportCC, transportCCURI)
+		}
+		if r == downlink && kind == Video && f.SlotPlayoutDelay != 0 {
+			w.line("a=extmap:%d %s", f.SlotPlayoutDelay, playoutDelayURI)
 		}
 	}
 	return w.String()

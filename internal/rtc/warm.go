@@ -20,3 +20,10 @@ func (r *Receiver) Warm() {
 	prefetch.Slice(r.losses.gaps)
 	prefetch.Of(r.recovery)
 }
+
+// WarmCopy prefetches where the next packet will be copied to, if the stream has FEC. Call it some time after Warm.
+func (r *Receiver) WarmCopy() {
+	if r.recovery != nil {
+		prefetch.Slice(r.recovery.slot(r.losses.newest + 1).bytes)
+	}
+}

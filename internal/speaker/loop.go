@@ -76,6 +76,7 @@ const (
 	outbound way = iota
 	inbound
 	inboundMedia
+	inboundStock // RTP for a stock speaker, with data and track
 )
 
 func newLoop(identity *rtc.Identity, spare netip.Prefix, stop <-chan struct{}) (*loop, error) {
@@ -181,9 +182,13 @@ func (l *loop) turn() {
 // are in the cache, and only what it says travels on. A stock speaker needs the bytes, to decode RED and FEC.
 func (l *loop) take(c *connection, datagram []byte) {
 	delays, n := c.down.Pass(l.wall, len(datagram))
-	if rtc.Classify(datagram) != rtc.RTP || c.stock != nil {
+	if rtc.Classify(datagram) != rtc.RTP {
 		for _, delay := range delays[:n] {
 			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
+		}
+	} else if c.stock != nil {
+		for _, delay := range delays[:n] {
+			l.launch(passage{conn: c, way: inboundStock, data: l.keep(datagram), track: c.trackOf(datagram)}, delay)
 		}
 	} else if t, p := c.openMedia(datagram); t != nil {
 		for _, delay := range delays[:n] {
@@ -235,6 +240,8 @@ func (l *loop) deliver() {
 			l.ports.send(p.conn.port, p.data)
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
+		case p.way == inboundStock:
+			p.conn.receiveStock(l.now, p.track, p.data)
 		default:
 			p.conn.receiveMedia(l.now, p.track, &p.packet)
 		}

@@ -29,9 +29,13 @@ func (m *moves) Moved(relay string, at time.Time) {
 // choices runs a speaker's choice between relays a and b for 8 s of virtual time,
 // with a round trip of 0. The world says which of them can be reached, and which is primary.
 func choices(world func(t time.Duration) (reachable, primary string)) string {
+	return choicesOf(false, world)
+}
+
+func choicesOf(stock bool, world func(t time.Duration) (reachable, primary string)) string {
 	var m moves
 	l := &loop{wakes: []clock.Time{never}}
-	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m})
+	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m, Stock: stock})
 	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
 		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()
 		reachable, primary := world(t)

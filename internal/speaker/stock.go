@@ -70,17 +70,26 @@ func (c *connection) retransmitStock(now clock.Time, kind rtc.Kind, seq rtc.Seq)
 	c.speaker.up.Repair += len(payload)
 }
 
-// receiveStock takes an RTP datagram that has crossed the link: media, RED, RTX, FEC or padding.
-func (c *connection) receiveStock(now clock.Time, datagram []byte) {
-	s, d := c.speaker, &c.downlink
-	p, authentic := c.cipher.OpenRTP(datagram)
-	slot, kind, isMedia := rtc.SlotOf(p.SSRC)
-	ok := isMedia
-	if !ok {
-		kind = rtc.Video
-		slot, ok = rtc.SlotOfRepair(p.SSRC)
+// trackOf returns the track that a sealed RTP datagram carries or repairs, or nil.
+func (c *connection) trackOf(datagram []byte) *track {
+	ssrc := binary.BigEndian.Uint32(datagram[8:])
+	if slot, kind, ok := rtc.SlotOf(ssrc); ok {
+		return c.track(slot, kind)
 	}
-	if !authentic || !ok {
+	if slot, ok := rtc.SlotOfRepair(ssrc); ok {
+		return c.track(slot, rtc.Video)
+	}
+	return nil
+}
+
+// receiveStock takes an RTP datagram that has crossed the link: media, RED, RTX, FEC or padding.
+func (c *connection) receiveStock(now clock.Time, t *track, datagram []byte) {
+	if t == nil || c.cipher == nil {
+		return
+	}
+	s, d, kind := c.speaker, &c.downlink, t.kind
+	p, authentic := c.cipher.OpenRTP(datagram)
+	if !authentic {
 		return
 	}
 	c.heard, c.fed = now, now
@@ -89,9 +98,9 @@ func (c *connection) receiveStock(now clock.Time, datagram []byte) {
 		d.dues.feedback = now.Add(feedbackInterval - now.Sub(s.movedAt)%feedbackInterval)
 	}
 
-	t, media := c.track(slot, kind), 0
+	media := 0
 	// Audio has no RTX, so only its lateness shows that a packet is a retransmission.
-	original := isMedia && !t.nacks.askedBefore(p.Seq, now.Add(-c.rtt/2))
+	original := p.SSRC == rtc.SlotSSRC(t.slot, kind) && !t.nacks.askedBefore(p.Seq, now.Add(-c.rtt/2))
 	repair := t.receiver.Receive(now, p, func(q rtc.Packet) {
 		if q.Seq == p.Seq {
 			media = len(q.Payload)

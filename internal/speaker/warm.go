@@ -44,6 +44,18 @@ func warmPassages(passages []passage) {
 		case p.way == inbound:
 			prefetch.Of(p.conn.cipher)
 		}
+		if p := &passages[i]; p.way == inboundStock && p.track != nil {
+			prefetch.Of(p.conn.cipher)
+			prefetch.Of(p.conn.stock)
+			prefetch.Slice(p.track.nacks.gaps[:cap(p.track.nacks.gaps)])
+			p.track.receiver.Warm()
+		}
+	}
+	for i := range passages {
+		if p := &passages[i]; p.way == inboundStock && p.track != nil && p.conn.cipher != nil {
+			p.conn.cipher.WarmToOpen(rtc.RTP)
+			p.track.receiver.WarmCopy()
+		}
 	}
 }
 

@@ -1,0 +1,174 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// The payload types in which a stock client's slots get each thing.
+var (
+	videoType, rtxType = rtc.StockFormats.SlotVideo[rtc.H264].Type, rtc.StockFormats.SlotVideo[rtc.H264].RTX
+	fecType, redType   = rtc.StockFormats.SlotFEC, rtc.StockFormats.SlotRED[rtc.PCMU]
+)
+
+// startStock returns a cell whose stock guests have been talking for five seconds, and forgets their traffic so far.
+func startStock(t *testing.T, formats rtc.Formats, links ...wire) (*cell, []*guest) {
+	c := newCell(t)
+	c.offerFormats(formats)
+	for _, link := range links {
+		c.join(link)
+	}
+	c.run(5 * time.Second)
+	for _, g := range c.guests {
+		clear(g.active.stock.bytes)
+	}
+	return c, c.guests
+}
+
+// overhead returns the bytes of some payload types that a guest has received, over those of video.
+func (g *guest) overhead(types ...uint8) (share float64) {
+	for _, payloadType := range types {
+		share += float64(g.active.stock.bytes[payloadType]) / float64(g.active.stock.bytes[videoType])
+	}
+	return share
+}
+
+func TestStockClientsGetVideoInTimeFromABusyRelay(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, lossy, lossy, lossy, lossy)
+	c.relays[primary].core.tick = longTick
+	since := c.now
+	c.run(40 * time.Second)
+	delays := videoDelays(guests, since, c.now.Add(-time.Second))
+	if p99 := delays[len(delays)*99/100]; p99 > 350*ms {
+		t.Errorf("video took %v at p99", p99)
+	}
+	for _, g := range guests {
+		if overhead := g.overhead(rtxType, fecType); overhead > 0.3 {
+			t.Errorf("speaker %d got %.2f bytes of repair for each of video", g.id, overhead)
+		}
+	}
+}
+
+func TestReorderedVideoIsNotRetransmitted(t *testing.T) {
+	jittery := wire{delay: 40 * ms, jitter: 20 * ms}
+	c, guests := startStock(t, rtc.StockFormats, jittery, jittery, jittery, jittery)
+	c.run(10 * time.Second)
+	if overhead := guests[0].overhead(rtxType); overhead > 0.05 {
+		t.Errorf("a link that loses nothing got %.2f bytes of RTX for each of video", overhead)
+	}
+}
+
+// The speaker's camera stops after the frame whose tail is lost, so no gap ever shows.
+func TestALostTailIsRetransmittedWithoutANACK(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, clean, clean)
+	listener, speaker := guests[0], guests[1]
+	last := frameID{speaker.id, true, speaker.frames[rtc.Video]}
+	listener.active.stock.drop = func(p rtc.Packet) bool {
+		return p.Type == fecType || p.Type == videoType && p.Marker && readStamp(p.Payload).Frame == last.number
+	}
+	for speaker.captured[last] == 0 {
+		c.run(ms)
+	}
+	speaker.active = nil
+	c.run(time.Second)
+	if took := listener.whole[last].Sub(speaker.captured[last]); listener.whole[last] == 0 || took > 280*ms {
+		t.Errorf("the last frame took %v", took)
+	}
+}
+
+func TestAConnectionsFirstPacketIsRetransmittedWithoutANACK(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, clean)
+	guests[0].silent = true
+	listener := c.join(clean)
+	var first frameID
+	listener.ends[primary].stock.drop = func(p rtc.Packet) bool {
+		lost := p.Type == videoType && p.Seq == 1
+		if lost {
+			first = frameID{guests[0].id, true, readStamp(p.Payload).Frame}
+		}
+		return lost || p.Type == fecType
+	}
+	if c.run(time.Second); first.speaker == 0 || listener.whole[first] == 0 {
+		t.Errorf("the opening keyframe %v never became whole", first)
+	}
+}
+
+func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		link    wire
+		wantFEC bool
+	}{
+		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, true},
+		{"a long RTT and no loss", wire{delay: 100 * ms}, false},
+		{"a short RTT", wire{delay: 20 * ms, loss: 0.03}, false},
+	} {
+		c, guests := startStock(t, rtc.StockFormats, test.link, clean, clean)
+		c.run(10 * time.Second)
+		listener := guests[0]
+		clear(listener.active.stock.bytes)
+		listener.active.stock.drop = func(p rtc.Packet) bool { return p.Type == rtxType }
+		recovered := listener.active.stock.recovered
+		c.run(10 * time.Second)
+		recovered = listener.active.stock.recovered - recovered
+		if overhead := listener.overhead(fecType); overhead > optionalShare || (overhead > 0) != test.wantFEC || (recovered > 3) != test.wantFEC {
+			t.Errorf("%s: %.2f bytes of FEC for each of video recovered %d packets", test.name, overhead, recovered)
+		}
+	}
+}
+
+func TestREDIsAsDeepAsTheListenersLossCallsFor(t *testing.T) {
+	for loss, depth := range map[float64]float64{0: 0, 0.04: 1, 0.12: 2} {
+		c, guests := startStock(t, rtc.StockFormats, wire{delay: 40 * ms, loss: loss}, clean, clean)
+		c.run(10 * time.Second)
+		bytes := guests[0].active.stock.bytes
+		clear(bytes)
+		c.run(10 * time.Second)
+		const sent = 2 * 10 * 50 * 160
+		if got := float64(bytes[0]+bytes[redType])/(1-loss)/sent - 1; got < depth-0.3 || got > depth+0.4 {
+			t.Errorf("at a loss of %v each audio packet carried %.1f others, want %v", loss, got, depth)
+		}
+	}
+}
+
+// The guests fail the test if an SRTP nonce is used for two different packets.
+func TestEveryMixOfFormatsRepairsABurstyLink(t *testing.T) {
+	for name, without := range map[string]func(*rtc.Formats){
+		"everything":      func(*rtc.Formats) {},
+		"no RED or FEC":   func(f *rtc.Formats) { f.SlotRED, f.SlotFEC = [rtc.Codecs]uint8{}, 0 },
+		"no RTX":          func(f *rtc.Formats) { f.SlotVideo[rtc.H264].RTX = 0 },
+		"no transport-cc": func(f *rtc.Formats) { f.SlotTransportCC = [rtc.Kinds]uint8{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			formats := rtc.StockFormats
+			without(&formats)
+			c, guests := startStock(t, formats, lossy, lossy, lossy)
+			since := c.now
+			guests[0].active.stock.drop = func(rtc.Packet) bool { return c.now.Sub(since)%(3*time.Second) > 2900*ms }
+			c.run(10 * time.Second)
+			c.expectAll(since, 800*ms, guests...)
+		})
+	}
+}
+
+func TestTheBudgetFollowsTheRateOfTheMedia(t *testing.T) {
+	for _, packetsPerTick := range []int{1, 4, 50} {
+		var b budget
+		media, repair := 0, 0
+		for tick := range 3000 {
+			b.age(20 * ms)
+			b.media += float32(packetsPerTick * rtc.MaxPayload)
+			if media += packetsPerTick; tick == 1000 {
+				media, repair = 0, 0
+			}
+			for ; b.allows(videoShare); repair++ {
+				b.spend(rtc.MaxPayload)
+			}
+		}
+		if share := float64(repair) / float64(media); share < videoShare-0.02 || share > videoShare+0.02 {
+			t.Errorf("with %d packets a tick, a listener who NACKs everything got %.2f of them again", packetsPerTick, share)
+		}
+	}
+}
