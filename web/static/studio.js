@@ -163,6 +163,8 @@ function drawTile(seat) {
     : seat.mutedBy ? ["muted", "quiet"]
     : !speaker.relay ? ["connecting…", "warn"]
     : seat.late ? ["too late for the feed: viewers miss them", "bad"]
+    : seat.undecodable ? ["no video: you have no codec in common", "bad"]
+    : seat.cannotSeeUs ? ["cannot see you: no codec in common", "warn"]
     : seat.poor ? ["poor link", "warn"]
     : [describe(seat), "quiet"];
 

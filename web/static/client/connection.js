@@ -131,6 +131,18 @@ export class Connection {
     if (media) this.sendKeyframe();
   }
 
+  /** Has the video sent in one of the codecs that were agreed, from a new keyframe on. @param {string | undefined} name */
+  useCodec(name) {
+    this.#configure((sender) => {
+      const parameters = sender.getParameters();
+      const codec = parameters.codecs.find(({ mimeType }) => mimeType === `video/${name}`);
+      const encodings = /** @type {{codec?: RTCRtpCodec}[]} */ (parameters.encodings);
+      if (!codec || (encodings[0].codec ?? parameters.codecs[0]).mimeType === codec.mimeType) return;
+      for (const encoding of encodings) encoding.codec = codec;
+      return sender.setParameters(parameters);
+    });
+  }
+
   sendKeyframe() {
     this.#configure((sender, kind) => {
       if (kind !== "video") return;

@@ -8,7 +8,8 @@
  * @typedef {{version: number, seats: (Person & {muted_by?: number, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
- * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[]}}} Signal
+ * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
+ * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[], codecs?: CodecChoice[]}}} Signal
  */
 
 /** The speaker who hosts a room. */

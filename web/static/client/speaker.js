@@ -20,6 +20,8 @@ import { Devices } from "./devices.js";
  * @property {boolean} poor Their link, or ours, has lately been bad enough to notice.
  * @property {boolean} late Their frames keep coming too late for the feed.
  * @property {boolean} disconnected Nothing has come from them for 3 s. They keep the seat for a minute.
+ * @property {boolean} undecodable We get no video of them, as we have no codec in common.
+ * @property {boolean} cannotSeeUs They get no video of us, for the same reason.
  * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
  */
 
@@ -84,6 +86,8 @@ export class Speaker extends EventTarget {
   #late = new Set();
   /** @type {number[]} */
   #disconnected = [];
+  /** @type {import("./control.js").CodecChoice[]} */
+  #codecs = [];
   /** @type {import("./control.js").Relays} */
   #relays = { version: 0 };
   /** @type {Connection[]} */
@@ -166,6 +170,7 @@ export class Speaker extends EventTarget {
       const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
       return {
         seat, speaker, name, mutedBy, self, micOff, video, disconnected, spotlit: speaker === this.#spotlight,
+        undecodable: this.#unseen(speaker, this.#control.speaker), cannotSeeUs: this.#unseen(this.#control.speaker, speaker),
         showsVideo: !mutedBy && (self ? video !== "off" : moving && !disconnected),
         talking: !mutedBy && this.#activity.talking.has(slot), poor: this.#activity.isPoor(slot), late: this.#late.has(speaker),
         // A seat is discarded as soon as we are told, whatever a relay still sends.
@@ -184,6 +189,16 @@ export class Speaker extends EventTarget {
     return (await this.#active?.stats()) ?? [];
   }
 
+  /** Whether a listener cannot decode a sender's video. @param {number} sender @param {number} listener */
+  #unseen(sender, listener) {
+    return this.#codecs.some(({ speaker, unseen_by = [] }) => speaker === sender && unseen_by.includes(listener));
+  }
+
+  /** Changes to the video codec that the others can decode, if signaling names one. */
+  #useCodec() {
+    this.#active?.useCodec(this.#codecs.find(({ speaker }) => speaker === this.#control.speaker)?.codec);
+  }
+
   /** @param {import("./control.js").Signal} signal */
   #hear({ seats, event, relays, notice, presence }) {
     if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
@@ -193,7 +208,8 @@ export class Speaker extends EventTarget {
     if (event) this.#apply(event);
     if (relays && relays.version > this.#relays.version) this.#place(relays);
     if (notice) this.#late[notice.late ? "add" : "delete"](notice.speaker);
-    if (presence) this.#disconnected = presence.disconnected;
+    if (presence) [this.#disconnected, this.#codecs] = [presence.disconnected, presence.codecs ?? []];
+    if (presence) this.#useCodec();
 
     const own = this.seats.find(({ self }) => self);
     this.#updateDevices();
@@ -352,6 +368,7 @@ export class Speaker extends EventTarget {
     this.#movedAt = performance.now();
     if (from) from.leftAt = this.#movedAt;
     from?.send(null);
+    this.#useCodec();
     to?.send(this.#devices.stream);
     this.dispatchEvent(new Event("change"));
   }
