@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
@@ -116,11 +117,17 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 // terms returns how the codec shall decode each of a job's cameras, whose frames have been charged for.
 func (e *encoder) terms(cast map[uint64]media.Tile) map[uint64]job.Terms {
 	terms, work := map[uint64]job.Terms{}, 0
+	cameras := map[*media.Usage]int{} // by speaker, who may change stream or layer within a job
 	for _, tile := range cast {
-		work += tile.Usage.Work
+		cameras[tile.Usage]++
+	}
+	for u := range cameras {
+		work += u.Work
 	}
 	for id, tile := range cast {
-		terms[id] = job.Terms{Budget: budget(tile.Usage, len(cast), e.charged[id]), Alone: work < parallelWork || tile.Usage.Crashes > 0}
+		u := tile.Usage
+		affordable := e.charged[id] + savings(u, len(cameras))/cameras[u]
+		terms[id] = job.Terms{Budget: time.Duration(affordable) * nanosPerMB, Alone: work < parallelWork || u.Crashes > 0}
 	}
 	return terms
 }

@@ -55,10 +55,8 @@ func charge(u *media.Usage, part feed.Part, tiles, cost int) error {
 	return nil
 }
 
-// budget returns the CPU time that a speaker can pay for in a job for which they have been charged so many MBs.
-func budget(u *media.Usage, tiles, charged int) time.Duration {
-	return time.Duration(charged+max(0, burstParts*share(tiles)-u.Work)) * nanosPerMB
-}
+// savings returns the MBs that a speaker could still be charged, in a part with that many tiles.
+func savings(u *media.Usage, tiles int) int { return max(0, burstParts*share(tiles)-u.Work) }
 
 // surcharge books the CPU time that a job's frames took beyond the MBs that were charged for them.
 // Headers cannot show all work: the slices of an H.264 picture, for one, may each cover all of it.
