@@ -29,8 +29,8 @@ type videoCodecs struct {
 	sends, receives codecSet  // empty for a speaker without a camera, or without video slots
 	preferred       rtc.Codec // the room's, which settles a tie
 	sending         codecSet  // that of their latest keyframe; empty before the first
-	// logged has a bit for each seat that has been logged as unable to decode this speaker.
-	logged uint16
+	// logged has, by seat, whoever has been logged as unable to decode this speaker.
+	logged [room.MaxSeats]room.Speaker
 }
 
 // noteOffer records the video codecs of a seat's offer.
@@ -89,14 +89,14 @@ func (s *stage) chooseCodecs() (choices []room.CodecChoice) {
 	return choices
 }
 
-// logUnseen says, once for each pair of seats, why a listener gets no video of a speaker.
+// logUnseen says, once for each pair of speakers, why a listener gets no video of a speaker.
 func (s *stage) logUnseen(sender, listener int, best rtc.Codec) {
-	from := &s.seats[sender]
-	if from.codecs.logged&(1<<listener) != 0 || !s.assignment.primary {
+	from, to := &s.seats[sender], s.seats[listener].Speaker
+	if from.codecs.logged[listener] == to || !s.assignment.primary {
 		return
 	}
-	from.codecs.logged |= 1 << listener
-	log := slog.With("room", s.assignment.room, "speaker", from.Speaker, "listener", s.seats[listener].Speaker, "codec", best.String())
+	from.codecs.logged[listener] = to
+	log := slog.With("room", s.assignment.room, "speaker", from.Speaker, "listener", to, "codec", best.String())
 	if slices.Contains(s.lacking(sender, 1<<best), listener) {
 		log.Warn("the room's clients have no video codec in common: a listener cannot decode a speaker's, and gets only their audio")
 	} else {
