@@ -165,8 +165,12 @@ func TestVP8AndHighCamerasShareARoomAndItsFeed(t *testing.T) {
 	// Firefox has only VP8, so the browser changes back for it once the guest has gone. An encoder cannot, and Firefox is told.
 	must(c.operator.Change(t.Context(), r.ID, room.Kick, app.id))
 	c.seatCamera(r.ID, onlyHigh, 0, encodeColour(t, onlyHigh, "blue", "-bf", "2"))
-	firefox := c.joinWith(openFirefox(t, c.API[0]+"/openapi.json", prefs{"devtools.jsonview.enabled": false}), must(c.operator.Invite(t.Context(), r.ID)).Token)
-	firefox.until(`speaker.seats.map((s) => s.undecodable).join() === "false,false,false,true,false"`)
-	firefox.until(`(await inbound("video")).filter((s) => s.framesDecoded > 10).length === 3`)
+	firefox := openFirefox(t, c.API[0]+"/studio#token="+must(c.operator.Invite(t.Context(), r.ID)).Token, nil)
+	firefox.until(`window.preview?.videoWidth > 0`)
+	eval[any](firefox, `document.getElementById("name").value = "Fox"`)
+	firefox.press("", "Take a seat")
+	firefox.until(`[...tiles.children].sort((a, b) => a.style.order - b.style.order).map((tile) =>
+		tile.innerText.includes("no codec in common") ? "told" : tile.classList.contains("dark") ? "dark" : "shown").join() === "shown,shown,shown,told,shown"`)
+	b.until(`await sending() === "video/VP8"`)
 	c.expectLog("has B-frames")
 }
