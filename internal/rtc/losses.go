@@ -13,34 +13,33 @@ const (
 	// this is of use to a listener or to the mix.
 	Patience = time.Second
 
-	// repeatAfter parts the two copies of a request. At 5% loss one request in ten
-	// fails, going or coming, and to wait a round trip to learn that breaks the
-	// promise of delay. Of two, both fail once in a hundred.
+	// repeatAfter separates the two copies of a NACK. At 5% loss, one time in ten either the NACK or its answer is
+	// lost, and it takes an RTT to learn that, which breaks the promise of delay. Of two, both fail once in a hundred.
 	repeatAfter = 4 * time.Millisecond
-	// LongRTT is the round trip past which only two or three rounds of repair fit in
+	// LongRTT is the RTT past which only two or three rounds of repair fit in
 	// Patience. Such links lose packets in bursts, which would take both copies, so
-	// there the second follows half a round trip after the first.
+	// there the second follows half an RTT after the first.
 	LongRTT = 180 * time.Millisecond
 
 	// maxGaps bounds the record of missing packets; the oldest are forgotten.
 	maxGaps = 128
-	// outageGap is the longest run of losses that is asked for after a silence of
-	// more than Patience. Behind a longer one, a keyframe costs less than the resends.
+	// outageGap is the longest run of losses that is NACKed after a silence of
+	// more than Patience. Behind a longer one, a keyframe costs less than the retransmissions.
 	outageGap = 20
-	// leadIn is how many packets before the first are asked for, in case the
+	// leadIn is how many packets before the first are NACKed, in case the
 	// stream's opening was lost. It covers a keyframe of the standard profile.
 	leadIn = 7
-	// slowFrames is the interval from which an overdue picture is asked for. Under it the
-	// next picture shows the loss nearly as soon, and a sender that is running late would
-	// be asked for every one, which would make it later.
+	// slowFrames is the interval from which an overdue frame is NACKed. Under it the
+	// next frame shows the loss nearly as soon, and a sender that is running late would
+	// be NACKed every one, which would make it later.
 	slowFrames = 100 * time.Millisecond
 
 	never = clock.Time(math.MaxInt64)
 )
 
-// The wait for a reordered packet grows whenever we asked too soon, and shrinks
-// with every hole. The ratio of the steps settles it where one hole in 50 is
-// asked for in vain.
+// The wait for a reordered packet grows whenever we NACKed too soon, and shrinks
+// with every gap. The ratio of the steps settles it where one gap in 50 is
+// NACKed in vain.
 const (
 	firstReorderWait = 18 * time.Millisecond
 	minReorderWait   = 3 * time.Millisecond
@@ -49,18 +48,18 @@ const (
 	reorderStepDown  = reorderStepUp / 50
 )
 
-// losses knows which packets of a stream are missing, and when to ask for them.
+// losses knows which packets of a stream are missing, and when to NACK them.
 //
 // A gap in the numbers shows most losses. The last packet before a pause leaves
 // no gap, so the packet after the newest is always suspected too: at once if the
 // newest did not end its frame, or else when the next frame is overdue. A wrong
-// guess costs one request, which the sender ignores.
+// guess costs one NACK, which the sender ignores.
 type losses struct {
 	codec   Codec
 	started bool
 	began   clock.Time
 	first   Seq // the earliest that has come
-	oldest  Seq // the earliest that we have had or asked for
+	oldest  Seq // the earliest that we have had or NACKed
 	newest  Seq
 	tail    gap        // the suspicion about newest+1
 	gaps    []gap      // in rising order
@@ -74,18 +73,18 @@ type losses struct {
 	expected, originals int64
 }
 
-// A hole is a packet that is missing, or may be.
+// A gap is a packet that is missing, or may be.
 type gap struct {
 	seq     Seq
 	noticed clock.Time
 	asked   clock.Time // the first time, or 0
-	due     clock.Time // of the next request, or never
+	due     clock.Time // of the next NACK, or never
 	asks    uint8
 	guess   bool // it may never have been sent
 	rebuilt bool // it is not missing, but whether the original arrives is still of interest
 }
 
-// confirm turns a guess into a certainty, to be asked for no later than due.
+// confirm turns a guess into a certainty, to be NACKed no later than due.
 func (h *gap) confirm(due clock.Time) { h.guess, h.due = false, min(h.due, due) }
 
 func newLosses(codec Codec) losses {
@@ -97,13 +96,13 @@ func (l *losses) waitLonger() { l.reorderWait = min(maxReorderWait, l.reorderWai
 func (l *losses) waitLess() { l.reorderWait = max(minReorderWait, l.reorderWait-reorderStepDown) }
 
 // arrived notes a packet that came off the wire. It reports whether the packet is
-// new, and whether it is a resend or a duplicate.
+// new, and whether it is a retransmission or a duplicate.
 func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
 	was, ok := l.take(now, h)
 	if !ok {
 		return false, true
 	}
-	// An answer can't come in half a round trip. After a guess, the packet may also
+	// An answer can't come in half an RTT. After a guess, the packet may also
 	// be the first of a new talk spurt.
 	waited := now.Sub(was.asked)
 	repair = was.asked != 0 && waited > l.rtt/2 && (!was.guess || waited < 2*l.rtt)
@@ -116,7 +115,7 @@ func (l *losses) arrived(now clock.Time, h Header) (fresh, repair bool) {
 	return !was.rebuilt, repair
 }
 
-// rebuilt notes a packet that came from parity or redundancy.
+// rebuilt notes a packet that came from FEC or RED.
 func (l *losses) rebuilt(now clock.Time, h Header) (fresh bool) {
 	was, ok := l.take(now, h)
 	if ok {
@@ -148,10 +147,10 @@ func (l *losses) take(now clock.Time, h Header) (was gap, ok bool) {
 	return was, ok
 }
 
-// due returns when the next request is.
+// due returns when the next NACK is.
 func (l *losses) due() clock.Time { return min(l.gapsDue, l.tail.due) }
 
-// review keeps gapsDue exact, since most holes are filled before they are due, and
+// review keeps gapsDue exact, since most gaps are filled before they are due, and
 // to wake for each would cost more than this does.
 func (l *losses) review() {
 	l.gapsDue = never
@@ -160,7 +159,7 @@ func (l *losses) review() {
 	}
 }
 
-// find returns where a hole is, or would be. It looks from the newest, which most packets fill.
+// find returns where a gap is, or would be. It looks from the newest, which most packets fill.
 func (l *losses) find(seq Seq) (int, bool) {
 	i := len(l.gaps)
 	for i > 0 && l.gaps[i-1].seq >= seq {
@@ -192,15 +191,15 @@ func (l *losses) reachBack(now clock.Time, seq Seq) {
 	l.review()
 }
 
-// insist turns the guess at the packet before the first into a certainty.
-func (l *losses) insist(now clock.Time) {
+// confirmOpening turns the guess at the packet before the first into a certainty.
+func (l *losses) confirmOpening(now clock.Time) {
 	if i, ok := l.find(l.first - 1); ok {
 		l.gaps[i].confirm(now.Add(l.reorderWait))
 		l.review()
 	}
 }
 
-// advance makes h the newest packet, opens holes for those that it skipped, and
+// advance makes h the newest packet, opens gaps for those that it skipped, and
 // returns what was suspected of it.
 func (l *losses) advance(now clock.Time, h Header) (was gap) {
 	if h.Seq == l.newest+1 {
@@ -224,7 +223,7 @@ func (l *losses) advance(now clock.Time, h Header) (was gap) {
 }
 
 // openGaps notes the packets that a later one has skipped. The first of them was
-// the tail, and keeps its turn, or the requests that are still under way for it.
+// the tail, and keeps its turn, or the NACKs that are still under way for it.
 func (l *losses) openGaps(now clock.Time, before Seq) {
 	due := now.Add(l.reorderWait)
 	if before-l.newest > outageGap && now.Sub(l.tail.noticed) > Patience {
@@ -245,7 +244,7 @@ func (l *losses) openGaps(now clock.Time, before Seq) {
 	l.trim(now)
 }
 
-// trim gives up the holes that are too old or too many.
+// trim gives up the gaps that are too old or too many.
 func (l *losses) trim(now clock.Time) {
 	n := max(0, len(l.gaps)-maxGaps)
 	for n < len(l.gaps) && now.Sub(l.gaps[n].noticed) > Patience {
@@ -254,7 +253,7 @@ func (l *losses) trim(now clock.Time) {
 	l.gaps = slices.Delete(l.gaps, 0, n)
 }
 
-// missing appends the packets that are due to be asked for.
+// missing appends the packets that are due to be NACKed.
 func (l *losses) missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	l.rtt = rtt
 	l.trim(now)
@@ -265,7 +264,7 @@ func (l *losses) missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	return l.ask(now, &l.tail, dst)
 }
 
-// ask appends h if it is due, and plans the next request: in pairs, a round trip
+// ask appends h if it is due, and plans the next NACK: in pairs, an RTT
 // apart. A guess gets one pair.
 func (l *losses) ask(now clock.Time, h *gap, dst []Seq) []Seq {
 	if h.due > now {

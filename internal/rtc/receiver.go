@@ -8,13 +8,13 @@ import (
 )
 
 // A Receiver is the receiving end of one RTP stream. It hands up each packet
-// once, however it came: first time, resent, as redundancy or rebuilt from
-// parity. It does not put them in order.
+// once, however it came: first time, retransmitted, as RED or recovered from
+// FEC. It does not put them in order.
 type Receiver struct {
 	formats  Formats
 	ssrc     uint32
 	losses   losses
-	recovery *recovery // nil until the first parity packet
+	recovery *recovery // nil until the first FEC packet
 	// unwanted is one past the newest packet that the caller has discarded. Nothing before it is NACKed.
 	unwanted Seq
 
@@ -34,7 +34,7 @@ func (r *Receiver) SSRC() uint32 { return r.ssrc }
 
 // Receive takes a packet of the Receiver's kind, and calls deliver for each
 // media packet that is new with it. Those are valid only during the call.
-// It reports whether p was repair: parity, a resend or a duplicate.
+// It reports whether p was repair: FEC, a retransmission or a duplicate.
 func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repair bool) {
 	if r.formats.FEC != 0 && p.Type == r.formats.FEC {
 		if r.recovery == nil {
@@ -77,9 +77,8 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	return repair
 }
 
-// receiveRTX unwraps RTX (RFC 4588). We take it for the sake of a browser's
-// padding, which otherwise goes among its video, and when lost is a hole that
-// nothing can fill.
+// receiveRTX unwraps RTX (RFC 4588), and ignores the padding that is sent on it. A browser that has no RTX puts its
+// padding among its video and never retransmits it, so each lost one is a gap that nothing can fill.
 func (r *Receiver) receiveRTX(now clock.Time, p Packet, deliver func(Packet)) {
 	if len(p.Payload) < 2 || !r.losses.started {
 		return
@@ -104,16 +103,16 @@ func (r *Receiver) rebuild(now clock.Time, deliver func(Packet)) {
 
 // NoOpening says that a packet which has just been handed up does not open a keyframe.
 // If it is the earliest so far, then the opening was lost. That is otherwise only a guess,
-// and is asked for once.
+// and is NACKed once.
 func (r *Receiver) NoOpening(now clock.Time, seq Seq) {
 	if seq == r.losses.first {
-		r.losses.insist(now)
+		r.losses.confirmOpening(now)
 	}
 }
 
-// Missing appends the packets to ask for now, in rising order. Call it every
+// Missing appends the packets to NACK now, in rising order. Call it every
 // tick: it returns at once when nothing is due. The caller must send each
-// call's requests in a datagram of its own, as they are repeated on purpose.
+// call's NACKs in a datagram of its own, as they are repeated on purpose.
 func (r *Receiver) Missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	if now < r.losses.due() {
 		return dst
@@ -131,11 +130,11 @@ func (r *Receiver) Discard(h Header) {
 	}
 }
 
-// Due returns the earliest time at which Missing may have something to ask for.
+// Due returns the earliest time at which Missing may have something to NACK.
 func (r *Receiver) Due() clock.Time { return r.losses.due() }
 
 // NoteReport remembers a sender report, so that our next report can show the
-// sender its round trip.
+// sender its RTT.
 func (r *Receiver) NoteReport(now clock.Time, m Message) {
 	if !r.losses.started {
 		r.ssrc = m.SSRC

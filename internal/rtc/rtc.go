@@ -20,7 +20,7 @@ import (
 
 var be = binary.BigEndian
 
-// Kind tells sound from pictures. It is the media package's, named here too because
+// Kind tells audio from video. It is the media package's, named here too because
 // whoever uses this wire needs it on every other line.
 type Kind = media.Kind
 

@@ -30,8 +30,8 @@ type Datagram struct {
 	// Local is our own end, on a socket from ListenEverywhere.
 	Local netip.Addr
 	Data  []byte
-	// Segment, if not 0, makes Data a train of datagrams of this size, of which
-	// only the last may be shorter. A train takes one trip through the kernel.
+	// Segment, if not 0, makes Data a GSO batch of datagrams of this size, of which
+	// only the last may be shorter. A GSO batch takes one trip through the kernel.
 	Segment int
 	// Waited is how long before Batch.Taken it came, by the wall clock. See TimeArrivals.
 	Waited time.Duration
@@ -113,7 +113,7 @@ func (s *Socket) Addr() netip.AddrPort { return s.addr }
 // Close releases the socket.
 func (s *Socket) Close() error { return unix.Close(s.fd) }
 
-// writeApart sends a datagram, or each of a train, by a call of its own, and
+// writeApart sends a datagram, or each of a GSO batch, by a call of its own, and
 // returns how many the kernel refused.
 func (s *Socket) writeApart(d Datagram) (dropped int) {
 	for data, to := d.Data, s.sockaddr(d.Addr); len(data) > 0; {

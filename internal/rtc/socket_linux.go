@@ -131,7 +131,7 @@ type Batch struct {
 // Full reports whether the last Read may have left more waiting.
 func (b *Batch) Full() bool { return b.filled == len(b.in.headers) }
 
-// NewBatch returns a Batch for size datagrams or trains.
+// NewBatch returns a Batch for size datagrams or GSO batches.
 func NewBatch(size int) *Batch {
 	b := &Batch{in: makeMessages(size), buffers: make([]byte, size*bufferStride)}
 	for i := range size {
@@ -143,7 +143,7 @@ func NewBatch(size int) *Batch {
 func (b *Batch) buffer(i int) []byte { return b.buffers[i*bufferStride:][:bufferStride] }
 
 // Read returns some of the datagrams that are waiting, or none if none is.
-// Trains come apart. The datagrams are valid until b is used again.
+// GSO batches come apart. The datagrams are valid until b is used again.
 func (s *Socket) Read(b *Batch) []Datagram {
 	b.datagrams = b.datagrams[:0]
 	b.filled = b.in.transfer(unix.SYS_RECVMMSG, s.fd, len(b.in.headers))
@@ -171,7 +171,7 @@ func (s *Socket) Read(b *Batch) []Datagram {
 	return b.datagrams
 }
 
-// Write sends datagrams and trains, and returns how many datagrams the kernel
+// Write sends datagrams and GSO batches, and returns how many datagrams the kernel
 // refused. Those are lost, as they might be on any hop.
 func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 	if want := min(len(datagrams), writeBatch); want > len(s.out.headers) {
@@ -196,7 +196,7 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 			if refused := datagrams[sent]; refused.Local.IsValid() {
 				dropped++ // rather than let it leave from another address
 			} else {
-				dropped += s.writeApart(refused) // the route may be one that can't take a train
+				dropped += s.writeApart(refused) // the route may be one that can't take a GSO batch
 			}
 			sent++
 		}

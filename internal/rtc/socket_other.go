@@ -59,7 +59,7 @@ func (s *Socket) Read(b *Batch) []Datagram {
 	return b.datagrams
 }
 
-// Write sends datagrams and trains, and returns how many datagrams the kernel
+// Write sends datagrams and GSO batches, and returns how many datagrams the kernel
 // refused. Those are lost, as they might be on any hop.
 func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 	for _, d := range datagrams {

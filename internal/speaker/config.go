@@ -54,8 +54,8 @@ type Path interface {
 	Pass(now time.Time, size int) (delays [2]time.Duration, n int)
 }
 
-// A Frame names one picture, or one packet of sound, by the Index of its stamp.
-// Sound is numbered by time, so a silence leaves a gap in the numbers.
+// A Frame names one video frame, or one packet of audio, by the Index of its stamp.
+// Audio is numbered by time, so a silence leaves a gap in the numbers.
 type Frame struct {
 	Speaker room.Speaker
 	Kind    rtc.Kind
@@ -97,7 +97,7 @@ type Observer interface {
 type Traffic struct {
 	// Packets and Media are the packets, and their bytes, that were sent for the first time.
 	Packets, Media int
-	// Repair is the bytes of resends, duplicates, parity and redundancy.
+	// Repair is the bytes of retransmissions, duplicates, FEC and RED.
 	Repair  int
 	Padding int
 }

@@ -34,7 +34,7 @@ const (
 // then media. When it fails, a new one takes its place.
 type connection struct {
 	ends
-	standing
+	failoverState
 	uplink   uplink
 	downlink downlink
 
@@ -48,7 +48,7 @@ type connection struct {
 // ends is the part of a connection that every datagram needs.
 type ends struct {
 	speaker  *speaker
-	up, down lane
+	up, down linkPath
 	stock    *stockState // nil for the app
 	bound    bool        // once the relay has answered the offer
 	port     int         // among the loop's
@@ -57,14 +57,14 @@ type ends struct {
 	heard, fed clock.Time
 }
 
-// A lane is a Path, and where its state lies.
-type lane struct {
+// A linkPath is a Path, and where its state lies.
+type linkPath struct {
 	Path
 	memory prefetch.Opaque
 }
 
-// standing is the part that the choice of relay needs.
-type standing struct {
+// failoverState is the part that the choice of relay needs.
+type failoverState struct {
 	post                            room.Post
 	offerAt                         clock.Time    // never, once the offer has gone
 	turn                            time.Duration // the length of the turns by which offerAt was set, if it was
@@ -76,9 +76,9 @@ type standing struct {
 func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
 	up, down := s.Link.Paths()
 	c := &connection{
-		ends:     ends{speaker: s, up: lane{up, prefetch.Behind(up)}, down: lane{down, prefetch.Behind(down)}},
-		standing: standing{post: post, offerAt: offerAt},
-		backoff:  minBackoff, uplink: newUplink(s.random),
+		ends:          ends{speaker: s, up: linkPath{up, prefetch.Behind(up)}, down: linkPath{down, prefetch.Behind(down)}},
+		failoverState: failoverState{post: post, offerAt: offerAt},
+		backoff:       minBackoff, uplink: newUplink(s.random),
 	}
 	if c.downlink.dues.feedback = never; s.Stock {
 		c.stock = new(stockState)
@@ -203,7 +203,7 @@ func (c *connection) trusted() bool {
 }
 
 // check sends a binding request. Its transaction is the time, so the answer shows
-// the round trip and nothing has to be remembered.
+// the RTT and nothing has to be remembered.
 func (c *connection) check(now clock.Time) {
 	var id rtc.Transaction
 	binary.BigEndian.PutUint64(id[:], uint64(now))
@@ -219,12 +219,12 @@ func (c *connection) check(now clock.Time) {
 }
 
 func (c *connection) checked(now, asked clock.Time) {
-	s, trip := c.speaker, now.Sub(asked)
+	s, sample := c.speaker, now.Sub(asked)
 	if c.handshake == nil {
-		c.rtt = trip
+		c.rtt = sample
 		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
 	}
-	c.rtt += (trip - c.rtt) / 4
+	c.rtt += (sample - c.rtt) / 4
 
 	// A page cannot make its browser probe a relay, so it sees no gaps, and counts from the first answer after it left.
 	if s.Stock && c.heard <= c.leftAt || !s.Stock && now.Sub(c.heard) > unsteadyGap {

@@ -12,16 +12,16 @@ import (
 // maxPending is over 2 s of frames, by when a keyframe has come. The oldest are dropped.
 const maxPending = 40
 
-// A decoder finds the moment at which each picture could be decoded: all its
+// A decoder finds the moment at which each frame could be decoded: all its
 // packets are in and intact, and so is the chain of frames back to a keyframe. It makes no pixels.
 type decoder struct {
-	pending []picture // in order of their first packet's arrival
+	pending []pendingFrame // in order of their first packet's arrival
 	decoded window
-	// stuckSince is when a picture first had to wait, if none has been decoded since.
+	// stuckSince is when a frame first had to wait, if none has been decoded since.
 	stuckSince, heard clock.Time
 }
 
-type picture struct {
+type pendingFrame struct {
 	time        uint32
 	first, last rtc.Seq // -1 until seen
 	packets     rtc.Seq
@@ -30,11 +30,11 @@ type picture struct {
 	began       clock.Time
 }
 
-func (p *picture) whole() bool {
+func (p *pendingFrame) whole() bool {
 	return p.first >= 0 && p.packets == p.last-p.first+1 && p.checksum.Intact(int64(p.first))
 }
 
-// add takes a packet that it has not had before, and calls play for each picture
+// add takes a packet that it has not had before, and calls play for each frame
 // that this makes decodable.
 func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) {
 	if packet.size == 0 {
@@ -44,7 +44,7 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 		d.stuckSince = 0 // whoever stopped in mid-frame, what follows a pause opens afresh
 	}
 	d.heard = now
-	p := d.picture(now, packet.Time)
+	p := d.frameAt(now, packet.Time)
 	p.packets++
 	p.checksum.Add(int64(packet.Seq), packet.sum)
 	if packet.Marker {
@@ -66,7 +66,7 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 	}
 }
 
-func (d *decoder) picture(now clock.Time, rtpTime uint32) *picture {
+func (d *decoder) frameAt(now clock.Time, rtpTime uint32) *pendingFrame {
 	for i := len(d.pending) - 1; i >= 0; i-- {
 		if d.pending[i].time == rtpTime {
 			return &d.pending[i]
@@ -75,11 +75,11 @@ func (d *decoder) picture(now clock.Time, rtpTime uint32) *picture {
 	for len(d.pending) >= maxPending || len(d.pending) > 0 && now.Sub(d.pending[0].began) > 2*rtc.Patience {
 		d.pending = slices.Delete(d.pending, 0, 1)
 	}
-	d.pending = append(d.pending, picture{time: rtpTime, first: -1, last: -1, began: now})
+	d.pending = append(d.pending, pendingFrame{time: rtpTime, first: -1, last: -1, began: now})
 	return &d.pending[len(d.pending)-1]
 }
 
-func (d *decoder) decodable(p picture) bool {
+func (d *decoder) decodable(p pendingFrame) bool {
 	return p.whole() && (p.shot.Key || d.decoded.has(p.shot.Source, p.shot.Index-1))
 }
 

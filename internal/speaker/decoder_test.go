@@ -91,17 +91,17 @@ func TestADamagedFrameIsNotPlayed(t *testing.T) {
 		d.add(epoch, &p, func(synthetic.Shot) { t.Error("a keyframe was played with a packet cut short") })
 	}
 
-	sound := synthetic.NewMicrophone(feed.Thin, 1).Capture(nil, 7, 0)
+	audio := synthetic.NewMicrophone(feed.Thin, 1).Capture(nil, 7, 0)
 	stamped := func(payload []byte) bool {
 		return readPacket(feed.Thin, rtc.Audio, rtc.Packet{Payload: payload}).shot.Source != 0
 	}
-	if !stamped(sound) || stamped(sound[:len(sound)-1]) {
+	if !stamped(audio) || stamped(audio[:len(audio)-1]) {
 		t.Error("an audio packet must be played if, and only if, it has all its samples")
 	}
-	for i := range sound {
-		if sound[i] ^= 0x10; stamped(sound) {
+	for i := range audio {
+		if audio[i] ^= 0x10; stamped(audio) {
 			t.Fatalf("an audio packet was played with sample %d changed", i)
 		}
-		sound[i] ^= 0x10
+		audio[i] ^= 0x10
 	}
 }

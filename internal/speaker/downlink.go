@@ -10,20 +10,20 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// A connection's first promptEchoes sender reports are answered at once, and so are any more within
-// promptTime. To place our stream in time the relay needs a round trip that met no queue, and asks until it has one.
-const promptEchoes, promptTime = 8, 6 * time.Second
+// A connection's first promptReports sender reports are answered at once, and so are any more within
+// promptTime. To place our stream in time the relay needs an RTT that met no queue, and asks until it has one.
+const promptReports, promptTime = 8, 6 * time.Second
 
 // A downlink is what one connection receives.
 type downlink struct {
-	bySlot [room.Slots][rtc.Kinds]*track
-	tracks []*track
-	dues   dues
-	echoes int
-	began  clock.Time // when the first sender report came
+	bySlot   [room.Slots][rtc.Kinds]*track
+	tracks   []*track
+	dues     dues
+	answered int
+	began    clock.Time // when the first sender report came
 }
 
-// dues says when each of a downlink's tracks has something to ask for.
+// dues says when each of a downlink's tracks has something to NACK.
 type dues struct {
 	tracks   int
 	feedback clock.Time // of a stock speaker's next transport-cc feedback
@@ -62,7 +62,7 @@ type packet struct {
 	rtc.Header
 	size, padding uint16
 	sum           uint32 // what a video packet adds to its frame's checksum
-	// shot has the stamp of sound, or of a picture in its first packet. Its Source is 0 if there is none.
+	// shot has the stamp of audio, or of a frame in its first packet. Its Source is 0 if there is none.
 	shot synthetic.Shot
 }
 
@@ -93,7 +93,7 @@ func (c *connection) openMedia(datagram []byte) (*track, packet) {
 func (c *connection) receiveMedia(now clock.Time, t *track, p *packet) {
 	s := c.speaker
 	c.heard, c.fed = now, now
-	// Slots have no parity or redundancy, so the receiver needs no payload, and can hand up only p.
+	// The app's slots have no FEC or RED, so the receiver needs no payload, and can hand up only p.
 	if t.receiver.Receive(now, rtc.Packet{Header: p.Header}, func(rtc.Packet) { c.decode(now, t, p) }) {
 		s.down.Repair += int(p.size)
 	} else {
@@ -113,11 +113,11 @@ func (c *connection) noteReport(now clock.Time, m rtc.Message) {
 	l, receiver := c.speaker.loop, &c.track(slot, kind).receiver
 	receiver.NoteReport(now, m)
 	d := &c.downlink
-	if d.echoes == 0 {
+	if d.answered == 0 {
 		d.began = now
 	}
-	if c.stock == nil && m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.echoes < promptEchoes || now.Sub(d.began) < promptTime) {
-		d.echoes++
+	if c.stock == nil && m.SSRC == rtc.SlotSSRC(0, rtc.Audio) && (d.answered < promptReports || now.Sub(d.began) < promptTime) {
+		d.answered++
 		l.plain = rtc.AppendReceiverReport(l.plain[:0], rtc.AudioSSRC, receiver.Report(now))
 		c.sendRTCP(l.plain)
 	}

@@ -45,7 +45,7 @@ type loop struct {
 	wakes    []clock.Time // when each speaker is next to be stepped
 
 	ports   *ports
-	repairs []clock.Time // when the connection at each port next has something to ask for
+	repairs []clock.Time // when the connection at each port next has something to NACK
 
 	wheel   [wheelSize][]passage
 	turned  int64 // the last tick whose passages have been delivered

@@ -33,7 +33,7 @@ type pace struct {
 	// A loop wakes this often. With the few packets of the thin profile, waking every
 	// tick would cost more than they do. A packet waits half of it at each passage.
 	period time.Duration
-	// history is how many packets of each kind can be resent: more than rtc.Patience of either.
+	// history is how many packets of each kind can be retransmitted: more than rtc.Patience of either.
 	history int
 }
 

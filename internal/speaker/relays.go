@@ -42,7 +42,7 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 }
 
 // rank returns how many of the room's speakers have their turn before ours. They go in the order of
-// their seats, and the muted last, so the first turn brings the picture of every room back.
+// their seats, and the muted last, so the first turn brings the video of every room back.
 func (s *speaker) rank() (ahead int) {
 	own := s.seats.Find(s.Speaker)
 	for i, seat := range s.seats.Seat {
@@ -134,7 +134,7 @@ func (s *speaker) mayTake(c *connection, now clock.Time) bool {
 }
 
 // move sends all later frames to c, opening with a keyframe. The old connection
-// goes on receiving and resending, so a planned move loses nothing.
+// goes on receiving and retransmitting, so a planned move loses nothing.
 func (s *speaker) move(now clock.Time, c *connection) {
 	if old := s.active; old != nil {
 		if old.leftAt, old.steadySince = now, now; !s.Stock {

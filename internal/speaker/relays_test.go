@@ -27,7 +27,7 @@ func (m *moves) Moved(relay string, at time.Time) {
 }
 
 // choices runs a speaker's choice between relays a and b for 8 s of virtual time,
-// with a round trip of 0. The world says which of them can be reached, and which is primary.
+// with an RTT of 0. The world says which of them can be reached, and which is primary.
 func choices(world func(t time.Duration) (reachable, primary string)) string {
 	return choicesOf(false, world)
 }

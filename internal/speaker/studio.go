@@ -24,8 +24,8 @@ type studio struct {
 	microphone synthetic.Microphone
 	frameRate  time.Duration
 	packetTime time.Duration
-	sound      []byte
-	keyAt      clock.Time // the first picture from then on is a keyframe
+	audio      []byte
+	keyAt      clock.Time // the first frame from then on is a keyframe
 
 	// The speaker's clock read began+offset at began, and runs speed times too fast.
 	began  clock.Time
@@ -34,7 +34,7 @@ type studio struct {
 	// rtpStart is each kind's RTP time at began.
 	rtpStart [rtc.Kinds]uint32
 
-	// pictures and packets count the moments of capture so far, used or not.
+	// frames and packets count the moments of capture so far, used or not.
 	videos, packets time.Duration
 
 	// Talk has a source of its own, so that it does not depend on how the run goes.
@@ -125,8 +125,8 @@ func (s *speaker) captureAudio(now clock.Time) clock.Time {
 			return captured
 		}
 		if st.talking && (s.Stubborn || s.live()) {
-			st.sound = st.microphone.Capture(st.sound[:0], uint32(st.packets), int64(captured))
-			s.active.sendAudio(st.rtpTime(rtc.Audio, age), st.sound)
+			st.audio = st.microphone.Capture(st.audio[:0], uint32(st.packets), int64(captured))
+			s.active.sendAudio(st.rtpTime(rtc.Audio, age), st.audio)
 			s.Observer.Sent(Frame{s.Speaker, rtc.Audio, uint32(st.packets)}, s.loop.wallAt(captured), s.loop.wall)
 		}
 	}

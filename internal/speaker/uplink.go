@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// fecGroup is how many packets one parity packet covers: a delta frame of
+	// fecGroup is how many packets one FEC packet covers: a delta frame of
 	// the standard profile. A group never spans frames, so it waits for nothing.
 	fecGroup = 2
 
-	// Parity and redundancy are sent while the uplink loses more than protectAbove.
-	// Below that, resends alone keep the promise of delay.
+	// FEC and RED are sent while the uplink loses more than protectAbove.
+	// Below that, retransmissions alone keep the promise of delay.
 	protectAbove = 0.004
-	// The parity of a picture that fits one packet is a whole second copy. Below
+	// The FEC for a frame that fits one packet is a whole second copy. Below
 	// copyAbove, that takes more packets than the repairs that it would save.
 	copyAbove = 0.035
 	// lossMemory is the number of packets over which loss is averaged, and firstLoss
@@ -32,7 +32,7 @@ const (
 // An uplink is what one connection sends.
 type uplink struct {
 	streams [rtc.Kinds]stream
-	parity  rtc.FEC
+	fec     rtc.FEC
 	fecSeq  rtc.Seq
 
 	lastAudio     []byte
@@ -50,7 +50,7 @@ type uplink struct {
 type stream struct {
 	next           rtc.Seq
 	packets, bytes uint32
-	// history keeps the sealed datagrams, so a resend can't differ from the original.
+	// history keeps the sealed datagrams, so a retransmission can't differ from the original.
 	history [][]byte
 }
 
@@ -94,7 +94,7 @@ func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 		if !protect {
 			continue
 		}
-		if u.parity.Add(h, payload, 0); last || (i+1)%fecGroup == 0 {
+		if u.fec.Add(h, payload, 0); last || (i+1)%fecGroup == 0 {
 			c.sendFEC(rtpTime)
 		}
 	}
@@ -102,25 +102,25 @@ func (c *connection) sendVideo(rtpTime uint32, payloads [][]byte) {
 
 func (c *connection) sendFEC(rtpTime uint32) {
 	u := &c.uplink
-	payload := u.parity.Take()
+	payload := u.fec.Take()
 	h := rtc.Header{Type: rtc.SpeakerFormats.FEC, Seq: u.fecSeq, Time: rtpTime, SSRC: rtc.FECSSRC, CSRC: rtc.VideoSSRC}
 	u.fecSeq++
 	c.sendRTP(h, payload)
 	c.speaker.up.Repair += len(payload)
 }
 
-func (c *connection) sendAudio(rtpTime uint32, sound []byte) {
+func (c *connection) sendAudio(rtpTime uint32, audio []byte) {
 	u, s := &c.uplink, c.speaker
 	follows := len(u.lastAudio) > 0 && rtpTime == u.lastAudioTime+uint32(len(u.lastAudio))
-	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, sound
+	h, payload := rtc.Header{Type: rtc.SpeakerFormats.Media[rtc.Audio], Time: rtpTime, Marker: !follows}, audio
 	if follows && (s.Stock || u.protected()) {
-		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, sound, rtc.REDBlock{Payload: u.lastAudio, Age: rtpTime - u.lastAudioTime})
+		s.loop.plain = rtc.AppendRED(s.loop.plain[:0], h.Type, audio, rtc.REDBlock{Payload: u.lastAudio, Age: rtpTime - u.lastAudioTime})
 		h.Type, payload = rtc.SpeakerFormats.RED, s.loop.plain
 	}
 	c.sendMedia(rtc.Audio, h, payload)
-	s.up.Media += len(sound)
-	s.up.Repair += len(payload) - len(sound)
-	u.lastAudio, u.lastAudioTime = append(u.lastAudio[:0], sound...), rtpTime
+	s.up.Media += len(audio)
+	s.up.Repair += len(payload) - len(audio)
+	u.lastAudio, u.lastAudioTime = append(u.lastAudio[:0], audio...), rtpTime
 }
 
 // sendMedia gives a packet its place in its stream, and returns the whole header.

@@ -71,7 +71,7 @@ func warmSpeakers(speakers []*speaker) {
 	for _, s := range speakers {
 		for _, c := range s.conns {
 			prefetch.Of(&c.ends)
-			prefetch.Of(&c.standing)
+			prefetch.Of(&c.failoverState)
 		}
 		if s.active != nil {
 			prefetch.Of(&s.active.uplink)
