@@ -26,23 +26,33 @@ const (
 
 // A sendLog numbers the packets to one listener, and finds from transport-cc feedback which of them were lost.
 type sendLog struct {
-	next   rtc.Seq    // the next transport-wide sequence number
-	judged rtc.Seq    // the first packet that may still be on its way
-	heard  clock.Time // when feedback last came, or when the first is expected
+	next     rtc.Seq       // the next transport-wide sequence number
+	judged   rtc.Seq       // the first packet that may still be on its way
+	heard    clock.Time    // when feedback last came, or when the first is expected
+	interval time.Duration // the moving average of the time between feedback messages
 	// margin is how much longer than the mean RTT feedback must come after a packet, to show that it was lost.
 	margin  time.Duration
 	entries [logSize]logEntry
 }
 
 type logEntry struct {
-	// sentAt is in milliseconds that wrap, as is firstSentAt, which for RTX is when the original was sent.
-	sentAt, firstSentAt uint16
+	// firstSentAt differs from sentAt in RTX, where it is the original's.
+	sentAt, firstSentAt shortTime
 	seq                 uint16 // in its slot's video, as a first transmission or as RTX
 	slot                int8   // -1 if it is not video
 	status              status
 }
 
-// A status is what is known of a packet's fate. It only rises, but from lost to acknowledged.
+// A shortTime is in milliseconds, and wraps after 49 days.
+type shortTime uint32
+
+func shorten(t clock.Time) shortTime { return shortTime(t / clock.Time(time.Millisecond)) }
+
+func (t shortTime) age(now clock.Time) time.Duration {
+	return time.Duration(int32(shorten(now)-t)) * time.Millisecond
+}
+
+// A status is what is known of a packet's fate. It only rises.
 type status uint8
 
 const (
@@ -63,7 +73,7 @@ func (c *conn) number(now clock.Time, p outgoing) uint16 {
 		l = &sendLog{next: 1, judged: 1, heard: now.Add(c.path.rtt())}
 		c.downlink.repair.log = l
 	}
-	seq, e := l.next, logEntry{sentAt: millis(now), firstSentAt: millis(now), slot: -1}
+	seq, e := l.next, logEntry{sentAt: shorten(now), firstSentAt: shorten(now), slot: -1}
 	if slot, kind, ok := rtc.SlotOf(p.header.SSRC); ok && kind == rtc.Video {
 		e.slot, e.seq = int8(slot), uint16(p.header.Seq)
 		if p.header.Seq <= openingBurst {
@@ -96,6 +106,7 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 	if !l.holds(first) {
 		return
 	}
+	l.interval += (min(now.Sub(l.heard), rtc.Patience) - l.interval) / 16
 	l.heard, l.margin = now, l.margin-l.margin/marginDecay
 	for seq := first; f.Count > 0 && seq < l.next; seq++ {
 		e := l.entry(seq)
@@ -109,8 +120,8 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 		e.status = acknowledged
 	}
 	// While the budget is spent the packets stay unjudged, so that those which were lost get their turn.
-	sentBy := millis(now.Add(-rtt - l.margin))
-	for ; l.judged < l.next && int16(sentBy-l.entry(l.judged).sentAt) >= 0 && c.downlink.repair.budget.allows(videoShare); l.judged++ {
+	budget := &c.downlink.repair.budget
+	for ; l.judged < l.next && l.entry(l.judged).sentAt.age(now) >= rtt+l.margin && budget.allows(videoShare); l.judged++ {
 		// An unreported packet before this message's range was in a message that got lost, and has most likely arrived.
 		if e := l.entry(l.judged); e.status != unreported || l.judged >= first {
 			c.judge(now, l, e)
@@ -132,7 +143,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 		return
 	}
 	e.status = lost
-	if e.slot < 0 || twin != nil || !experiment.acks || time.Duration(millis(now)-e.firstSentAt)*time.Millisecond > rtc.Patience {
+	if e.slot < 0 || twin != nil || !experiment.acks || e.firstSentAt.age(now) > rtc.Patience {
 		return
 	}
 	// The packet may have been sent again since, in answer to a NACK.
@@ -142,7 +153,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 }
 
 // leaveToFeedback reports whether a NACK of video needs no answer, because feedback has acknowledged the packet or
-// will soon judge it. Feedback that has paused for an RTT is not waited for.
+// will soon judge it. Feedback that comes less than once in an RTT, or has paused for as long, is not waited for.
 func (c *conn) leaveToFeedback(now clock.Time, slot int, seq uint16) bool {
 	l := c.downlink.repair.log
 	if l == nil || c.formats.SlotTransportCC[rtc.Video] == 0 || !experiment.acks || experiment.eager {
@@ -158,5 +169,5 @@ func (c *conn) leaveToFeedback(now clock.Time, slot int, seq uint16) bool {
 		return false
 	}
 	e.status = max(e.status, missing)
-	return e.status == acknowledged || transportSeq >= l.judged && now.Sub(l.heard) < c.path.rtt()
+	return e.status == acknowledged || transportSeq >= l.judged && max(l.interval, now.Sub(l.heard)) < c.path.rtt()
 }

@@ -172,3 +172,28 @@ func TestTheBudgetFollowsTheRateOfTheMedia(t *testing.T) {
 		}
 	}
 }
+
+// The last packets before a pause get no later feedback, and so are judged only after it.
+func TestRepairResumesAfterALongPause(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, lossy, clean)
+	guests[1].active = nil
+	c.run(40 * time.Second)
+	guests[1].move(primary)
+	c.run(time.Second)
+	since := c.now
+	c.run(5 * time.Second)
+	c.expectAll(since, 700*ms, guests...)
+}
+
+func TestNACKsDoNotWaitForRareFeedback(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, clean, clean)
+	listener := guests[0]
+	listener.active.stock.feedbackEvery = 250 * ms
+	c.run(5 * time.Second)
+	listener.active.stock.drop = func(p rtc.Packet) bool {
+		return p.Type == fecType || p.Type == videoType && !p.Marker && p.Seq%7 == 0
+	}
+	since := c.now
+	c.run(5 * time.Second)
+	c.expectAll(since, 200*ms, guests...)
+}

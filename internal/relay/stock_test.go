@@ -15,6 +15,7 @@ type stockEnd struct {
 	*end
 	formats       rtc.Formats
 	arrivals      rtc.Arrivals
+	feedbackEvery time.Duration
 	retransmitted map[rtc.Header]clock.Time // by SSRC and Seq
 	nacked        map[rtc.Header]clock.Time // the packets that are missing
 	newest        map[uint32]rtc.Seq
@@ -34,7 +35,7 @@ func newStockEnd(e *end, formats rtc.Formats) *stockEnd {
 		e.receivers[i] = rtc.NewReceiver(rtc.Kind(i%rtc.Kinds), formats.OfSlots())
 	}
 	return &stockEnd{
-		end: e, formats: formats, retransmitted: map[rtc.Header]clock.Time{}, nacked: map[rtc.Header]clock.Time{},
+		end: e, formats: formats, feedbackEvery: 50 * ms, retransmitted: map[rtc.Header]clock.Time{}, nacked: map[rtc.Header]clock.Time{},
 		newest: map[uint32]rtc.Seq{}, drop: func(rtc.Packet) bool { return false }, bytes: map[uint8]int{},
 	}
 }
@@ -76,7 +77,7 @@ func (s *stockEnd) decoded(p rtc.Packet, carrier uint8) {
 
 func (s *stockEnd) step(age time.Duration) {
 	now := s.guest.cell.now
-	if age%(50*ms) == 0 {
+	if age%s.feedbackEvery == 0 {
 		s.sendRTCP(s.arrivals.AppendFeedback(nil, rtc.VideoSSRC, rtc.SlotSSRC(0, rtc.Video)))
 	}
 	var nacks []byte
