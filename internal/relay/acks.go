@@ -143,7 +143,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 		return
 	}
 	e.status = lost
-	if e.slot < 0 || twin != nil || !experiment.acks || e.firstSentAt.age(now) > rtc.Patience {
+	if e.slot < 0 || twin != nil || e.firstSentAt.age(now) > rtc.Patience {
 		return
 	}
 	// The packet may have been sent again since, in answer to a NACK.
@@ -156,7 +156,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 // will soon judge it. Feedback that comes less than once in an RTT, or has paused for as long, is not waited for.
 func (c *conn) leaveToFeedback(now clock.Time, slot int, seq uint16) bool {
 	l := c.downlink.repair.log
-	if l == nil || c.formats.SlotTransportCC[rtc.Video] == 0 || !experiment.acks || experiment.eager {
+	if l == nil || c.formats.SlotTransportCC[rtc.Video] == 0 {
 		return false
 	}
 	sent := c.downlink.videos[slot].find(seq)

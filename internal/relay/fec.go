@@ -1,25 +1,12 @@
 package relay
 
 import (
-	"os"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
-
-// experiment selects among the designs that journal/repair.md compares, by the words in KITELINE_REPAIR.
-var experiment = func() (e struct {
-	acks, eager, noFEC, allFEC bool
-	tick                       time.Duration
-}) {
-	has := func(word string) bool { return strings.Contains(os.Getenv("KITELINE_REPAIR"), word) }
-	e.acks, e.eager, e.noFEC, e.allFEC = !has("nack-only"), has("eager"), has("no-fec"), has("all-fec")
-	e.tick, _ = time.ParseDuration(os.Getenv("KITELINE_TICK"))
-	return e
-}()
 
 const (
 	// repairDeadline is how long after its capture a frame should be whole at a listener. It leaves a browser
@@ -57,12 +44,12 @@ func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packe
 }
 
 // needsFEC reports whether a frame has no time left for a retransmission, on a link that loses packets. That is so if
-// it waited for one on the speaker's uplink, or if the listener's RTT is long. FEC for every frame would cost half as
-// many bytes again, and a retransmission costs a twentieth.
+// it waited for one on the speaker's uplink, or if the listener's RTT is long. FEC for every frame would add half
+// to the bytes, where retransmissions add a seventh. journal/stock-repair.md has the measurements.
 func (c *conn) needsFEC(now, capture clock.Time) bool {
 	// The packet and its retransmission take half an RTT each, the feedback another half, and the wait for it about as long.
 	late := now.Sub(capture)+2*c.path.rtt() > repairDeadline
-	return (late || experiment.allFEC) && !experiment.noFEC && c.downlink.bandwidth.RandomLoss() > residualLoss && !c.downlink.bandwidth.Congested()
+	return late && c.downlink.bandwidth.RandomLoss() > residualLoss && !c.downlink.bandwidth.Congested()
 }
 
 // queueFEC queues an FEC packet for each group that queueVideo has noted. FEC covers the padding, so the groups'
@@ -70,7 +57,7 @@ func (c *conn) needsFEC(now, capture clock.Time) bool {
 func (c *conn) queueFEC() {
 	core, r := c.core(), &c.downlink.repair
 	for _, g := range core.fecGroups {
-		if !r.budget.allows(optionalShare) && !experiment.allFEC {
+		if !r.budget.allows(optionalShare) {
 			break
 		}
 		var p trunk.Packet
@@ -92,9 +79,7 @@ func (c *conn) queueFEC() {
 			continue
 		}
 		core.outbox.add(outgoing{header: h, payload: payload, paddable: true})
-		if !experiment.allFEC {
-			r.budget.spend(len(payload))
-		}
+		r.budget.spend(len(payload))
 		core.counts[countFEC]++
 	}
 	core.fecGroups = core.fecGroups[:0]

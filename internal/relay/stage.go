@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -142,7 +141,7 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 // keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
 	if !s.thin() {
-		s.due = s.ticked.Add(cmp.Or(experiment.tick, tickFor(s.core.tick, s.stock)))
+		s.due = s.ticked.Add(tickFor(s.core.tick, s.stock))
 	}
 }
 
