@@ -62,15 +62,15 @@ type core struct {
 	counts      [counts]uint64
 
 	// Memory that all the rooms take turns with.
-	spare     sparePages
-	outbox    outbox
-	fec       rtc.FEC
-	fecGroups []fecGroup
-	feedback  []byte
-	records   []byte
-	missing   []rtc.Seq
-	senders   []sender
-	vp8       [rtc.MaxDatagram]byte
+	spare    sparePages
+	outbox   outbox
+	fec      rtc.FEC
+	frames   []queuedFrame
+	feedback []byte
+	records  []byte
+	missing  []rtc.Seq
+	senders  []sender
+	vp8      [rtc.MaxDatagram]byte
 }
 
 // newCore returns a core that numbers its streams from seed on, which must be far

@@ -12,17 +12,21 @@ const (
 	// repairDeadline is how long after its capture a frame should be whole at a listener. It leaves a browser
 	// 70 ms of the promised 400 to decode and show it.
 	repairDeadline = 330 * time.Millisecond
-	// fecGroupSize is the most packets that one FEC packet protects. At 5% loss, one such group in 45 loses two.
-	fecGroupSize = 4
+	// largeFrame is the number of packets from which a frame always gets FEC on a lossy link. At 5% loss one such
+	// frame in five would wait for a retransmission, and its FEC adds only a quarter.
+	largeFrame = 4
+	// maxFECGroup is the most packets that one FEC packet protects. At 5% loss, one such group in 30 loses two.
+	maxFECGroup = 5
 	// maxFECDatagram fits an Ethernet frame over IPv6. An FEC packet is a little larger than those that it protects.
 	maxFECDatagram = rtc.MaxDatagram - 48
 )
 
-// An fecGroup is consecutive packets of one frame in one slot, for which an FEC packet is to be sent.
-type fecGroup struct {
+// A queuedFrame is the packets of one frame that are queued for one slot, and may need FEC.
+type queuedFrame struct {
 	slot, packets int
 	first         rtc.Seq
 	time          uint32
+	capture       clock.Time
 }
 
 // queueVideo queues a slot's video packet for its first transmission.
@@ -31,56 +35,62 @@ func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packe
 	paddable := !c.downlink.bandwidth.Limited() // Padding for GSO saves our CPU at the cost of the listener's bandwidth.
 	core.outbox.add(outgoing{header: c.address(h, slot, p), payload: p.Payload, paddable: paddable, record: &sent.wireRecord})
 	c.downlink.repair.budget.media += float32(len(p.Payload))
-	if c.formats.SlotFEC == 0 || !c.needsFEC(now, p.Capture) {
+	if c.formats.SlotFEC == 0 {
 		return
 	}
-	if n := len(core.fecGroups); n > 0 {
-		if g := &core.fecGroups[n-1]; g.slot == slot && g.time == h.Time && g.packets < fecGroupSize {
-			g.packets++
-			return
-		}
+	if n := len(core.frames); n > 0 && core.frames[n-1].slot == slot && core.frames[n-1].time == h.Time {
+		core.frames[n-1].packets++
+	} else {
+		core.frames = append(core.frames, queuedFrame{slot: slot, packets: 1, first: h.Seq, time: h.Time, capture: p.Capture})
 	}
-	core.fecGroups = append(core.fecGroups, fecGroup{slot: slot, packets: 1, first: h.Seq, time: h.Time})
 }
 
-// needsFEC reports whether a frame has no time left for a retransmission, on a link that loses packets. That is so if
-// it waited for one on the speaker's uplink, or if the listener's RTT is long. FEC for every frame would add half
-// to the bytes, where retransmissions add a seventh. journal/stock-repair.md has the measurements.
-func (c *conn) needsFEC(now, capture clock.Time) bool {
-	// The packet and its retransmission take half an RTT each, the feedback another half, and the wait for it about as long.
-	late := now.Sub(capture)+2*c.path.rtt() > repairDeadline
-	return late && c.downlink.bandwidth.RandomLoss() > residualLoss && !c.downlink.bandwidth.Congested()
+// needsFEC reports whether a frame is worth protecting. FEC for every small frame would add half to the bytes, where
+// retransmissions add a seventh. So a small one gets it only if it has no time left for a retransmission, because it
+// waited for one on the speaker's uplink or the listener's RTT is long. journal/stock-repair.md has the measurements.
+func (c *conn) needsFEC(now clock.Time, f queuedFrame) bool {
+	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.
+	late := now.Sub(f.capture)+2*c.path.rtt() > repairDeadline
+	b := &c.downlink.bandwidth
+	return (late || f.packets >= largeFrame) && b.RandomLoss() > residualLoss && !b.Congested()
 }
 
-// queueFEC queues an FEC packet for each group that queueVideo has noted. FEC covers the padding, so the groups'
+// queueFEC queues FEC for those of the frames noted by queueVideo that need it. FEC covers the padding, so their
 // packets must have been sealed.
-func (c *conn) queueFEC() {
-	core, r := c.core(), &c.downlink.repair
-	for _, g := range core.fecGroups {
-		if !r.budget.allows(optionalShare) {
-			break
-		}
-		var p trunk.Packet
-		for seq := g.first; seq < g.first+rtc.Seq(g.packets); seq++ {
-			if h, sent, ok := c.downlink.videos[g.slot].again(uint16(seq), &p); ok {
-				core.fec.Add(c.address(h, g.slot, &p), p.Payload, int(sent.padding))
-			}
-		}
-		if core.fec.Empty() {
+func (c *conn) queueFEC(now clock.Time) {
+	core := c.core()
+	for _, f := range core.frames {
+		if !c.needsFEC(now, f) {
 			continue
 		}
-		r.fecSeq[g.slot]++
-		h := rtc.Header{
-			SSRC: rtc.SlotFECSSRC(g.slot), Seq: rtc.Seq(r.fecSeq[g.slot]), Time: g.time,
-			Type: c.formats.SlotFEC, TransportID: c.formats.SlotTransportCC[rtc.Video],
+		groups := (f.packets + maxFECGroup - 1) / maxFECGroup
+		for i := 0; i < groups && c.downlink.repair.budget.allows(fecShare); i++ {
+			c.protect(f, f.first+rtc.Seq(i*f.packets/groups), f.first+rtc.Seq((i+1)*f.packets/groups))
 		}
-		payload := core.outbox.keep(append(core.outbox.space(), core.fec.TakeDraft()...))
-		if len(payload)+h.Overhead() > maxFECDatagram {
-			continue
-		}
-		core.outbox.add(outgoing{header: h, payload: payload, paddable: true})
-		r.budget.spend(len(payload))
-		core.counts[countFEC]++
 	}
-	core.fecGroups = core.fecGroups[:0]
+	core.frames = core.frames[:0]
+}
+
+// protect queues one FEC packet for a frame's packets from first up to end.
+func (c *conn) protect(f queuedFrame, first, end rtc.Seq) {
+	core, r := c.core(), &c.downlink.repair
+	var p trunk.Packet
+	for seq := first; seq < end; seq++ {
+		if h, sent, ok := c.downlink.videos[f.slot].again(uint16(seq), &p); ok {
+			core.fec.Add(c.address(h, f.slot, &p), p.Payload, int(sent.padding))
+		}
+	}
+	if core.fec.Empty() {
+		return
+	}
+	h := rtc.Header{SSRC: rtc.SlotFECSSRC(f.slot), Time: f.time, Type: c.formats.SlotFEC, TransportID: c.formats.SlotTransportCC[rtc.Video]}
+	payload := core.fec.TakeDraft()
+	if len(payload)+h.Overhead() > maxFECDatagram {
+		return
+	}
+	r.fecSeq[f.slot]++
+	h.Seq = rtc.Seq(r.fecSeq[f.slot])
+	core.outbox.add(outgoing{header: h, payload: core.outbox.keep(append(core.outbox.space(), payload...)), paddable: true})
+	r.budget.spend(len(payload))
+	core.counts[countFEC]++
 }

@@ -105,8 +105,7 @@ func (c *conn) sendQueued(now clock.Time, feedback []byte) {
 	c.reports.anything = now
 	to := recipient{c.addr, c.cipher, now, c}
 	c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, feedback))
-	if len(core.fecGroups) > 0 {
-		c.queueFEC()
+	if c.queueFEC(now); !core.outbox.empty() {
 		c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, nil))
 	}
 }

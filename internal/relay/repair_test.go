@@ -97,23 +97,22 @@ func TestAConnectionsFirstPacketIsRetransmittedWithoutANACK(t *testing.T) {
 
 func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
 	for _, test := range []struct {
-		name    string
-		link    wire
-		wantFEC bool
+		name     string
+		link     wire
+		from, to float64 // the bytes of FEC for each of video
 	}{
-		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, true},
-		{"a long RTT and no loss", wire{delay: 100 * ms}, false},
-		{"a short RTT", wire{delay: 20 * ms, loss: 0.03}, false},
+		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, 0.3, 0.55},
+		{"a long RTT and no loss", wire{delay: 100 * ms}, 0, 0},
+		{"a short RTT, where only the keyframes are large enough", wire{delay: 20 * ms, loss: 0.03}, 0.02, 0.06},
 	} {
 		c, guests := startStock(t, rtc.StockFormats, test.link, clean, clean)
 		c.run(10 * time.Second)
 		listener := guests[0]
 		clear(listener.active.stock.bytes)
-		listener.active.stock.drop = func(p rtc.Packet) bool { return p.Type == rtxType }
 		recovered := listener.active.stock.recovered
 		c.run(10 * time.Second)
 		recovered = listener.active.stock.recovered - recovered
-		if overhead := listener.overhead(fecType); overhead > optionalShare || (overhead > 0) != test.wantFEC || (recovered > 3) != test.wantFEC {
+		if overhead := listener.overhead(fecType); overhead < test.from || overhead > test.to || test.from > 0.1 && recovered < 4 {
 			t.Errorf("%s: %.2f bytes of FEC for each of video recovered %d packets", test.name, overhead, recovered)
 		}
 	}

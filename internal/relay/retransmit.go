@@ -133,7 +133,7 @@ func (c *conn) retransmitOne(q request) {
 		return
 	}
 	again, ok := find(slot, q.seq)
-	for n := 0; ok && n < c.path.copies() && (n == 0 || r.budget.allows(optionalShare)); n++ {
+	for n := 0; ok && n < c.path.copies() && (n == 0 || r.budget.allows(secondCopyShare)); n++ {
 		if again.rtx {
 			r.rtxSeq[slot]++
 			again.header.Seq = rtc.Seq(r.rtxSeq[slot])
