@@ -80,12 +80,16 @@ func (c *cell) newNetwork(settings scenario.Link, seed uint64) *network {
 }
 
 func (c *cell) through(n *network, allowTCP bool) *browser {
+	return c.reroute(openBrowser(c.t, c.API[0]+"/openapi.json"), n, allowTCP)
+}
+
+// reroute has a page's later connections cross a network.
+func (c *cell) reroute(b *browser, n *network, allowTCP bool) *browser {
 	detours := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		fmt.Fprint(w, n.detour(must(net.ResolveUDPAddr("udp", r.URL.RawQuery))))
 	}))
 	c.t.Cleanup(detours.Close)
-	b := openBrowser(c.t, c.API[0]+"/openapi.json")
 	eval[any](b, `
 		const set = RTCPeerConnection.prototype.setRemoteDescription;
 		RTCPeerConnection.prototype.setRemoteDescription = async function ({type, sdp}) {

@@ -47,8 +47,13 @@ func (e *Estimator) Padding(now clock.Time, tick time.Duration) int {
 	if !e.perPacket() {
 		return 0
 	}
-	if e.probeStart != 0 && now.Sub(e.probeStart) > probeInterval<<maxProbeDoublings/2 {
-		e.finishProbe(now) // No later packet has shown that its feedback is complete.
+	// A probe normally ends when a later packet is settled, but it may have none. Its last feedback may also be lost.
+	if e.probeStart != 0 && !e.inProbe(now) {
+		t := e.transport
+		complete := t.reported == t.newest && e.inProbe(t.packet(t.newest).at)
+		if complete || now.Sub(e.probeStart) > 2*probeInterval {
+			e.finishProbe(now)
+		}
 	}
 	e.congested = e.congested && now < e.nextProbe // With all video paused, no packet may have shown the queue's end.
 	// A probe adds to whatever is queued, so it waits up to a Window for the link to be idle.

@@ -481,6 +481,7 @@ func (e *end) receiveMedia(data []byte) {
 		if e.stock != nil {
 			e.stock.decoded(p, carrier)
 		}
+		p.Payload = slices.Clone(p.Payload) // One that FEC has recovered lies in the receiver's own memory.
 		e.got[i] = append(e.got[i], p)
 		s := readStamp(p.Payload)
 		id := frameID{s.Speaker, s.Video, s.Frame}

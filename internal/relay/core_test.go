@@ -250,7 +250,7 @@ func (c *cell) appoint(relay int, primary bool, peer string) {
 
 func (c *cell) expectCalm(asked []clock.Time) {
 	c.Helper()
-	for i := range asked[3:] {
+	for i := range len(asked) - 3 {
 		if span := asked[i+3].Sub(asked[i]); span <= 3*time.Second {
 			c.Fatalf("four requests came within %v", span)
 		}

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+// noisyCamera makes the page's `media` a 360p camera whose two layers use all the bits that they are allowed.
+const noisyCamera = `
+	const canvas = Object.assign(document.createElement("canvas"), {width: 640, height: 360}), pen = canvas.getContext("2d");
+	setInterval(() => {
+		for (let i = 0; i < 12; i++) {
+			pen.fillStyle = "hsl(" + 360 * Math.random() + " 60%% 50%%)";
+			pen.fillRect(600 * Math.random(), 320 * Math.random(), 40, 40);
+			pen.fillStyle = "white";
+			pen.fillText(Math.random(), 600 * Math.random(), 360 * Math.random());
+		}
+	}, 33);
+	window.media = await navigator.mediaDevices.getUserMedia({audio: true});
+	media.addTrack(canvas.captureStream().getVideoTracks()[0]);`
+
+// Chromium reports on every packet, and Firefox on video alone. The cap has room for the audio and the lower layer.
+func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	page := c.Edges[0] + "/static/client/kiteline.js"
+	sender := openBrowser(t, c.API[0]+"/openapi.json")
+	eval[any](sender, noisyCamera+`
+		const {Control, Speaker} = await import(%q);
+		await new Speaker(new Control(%s, %q), media).join();`, page, must(json.Marshal(c.API)), r.HostToken)
+
+	listeners := map[*browser]*network{}
+	for _, b := range []*browser{openBrowser(t, c.API[0]+"/openapi.json"), openFirefox(t, c.API[0]+"/studio", nil)} {
+		listeners[b] = c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
+		eval[any](c.reroute(b, listeners[b], false), `
+			const {Control, Speaker} = await import(%q);
+			const speaker = new Speaker(new Control(%s, %q), await navigator.mediaDevices.getUserMedia({audio: true}));
+			const video = document.body.appendChild(Object.assign(document.createElement("video"), {autoplay: true}));
+			speaker.addEventListener("change", () => {
+				const stream = speaker.seats.find(({seat}) => seat === 0)?.stream ?? null;
+				if (video.srcObject !== stream) video.srcObject = stream;
+			});
+			window.shown = {height: 0, frames: 0}; // in a row at that height
+			setInterval(async () => {
+				const s = (await speaker.stats()).find((s) => s.type === "inbound-rtp" && s.framesDecoded);
+				if (s && s.frameHeight !== shown.height) Object.assign(shown, {height: s.frameHeight, first: s.framesDecoded});
+				if (s) shown.frames = s.framesDecoded - shown.first;
+			}, 200);
+			await speaker.join();`, page, must(json.Marshal(c.API)), must(c.operator.Invite(t.Context(), r.ID)).Token)
+	}
+	for _, step := range []struct {
+		kbps   float64
+		height int
+	}{{0, 360}, {420, 180}, {0, 360}} {
+		began := time.Now()
+		for _, n := range listeners {
+			n.mu.Lock()
+			n.link.Down.SetKbps(step.kbps)
+			n.mu.Unlock()
+		}
+		for b := range listeners {
+			b.until(`shown.height === %d && shown.frames > 30`, step.height)
+		}
+		t.Logf("with a cap of %v kbit/s, both had 30 frames of %d lines after %v", step.kbps, step.height, time.Since(began))
+	}
+}

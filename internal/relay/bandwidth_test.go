@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// The transport-cc extension's id for each kind, as a listener's offer has them.
+var (
+	chromiumIDs = [rtc.Kinds]uint8{rtc.Audio: 3, rtc.Video: 3}
+	firefoxIDs  = [rtc.Kinds]uint8{rtc.Video: 3}
+)
+
+// startCameras returns a cell of speakers who send three layers, and a last one who listens on a link, as browsers do.
+// Only the first talks.
+func startCameras(t *testing.T, cameras int, link wire, ids [rtc.Kinds]uint8) (*cell, []*camera, *guest) {
+	c := newRealCell(newCell(t))
+	c.random = rand.New(rand.NewPCG(7, uint64(ids[0])))
+	c.offer().Slots = [rtc.Kinds]int{} // They need not see each other.
+	cams := make([]*camera, cameras)
+	for i := range cams {
+		cams[i] = c.joinWithCamera(clean, low, middle, high)
+		cams[i].guest.silent = i > 0
+	}
+	formats := rtc.StockFormats
+	formats.SlotVideo, formats.SlotTransportCC = rtc.VideoFormats{rtc.VP8: {Type: 120, RTX: 121}}, ids
+	c.offerFormats(formats)
+	listener := c.join(link)
+	c.run(5 * time.Second)
+	return c, cams, listener
+}
+
+// seen returns how many frames a listener has got whole in a slot, of those captured since a time, and the height of the last.
+func (g *guest) seen(slot int, since clock.Time) (frames, height int) {
+	parts := map[mark]uint16{}
+	for _, p := range g.active.got[slot*rtc.Kinds+int(rtc.Video)] {
+		if len(p.Payload) == 0 {
+			continue
+		}
+		m := readMark(p.Payload)
+		m.Part = 0
+		if parts[m]++; parts[m] == m.Parts && m.Captured >= since {
+			frames, height = frames+1, int(m.Height)
+		}
+	}
+	return frames, height
+}
+
+// expectLayers runs on for 5 s, and fails unless the listener's first slots then move at their full frame rates in these layers.
+func (g *guest) expectLayers(want ...encoding) {
+	c := g.cell
+	c.Helper()
+	since := c.now
+	c.run(5 * time.Second)
+	for slot, e := range want {
+		if frames, height := g.seen(slot, since); height != e.size.Y || frames < 130/e.every {
+			c.Errorf("slot %d got %d frames in 5 s, the last with %d lines; want %d lines", slot, frames, height, e.size.Y)
+		}
+	}
+}
+
+func TestACappedListenerGetsAudioThenEveryoneThenTheTalkerSharp(t *testing.T) {
+	for _, ids := range [][rtc.Kinds]uint8{chromiumIDs, firefoxIDs} {
+		t.Run(fmt.Sprint(ids), func(t *testing.T) {
+			t.Parallel()
+			c, cams, listener := startCameras(t, 3, clean, ids)
+			expectAudio := func(from *camera, since clock.Time) {
+				t.Helper()
+				if got := listener.share(from.guest, false, since, c.now.Add(-time.Second), 200*ms); got != 1 {
+					t.Errorf("at %d kbit/s, %.1f%% of the audio came within 200 ms", listener.down.kbps, 100*got)
+				}
+			}
+			listener.down.kbps = 1000
+			c.run(4 * time.Second)
+			since := c.now
+			listener.expectLayers(middle, low, low)
+			expectAudio(cams[0], since)
+
+			cams[0].guest.silent, cams[2].guest.silent, since = true, false, c.now
+			c.run(5 * time.Second)
+			listener.expectLayers(low, low, middle)
+			expectAudio(cams[2], since)
+
+			listener.down.kbps = 150
+			c.run(3 * time.Second)
+			since = c.now
+			c.run(10 * time.Second)
+			expectAudio(cams[2], since)
+
+			listener.down.kbps = 0
+			c.run(15 * time.Second)
+			listener.expectLayers(high, high, high)
+			for _, cam := range cams {
+				c.expectCalm(cam.guest.keyRequests)
+			}
+		})
+	}
+}
+
+func TestRandomLossCostsABrowserNoLayer(t *testing.T) {
+	c, _, listener := startCameras(t, 2, wire{delay: 40 * ms, jitter: 60 * ms, loss: 0.15}, chromiumIDs)
+	c.run(20 * time.Second)
+	if counts := c.relays[primary].core.counts; counts[countCongestions] > 0 || counts[countProbeBytes] > 0 {
+		t.Errorf("%d congestions, and %d bytes of probes", counts[countCongestions], counts[countProbeBytes])
+	}
+	listener.expectLayers(high, high)
+}
+
+func TestAFullRoomStaysUnderTheCeiling(t *testing.T) {
+	c, _, listener := startCameras(t, room.Slots, lossy, chromiumIDs)
+	c.run(5 * time.Second)
+	received := listener.active.stock.bytes
+	clear(received)
+	listener.expectLayers(middle)
+	bits := 0
+	for _, bytes := range received {
+		bits += 8 * bytes
+	}
+	if bits/5 > galleryCeiling {
+		t.Errorf("the listener got %d bit/s", bits/5)
+	}
+	for slot := range room.Slots {
+		if frames, _ := listener.seen(slot, c.now.Add(-2*time.Second)); frames < 25 {
+			t.Errorf("slot %d got %d frames in 2 s", slot, frames)
+		}
+	}
+}
