@@ -24,8 +24,8 @@ type queueDetector struct {
 	lastSent    clock.Time
 	lastArrival time.Duration
 
-	run          run
-	measurements int // of the capacity, in the present congestion
+	run      run
+	measured time.Duration // for how long the capacity has been, in the present congestion
 }
 
 // A run is consecutive packets that all waited in a queue.
@@ -62,15 +62,15 @@ func (q *queueDetector) measure(sent clock.Time, arrival time.Duration) time.Dur
 	return delay - q.minDelay
 }
 
-// add extends the run, and reports whether the link has now been busy with it for a Window.
-func (r *run) add(sent clock.Time, arrival, queue time.Duration, size int64) bool {
+// add extends the run, and returns for how long the link has been busy with it.
+func (r *run) add(sent clock.Time, arrival, queue time.Duration, size int64) time.Duration {
 	if r.bytes == 0 {
 		r.start, r.minQueue = sent, queue
 	}
 	r.bytes, r.minQueue = r.bytes+size, min(r.minQueue, queue)
 	r.delivery.add(float64(8*r.bytes), arrival.Seconds())
 	r.growth.add(sent.Sub(r.start).Seconds(), queue.Seconds())
-	return r.delivery.n >= minSamples && r.delivery.slope()*float64(8*r.bytes) >= Window.Seconds()
+	return time.Duration(r.delivery.slope() * float64(8*r.bytes) * float64(time.Second))
 }
 
 // observeDelay takes a packet that has arrived.
@@ -85,19 +85,23 @@ func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, si
 	if e.congested && q.run.start <= e.cutAt && sent > e.cutAt {
 		q.restart() // What was sent before the cut measures the capacity, and what was sent after it shows the cut's effect.
 	}
-	if !q.run.add(sent, arrival, queue, size) {
+	busy, evidence := q.run.add(sent, arrival, queue, size), 1.0
+	if !e.congested && queue-q.run.minQueue > Window/2 {
+		evidence = 0.5 // A queue that has grown so much is about to overflow and drop audio.
+	}
+	if q.run.delivery.n < evidence*minSamples || busy.Seconds() < evidence*Window.Seconds() {
 		return
 	}
 	if !e.congested {
-		e.congested, e.cutAt, e.transport.shortQueue, q.measurements = true, now, false, 0
+		e.congested, e.cutAt, e.transport.shortQueue, q.measured = true, now, false, 0
 	}
 	switch {
 	case sent <= e.cutAt:
 		// Packets that are lost at random may have passed the bottleneck first.
 		capacity := 1 / q.run.delivery.slope() / (1 - e.transport.loss.explained())
-		q.measurements++
+		q.measured += busy
 		e.transport.loss.restart()
-		e.cut(now, e.rate+(capacity-e.rate)/float64(q.measurements), queue)
+		e.cut(now, e.rate+(capacity-e.rate)*float64(busy)/float64(q.measured), queue)
 	case q.run.growth.slope() < -drainSlope:
 		e.cut(now, e.rate, queue-now.Sub(sent))
 	default:
