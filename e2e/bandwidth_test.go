@@ -28,14 +28,14 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
-	page := c.Edges[0] + "/static/client/kiteline.js"
-	sender := openBrowser(t, c.API[0]+"/openapi.json")
+	blank, client := c.API[0]+"/openapi.json", c.Edges[0]+"/static/client/kiteline.js"
+	sender := openBrowser(t, blank)
 	eval[any](sender, noisyCamera+`
 		const {Control, Speaker} = await import(%q);
-		await new Speaker(new Control(%s, %q), media).join();`, page, must(json.Marshal(c.API)), r.HostToken)
+		await new Speaker(new Control(%s, %q), media).join();`, client, must(json.Marshal(c.API)), r.HostToken)
 
 	listeners := map[*browser]*network{}
-	for _, b := range []*browser{openBrowser(t, c.API[0]+"/openapi.json"), openFirefox(t, c.API[0]+"/studio", nil)} {
+	for _, b := range []*browser{openBrowser(t, blank), openFirefox(t, blank, prefs{"devtools.jsonview.enabled": false})} {
 		listeners[b] = c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
 		eval[any](c.reroute(b, listeners[b], false), `
 			const {Control, Speaker} = await import(%q);
@@ -51,7 +51,7 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 				if (s && s.frameHeight !== shown.height) Object.assign(shown, {height: s.frameHeight, first: s.framesDecoded});
 				if (s) shown.frames = s.framesDecoded - shown.first;
 			}, 200);
-			await speaker.join();`, page, must(json.Marshal(c.API)), must(c.operator.Invite(t.Context(), r.ID)).Token)
+			await speaker.join();`, client, must(json.Marshal(c.API)), must(c.operator.Invite(t.Context(), r.ID)).Token)
 	}
 	for _, step := range []struct {
 		kbps   float64
