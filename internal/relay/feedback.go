@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// keepalive is the silence after which a listener is sent a report at the next
-	// tick. They move after 300 ms, so several in a row must be lost for that.
+	// keepalive is the silence after which a listener is sent an empty report at the next tick. A listener
+	// moves to the standby after 300 ms of silence, so several in a row must be lost to cause that.
 	keepalive = 40 * time.Millisecond
 	// A receiver report lets the speaker choose how much FEC to send, a sender
 	// report is echoed and so gives us the RTT, and transport-cc feeds a
@@ -20,22 +20,22 @@ const (
 	senderReportEvery   = time.Second
 	arrivalsEvery       = 60 * time.Millisecond
 
-	// A new connection gets a sender report at every probeEvery, until it has echoed
-	// enough of them to show its RTT or has had probeTime to do so.
-	probeEvery  = 40 * time.Millisecond
-	probeEchoes = 5
-	probeTime   = 3 * time.Second
-	// One whose capture times are still unbounded gets them at unboundedEvery, unless a queue shows that its path is choked.
+	// A new connection gets a sender report at every firstRTTEvery, until it has echoed
+	// firstRTTSamples of them or has had firstRTTTimeout to do so.
+	firstRTTEvery   = 40 * time.Millisecond
+	firstRTTSamples = 5
+	firstRTTTimeout = 3 * time.Second
+	// A connection whose capture times are still unbounded gets one at every unboundedEvery, unless its path has a longer queue.
 	unboundedEvery = 150 * time.Millisecond
 	// maxHeld is the longest that a sender may hold our report for its echo to count as an RTT.
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
 
-	// rttCreep lets the least RTT follow a route that has become longer.
+	// The minimum RTT rises by rttCreep with each sample, so that it follows a route that has become longer.
 	rttCreep = time.Millisecond
 )
 
-// A path is what the receiver reports that echo our sender reports show of the way to a speaker and back.
+// A path holds a connection's RTT, as measured by the receiver reports that echo our sender reports.
 type path struct {
 	samples               int
 	least, latest, smooth time.Duration
@@ -59,7 +59,7 @@ func (p *path) rtt() time.Duration {
 	return p.smooth
 }
 
-// queue returns how long packets have lately waited along the way.
+// queue returns the recent queueing delay, in both directions together.
 func (p *path) queue() time.Duration {
 	return max(0, max(p.latest, p.smooth)-p.least-bwe.QueueThreshold)
 }
@@ -112,11 +112,11 @@ func (c *conn) sendQueued(now clock.Time, feedback []byte) {
 
 func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	r := &c.reports
-	probing := c.path.samples < probeEchoes && now.Sub(c.secured) < probeTime
+	starting := c.path.samples < firstRTTSamples && now.Sub(c.secured) < firstRTTTimeout
 	since := now.Sub(r.sender)
 	unbounded := since >= unboundedEvery && c.path.queue() < unboundedEvery && c.capture.WantsEcho(now)
 	regular := c.listening && (since >= senderReportEvery || since >= bwe.Window && c.downlink.bandwidth.WantsReports())
-	if probing && since >= probeEvery || unbounded || regular {
+	if starting && since >= firstRTTEvery || unbounded || regular {
 		b, r.sender = c.downlink.appendReports(now, b), now
 		c.capture.SentReport(c.receivesMedia())
 		for _, receiver := range c.receivers {
