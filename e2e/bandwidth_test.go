@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -28,14 +31,16 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
-	blank, client := c.API[0]+"/openapi.json", c.Edges[0]+"/static/client/kiteline.js"
+	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html>") }))
+	t.Cleanup(page.Close)
+	blank, client := page.URL, c.Edges[0]+"/static/client/kiteline.js"
 	sender := openBrowser(t, blank)
 	eval[any](sender, noisyCamera+`
 		const {Control, Speaker} = await import(%q);
 		await new Speaker(new Control(%s, %q), media).join();`, client, must(json.Marshal(c.API)), r.HostToken)
 
 	listeners := map[*browser]*network{}
-	for _, b := range []*browser{openBrowser(t, blank), openFirefox(t, blank, prefs{"devtools.jsonview.enabled": false})} {
+	for _, b := range []*browser{openBrowser(t, blank), openFirefox(t, blank, nil)} {
 		listeners[b] = c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
 		eval[any](c.reroute(b, listeners[b], false), `
 			const {Control, Speaker} = await import(%q);

@@ -1,6 +1,11 @@
 package bwe
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/room"
+)
 
 const (
 	// MaxLayers is how many simulcast layers a speaker may have.
@@ -20,6 +25,8 @@ type Video struct {
 	Rates [MaxLayers]float64
 	// Layer is the slot's present layer, which Allocate replaces.
 	Layer int
+	// Screen is set for a shared screen, whose text can't be read in a small layer.
+	Screen bool
 }
 
 // A demand is what a listener uses, and could use.
@@ -32,56 +39,88 @@ type demand struct {
 // Fits reports whether the link can carry a rate, and have some room left.
 func (e *Estimator) Fits(rate float64) bool { return rate <= keepShare*e.Rate() }
 
-// Allocate chooses a layer for each video, in order of priority, from what the audio's rate leaves of the estimate.
-// Every video gets its lowest layer before any gets its second. Higher layers must also fit under a ceiling.
+// Allocate chooses a layer for each of a listener's videos, which are in order of priority, from what the audio's rate
+// leaves of the estimate. Every video gets its lowest layer, then a screen all the rest of its own, and then every video
+// its second before any its third. The higher layers must also fit under a ceiling.
 func (e *Estimator) Allocate(audio, ceiling float64, videos []Video) {
-	e.demand.all, _ = fill(audio, math.Inf(1), ceiling, videos, false, false)
-	e.demand.used, e.demand.next = fill(audio, e.Rate(), ceiling, videos, e.rising() || e.congested, true)
+	ideal := allocation{estimate: math.Inf(1), ceiling: ceiling, total: audio}
+	ideal.fill(videos)
+	e.demand.all = ideal.total
+
+	a := allocation{estimate: e.Rate(), ceiling: ceiling, total: audio, hold: e.rising() || e.congested}
+	a.fill(videos)
+	e.demand.used, e.demand.next = a.total, a.next
+	for i := range videos {
+		videos[i].Layer = a.layers[i]
+	}
 }
 
-// fill returns the rate of the allocation that fits an estimate, and the least estimate at which more would fit.
-// With hold set, the layers may only stay or fall: a climb then costs one keyframe and not one for each step.
-func fill(audio, estimate, ceiling float64, videos []Video, hold, apply bool) (total, next float64) {
-	const maxVideos = 8
-	var chosen [maxVideos]struct {
-		layer   int
-		rate    float64
-		stopped bool
-	}
-	total = audio
-	for step := range MaxLayers {
-		full := false // A video has been refused a higher layer, so those after it must not move up.
-		for i := range videos {
-			v, c := &videos[i], &chosen[i]
-			if step == 0 {
-				c.layer = Paused
-			}
-			layer := v.runningAbove(c.layer)
-			if layer == Paused || c.stopped {
-				continue
-			}
-			share, sum := keepShare, total-c.rate+v.Rates[layer]
-			if layer > v.Layer {
-				share = upgradeShare
-			}
-			switch {
-			case step > 0 && sum > ceiling*share/keepShare || full && layer > v.Layer:
-				c.stopped, full = true, true
-			case sum > estimate*share || hold && layer > v.Layer:
-				if c.stopped, full = true, step > 0; next == 0 || sum/share < next {
-					next = sum / share
-				}
-			default:
-				total, c.layer, c.rate = sum, layer, v.Rates[layer]
-			}
-		}
+// An allocation is the working of Allocate.
+type allocation struct {
+	estimate, ceiling float64
+	// With hold set, no more is sent than before. A climb of the estimate then costs one keyframe, and not one for each step.
+	hold bool
+
+	layers      [room.Slots]int
+	total, next float64 // see demand
+}
+
+func (a *allocation) fill(videos []Video) {
+	for i := range videos {
+		a.layers[i] = Paused
+		a.raise(videos, i)
 	}
 	for i := range videos {
-		if apply {
-			videos[i].Layer = chosen[i].layer
+		for videos[i].Screen && a.layers[i] != Paused && a.raise(videos, i) == raised {
+			continue
 		}
 	}
-	return total, next
+	for range MaxLayers - 1 {
+		for i := range videos {
+			if a.layers[i] != Paused && !videos[i].Screen && a.raise(videos, i) == refused {
+				a.hold = true // Those after it keep what they have, but must not pass it.
+			}
+		}
+	}
+}
+
+type outcome uint8
+
+const (
+	raised outcome = iota
+	refused
+	atTop
+)
+
+// raise moves a video to its next running layer, if that fits.
+func (a *allocation) raise(videos []Video, i int) outcome {
+	v, present := &videos[i], a.layers[i]
+	layer := v.runningAbove(present)
+	if layer == Paused {
+		return atTop
+	}
+	total, share := a.total+v.Rates[layer], keepShare
+	if present != Paused {
+		total -= v.Rates[present]
+	}
+	// A video that takes over a layer from one of lower priority, which costs about as much, adds nothing.
+	adds := !slices.ContainsFunc(videos[i:], func(other Video) bool {
+		return other.Layer >= layer && other.Rates[layer]*keepShare >= v.Rates[layer]*upgradeShare
+	})
+	if adds {
+		share = upgradeShare
+	}
+	switch {
+	case present != Paused && total > a.ceiling*share/keepShare:
+		return refused
+	case total > a.estimate*share || a.hold && adds:
+		if a.next == 0 || total/share < a.next {
+			a.next = total / share
+		}
+		return refused
+	}
+	a.total, a.layers[i] = total, layer
+	return raised
 }
 
 // runningAbove returns the next running layer above one, or Paused if there is none.

@@ -10,21 +10,25 @@ import (
 func TestAllocation(t *testing.T) {
 	unlimited, single := math.Inf(1), [MaxLayers]float64{600e3}
 	simulcast, noMiddle := layerRates, [MaxLayers]float64{150e3, 0, 1200e3}
+	at := func(rates [MaxLayers]float64, layer int) Video { return Video{Rates: rates, Layer: layer} }
+	screen := Video{Rates: simulcast, Screen: true}
 	for _, c := range []struct {
 		name              string
 		estimate, ceiling float64
 		videos            []Video
 		want              []int
 	}{
-		{"audio comes first", 300e3, unlimited, []Video{{simulcast, 2}}, []int{Paused}},
-		{"all move before one is sharp", 800e3, unlimited, []Video{{simulcast, 2}, {simulcast, 2}, {simulcast, 2}}, []int{0, 0, 0}},
-		{"the talker is sharp first", 1250e3, unlimited, []Video{{simulcast, 0}, {simulcast, 1}, {simulcast, 0}}, []int{1, 0, 0}},
-		{"a layer that only just fits is kept", 750e3, unlimited, []Video{{simulcast, 1}}, []int{1}},
-		{"but is not moved up to", 750e3, unlimited, []Video{{simulcast, 0}}, []int{0}},
-		{"what a large video can't use goes to a small one", 600e3, unlimited, []Video{{single, 0}, {simulcast, 0}}, []int{Paused, 0}},
-		{"a stopped layer is passed over", 2e6, unlimited, []Video{{noMiddle, 0}}, []int{2}},
-		{"the ceiling holds higher layers down", 0, 1e6, []Video{{simulcast, 2}, {simulcast, 2}}, []int{1, 0}},
-		{"but pauses nobody", 0, 1e6, []Video{{single, 0}, {single, 0}}, []int{0, 0}},
+		{"audio comes first", 300e3, unlimited, []Video{at(simulcast, 2)}, []int{Paused}},
+		{"all move before one is sharp", 800e3, unlimited, []Video{at(simulcast, 2), at(simulcast, 2), at(simulcast, 2)}, []int{0, 0, 0}},
+		{"the talker is sharp first", 1250e3, unlimited, []Video{at(simulcast, 0), at(simulcast, 1), at(simulcast, 0)}, []int{1, 0, 0}},
+		{"the talker takes over a layer that only just fits", 1050e3, unlimited, []Video{at(simulcast, 0), at(simulcast, 1), at(simulcast, 0)}, []int{1, 0, 0}},
+		{"a screen is sharp before any face", 2.15e6, unlimited, []Video{screen, at(simulcast, 1), at(simulcast, 1)}, []int{2, 0, 0}},
+		{"a layer that only just fits is kept", 750e3, unlimited, []Video{at(simulcast, 1)}, []int{1}},
+		{"but is not moved up to", 750e3, unlimited, []Video{at(simulcast, 0)}, []int{0}},
+		{"what a large video can't use goes to a small one", 600e3, unlimited, []Video{at(single, 0), at(simulcast, 0)}, []int{Paused, 0}},
+		{"a stopped layer is passed over", 2e6, unlimited, []Video{at(noMiddle, 0)}, []int{2}},
+		{"the ceiling holds higher layers down", 0, 1e6, []Video{at(simulcast, 2), at(simulcast, 2)}, []int{1, 0}},
+		{"but pauses nobody", 0, 1e6, []Video{at(single, 0), at(single, 0)}, []int{0, 0}},
 	} {
 		e := Estimator{rate: c.estimate}
 		e.Allocate(200e3, c.ceiling, c.videos)

@@ -96,8 +96,10 @@ func (e *Estimator) bytesUntil(now, t clock.Time) int {
 	return max(0, int(t.Sub(max(e.idle, now)).Seconds()*e.rate/8))
 }
 
-// cut lowers the estimate to a rate, and holds video back until a queue has drained.
+// cut lowers the estimate to a rate, and holds video back until a queue has drained. A queue of over a
+// probeInterval must be seen again, since it may be a step of the receiver's clock.
 func (e *Estimator) cut(now clock.Time, rate float64, queue time.Duration) {
+	queue = min(queue, probeInterval)
 	e.rate, e.idle = max(minRate, rate), now.Add(queue)
 	e.probeStart, e.nextProbe = 0, now.Add(queue+probeInterval<<e.failures)
 }

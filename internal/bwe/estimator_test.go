@@ -99,11 +99,16 @@ func TestAFallingCapIsFollowedDownToAudioAlone(t *testing.T) {
 	})
 }
 
-func TestALongerRouteIsNotAQueueForEver(t *testing.T) {
+func TestALongerRouteOrAStepOfTheClockIsNotAQueueForEver(t *testing.T) {
 	eachSeed(t, map[string]shape{"good": {good, 0, 10 * ms}}, func(t *testing.T, s *sim) {
 		s.detour = 150 * ms
 		if got := s.run(20 * time.Second); got.lastDegraded > 8*time.Second {
-			t.Errorf("full quality was back after %v", got.lastDegraded)
+			t.Errorf("on a longer route, full quality was back after %v", got.lastDegraded)
+		}
+		s.step = time.Hour
+		s.run(10 * time.Second)
+		if got := s.run(10 * time.Second); got.degraded > 0 || slices.Min(got.frames[:]) < 290 {
+			t.Errorf("after a step of the clock, the slots got %v frames, and lower layers for %v", got.frames, got.degraded)
 		}
 	})
 }

@@ -24,8 +24,9 @@ type queueDetector struct {
 	lastSent    clock.Time
 	lastArrival time.Duration
 
-	run      run
-	measured time.Duration // for how long the capacity has been, in the present congestion
+	run        run
+	measured   time.Duration // for how long the capacity has been, in the present congestion
+	rateBefore float64       // the estimate before that
 }
 
 // A run is consecutive packets that all waited in a queue.
@@ -93,12 +94,14 @@ func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, si
 		return
 	}
 	if !e.congested {
-		e.congested, e.cutAt, e.transport.shortQueue, q.measured = true, now, false, 0
+		e.congested, e.cutAt, e.transport.shortQueue = true, now, false
+		q.measured, q.rateBefore = 0, e.Rate()
 	}
 	switch {
 	case sent <= e.cutAt:
-		// Packets that are lost at random may have passed the bottleneck first.
-		capacity := 1 / q.run.delivery.slope() / (1 - e.transport.loss.explained())
+		// Packets that are lost at random may have passed the bottleneck first. Those without a number count as
+		// delivered although the queue may have dropped them, so congestion is not allowed to raise the estimate.
+		capacity := min(q.rateBefore, 1/q.run.delivery.slope()/(1-e.transport.loss.explained()))
 		q.measured += busy
 		e.transport.loss.restart()
 		e.cut(now, e.rate+(capacity-e.rate)*float64(busy)/float64(q.measured), queue)

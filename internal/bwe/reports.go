@@ -19,6 +19,8 @@ const (
 
 	// A trial lasts trialIntervals times probeInterval: a wait for keyframes, and as long again for a queue to build.
 	trialIntervals = 3
+	// Bitrates waver, so a trial's rate is trialMargin times what more video needs. Otherwise it might send none.
+	trialMargin = 1.1
 	// maxTrialDoublings keeps trials 32 s apart at most. A failed one fills the link's queue.
 	maxTrialDoublings = 5
 )
@@ -66,7 +68,7 @@ func (e *Estimator) Report(now clock.Time, queue time.Duration) (cut bool) {
 		e.tryMore(now)
 	case onTrial:
 		e.congested, e.failures = true, min(e.failures+1, maxTrialDoublings)
-		e.cut(now, r.proven, queue)
+		e.cut(now, min(r.proven, e.demand.used), queue)
 	case now.Sub(r.firstSign) >= signWindows*Window:
 		// If a share p of packets is lost, each is NACKed p/(1-p) times until it arrives. A deep queue loses none.
 		delivered := min(0.5, float64(r.packets)/float64(1+r.packets+r.nacked))
@@ -86,11 +88,11 @@ func (e *Estimator) tryMore(now clock.Time) {
 	case e.demand.next == 0:
 		e.rate, e.probeStart, e.failures = 0, 0, 0
 	default:
-		e.reports.proven = min(e.rate, e.demand.used/upgradeShare)
+		e.reports.proven = min(e.rate, probeGain*e.demand.used/upgradeShare)
 		if e.probeStart != 0 {
 			e.rate *= 2 // The last trial passed.
 		}
-		e.rate, e.idle = max(probeGain*e.rate, e.demand.next), now
+		e.rate, e.idle = max(e.rate, e.demand.next)*trialMargin, now
 		e.probeStart, e.nextProbe = now, now.Add(trialIntervals*probeInterval)
 	}
 }

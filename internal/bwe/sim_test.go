@@ -41,6 +41,7 @@ type sim struct {
 	shape
 	capacity float64       // of the bottleneck; 0 for none
 	detour   time.Duration // extra delay
+	step     time.Duration // of the receiver's clock
 	stalled  clock.Time    // nothing arrives before this
 
 	now      clock.Time
@@ -201,7 +202,7 @@ func (s *sim) send(size int) (queued time.Duration) {
 		seq := uint16(s.seq)
 		s.after(max(queued+delay+s.detour, s.stalled.Sub(s.now)), func() {
 			theirClock := float64(s.now.Sub(epoch).Microseconds()) * (1 + s.ClockPPM/1e6)
-			s.recorder.Record(2, seq, int64(theirClock)+1e9)
+			s.recorder.Record(2, seq, int64(theirClock)+1e9+s.step.Microseconds())
 		})
 	}
 	return queued

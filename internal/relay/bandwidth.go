@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/bwe"
@@ -93,7 +94,7 @@ func (d *downlink) targetTopLayers() {
 	}
 }
 
-// chooseLayers shares the estimate among the slots, the talker's first.
+// chooseLayers shares the estimate among the slots: shared screens first, and then by who talks.
 func (c *conn) chooseLayers() {
 	d, b := c.downlink, &c.downlink.bandwidth
 
@@ -104,12 +105,17 @@ func (c *conn) chooseLayers() {
 		if !ok || i >= d.slots[rtc.Video] {
 			continue
 		}
-		slot := &d.videos[i]
-		if rates, ok := layerRates(c.stage.seats[seat].video, repair); ok {
-			videos, slots = append(videos, bwe.Video{Rates: rates, Layer: slot.target}), append(slots, slot)
-		} else if slot.target = 0; b.Limited() {
-			slot.target = noLayer // A camera that starts must wait until its bitrate is known.
+		slot, source := &d.videos[i], &c.stage.seats[seat]
+		rates, ok := layerRates(source.video, repair)
+		if !ok {
+			slot.target = 0 // A camera that starts is shown at once, and the pacer guards the link until its bitrate is known.
+			continue
 		}
+		video, place := bwe.Video{Rates: rates, Layer: slot.target, Screen: source.Video == room.Screen}, len(videos)
+		if video.Screen {
+			place = 0
+		}
+		videos, slots = slices.Insert(videos, place, video), slices.Insert(slots, place, slot)
 	}
 	audio, ceiling := b.audioRate(0), math.Inf(1)
 	if c.formats.SlotRED != [rtc.Codecs]uint8{} {
@@ -167,12 +173,12 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 	return sent
 }
 
-// worthRetransmitting reports whether the listener's link has room for a packet to be sent again. A congested link
-// has none. A limited one has none for video while it is backlogged, nor for a layer that the slot is leaving or has left.
+// worthRetransmitting reports whether the listener's link has room for a packet to be sent again. A limited link
+// has none while it is backlogged, nor for video of a layer that the slot is leaving or has left.
 func (d *downlink) worthRetransmitting(q request) bool {
 	i, kind, _ := rtc.SlotOf(q.ssrc)
 	if kind == rtc.Audio || !d.bandwidth.Limited() {
-		return !d.bandwidth.Congested()
+		return !d.bandwidth.Backlogged(q.at)
 	}
 	slot := &d.videos[i]
 	return !d.bandwidth.Backlogged(q.at) && slot.from != nil && !slot.aboveTarget() && slot.newest.Widen(q.seq) >= slot.switched

@@ -131,3 +131,18 @@ func TestAFullRoomStaysUnderTheCeiling(t *testing.T) {
 		}
 	}
 }
+
+// On so narrow a link the queue drops most of the sender reports whose echoes would show it.
+func TestWithoutTransportCCAFourfoldOverloadIsFoundInSeconds(t *testing.T) {
+	c, guests := start(t, clean, clean, clean, clean, clean)
+	listener, talker := guests[0], guests[3]
+	for _, g := range guests {
+		g.silent = g != talker
+	}
+	listener.down.kbps = 250
+	since := c.now
+	c.run(91 * time.Second)
+	if got := listener.share(talker, false, since, c.now.Add(-time.Second), 400*ms); got < 0.92 {
+		t.Errorf("%.1f%% of the audio came within 400 ms", 100*got)
+	}
+}
