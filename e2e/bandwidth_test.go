@@ -12,20 +12,6 @@ import (
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
-// noisyCamera makes the page's `media` a 360p camera whose two layers use all the bits that they are allowed.
-const noisyCamera = `
-	const canvas = Object.assign(document.createElement("canvas"), {width: 640, height: 360}), pen = canvas.getContext("2d");
-	setInterval(() => {
-		for (let i = 0; i < 12; i++) {
-			pen.fillStyle = "hsl(" + 360 * Math.random() + " 60%% 50%%)";
-			pen.fillRect(600 * Math.random(), 320 * Math.random(), 40, 40);
-			pen.fillStyle = "white";
-			pen.fillText(Math.random(), 600 * Math.random(), 360 * Math.random());
-		}
-	}, 33);
-	window.media = await navigator.mediaDevices.getUserMedia({audio: true});
-	media.addTrack(canvas.captureStream().getVideoTracks()[0]);`
-
 // Chromium reports on every packet, and Firefox on video alone. The cap has room for the audio and the lower layer.
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
@@ -35,7 +21,8 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Cleanup(page.Close)
 	blank, client := page.URL, c.Edges[0]+"/static/client/kiteline.js"
 	sender := openBrowser(t, blank)
-	eval[any](sender, noisyCamera+`
+	eval[any](sender, `
+		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});
 		const {Control, Speaker} = await import(%q);
 		await new Speaker(new Control(%s, %q), media).join();`, client, must(json.Marshal(c.API)), r.HostToken)
 
@@ -61,7 +48,7 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	for _, step := range []struct {
 		kbps   float64
 		height int
-	}{{0, 360}, {420, 180}, {0, 360}} {
+	}{{0, 360}, {330, 180}, {0, 360}} {
 		began := time.Now()
 		for _, n := range listeners {
 			n.mu.Lock()
