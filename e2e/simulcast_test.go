@@ -95,20 +95,42 @@ func (c *cell) awaitSharpness(id room.ID, sharp bool) (segment int) {
 	return segment
 }
 
-func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
-	t.Parallel()
-	c := startCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
-	sender := openBrowser(t, c.API[0]+"/openapi.json")
+// startSimulcast opens a room in which a browser sends the striped camera, and waits until a Chromium shows its top layer.
+func (c *cell) startSimulcast(sender *browser) (r api.CreatedRoom, listener *browser) {
+	r = must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{}))
 	eval[any](sender, stripedCamera+`
 		const {Control, Speaker} = await import(%q);
 		window.speaker = new Speaker(new Control(%s, %q), media);
 		await speaker.join();`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), r.HostToken)
-	listener := c.join(must(c.operator.Invite(t.Context(), r.ID)).Token)
+	listener = c.join(must(c.operator.Invite(c.t.Context(), r.ID)).Token)
 	eval[any](listener, watchSquare)
-
-	sender.until(`(await speaker.stats()).filter((s) => s.rid && s.framesSent).map((s) => s.frameHeight).sort().join() === "180,360,720"`)
 	listener.until(`height === 720`)
+	return r, listener
+}
+
+func (b *browser) expectNoBadFrames() {
+	b.t.Helper()
+	if bad := eval[[2]int](b, `return [backward, broken]`); bad != [2]int{} {
+		b.t.Errorf("the listener showed %d frames that ran backward, and %d that were broken", bad[0], bad[1])
+	}
+}
+
+func TestFirefoxsLayersReachAListener(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	sender := openFirefox(t, c.Edges[0]+"/static/client/kiteline.js", nil)
+	_, listener := c.startSimulcast(sender)
+	eval[any](sender, `sendTop(false)`)
+	listener.until(`height === 360`)
+	listener.expectNoBadFrames()
+}
+
+func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
+	t.Parallel()
+	c := startCell(t)
+	sender := openBrowser(t, c.API[0]+"/openapi.json")
+	r, listener := c.startSimulcast(sender)
+	sender.until(`(await speaker.stats()).filter((s) => s.rid && s.framesSent).map((s) => s.frameHeight).sort().join() === "180,360,720"`)
 	first := c.awaitSharpness(r.ID, false) // Half of the feed's width needs only the middle layer.
 
 	must(c.operator.Change(t.Context(), r.ID, room.Spotlight, room.Host))
@@ -139,8 +161,5 @@ func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
 	c.kill(placement.Mixer)
 	c.letRun(r.ID, 2)
 	c.awaitSharpness(r.ID, true)
-
-	if bad := eval[[2]int](listener, `return [backward, broken]`); bad != [2]int{} {
-		t.Errorf("the listener showed %d frames that ran backward, and %d that were broken", bad[0], bad[1])
-	}
+	listener.expectNoBadFrames()
 }

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A room with more than maxLargeTiles cameras is a gallery, whose videos are shown small. There the higher
-	// layers must fit under galleryCeiling on any link. That is in bit/s, with the audio and the repair.
-	maxLargeTiles  = 4
+	// A room with more than room.MaxLargeTiles cameras is a gallery. There the higher layers must
+	// fit under galleryCeiling on any link. That is in bit/s, with the audio and the repair.
 	galleryCeiling = 2.3e6
 	// The repair of random loss adds at most maxRepairPerLoss times that loss. More is left over from congestion, and will pass.
 	maxRepairPerLoss = 6
@@ -60,7 +59,7 @@ func (s *stage) allocate(now clock.Time, elapsed time.Duration) {
 			cameras, simulcast = cameras+1, simulcast || video.simulcast()
 		}
 	}
-	s.gallery = simulcast && cameras > maxLargeTiles
+	s.gallery = simulcast && cameras > room.MaxLargeTiles
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && c.listening {
 			c.allocate(now)

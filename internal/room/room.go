@@ -60,3 +60,7 @@ func SlotOfSeat(listener, seat int) (slot int, ok bool) {
 	}
 	return seat, seat != listener
 }
+
+// MaxLargeTiles is how many cameras a room may have for every listener to get each at its full size.
+// With more, the videos are shown small, and a relay forwards smaller simulcast layers.
+const MaxLargeTiles = 4

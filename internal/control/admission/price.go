@@ -52,9 +52,10 @@ type tariff struct {
 var (
 	standardTariff = tariff{receive: 350, forward: 90, encode: 2000, decode: 250, store: 900, stream: 43_000, feed: 102_000}
 	thinTariff     = tariff{receive: 150, forward: 30, encode: 800, decode: 100, store: 350, stream: 8_000, feed: 13_000}
-	// A real speaker is priced as a camera of 720p at 30 frames/s and 2.5 Mbit/s that has no smaller layer,
-	// since a seat is booked before we know what will be sent. journal/codec-libraries.md has the measurements.
-	realTariff = tariff{receive: 800, forward: 250, encode: 140_000, decode: 90_000, store: 1800, stream: 95_000, feed: 200_000}
+	// A seat is booked before we know what will be sent. On a mixer a real speaker is priced as a camera of 720p at 30 frames/s
+	// and 2.5 Mbit/s that has no smaller layer (journal/codec-libraries.md). On a relay they are priced as our client's three
+	// simulcast layers, of which each listener gets the largest (journal/simulcast.md).
+	realTariff = tariff{receive: 1200, forward: 580, encode: 140_000, decode: 90_000, store: 1800, stream: 210_000, feed: 200_000}
 
 	// roomOfSix is the room that the nodes' benchmarks measure. Prices only have to be right in proportion to it.
 	roomOfSix = price(&room.Placement{}, 6)
@@ -64,13 +65,15 @@ var (
 // speaker and to the mixer. The edges send at least one copy of the feed, as they do to a CDN.
 func price(p *room.Placement, speakers int) (u usage) {
 	t, n := standardTariff, int64(speakers)
+	pairs := n * (n - 1)
 	switch {
 	case p.Engine == room.Real:
 		t, u[realCPU] = realTariff, realTariff.encode+realTariff.decode*n
+		pairs = min(n, room.MaxLargeTiles) * (n - 1) // With more cameras the listeners get smaller layers, which cost less in all.
 	case p.Profile == feed.Thin:
 		t = thinTariff
 	}
-	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*n*(n-1), t.stream*n*n
+	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*pairs, t.stream*(pairs+n)
 	u[mixerCPU], u[mixerBytes] = t.encode+t.decode*n, max(t.stream*n, copies*t.feed)
 	u[storeCPU], u[storeBytes] = t.store, copies*t.feed
 	u[edgeBytes], u[feedBytes], u[roomCount] = t.feed, t.feed, 1
