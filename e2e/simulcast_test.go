@@ -14,7 +14,7 @@ import (
 // stripedCamera makes the page's `media` a 720p camera. Its stripes are so fine that halving the picture blurs them to
 // grey, so they show only where the top layer is used. Below them a blue square crosses the picture once in 12 s.
 //
-// `sendTop(on)` stops or restarts the top layer, as a browser does when it lacks bandwidth. A busy machine must
+// `sendLayers(n)` stops all but the lowest n layers, as a browser does when it lacks bandwidth. A busy machine must
 // not shrink the layers, so the sender is told to drop frames instead.
 const stripedCamera = `
 	const canvas = Object.assign(document.createElement("canvas"), {width: 1280, height: 720});
@@ -29,15 +29,15 @@ const stripedCamera = `
 	media.addTrack(canvas.captureStream().getVideoTracks()[0]);
 
 	const setParameters = RTCRtpSender.prototype.setParameters;
-	let top = true;
+	let layers = 3;
 	RTCRtpSender.prototype.setParameters = function (parameters, ...options) {
 		if (this.track?.kind === "video") {
 			parameters.degradationPreference = "maintain-resolution";
-			parameters.encodings[2].active = top && parameters.encodings[0].active;
+			parameters.encodings.slice(layers).forEach((encoding) => { encoding.active = false; });
 		}
 		return setParameters.call(this, parameters, ...options);
 	};
-	window.sendTop = (on) => { top = on; }; // The client sets the parameters every 2 s, for a keyframe.`
+	window.sendLayers = (n) => { layers = n; }; // The client sets the parameters every 2 s, for a keyframe.`
 
 // watchSquare follows the blue square in the page's first video. It counts the frames that run `backward`
 // or are `broken`, and keeps the `height` of the last.
@@ -95,7 +95,7 @@ func (c *cell) awaitSharpness(id room.ID, sharp bool) (segment int) {
 	return segment
 }
 
-// startSimulcast opens a room in which a browser sends the striped camera, and waits until a Chromium shows its top layer.
+// startSimulcast opens a room in which a browser sends the striped camera, and a Chromium watches it.
 func (c *cell) startSimulcast(sender *browser) (r api.CreatedRoom, listener *browser) {
 	r = must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{}))
 	eval[any](sender, stripedCamera+`
@@ -104,7 +104,6 @@ func (c *cell) startSimulcast(sender *browser) (r api.CreatedRoom, listener *bro
 		await speaker.join();`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), r.HostToken)
 	listener = c.join(must(c.operator.Invite(c.t.Context(), r.ID)).Token)
 	eval[any](listener, watchSquare)
-	listener.until(`height === 720`)
 	return r, listener
 }
 
@@ -120,8 +119,10 @@ func TestFirefoxsLayersReachAListener(t *testing.T) {
 	c := startCell(t)
 	sender := openFirefox(t, c.Edges[0]+"/static/client/kiteline.js", nil)
 	_, listener := c.startSimulcast(sender)
-	eval[any](sender, `sendTop(false)`)
-	listener.until(`height === 360`)
+	sender.until(`(await speaker.stats()).filter((s) => s.rid).length === 3`)
+	listener.until(`height >= 360`) // Firefox may take half a minute to find the bandwidth for the top layer.
+	eval[any](sender, `sendLayers(1)`)
+	listener.until(`height === 180`)
 	listener.expectNoBadFrames()
 }
 
@@ -131,16 +132,17 @@ func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
 	sender := openBrowser(t, c.API[0]+"/openapi.json")
 	r, listener := c.startSimulcast(sender)
 	sender.until(`(await speaker.stats()).filter((s) => s.rid && s.framesSent).map((s) => s.frameHeight).sort().join() === "180,360,720"`)
+	listener.until(`height === 720`)
 	first := c.awaitSharpness(r.ID, false) // Half of the feed's width needs only the middle layer.
 
 	must(c.operator.Change(t.Context(), r.ID, room.Spotlight, room.Host))
 	c.awaitSharpness(r.ID, true)
 
-	eval[any](sender, `sendTop(false)`)
+	eval[any](sender, `sendLayers(2)`)
 	listener.until(`height === 360`)
 	c.awaitSharpness(r.ID, false)
 
-	eval[any](sender, `sendTop(true)`)
+	eval[any](sender, `sendLayers(3)`)
 	listener.until(`height === 720`)
 	last := c.awaitSharpness(r.ID, true)
 	for segment := first; segment <= last; segment++ {

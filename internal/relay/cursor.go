@@ -55,12 +55,12 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *history, at *po
 // leaves no gap. If no keyframe is held, one is requested, and the subscriber keeps its present layers until then.
 func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Run, c *cursor) {
 	st, core := c.stream, s.stage.core
+	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) {
+		return // Another stream has taken over, or this one has yet to show a frame.
+	}
 	if s.scope == trunk.Peer && c.revision != st.revision {
 		c.revision, core.records = st.revision, st.appendStates(core.records[:0])
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: trunk.Run{Speaker: st.speaker, Stream: st.id, States: true, Records: core.records}})
-	}
-	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) {
-		return // Another stream has taken over, or this one has yet to show a frame.
 	}
 	needed, since, ready := st.layersFor(s.wants[st.seat]), s.since, true
 	for _, l := range st.layers {

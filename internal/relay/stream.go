@@ -102,7 +102,7 @@ func (s *stream) observe(now clock.Time, from *layer, p *trunk.Packet) {
 		if l.missedSince = cmp.Or(l.missedSince, now); l == from {
 			l.missedSince = 0
 		}
-		if stopped := l != from && now.Sub(l.missedSince) > videoPause; stopped != l.stopped {
+		if stopped := l != from && (l.stopped || now.Sub(l.missedSince) > videoPause); stopped != l.stopped {
 			l.stopped = stopped
 			l.meter.pause()
 			s.revision++

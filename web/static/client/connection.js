@@ -147,6 +147,7 @@ export class Connection {
     this.#configure((sender, kind) => {
       if (kind !== "video") return;
       const parameters = sender.getParameters();
+      fitEncodings(parameters.encodings, sender.track); // A shared window may have changed its size.
       return sender.setParameters(parameters, { encodingOptions: parameters.encodings.map(() => ({ keyFrame: true })) });
     });
   }
