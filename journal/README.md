@@ -55,6 +55,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
+- [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.

@@ -91,12 +91,12 @@ func (p *posting) weigh(primary string, weight int) {
 }
 
 // weightOf grows as a room's work does: a speaker costs about as much to receive as
-// to send to four others, and a real camera about four times as much as the standard profile.
+// to send to four others, and a real camera about five times as much as the standard profile.
 func weightOf(state ledger.Room) int {
 	n := max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)
 	switch {
 	case state.Placement.Engine == room.Real:
-		return n * (n + 3) * 4
+		return n * (n + 3) * 5
 	case state.Placement.Profile == feed.Thin:
 		return n * (n + 3) / 3
 	}

@@ -55,7 +55,7 @@ var (
 	// A seat is booked before we know what will be sent. On a mixer a real speaker is priced as a camera of 720p at 30 frames/s
 	// and 2.5 Mbit/s that has no smaller layer (journal/codec-libraries.md). On a relay they are priced as our client's three
 	// simulcast layers, of which each listener gets the largest (journal/simulcast.md).
-	realTariff = tariff{receive: 1200, forward: 580, encode: 140_000, decode: 90_000, store: 1800, stream: 210_000, feed: 200_000}
+	realTariff = tariff{receive: 1400, forward: 750, encode: 140_000, decode: 90_000, store: 1800, stream: 210_000, feed: 200_000}
 
 	// roomOfSix is the room that the nodes' benchmarks measure. Prices only have to be right in proportion to it.
 	roomOfSix = price(&room.Placement{}, 6)
