@@ -214,7 +214,7 @@ func (g *guest) shown() (frames []mark) {
 		ended := last.Part == last.Parts-1 || m.Captured.Sub(last.Captured) > videoPause
 		opens := m.Part == 0 && ended && (m.Key || m.Height == last.Height && m.Frame == last.Frame+1)
 		forward := m.Captured >= last.Captured && int32(p.Time-packets[i-1].Time) > 0
-		if p.Seq != packets[i-1].Seq+1 || !continues && !(opens && forward) {
+		if p.Seq != packets[i-1].Seq+1 || !continues && (!opens || !forward) {
 			c.Fatalf("packet %d is %+v, after packet %d, which is %+v", p.Seq, m, packets[i-1].Seq, last)
 		}
 		if opens {

@@ -132,6 +132,20 @@ func TestSlotsAndTheMixerFallBackWhenALayerStops(t *testing.T) {
 	}
 }
 
+func TestAMixersNextLayerReachesBackToWhereTheLastStopped(t *testing.T) {
+	c, cam, _ := startSimulcast(t, clean, 1)
+	mixer := c.relays[primary].tile(trunk.Local, c.now, high)
+	c.run(200 * ms)
+	stopped := c.now
+	cam.layer(high).stopped = true
+	c.run(150 * ms)
+	cam.receiveKeyframeRequest(0) // This keyframe comes before the relay has noticed, and is too late to start from.
+	c.run(time.Second)
+	if freeze := c.longestFreeze(mixer.decodable(middle), stopped); freeze > 70*ms {
+		t.Errorf("the mixer lacks %v of the next layer", freeze)
+	}
+}
+
 func TestAStillScreenHasNoStoppedLayers(t *testing.T) {
 	c, cam, listener := startSimulcast(t, clean, 1)
 	asked := len(cam.guest.keyRequests)
@@ -285,6 +299,13 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 	c.run(10 * time.Second)
 	if share := listener.share(cam.guest, false, epoch.Add(time.Second), c.now.Add(-time.Second), 150*ms); share != 1 {
 		t.Errorf("the listener got %.1f%% of the audio", 100*share)
+	}
+	conn := c.relays[primary].core.stages[0].seats[0].conn
+	for conn.admitMedia(c.now, rtc.Video, rtc.Header{}, 100) {
+		continue
+	}
+	if !conn.admitMedia(c.now, rtc.Audio, rtc.Header{}, 100) {
+		t.Error("video has left no room for an audio packet that comes just behind it")
 	}
 	counts := &c.relays[primary].core.counts
 	if counts[countFlood] < 1000 || counts[countNACKed] > 100 {

@@ -46,7 +46,8 @@ func (*layeredCodec) Tiles(n, spotlight int) []image.Rectangle {
 	return tiles
 }
 
-// A simulcastRig plays two layers of one camera to an aligner. The relay's estimates for the large layer are 30 ms late.
+// A simulcastRig plays two layers of one camera to an aligner. The relay's estimates for the large layer are 55 ms late,
+// so that one frame of the camera can fall into two frames of the feed.
 type simulcastRig struct {
 	*rig
 	// encodes and delivers say whether the sender makes a frame in the large layer, and whether the relay passes it on.
@@ -94,7 +95,7 @@ func (r *simulcastRig) runTo(end time.Duration) {
 		r.now = r.profile.Start(r.next+1) + deadline
 		for ; time.Duration(r.frame)*cameraInterval < r.now-100*ms; r.frame++ {
 			if at := time.Duration(r.frame) * cameraInterval; r.encodes(at) {
-				r.send(1, 720, 30*ms, r.delivers(at))
+				r.send(1, 720, 55*ms, r.delivers(at))
 			}
 			if r.frame%2 == 0 {
 				r.send(2, 180, 0, true)
@@ -118,7 +119,7 @@ func (r *simulcastRig) runTo(end time.Duration) {
 func (r *simulcastRig) expect(held int, heights ...int) {
 	r.t.Helper()
 	var got []int
-	for _, p := range r.shown {
+	for _, p := range r.shown[2:] { // The large layer may seem to start late.
 		got = append(got, p.height)
 	}
 	repeats := len(r.shown) - len(slices.Compact(slices.Clone(r.shown)))
@@ -161,7 +162,10 @@ func TestASuccessorGoesOnInTheSameLayer(t *testing.T) {
 		if !large { // It has only the lowest layer, whose numbers mean nothing beside the cursor's.
 			r.history, r.delivers = slices.DeleteFunc(r.history, func(s sending) bool { return s.Layer == 1 }), func(time.Duration) bool { return false }
 		}
-		r.takeOver()
+		last := r.aligner.cursors[0].video.place
+		if r.takeOver(); !r.aligner.cursors[0].video.is(last) {
+			t.Errorf("the successor would not find the frame to hold, which is %+v", last)
+		}
 		r.aligner.engine = new(layeredCodec)
 		if r.runTo(5 * second); large {
 			r.expect(0, 720)
