@@ -28,6 +28,7 @@ type NewRoom struct {
 // Room is a live room, and the nodes that carry it.
 type Room struct {
 	ID       room.ID      `json:"id"`
+	Cell     string       `json:"cell,omitempty" doc:"The cell that carries the room. A node's name is unique only in its cell."`
 	Profile  feed.Profile `json:"profile"`
 	Engine   room.Engine  `json:"engine"`
 	Relay    string       `json:"relay"`
@@ -124,6 +125,7 @@ type Answer struct {
 // Node is one process of the cell.
 type Node struct {
 	Name         string  `json:"name"`
+	Cell         string  `json:"cell,omitempty"`
 	Role         string  `json:"role" enum:"control,relay,mixer,store,edge"`
 	Zone         string  `json:"zone"`
 	State        string  `json:"state" enum:"up,degraded,down,draining"`

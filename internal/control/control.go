@@ -13,7 +13,9 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -39,6 +41,7 @@ import (
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -47,6 +50,9 @@ import (
 
 // Config holds control's own flags. All control nodes of a cell should agree on them.
 type Config struct {
+	Cell string   `group:"Several cells" placeholder:"NAME" help:"The cell's name in its service, which begins its rooms' ids: up to 15 lowercase letters, digits and hyphens. By default, the name that it has already, or main."`
+	Peer []string `group:"Several cells" placeholder:"HOST:PORT" help:"A control node of the service that this cell is to join. It is needed until the cell has joined, and harmless afterwards."`
+
 	NodeRooms int    `placeholder:"N" help:"The most rooms on any one relay or mixer. By default, that is worked out from their cores and what their rooms are seen to cost."`
 	Admission string `enum:"on,off" default:"on" help:"With off, nothing is refused for lack of capacity. That is only for finding out what a cell can carry."`
 
@@ -61,6 +67,14 @@ type Config struct {
 
 // Validate refuses settings that cannot work.
 func (c *Config) Validate() error {
+	if c.Cell != "" && !room.ValidCell(c.Cell) {
+		return fmt.Errorf("--cell must be a lowercase letter and up to 14 more letters, digits or hyphens, not %q", c.Cell)
+	}
+	for _, addr := range c.Peer {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--peer takes HOST:PORT: %w", err)
+		}
+	}
 	if c.NodeRooms < 0 {
 		return errors.New("--node-rooms cannot be negative")
 	}

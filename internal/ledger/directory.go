@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"strings"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// directoryKey holds this cell's copy of the [Directory].
+const directoryKey = "directory"
+
+// CellState says what part a cell plays in its service.
+type CellState string
+
+// A draining cell gets no new rooms. A removed one stays in the directory, so that no old copy can bring it back.
+const (
+	CellActive   CellState = "active"
+	CellDraining CellState = "draining"
+	CellRemoved  CellState = "removed"
+)
+
+// An Endpoint is where a control node or an edge listens.
+type Endpoint struct {
+	Addr string `json:"addr"` // of its mesh port
+	URL  string `json:"url"`  // for the public
+}
+
+// Cell is the directory's record of one cell. Only that cell writes it, except to remove it or to add it back.
+type Cell struct {
+	// ID is the cell's [Identity.Cell], which tells apart two cells that were given one name.
+	ID    string    `json:"id"`
+	Name  string    `json:"name"`
+	State CellState `json:"state"`
+	// Control and Edges list the cell's registered nodes, up or not.
+	Control []Endpoint `json:"control"`
+	Edges   []Endpoint `json:"edges"`
+	// BareIDs says that the cell had rooms before it got its name, so it has ids that name no cell.
+	BareIDs bool `json:"bare_ids,omitempty"`
+	// Named is when the cell took its name, in Unix seconds. If two cells with one name join
+	// on different sides of a partition, the earlier keeps it.
+	Named int64 `json:"named"`
+	// Term counts the times that the cell was added back after a removal, and Version its own writes.
+	Term    uint64 `json:"term,omitempty"`
+	Version uint64 `json:"version"`
+}
+
+// supersedes is a total order on the records of one cell, so merging gives the same result in any order.
+func (c Cell) supersedes(old Cell) bool {
+	if removed := c.State == CellRemoved; c.Term == old.Term && removed != (old.State == CellRemoved) {
+		return removed
+	}
+	if order := cmp.Or(cmp.Compare(c.Term, old.Term), cmp.Compare(c.Version, old.Version)); order != 0 {
+		return order > 0
+	}
+	// A cell whose ledger was rebuilt uses its versions again.
+	a, _ := json.Marshal(c)
+	b, _ := json.Marshal(old)
+	return string(a) > string(b)
+}
+
+// Directory lists the cells of a service. Every cell's ledger holds a copy, and control nodes merge each other's.
+// It is a value: its methods return changed copies. It is zero until a control node has named the cell.
+type Directory struct {
+	// Self is the ID of the cell that holds this copy.
+	Self string `json:"self"`
+	// Cells is ordered by name, and then by who has the better claim to the name.
+	Cells []Cell `json:"cells"`
+}
+
+// ByID returns the record of a cell, whatever its state.
+func (d Directory) ByID(id string) (Cell, bool) {
+	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return c.ID == id }); i >= 0 {
+		return d.Cells[i], true
+	}
+	return Cell{}, false
+}
+
+// Own returns the record of the cell that holds this copy.
+func (d Directory) Own() Cell {
+	own, _ := d.ByID(d.Self)
+	return own
+}
+
+// Named returns the member of the service that has this name.
+func (d Directory) Named(name string) (Cell, bool) {
+	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return c.Name == name && c.State != CellRemoved }); i >= 0 {
+		return d.Cells[i], true
+	}
+	return Cell{}, false
+}
+
+// IsMember reports whether a cell is part of the service: it is listed, has not been removed, and holds its name.
+func (d Directory) IsMember(id string) bool {
+	c, _ := d.ByID(id)
+	holder, ok := d.Named(c.Name)
+	return ok && holder.ID == id
+}
+
+// Members returns the cells of the service, ordered by name. A cell that is no member sees only itself.
+func (d Directory) Members() []Cell {
+	alone := !d.IsMember(d.Self)
+	return slices.DeleteFunc(slices.Clone(d.Cells), func(c Cell) bool { return c.ID != d.Self && (alone || !d.IsMember(c.ID)) })
+}
+
+// Elsewhere returns the other cell that a room belongs to. It reports false if the room is this
+// cell's to answer for: it is its own, or of no cell that is known. It allocates nothing.
+func (d Directory) Elsewhere(id room.ID) (Cell, bool) {
+	own, name := d.Own(), id.Cell()
+	if name == own.Name || name == "" && own.BareIDs {
+		return Cell{}, false
+	}
+	c, ok := d.Named(cmp.Or(name, room.DefaultCell))
+	return c, ok && c.ID != d.Self
+}
+
+// With returns the directory with c in place of that cell's record, whatever their versions.
+func (d Directory) With(c Cell) Directory {
+	d.Cells = append(slices.DeleteFunc(slices.Clone(d.Cells), func(old Cell) bool { return old.ID == c.ID }), c)
+	slices.SortFunc(d.Cells, func(a, b Cell) int {
+		return cmp.Or(strings.Compare(a.Name, b.Name), cmp.Compare(a.Named, b.Named), strings.Compare(a.ID, b.ID))
+	})
+	return d
+}
+
+// Merge returns the directory with those of the records that are new to it.
+func (d Directory) Merge(records ...Cell) Directory {
+	for _, c := range records {
+		if old, known := d.ByID(c.ID); !known || c.supersedes(old) {
+			d = d.With(c)
+		}
+	}
+	return d
+}
+
+// UpdateDirectory replaces the ledger's directory by what change makes of it, and returns the result.
+// It writes nothing if that is the same, and calls change again if another write came between.
+func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directory, error)) (Directory, error) {
+	for {
+		e, err := read(ctx, kv, directoryKey)
+		if err != nil {
+			return Directory{}, err
+		}
+		old, err := Decode[Directory](e)
+		if err != nil {
+			return Directory{}, err
+		}
+		next, err := change(old)
+		if err != nil || reflect.DeepEqual(next, old) {
+			return old, err
+		}
+		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: []Op{PutJSON(directoryKey, next)}})
+		if err != nil {
+			return old, fmt.Errorf("write the directory of cells: %w", err)
+		}
+		if res.OK {
+			return next, nil
+		}
+	}
+}
+
+// WatchDirectory calls apply with the directory, zero if there is none yet, and then with each later version, until ctx is done.
+func WatchDirectory(ctx context.Context, w Watcher, apply func(Directory)) {
+	w.Watch(ctx, directoryKey, func(u Update) {
+		if u.Snapshot && len(u.Events) == 0 {
+			apply(Directory{})
+		}
+		for _, e := range u.Events {
+			if d, err := Decode[Directory](e.Entry); err != nil {
+				slog.Error("ignoring the ledger's directory of cells", "err", err)
+			} else {
+				apply(d)
+			}
+		}
+	})
+}
+
+// HasRooms reports whether a room was ever opened in the ledger, or recovered into it.
+func HasRooms(ctx context.Context, kv KV) (bool, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(HeadsPrefix, PrefixEnd(HeadsPrefix), 1), Get(catalogKey)}})
+	if err != nil {
+		return false, fmt.Errorf("look for rooms: %w", err)
+	}
+	return len(res.Ops[0].Entries)+len(res.Ops[1].Entries) > 0, nil
+}
