@@ -88,13 +88,14 @@ func (s setup) scenario() (*scenario.Scenario, error) {
 
 // outputs holds the flags of every command that ends in a report.
 type outputs struct {
-	Report string `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
-	HTML   string `type:"path" placeholder:"FILE" name:"html" help:"Draw the report as a page of plots."`
+	Report   string `type:"path" placeholder:"FILE" help:"Write the report as JSON."`
+	HTML     string `type:"path" placeholder:"FILE" name:"html" help:"Draw the report as a page of plots."`
+	Breaches string `type:"path" placeholder:"FILE" help:"List every breach, as tab-separated values."`
 }
 
 // prepare makes sure, before minutes are spent on a run, that its report has somewhere to go.
 func (o outputs) prepare() (err error) {
-	for _, path := range []string{o.Report, o.HTML} {
+	for _, path := range []string{o.Report, o.HTML, o.Breaches} {
 		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755))
 	}
 	return err
@@ -102,7 +103,7 @@ func (o outputs) prepare() (err error) {
 
 // deliver writes the report, and returns what the command is to end with.
 func (o outputs) deliver(r *report.Report) error {
-	if err := errors.Join(r.WriteText(os.Stdout), write(o.Report, r.WriteJSON), write(o.HTML, r.WriteHTML)); err != nil {
+	if err := errors.Join(r.WriteText(os.Stdout), write(o.Report, r.WriteJSON), write(o.HTML, r.WriteHTML), write(o.Breaches, r.WriteBreaches)); err != nil {
 		return err
 	}
 	switch {

@@ -11,6 +11,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/cluster"
+	"kiteline.dev/kiteline/internal/lab/fleet"
+	"kiteline.dev/kiteline/internal/lab/report"
 )
 
 // shardFlags turn a run into one machine's share of the load on a cluster that is running already.
@@ -60,28 +62,40 @@ func readAccess(path string) (cell cluster.Access, _ error) {
 }
 
 type checkCmd struct {
-	Dirs       []string      `arg:"" type:"path" help:"The record of each shard."`
-	Faults     string        `type:"path" placeholder:"FILE" help:"The faults that were applied, as JSON; see docs/lab.md."`
-	ClockError time.Duration `placeholder:"TIME" help:"How far the clocks of the machines may differ, for the report."`
+	Dirs       []string      `arg:"" type:"path" help:"The record of each shard. With --plan, any folders that hold the machines' records."`
+	Plan       string        `type:"path" xor:"faults,clock" placeholder:"DIR" help:"The plan that the machines played. Their records then tell the faults and the clock error."`
+	Faults     string        `type:"path" xor:"faults" placeholder:"FILE" help:"The faults that were applied, as JSON; see docs/lab.md."`
+	ClockError time.Duration `xor:"clock" placeholder:"TIME" help:"How far the clocks of the machines may differ, for the report."`
 	outputs
 }
 
 func (c *checkCmd) Run() error {
-	var faults []lab.OutsideFault
-	if c.Faults != "" {
-		text, err := os.ReadFile(c.Faults)
-		if err != nil {
-			return err
-		}
-		decoder := json.NewDecoder(bytes.NewReader(text))
-		decoder.DisallowUnknownFields()
-		if err := decoder.Decode(&faults); err != nil {
-			return fmt.Errorf("reading %s: %w", c.Faults, err)
-		}
-	}
-	verdict, err := lab.Check(c.Dirs, faults, c.ClockError)
+	verdict, err := c.judge()
 	if err = errors.Join(err, c.prepare()); err != nil {
 		return err
 	}
 	return c.deliver(verdict)
+}
+
+func (c *checkCmd) judge() (*report.Report, error) {
+	if c.Plan != "" {
+		plan, err := fleet.Load(c.Plan)
+		if err != nil {
+			return nil, err
+		}
+		return plan.Check(c.Dirs)
+	}
+	outside := lab.Outside{ClockError: c.ClockError}
+	if c.Faults != "" {
+		text, err := os.ReadFile(c.Faults)
+		if err != nil {
+			return nil, err
+		}
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&outside.Faults); err != nil {
+			return nil, fmt.Errorf("reading %s: %w", c.Faults, err)
+		}
+	}
+	return lab.Check(c.Dirs, outside)
 }

@@ -106,8 +106,10 @@ func (j *judgment) conclude() *report.Report {
 		r.OK, r.Promises[key] = r.OK && p.OK, p
 		slices.SortFunc(p.Breaches, func(a, b *report.Breach) int { return cmp.Compare(a.Clause, b.Clause) })
 		for _, b := range p.Breaches {
-			for i := range b.Examples {
-				b.Examples[i].Fault = j.nearestFault(record.Time(b.Examples[i].At * float64(time.Second)))
+			for _, examples := range [][]report.Example{b.Examples, b.All} {
+				for i := range examples {
+					examples[i].Fault = j.nearestFault(record.Time(examples[i].At * float64(time.Second)))
+				}
 			}
 		}
 	}

@@ -23,13 +23,19 @@ func neverExcused(promise string, b *report.Breach) bool {
 		b.Clause == orderLinear.says || b.Clause == orderTold.says
 }
 
-// steal reports the host's steal. It makes a run invalid, rather than failed, if the run missed only time limits and
+// AddSteal applies the steal of every machine to the verdict on all cells together, since the rule is about the first
+// breach of the whole run. The caller must work out Valid and OK again.
+func AddSteal(r *report.Report, steal []record.Steal, crashed bool) {
+	addSteal(r, r.Promises, steal, crashed)
+}
+
+// addSteal reports the host's steal. It makes a run invalid, rather than failed, if the run missed only time limits and
 // the host had just taken more of a server's cores than servers must tolerate.
-func (j *judgment) steal() {
-	r := j.report
-	first, blameless := j.firstBreach()
-	for _, s := range j.run.Steal {
-		shown := report.Steal{Nodes: s.Nodes, Cores: s.Cores, From: seconds(s.From)}
+func addSteal(r *report.Report, v verdicts, steal []record.Steal, crashed bool) {
+	first, blameless := v.firstBreach()
+	blameless = blameless && !crashed
+	for _, s := range steal {
+		shown := report.Steal{Machine: s.Machine, Nodes: s.Nodes, Cores: s.Cores, From: seconds(s.From)}
 		for i, share := range s.PerSecond {
 			shown.PerSecond, r.StealMax = append(shown.PerSecond, rounded(share, 3)), max(r.StealMax, rounded(share, 3))
 			from := s.From + time.Duration(i)*time.Second
@@ -45,9 +51,9 @@ func (j *judgment) steal() {
 }
 
 // firstBreach returns when a promise was first broken, or Never, and whether a lack of CPU could explain all that failed.
-func (j *judgment) firstBreach() (first record.Time, timingOnly bool) {
-	first, timingOnly = record.Never, len(j.run.Crashes) == 0
-	for promise, p := range j.verdicts {
+func (v verdicts) firstBreach() (first record.Time, timingOnly bool) {
+	first, timingOnly = record.Never, true
+	for promise, p := range v {
 		for _, b := range p.Breaches {
 			timingOnly = timingOnly && !neverExcused(promise, b)
 			first = min(first, record.Time(b.Examples[0].At*float64(time.Second)))

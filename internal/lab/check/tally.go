@@ -138,6 +138,11 @@ func (t *Tally) add(other *sums) {
 		s.Traffic[class].add(other.Traffic[class])
 	}
 	s.KeyframesMax = max(s.KeyframesMax, other.KeyframesMax)
+	s.addEffort(other)
+}
+
+// addEffort adds what tells whether the lab kept up.
+func (s *sums) addEffort(other *sums) {
 	s.FramesDue, s.FramesSent = s.FramesDue+other.FramesDue, s.FramesSent+other.FramesSent
 	s.Shirker = max(s.Shirker, other.Shirker) // Any example will do.
 	s.SendLag.Merge(other.SendLag)

@@ -36,26 +36,31 @@ func (s *study) effort() {
 	}
 }
 
+// keptUp returns the share of its frames that the lab sent, its lag at p99 in ms, and how it fell behind, if it did.
+func (s *sums) keptUp() (sent, lagMs float64, behind []string) {
+	sent = 1
+	if s.FramesDue > 0 {
+		sent = float64(s.FramesSent) / float64(s.FramesDue)
+	}
+	if sent < leastSent {
+		behind = append(behind, fmt.Sprintf("the lab sent %.2f%% of the frames that the profile calls for; for one, %s", 100*sent, s.Shirker))
+	}
+	sending, waking := s.SendLag.Quantile(0.99), s.WakeLag.Quantile(0.99)
+	if max(sending, waking) > maxLag {
+		behind = append(behind, fmt.Sprintf(
+			"the lab's scheduling lag at p99 was %v for sending frames and %v for waking; give it more cores or fewer rooms", sending, waking))
+	}
+	return rounded(sent, 5), milliseconds(max(sending, waking)), behind
+}
+
 // validity decides whether the lab kept up and looked at everything, and whether the host let the servers run.
 func (j *judgment) validity() {
 	r := j.report
-	invalid := func(format string, args ...any) { r.Invalid = append(r.Invalid, fmt.Sprintf(format, args...)) }
 	r.Invalid = slices.Clone(j.run.Invalid)
 
-	sent := 1.0
-	if j.FramesDue > 0 {
-		sent = float64(j.FramesSent) / float64(j.FramesDue)
-	}
-	r.LabSent = rounded(sent, 5)
-	if sent < leastSent {
-		invalid("the lab sent %.2f%% of the frames that the profile calls for; for one, %s", 100*sent, j.Shirker)
-	}
-	lag := max(j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
-	r.LabLag = milliseconds(lag)
-	if lag > maxLag {
-		invalid("the lab's scheduling lag at p99 was %v for sending frames and %v for waking; give it more cores or fewer rooms",
-			j.SendLag.Quantile(0.99), j.WakeLag.Quantile(0.99))
-	}
+	var behind []string
+	r.LabSent, r.LabLag, behind = j.keptUp()
+	r.Invalid = append(r.Invalid, behind...)
 	unread := slices.IndexFunc(j.Rooms, func(room *roomTally) bool {
 		return room.Opening.Outcome == record.Done &&
 			!slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool {
@@ -63,8 +68,8 @@ func (j *judgment) validity() {
 			})
 	})
 	if unread >= 0 {
-		invalid("the lab did not probe and read back every room, such as %s", j.Rooms[unread].Name)
+		r.Invalid = append(r.Invalid, "the lab did not probe and read back every room, such as "+j.Rooms[unread].Name)
 	}
-	j.steal()
+	addSteal(r, j.verdicts, j.run.Steal, len(j.run.Crashes) > 0)
 	r.Valid = len(r.Invalid) == 0
 }

@@ -16,6 +16,9 @@ type clause struct{ promise, says string }
 // keptExamples is enough to show whether a breach has one cause or several.
 const keptExamples = 5
 
+// maxListed bounds how many breaches of one clause are kept for the full list. A collapse has millions.
+const maxListed = 50_000
+
 // verdicts counts judgments, by promise, and keeps the earliest examples of each broken clause.
 type verdicts map[string]*report.Promise
 
@@ -33,7 +36,8 @@ func (v verdicts) excused(c clause, n int) { v.of(c.promise).Excused += n }
 
 func (v verdicts) broken(c clause, room string, at record.Time, format string, args ...any) {
 	example := report.Example{Room: room, At: seconds(at), What: fmt.Sprintf(format, args...)}
-	v.add(c.promise, &report.Breach{Clause: c.says, Count: 1, Examples: []report.Example{example}})
+	one := []report.Example{example}
+	v.add(c.promise, &report.Breach{Clause: c.says, Count: 1, Examples: one, All: one})
 }
 
 func (v verdicts) add(promise string, b *report.Breach) {
@@ -45,6 +49,7 @@ func (v verdicts) add(promise string, b *report.Breach) {
 	}
 	known := p.Breaches[i]
 	known.Count += b.Count
+	known.All = append(known.All, b.All[:min(len(b.All), maxListed-len(known.All))]...)
 	all := slices.Concat(known.Examples, b.Examples)
 	slices.SortStableFunc(all, func(a, b report.Example) int { return cmp.Compare(a.At, b.At) })
 	known.Examples = nil

@@ -29,14 +29,14 @@ type fault struct {
 	wires  map[*node][2]*network.Wire // of a degrade: out of each node, and into it
 	record record.Fault
 	undo   context.CancelFunc
-	dying  []*node // those of its nodes that it has yet to kill; see dyingTime
+	dying  []*node // those of its nodes that it has yet to kill; see DyingTime
 }
 
-// dyingTime is how long a store runs on after the start of a fault that takes data from it. Meanwhile what it has in
+// DyingTime is how long a store runs on after the start of a fault that takes data from it. Meanwhile what it has in
 // flight gets nowhere: in a power loss its syncs never finish, and in a wipe or a rewind it can't reach the other stores.
 // A real failure catches writes in flight in the same way. But here they take about a millisecond, so an instant kill
 // would almost never show that a store, or a mixer, had taken one for done.
-const dyingTime = 500 * time.Millisecond
+const DyingTime = 500 * time.Millisecond
 
 // takesData reports whether the action kills a store and takes something from its disk.
 func takesData(do scenario.Action) bool { return do.Kills() && do != scenario.Kill }
@@ -64,7 +64,7 @@ func (c *Cluster) Play(ctx context.Context, clock record.Clock, planned []scenar
 			undone = f.At + *f.For
 		}
 		if takesData(f.Do) {
-			steps = append(steps, step{min(f.At+dyingTime, undone, clock.Duration), faults[i], c.killDying})
+			steps = append(steps, step{min(f.At+DyingTime, undone, clock.Duration), faults[i], c.killDying})
 		}
 		steps = append(steps, step{undone, faults[i], c.end})
 	}
@@ -226,7 +226,7 @@ func (c *Cluster) plight(n *node) (p plight) {
 		case f.kills(n):
 			p.dead = true
 		case f.Do == scenario.PowerLoss:
-			p.slow += 2 * dyingTime // No sync finishes before the kill.
+			p.slow += 2 * DyingTime // No sync finishes before the kill.
 		case f.Do == scenario.Drain:
 			p.drained = true
 		case f.Do == scenario.Pause:

@@ -136,13 +136,13 @@ func (c *Cluster) mourn(n *node, process *proc.Process) {
 		}
 	}
 	n.crashed = true
-	crash := fmt.Sprintf("%s stopped by itself (%v): %s", n.name, err, lastWords(c.logFile(n)))
+	crash := fmt.Sprintf("%s stopped by itself (%v): %s", n.name, err, LastWords(c.logFile(n)))
 	slog.Error(crash)
 	c.crashes = append(c.crashes, crash)
 }
 
-// lastWords returns the line of a log that best says why its node stopped.
-func lastWords(path string) string {
+// LastWords returns the line of a log that best says why its node stopped.
+func LastWords(path string) string {
 	text, _ := os.ReadFile(path) // a log that can't be read has no words
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	for _, line := range lines {

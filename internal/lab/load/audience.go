@@ -90,7 +90,7 @@ func (w *Worker) hear(ctx context.Context, news News) *audience {
 func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	v := w.venues[news.Venue]
 	cfg := viewer.Config{
-		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages,
+		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages, Near: w.job.Edge,
 		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
 	}
 	for i, url := range w.job.Cells[news.Cell].Edges {

@@ -36,6 +36,7 @@ type Job struct {
 	Worker   Share            // of the shard's
 	Spread   bool             // large audiences are spread over all shards, and not only over the workers of one
 	Spare    netip.Prefix     // addresses that its speakers may have, if there are any
+	Edge     string           // the host and port of the edge that its viewers try first, if any
 	Raw      string           // the folder for the worker's whole record, if that is to be kept
 }
 

@@ -59,6 +59,7 @@ type Fault struct {
 
 // Steal is how much of some servers' cores the host of this virtual machine took, second by second.
 type Steal struct {
+	Machine   string   // in a run across machines, where all its cores count
 	Nodes     []string // that run on these cores
 	Cores     []int
 	From      Time      // the start of the first second
@@ -70,6 +71,16 @@ type Usage struct {
 	Cores     float64   // user and system time over the judged duration
 	RSSMB     float64   // the largest sum of their resident sets
 	PerSecond []float64 // the cores used in each second from the end of the ramp
+}
+
+// Add returns the cost of both. Their largest resident sets are taken to coincide.
+func (u Usage) Add(v Usage) Usage {
+	sum := Usage{u.Cores + v.Cores, u.RSSMB + v.RSSMB, make([]float64, max(len(u.PerSecond), len(v.PerSecond)))}
+	copy(sum.PerSecond, u.PerSecond)
+	for i, cores := range v.PerSecond {
+		sum.PerSecond[i] += cores
+	}
+	return sum
 }
 
 // A Run is what only the conductor of a run knows.

@@ -63,6 +63,12 @@ type Report struct {
 	StealMax   float64 `json:"steal_max"` // the largest share of a server's cores that the host took in one second
 	Steal      []Steal `json:"steal,omitempty"`
 
+	// These are set in a run across machines.
+	ByCell     []Cell             `json:"by_cell,omitempty"`
+	Machines   []Machine          `json:"machines,omitempty"`
+	Millicores map[string]float64 `json:"millicores_per_room,omitempty"`
+	Crossing   []string           `json:"crossed_the_network,omitempty"`
+
 	Groups  []Group              `json:"groups"`
 	Faults  []Fault              `json:"faults"`
 	Outages []Outage             `json:"outages"`
@@ -85,14 +91,16 @@ type Breach struct {
 	Clause   string    `json:"clause"`
 	Count    int       `json:"count"`
 	Examples []Example `json:"examples"` // a few, from different rooms
+	All      []Example `json:"-"`        // for WriteBreaches
 }
 
 // An Example is one case of a breach.
 type Example struct {
-	Room  string  `json:"room,omitempty"`
-	At    float64 `json:"at_s"` // from the end of the ramp
-	What  string  `json:"what"`
-	Fault string  `json:"nearest_fault,omitempty"`
+	Room    string  `json:"room,omitempty"`
+	Machine string  `json:"machine,omitempty"` // that drove the room, in a run across machines
+	At      float64 `json:"at_s"`              // from the end of the ramp
+	What    string  `json:"what"`
+	Fault   string  `json:"nearest_fault,omitempty"`
 }
 
 // Delays holds the delay between speakers on good links. A frame that never came counts as 10 s late.
@@ -153,8 +161,9 @@ func (p Percent) String() string { return fmt.Sprintf("%.1f / %.1f%%", p.Audio, 
 
 // Steal is the share of some servers' cores that the machine's host took in each second.
 type Steal struct {
+	Machine   string    `json:"machine,omitempty"`
 	Nodes     []string  `json:"nodes"`
-	Cores     []int     `json:"cores"`
+	Cores     []int     `json:"cores,omitempty"`
 	From      float64   `json:"from_s"`
 	PerSecond []float64 `json:"per_second"`
 }

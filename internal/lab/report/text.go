@@ -62,6 +62,9 @@ func (e Example) String() string {
 	if e.Room != "" {
 		text += " in " + e.Room
 	}
+	if e.Machine != "" {
+		text += " on " + e.Machine
+	}
 	if text += ": " + e.What; e.Fault != "" {
 		text += " [" + e.Fault + "]"
 	}
@@ -83,6 +86,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		}
 	}
 	r.writeFaults(table)
+	r.writeMachines(table)
 	fmt.Fprintf(table, "\npromise\tverdict\tchecked\tbroken\texcused\n")
 	for _, key := range Promises {
 		p, verdict := r.Promises[key], "held"

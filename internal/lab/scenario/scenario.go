@@ -176,6 +176,29 @@ func (s *Scenario) Scaled(n int) *Scenario {
 	return &scaled
 }
 
+// ViewerCount returns the number of viewers in all groups.
+func (s *Scenario) ViewerCount() int {
+	total := 0
+	for _, g := range s.Rooms {
+		total += g.Viewers.Total
+	}
+	return total
+}
+
+// WithViewers returns a copy of the scenario with n viewers in all, in the same proportions.
+func (s *Scenario) WithViewers(n int) *Scenario {
+	weights := make([]float64, len(s.Rooms))
+	for i, g := range s.Rooms {
+		weights[i] = float64(g.Viewers.Total)
+	}
+	scaled := *s
+	scaled.Rooms = slices.Clone(s.Rooms)
+	for i, count := range Apportion(n, weights) {
+		scaled.Rooms[i].Viewers.Total = count
+	}
+	return &scaled
+}
+
 // Apportion splits n into whole shares that follow the weights and add up to n, by largest remainder.
 func Apportion(n int, weights []float64) []int {
 	sum := 0.0

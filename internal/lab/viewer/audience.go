@@ -39,6 +39,7 @@ type Config struct {
 	Name  string // the Name in the room's record
 	ID    room.ID
 	Edges []Edge
+	Near  string        // the Addr of the edge that viewers try first; by default each draws one
 	Link  scenario.Link // of every viewer but the probe
 	Seed  uint64
 	// Shared must be set, in every process, on a room that more than one process watches.

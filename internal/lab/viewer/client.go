@@ -40,7 +40,11 @@ type client struct {
 
 func (a *Audience) newClient(number int) *client {
 	c := &client{audience: a, dial: a.Dial, rand: rand.New(rand.NewPCG(a.Seed, uint64(number)))}
-	c.visit(c.rand.IntN(len(a.Edges)))
+	first := c.rand.IntN(len(a.Edges))
+	if near := slices.IndexFunc(a.Edges, func(e Edge) bool { return e.Addr == a.Near }); near >= 0 {
+		first = near
+	}
+	c.visit(first)
 	return c
 }
 

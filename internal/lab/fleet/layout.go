@@ -1,0 +1,223 @@
+package fleet
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/lab/scenario"
+)
+
+// A Layout says how to divide the machines. Each count is for one cell, and a zero is worked out from the scenario.
+type Layout struct {
+	Cells  int    `placeholder:"N" help:"How many cells. By default, one for each 4,000 rooms."`
+	Relays int    `placeholder:"N" help:"Machines for relays in each cell. By default, enough to keep each under 40,000 packets a second."`
+	Mixers int    `placeholder:"N" help:"Machines for mixers in each cell."`
+	Stores int    `placeholder:"N" help:"Machines for stores in each cell."`
+	Edges  int    `placeholder:"N" help:"With --apart=viewers, machines for edges in each cell, and as many for their viewers."`
+	Apart  string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
+	Share  bool   `help:"If machines are short, let control nodes, mixers and stores share what the others leave. This is for rehearsals."`
+	Port   int    `default:"7000" help:"The first port to use on each machine (${default}). Each node takes 128."`
+}
+
+// What one machine is given, by profile. The network is the limit before the cores are: docs/lab.md has the figures.
+type machineLoad struct {
+	relayNear  int // rooms whose speakers are on the same machine, so that only a failover's cross the network
+	relayApart int // rooms whose speakers are all on other machines
+	mixer      int // rooms
+	store      int // rooms of the cell, for each store
+	edgeApart  int // viewers on other machines
+}
+
+var machineLoads = map[string]machineLoad{
+	"thin":     {relayNear: 310, relayApart: 75, mixer: 1400, store: 1400, edgeApart: 2500},
+	"standard": {relayNear: 25, relayApart: 20, mixer: 50, store: 70, edgeApart: 300},
+}
+
+const (
+	cellRooms = 4000 // keep etcd's apply thread a quarter busy
+	fullCores = 8    // of the machine that machineLoads is for; a smaller one gets less, and a larger one no more
+	controls  = 3
+	// faultZone holds a small relay or mixer on each machine that has a large one. It is what "ROLE:zone" kills.
+	faultZone = "small"
+)
+
+func divideUp(a, b int) int { return (a + b - 1) / b }
+
+// complete fills in the counts that were left at zero, for machines of so many cores.
+func (l Layout) complete(s *scenario.Scenario, cores int) Layout {
+	each := machineLoads[s.Profile]
+	l.Cells = cmp.Or(l.Cells, divideUp(s.RoomCount(), cellRooms))
+	machines := func(least, load, each int) int {
+		return max(least, divideUp(load*fullCores, l.Cells*each*min(cores, fullCores)))
+	}
+	if l.Apart != "" { // The shards follow the viewers, or stand alone, so the speakers are apart in both cases.
+		each.relayNear = each.relayApart
+	}
+	l.Relays = cmp.Or(l.Relays, machines(2, s.RoomCount(), each.relayNear))
+	l.Mixers = cmp.Or(l.Mixers, machines(3, s.RoomCount(), each.mixer))
+	l.Stores = cmp.Or(l.Stores, machines(3, s.RoomCount(), each.store))
+	l.Edges = cmp.Or(l.Edges, machines(2, s.ViewerCount(), each.edgeApart))
+	return l
+}
+
+// A duty is what one machine does for a cell.
+type duty struct {
+	cell  int
+	roles []scenario.Role
+	shard bool
+}
+
+// duties returns those that face the lab's clients, with the cells in turn so that shard I is in cell I modulo the
+// number of cells, and those behind them.
+func (l Layout) duties() (front, back []duty) {
+	face := func(machines int, shard bool, roles ...scenario.Role) {
+		for i := range machines * l.Cells {
+			front = append(front, duty{i % l.Cells, roles, shard})
+		}
+	}
+	switch l.Apart {
+	case "speakers":
+		face(l.Relays, false, scenario.Relay)
+		face(l.Relays, true, scenario.Edge)
+	case "viewers":
+		face(l.Relays, false, scenario.Relay)
+		face(l.Edges, false, scenario.Edge)
+		face(max(l.Edges, l.Relays), true)
+	default:
+		face(l.Relays, true, scenario.Relay, scenario.Edge)
+	}
+	for cell := range l.Cells {
+		alone := func(machines int, role scenario.Role) []duty {
+			return slices.Repeat([]duty{{cell: cell, roles: []scenario.Role{role}}}, machines)
+		}
+		back = slices.Concat(back, alone(controls, scenario.Control), alone(l.Mixers, scenario.Mixer), alone(l.Stores, scenario.Store))
+	}
+	return front, back
+}
+
+// Lay makes the plan for a scenario, on as many of the machines as it needs, in the order of their list. The scenario's
+// own cluster, zones and cpus are replaced.
+func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
+	cores := fullCores
+	for _, m := range machines {
+		cores = min(cores, m.Cores)
+	}
+	l = l.complete(s, cores)
+	front, back := l.duties()
+	needed := len(front) + len(back)
+	if l.Share {
+		needed = max(min(needed, len(machines)), len(front)+max(controls, l.Mixers, l.Stores))
+	}
+	if len(machines) < needed {
+		return nil, fmt.Errorf("%d rooms in %d cells need %d machines, and the list has %d", s.RoomCount(), l.Cells, needed, len(machines))
+	}
+
+	sized := *s
+	sized.Cluster, sized.Zones, sized.CPUs = map[scenario.Role]int{}, 0, nil
+	p := &Plan{Scenario: &sized, Cells: l.Cells, Port: l.Port, Crossing: l.crossing()}
+	for _, m := range alternateRegions(machines)[:needed] {
+		p.Machines = append(p.Machines, new(*m))
+	}
+	// A cell's duties go to neighbouring machines, which are in different regions.
+	slices.SortStableFunc(front, func(a, b duty) int { return cmp.Compare(a.cell, b.cell) })
+	shardsIn := make([]int, l.Cells)
+	for i, d := range front {
+		if p.assign(p.Machines[i], d); d.shard {
+			p.Machines[i].Shard = new(shardsIn[d.cell]*l.Cells + d.cell)
+			shardsIn[d.cell]++
+			p.Shards++
+		}
+	}
+	for i, d := range back {
+		p.assign(p.Machines[len(front)+i%(needed-len(front))], d)
+	}
+	for _, role := range scenario.Roles {
+		sized.Cluster[role] = len(p.role(0, role))
+	}
+	return p, p.placeFaults()
+}
+
+// alternateRegions orders machines so that the regions take turns.
+func alternateRegions(machines []*Machine) []*Machine {
+	rank, seen := map[*Machine]int{}, map[string]int{}
+	for _, m := range machines {
+		rank[m] = seen[m.Region]
+		seen[m.Region]++
+	}
+	return slices.SortedStableFunc(slices.Values(machines), func(a, b *Machine) int { return cmp.Compare(rank[a], rank[b]) })
+}
+
+// assign gives a machine the nodes of a duty.
+//
+// To kill a tenth of the machines would send their rooms' speakers across the network to a few others, and fill those.
+// So where the scenario kills a zone, each machine has a second, small node in that zone. Control deals rooms by cores,
+// so one core beside eight holds a ninth of them, and the failover is spread over all machines.
+func (p *Plan) assign(m *Machine, d duty) {
+	add := func(role scenario.Role, zone string, cores int) {
+		p.Nodes = append(p.Nodes, &Node{
+			Name: role.Node(len(p.role(d.cell, role))), Role: role, Cell: d.cell, Zone: zone, Cores: cores,
+			Machine: m.Name, Addr: m.Addr, Port: p.Port + portsPerNode*(1+len(p.on(m))),
+		})
+	}
+	for _, role := range d.roles {
+		add(role, m.Name, 0)
+		zone := scenario.Selector{Role: role, Pick: scenario.Zone}
+		killed := slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return slices.Contains(f.Node, zone) })
+		if killed && (role == scenario.Relay || role == scenario.Mixer) {
+			add(role, faultZone, divideUp(m.Cores, 9))
+		}
+	}
+}
+
+// placeFaults gives every cell each of the scenario's faults, at the same time.
+func (p *Plan) placeFaults() error {
+	for i, f := range p.Scenario.Faults {
+		if f.Do != scenario.Kill && f.Do != scenario.PowerLoss {
+			return fmt.Errorf("cannot plan %v: across machines, only kill and power_loss are applied", f)
+		}
+		draw := rand.New(rand.NewPCG(p.Scenario.Seed, uint64(i)))
+		for cell := range p.Cells {
+			placed := Fault{Index: i, Cell: cell, Do: f.Do}
+			for _, s := range f.Node {
+				nodes := p.role(cell, s.Role)
+				small := slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Zone != faultZone })
+				switch hasRooms := s.Role == scenario.Relay || s.Role == scenario.Mixer; {
+				case s.Pick == scenario.Leader || s.Pick == scenario.Busiest && hasRooms:
+					placed.Picks, nodes = append(placed.Picks, s), nil
+				case s.Pick == scenario.Zone && hasRooms:
+					nodes = small
+				case s.Pick == scenario.Numbered && s.Index < len(nodes):
+					nodes = nodes[s.Index : s.Index+1]
+				case s.Pick == scenario.Numbered || len(nodes) == 0:
+					return fmt.Errorf("cannot plan %v: the layout has no %v", f, s)
+				default: // Stores, edges and control nodes share their work evenly, each in a zone of its own.
+					nodes = []*Node{nodes[draw.IntN(len(nodes))]}
+				}
+				for _, n := range nodes {
+					placed.Nodes = append(placed.Nodes, n.Name)
+				}
+			}
+			p.Faults = append(p.Faults, placed)
+		}
+	}
+	return nil
+}
+
+// crossing says which traffic the layout sends from one machine to another.
+func (l Layout) crossing() []string {
+	speakers := "speakers' media: only after a failover, since rooms ask for a relay on their speakers' machine"
+	viewers := "viewers' requests: only after an edge fails them, since each begins at the edge on its own machine"
+	if l.Apart != "" {
+		speakers = "speakers' media: all"
+	}
+	if l.Apart == "viewers" {
+		viewers = "viewers' requests: all"
+	}
+	rest := "standby connections, signaling, the API, trunks, packs, edges' reads and etcd: all"
+	if l.Share {
+		rest += ", except between nodes that share a machine"
+	}
+	return []string{speakers, viewers, rest}
+}
