@@ -209,6 +209,20 @@ func TestAStandbyIsOnAnotherMachine(t *testing.T) {
 	}
 }
 
+func TestNodesOnOneMachineAreFilledInProportionToTheirCores(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 3)
+	large := on("m", 0, 1, 2, 3, 4, 5, 6, 7)
+	small := large
+	small.Cores = 1
+	w.Equip(large, "relay-0")
+	w.Equip(small, "relay-1")
+	w.Pass(time.Second)
+	w.Open(45, sixes)
+	if pairs := w.Tally(ByPair); pairs["relay-1 relay-0"] != 5 {
+		t.Errorf("a relay with one core of nine should have 5 rooms of 45; the primaries and standbys are %v", pairs)
+	}
+}
+
 func TestBatchersThatRaceCannotOvershoot(t *testing.T) {
 	w := NewWorld(t, Config{NodeRooms: 10}, 2, 2)
 	stale := ledger.NewMirror()

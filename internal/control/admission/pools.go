@@ -134,15 +134,20 @@ func cpuSets(nodes []*cell.Node) []machine.CPUSet {
 type sizes map[*cell.Node]float64
 
 // sizesIn returns the sizes of the pools' nodes. A relay's or a mixer's is the CPU price of the rooms that its tightest
-// pool holds, when nodes of one role split a pool evenly. Work is spread evenly over the nodes of the other roles.
+// pool holds, when nodes of one role split a pool in proportion to their own cores.
+// Work is spread evenly over the nodes of the other roles.
 func sizesIn(pools []pool, speed speeds) sizes {
 	s := sizes{}
 	for _, p := range pools {
 		for _, peers := range groupBy(p.nodes, roleOf) {
+			var cores float64
+			for _, n := range peers {
+				cores += n.Cores()
+			}
 			for _, n := range peers {
 				size := 1.0
 				if t, cost := p.cost(n, speed, 0); n.CarriesRooms() {
-					rooms := p.size / float64(len(peers)) / (cost * float64(roomOfSix[t]))
+					rooms := p.size * n.Cores() / cores / (cost * float64(roomOfSix[t]))
 					size = rooms * float64(roomOfSix[cpuOf[n.Role]])
 				}
 				s[n] = min(cmp.Or(s[n], math.Inf(1)), size)
