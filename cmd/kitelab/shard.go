@@ -20,6 +20,7 @@ type shardFlags struct {
 	Cluster []string      `type:"path" and:"shard" placeholder:"FILE" help:"Drive the cell that this cluster.json describes; repeat it for more cells. Their faults are yours to apply."`
 	Record  string        `type:"path" and:"shard" placeholder:"DIR" help:"Where to write the record, for 'kitelab check'."`
 	Shard   string        `default:"0/1" placeholder:"I/N" help:"Drive share I of N of the rooms, counting from 0."`
+	Site    string        `placeholder:"NAME" help:"Ask for relays at this site. With the site of this machine's relays, the speakers' media stays off the network."`
 	Hub     string        `placeholder:"HOST:PORT" help:"Spread large audiences over all shards, which meet at this address of shard 0's machine."`
 	Start   time.Time     `placeholder:"TIME" help:"When the ramp begins, as in 2027-01-04T16:00:00Z. By default, at the next multiple of 5 s."`
 	Pause   time.Duration `placeholder:"TIME" help:"Wait this long before reading back, while you restart every node."`
@@ -30,6 +31,7 @@ const startGrid = 5 * time.Second
 
 func (c *runCmd) runShard(ctx context.Context) (err error) {
 	shard := lab.Shard{Start: c.Start, Pause: c.Pause, Hub: c.Hub, Dir: c.Record}
+	shard.Site = c.Site
 	if shard.Start.IsZero() {
 		shard.Start = time.Now().Add(startGrid + time.Second).Truncate(startGrid)
 	}

@@ -118,9 +118,9 @@ type roomCmd struct {
 }
 
 func printRooms(w io.Writer, rooms []api.Room) {
-	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER")
+	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER\tSITE")
 	for _, r := range rooms {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer, r.Site)
 	}
 }
 
@@ -165,12 +165,13 @@ type roomCreateCmd struct {
 	Profile  feed.Profile `enum:"standard,thin" default:"standard" help:"The media rates: ${enum}."`
 	Engine   room.Engine  `enum:"real,synthetic" default:"real" help:"How to mix: ${enum}. Synthetic is for load tests, and shows a camera as a silhouette."`
 	Speakers int          `placeholder:"N" help:"How many speakers to hold capacity for, with the host."`
+	Site     string       `placeholder:"NAME" help:"Use a relay at this site, if one has space."`
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
-	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Relay: c.Relay, Mixer: c.Mixer}
+	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
 	return operateAcross(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {

@@ -21,6 +21,7 @@ type NewRoom struct {
 	Profile  feed.Profile `json:"profile,omitempty" enum:"standard,thin" doc:"The media rates. The default is standard."`
 	Engine   room.Engine  `json:"engine,omitempty" enum:"synthetic,real" doc:"Real, the default, mixes cameras and microphones. Synthetic is for load tests: it costs far less, and shows a camera as a silhouette."`
 	Speakers int          `json:"speakers,omitempty" minimum:"0" maximum:"9" doc:"How many speakers are expected, with the host. Capacity is held for them until they have come. The default is 4."`
+	Site     string       `json:"site,omitempty" maxLength:"64" doc:"The site nearest to the host. The room gets a relay there if one has space. Otherwise it gets any relay, and moves to the site once there is space."`
 	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
 	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`
 }
@@ -31,6 +32,7 @@ type Room struct {
 	Cell     string       `json:"cell,omitempty" doc:"The cell that carries the room. A node's name is unique only in its cell."`
 	Profile  feed.Profile `json:"profile"`
 	Engine   room.Engine  `json:"engine"`
+	Site     string       `json:"site,omitempty" doc:"The site of the room's relay, which may not be the one that it asked for."`
 	Relay    string       `json:"relay"`
 	Standby  string       `json:"standby,omitempty" doc:"The relay that speakers move to when the first goes silent."`
 	Mixer    string       `json:"mixer"`
@@ -128,6 +130,7 @@ type Node struct {
 	Cell         string  `json:"cell,omitempty"`
 	Role         string  `json:"role" enum:"control,relay,mixer,store,edge"`
 	Zone         string  `json:"zone"`
+	Site         string  `json:"site,omitempty"`
 	State        string  `json:"state" enum:"up,degraded,down,draining"`
 	URL          string  `json:"url,omitempty"`
 	Rooms        int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
@@ -191,6 +194,13 @@ type Capacity struct {
 	Rooms     int        `json:"rooms" doc:"The live rooms."`
 	RoomsLeft int        `json:"rooms_left" doc:"How many more rooms like them would be admitted, or -1 if nothing limits that."`
 	Resources []Resource `json:"resources"`
+	Sites     []Site     `json:"sites,omitempty" doc:"The sites that have relays, by name."`
+}
+
+// Site is how much space the relays at one site have.
+type Site struct {
+	Name      string `json:"name"`
+	RoomsLeft int    `json:"rooms_left" doc:"How many more rooms would get a relay at this site, or -1 if nothing limits that."`
 }
 
 // Resource is one thing that a cell can run out of.

@@ -78,7 +78,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	if refusal := s.open(ctx, r); refusal != nil {
 		return nil, reply(refusal)
 	}
-	opened := describe(ledger.Room{ID: r.Room, Placement: r.Placement})
+	opened := describe(ledger.Room{ID: r.Room, Placement: r.Placement}, s.mirror)
 	return respond(api.CreatedRoom{Room: opened, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil)
 }
 
@@ -101,11 +101,12 @@ func (s *server) signFor(h token.Holder) string {
 	return s.tokens.Sign(h, s.clock.Now().Add(tokenLife).UTC())
 }
 
-func describe(r ledger.Room) api.Room {
+func describe(r ledger.Room, nodes *ledger.Mirror) api.Room {
 	p := r.Placement
+	relay, _ := nodes.Node(p.Relay.Node)
 	return api.Room{
 		ID: r.ID, Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
-		Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node,
+		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node,
 	}
 }
 
@@ -120,7 +121,7 @@ func (s *server) listRooms(ctx context.Context, _ *struct{}) (*output[api.RoomLi
 	list := api.RoomList{Rooms: []api.Room{}}
 	for _, r := range s.mirror.Rooms() {
 		if !r.Seats.Ended {
-			list.Rooms = append(list.Rooms, describe(r))
+			list.Rooms = append(list.Rooms, describe(r, s.mirror))
 		}
 	}
 	return respond(list, nil)
@@ -156,7 +157,7 @@ func nothing(*ledger.Room) bool { return false }
 func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDetail], error) {
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	detail := api.RoomDetail{
-		Room: describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
+		Room: describe(r, s.mirror), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
 		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 	}

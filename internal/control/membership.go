@@ -262,7 +262,7 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 			n.State, refusal = ledger.Draining, s.commit(ctx, c, mark.If, mark.Then...)
 		}
 	}
-	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, URL: n.URL}
+	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL}
 	for _, known := range s.admission.Nodes() {
 		if known.Name == n.Name {
 			drained = known

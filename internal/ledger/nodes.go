@@ -37,6 +37,8 @@ type Node struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
 	Zone string `json:"zone"`
+	// Site is where the node is. Unlike Zone, it says nothing of which nodes fail together.
+	Site string `json:"site,omitempty"`
 	// Addr is the host and port of the node's mesh listener.
 	Addr string `json:"addr"`
 	// URL is where a control node serves the API, or an edge the feeds.

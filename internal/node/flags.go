@@ -15,6 +15,7 @@ import (
 type Flags struct {
 	Name       string     `required:"" help:"This node's name, unique in the cell, such as relay-0."`
 	Zone       string     `help:"The failure domain that the node is in. By default, one of its own."`
+	Site       string     `placeholder:"NAME" help:"Where the node is, such as a city. A room that names a site gets a relay there."`
 	Dir        string     `type:"path" help:"The node's own folder. By default, data/NAME."`
 	Listen     string     `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
 	Advertise  string     `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`

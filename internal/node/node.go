@@ -232,7 +232,7 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
-	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Addr: n.Addr(), Resources: n.resources()}
+	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
 	if n.public != nil {
 		record.URL = n.url()
 	}

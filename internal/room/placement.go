@@ -51,8 +51,13 @@ type Placement struct {
 	// turn. ConnectBy is when the last turn ends.
 	Turn      time.Duration `json:"turn,omitempty"`
 	ConnectBy clock.Time    `json:"connect_by,omitempty"`
-	Booking   Booking       `json:"booking,omitzero"`
+	// Successor is the epoch of a standby that was named in order to become the primary.
+	Successor uint64  `json:"successor,omitempty"`
+	Booking   Booking `json:"booking,omitzero"`
 }
+
+// HandingOver reports whether the standby is to become the primary once the speakers have connected to it.
+func (p *Placement) HandingOver() bool { return p.Successor != 0 && p.Successor == p.Standby.Epoch }
 
 // A Booking is the terms on which a room was admitted. It never changes.
 type Booking struct {
@@ -62,4 +67,6 @@ type Booking struct {
 	// Relay and Mixer are the nodes that were wished for, if any.
 	Relay string `json:"relay,omitempty"`
 	Mixer string `json:"mixer,omitempty"`
+	// Site is where the room's primary relay should be, if it matters.
+	Site string `json:"site,omitempty"`
 }

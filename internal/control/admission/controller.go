@@ -54,10 +54,14 @@ func (c *Controller) forecasts() bool { return c.config == Config{} }
 
 // Weight implements [cell.Capacity]. Under the operator's cap, all rooms count alike.
 func (c *Controller) Weight(r *cell.Room, role ledger.Role) int64 {
+	return booked(r)[c.weightTerm(role)]
+}
+
+func (c *Controller) weightTerm(role ledger.Role) term {
 	if c.config.NodeRooms > 0 {
-		return booked(r)[roomCount]
+		return roomCount
 	}
-	return booked(r)[cpuOf[role]]
+	return cpuOf[role]
 }
 
 // Count implements [cell.Capacity].

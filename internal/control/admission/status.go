@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -47,7 +49,29 @@ func (c *Controller) Capacity() api.Capacity {
 	if math.IsInf(left, 1) || !c.Enforced() {
 		left = -1
 	}
-	return api.Capacity{Rooms: int(c.booked[roomCount]), RoomsLeft: int(left), Resources: resources}
+	return api.Capacity{Rooms: int(c.booked[roomCount]), RoomsLeft: int(left), Resources: resources, Sites: c.sites(sample, int(left))}
+}
+
+// sites says how many more rooms like those in sample would get a relay at each site, if the cell admits cellLeft more.
+func (c *Controller) sites(sample usage, cellLeft int) (sites []api.Site) {
+	weight := float64(sample[c.weightTerm(ledger.Relay)]) / float64(sample[roomCount])
+	sited := where(c.cell.Nodes(ledger.Relay), func(n *cell.Node) bool { return n.Site != "" })
+	for _, relays := range groupBy(sited, func(n *cell.Node) string { return n.Site }) {
+		left := 0
+		for _, n := range where(relays, c.cell.IsWell) {
+			if !c.Enforced() {
+				left = -1
+				break
+			}
+			left += int(max(0, n.Size*(1-n.Fill(n.Pending))) / weight)
+		}
+		if cellLeft >= 0 {
+			left = min(left, cellLeft)
+		}
+		sites = append(sites, api.Site{Name: relays[0].Site, RoomsLeft: left})
+	}
+	slices.SortFunc(sites, func(a, b api.Site) int { return cmp.Compare(a.Name, b.Name) })
+	return sites
 }
 
 // Nodes describes every node, by role and then by name. It opens the cell.
@@ -57,7 +81,7 @@ func (c *Controller) Nodes() []api.Node {
 	nodes := []api.Node{}
 	for _, role := range cell.Roles {
 		for _, m := range c.cell.Nodes(role) {
-			n := api.Node{Name: m.Name, Role: string(role), Zone: m.Zone, State: string(m.State), URL: m.URL, Rooms: m.Rooms, Standbys: m.Standbys}
+			n := api.Node{Name: m.Name, Role: string(role), Zone: m.Zone, Site: m.Site, State: string(m.State), URL: m.URL, Rooms: m.Rooms, Standbys: m.Standbys}
 			if n.Fill = m.Report.Busy / (cpuBand[role].rooms * m.Cores()); m.CarriesRooms() {
 				n.Fill = m.Fill(0)
 			}

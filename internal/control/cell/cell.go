@@ -128,6 +128,9 @@ func (c *Cell) Suspect(n *Node) bool {
 	return n.Missing() || n.State == ledger.Degraded || n.Health.Strained
 }
 
+// IsWell reports whether a node is up and not suspect.
+func (c *Cell) IsWell(n *Node) bool { return n.IsUp() && !c.Suspect(n) }
+
 // IsFirst reports whether a control node is the one that does the work that needs only one.
 // For a moment two may think so, which wastes a little work.
 func (c *Cell) IsFirst(name string) bool {
@@ -154,7 +157,7 @@ func (c *Cell) setNodes(records []ledger.Node) {
 			c.nodes[record.Name] = n
 		}
 		n.Node = record
-		n.Rooms, n.Standbys, n.Load, n.Inherits = 0, 0, 0, map[string]int64{}
+		n.Rooms, n.Standbys, n.Load, n.Pending, n.Inherits = 0, 0, 0, 0, map[string]int64{}
 		c.byRole[n.Role] = append(c.byRole[n.Role], n)
 	}
 	// A node that has restarted holds none of its last incarnation's assignments.
@@ -207,6 +210,11 @@ func (c *Cell) countOnNodes(r *Room, sign int) {
 	}
 	if standby := c.Assignee(p.Standby); standby != nil {
 		standby.Standbys += sign
-		standby.Inherits[p.Relay.Node] += times * c.Capacity.Weight(r, ledger.Relay)
+		weight := times * c.Capacity.Weight(r, ledger.Relay)
+		standby.Inherits[p.Relay.Node] += weight
+		if relay := c.Assignee(p.Relay); relay != nil && p.HandingOver() {
+			standby.Pending += weight
+			relay.Pending -= weight
+		}
 	}
 }

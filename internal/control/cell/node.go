@@ -23,6 +23,8 @@ type Node struct {
 	Rooms, Standbys int
 	// Load is the sum of its rooms' weights.
 	Load int64
+	// Pending is what the handovers that are under way will add to a relay's Load. It is negative if they take more away.
+	Pending int64
 	// Inherits is the load that it takes over if the relay of that name dies.
 	Inherits map[string]int64
 	// Size is the load up to which it is given new rooms. Admission sets it.

@@ -98,6 +98,15 @@ func (w *World) Equip(resources machine.Resources, names ...string) {
 	}
 }
 
+// Locate restarts the named nodes at a site.
+func (w *World) Locate(site string, names ...string) {
+	for _, name := range names {
+		node := w.Node(name).Node
+		node.Site = site
+		w.register(node)
+	}
+}
+
 func (w *World) register(node ledger.Node) {
 	node, err := ledger.Register(w.Context(), w.KV, node)
 	if err != nil {

@@ -88,7 +88,7 @@ func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 // Assign fills a new room's assignments, or returns the role that has no node for it.
 func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 	p := &t.Placement
-	relay := requested(c, t, p.Booking.Relay, bestRelay)
+	relay := requested(c, t, p.Booking.Relay, nearestRelay)
 	if relay == nil {
 		return ledger.Relay
 	}

@@ -101,6 +101,8 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		return true
 	case standby.Health.Impaired && !standby.Report.Shelters:
 		return s.moveStandby(r, bestStandby(c, r), 1) || mixed
+	case p.HandingOver():
+		return s.finishHandover(r, standby) || mixed
 	case primary.State == ledger.Draining:
 		return s.swapRelays(r, standby, 1) || mixed
 	case standby.Zone == primary.Zone:
@@ -124,11 +126,14 @@ func (s *sweep) rebalance(r *cell.Room) bool {
 			return true
 		}
 	}
-	if standby == nil || !s.settled(r, formerPrimaryTime) {
+	if standby == nil || p.HandingOver() || !s.settled(r, formerPrimaryTime) {
 		return false
 	}
+	if to := s.betterAtSite(r, primary); to != nil {
+		return s.handOver(r, to, rebalanceCost)
+	}
 	weight := c.Capacity.Weight(r, ledger.Relay)
-	if cost, ok := s.worthMoving(r, primary, standby); ok && primary.Name != p.Booking.Relay && hears(mixer, standby) {
+	if cost, ok := s.worthMoving(r, primary, standby); ok && mayLeave(r, primary) && hears(mixer, standby) {
 		return s.swapRelays(r, standby, cost)
 	}
 	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
@@ -178,7 +183,33 @@ func (s *sweep) swapRelays(r *cell.Room, standby *cell.Node, cost float64) bool 
 		return false
 	}
 	r.Placement.Relay, r.Placement.Standby = r.Placement.Standby, r.Placement.Relay
+	r.Placement.Successor = 0
 	return true
+}
+
+// handOver begins to make a relay the room's primary. The speakers must be connected to it first, so
+// unless it is the standby already, it becomes that, and [sweep.finishHandover] does the rest.
+func (s *sweep) handOver(r *cell.Room, to *cell.Node, cost float64) bool {
+	c, p := s.cell, &r.Placement
+	standby := c.Holder(p.Standby)
+	if to == standby {
+		return hears(c.Holder(p.Mixer), to) && s.swapRelays(r, to, cost)
+	}
+	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
+	if standby != nil && standby.Report.Shelters || !s.moveStandby(r, to, cost) {
+		return false
+	}
+	p.Successor = p.Standby.Epoch
+	return true
+}
+
+// finishHandover makes the successor the primary. One that is no longer fit for that becomes an ordinary standby.
+func (s *sweep) finishHandover(r *cell.Room, successor *cell.Node) bool {
+	if !s.isRefuge(successor, r) || !hears(s.cell.Holder(r.Placement.Mixer), successor) {
+		r.Placement.Successor = 0
+		return true
+	}
+	return s.swapRelays(r, successor, 1)
 }
 
 // settled reports whether the room has stayed where it is for d, after its speakers' time to connect.

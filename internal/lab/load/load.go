@@ -34,6 +34,7 @@ type Job struct {
 	Cells    []cluster.Access // a shard asks one of them first, so that each gets a like share
 	Shard    Share            // of the scenario's rooms, for this machine
 	Worker   Share            // of the shard's
+	Site     string           // that the shard's rooms ask for, if any
 	Spread   bool             // large audiences are spread over all shards, and not only over the workers of one
 	Spare    netip.Prefix     // addresses that its speakers may have, if there are any
 	Edge     string           // the host and port of the edge that its viewers try first, if any

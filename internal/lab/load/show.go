@@ -83,7 +83,7 @@ type person struct {
 func (s *show) open(ctx context.Context) bool {
 	ctx, cancel := s.until(ctx, s.clock.Duration+lastCall)
 	defer cancel()
-	wish := api.NewRoom{Engine: room.Synthetic, Profile: feed.Profile(s.job.Scenario.Profile), Speakers: s.venue.speakers}
+	wish := api.NewRoom{Engine: room.Synthetic, Profile: feed.Profile(s.job.Scenario.Profile), Speakers: s.venue.speakers, Site: s.job.Site}
 	if i, ok := s.venue.group.Place[scenario.Relay]; ok {
 		wish.Relay = scenario.Relay.Node(i)
 	}
