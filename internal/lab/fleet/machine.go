@@ -182,8 +182,11 @@ func (p *part) perform(ctx context.Context) {
 func (p *part) shard(beforeReadBack func()) lab.Shard {
 	job := load.Job{Scenario: p.plan.Scenario, Cells: p.cells, Shard: load.Share{Index: *p.machine.Shard, Of: p.plan.Shards}}
 	for _, n := range p.nodes {
-		if n.Role == scenario.Edge {
+		switch n.Role {
+		case scenario.Edge:
 			job.Edge = n.at(publicPort)
+		case scenario.Relay:
+			job.Site = n.Machine
 		}
 	}
 	first := slices.IndexFunc(p.plan.Machines, func(m *Machine) bool { return m.Shard != nil && *m.Shard == 0 })

@@ -105,7 +105,7 @@ func (p *Plan) arguments(n *Node, dir, secret string) []string {
 		members = append(members, control.at(0))
 	}
 	args := []string{
-		string(n.Role), "--name", n.Name, "--zone", n.Zone, "--machine", n.Machine, "--dir", dir, "--secret-file", secret,
+		string(n.Role), "--name", n.Name, "--zone", n.Zone, "--site", n.Machine, "--machine", n.Machine, "--dir", dir, "--secret-file", secret,
 		"--listen", n.Addr.String(), "--port", strconv.Itoa(n.Port), "--debug-addr", n.at(debugPort), "--join", strings.Join(members, ","),
 	}
 	if n.Role == scenario.Control && p.Cells > 1 {
