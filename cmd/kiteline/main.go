@@ -17,7 +17,7 @@ import (
 type cli struct {
 	Config kong.ConfigFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
 
-	Up up.Command `cmd:"" help:"Run a whole cell on this machine."`
+	Up up.Command `cmd:"" help:"Run a whole cell on this machine, or several as one service."`
 
 	Control controlCmd `cmd:"" group:"Run one node" help:"Serve the API and signaling, place rooms, and hold the ledger."`
 	Relay   relayCmd   `cmd:"" group:"Run one node" help:"Forward speakers to each other and to the mixer."`
@@ -29,7 +29,8 @@ type cli struct {
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List, drain and remove nodes, and change the ledger's members."`
-	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the cell will admit."`
+	Cell     cellCmd     `cmd:"" group:"Operate a cell" help:"List, add, drain and remove the cells of a service."`
+	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the service will admit."`
 	Recover  recoverCmd  `cmd:"" group:"Operate a cell" help:"Rebuild the ledger from the stores, after every control disk was lost or restored from a backup."`
 	Token    tokenCmd    `cmd:"" group:"Operate a cell" help:"Print a token for the operator or for a room, or the webhook's secret."`
 	Secret   secretCmd   `cmd:"" group:"Operate a cell" help:"Make the secret that the nodes of a new cell share."`

@@ -12,6 +12,7 @@ type recoverCmd struct {
 	recovery.Command
 
 	Dir  string `default:"data" type:"path" group:"A cell of 'kiteline up', in place of --join, --store and --secret-file" help:"Its folder (${default}). It need not be running."`
+	Cell string `default:"main" env:"-" group:"A cell of 'kiteline up', in place of --join, --store and --secret-file" help:"Which of the folder's cells (${default})."`
 	Port int    `default:"7000" group:"A cell of 'kiteline up', in place of --join, --store and --secret-file" help:"Its first port (${default})."`
 }
 
@@ -20,7 +21,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return c.Command.Run(ctx)
 	}
 	cell := up.Command{Dir: c.Dir, Port: c.Port, Flag: c.nodeFlags()}
-	return cell.Maintain(ctx, func(ctx context.Context, layout up.Layout) error {
+	return cell.Maintain(ctx, c.Cell, func(ctx context.Context, layout up.Layout) error {
 		c.SecretFile, c.Join, c.Store = layout.SecretFile, layout.Join, layout.Stores
 		return c.Command.Run(ctx)
 	})

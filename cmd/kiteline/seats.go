@@ -62,7 +62,7 @@ func printSeats(w io.Writer, seats seating) {
 type seatListCmd struct{ inRoom }
 
 func (c *seatListCmd) Run(ctx context.Context) error {
-	return operateAcross(&c.operator, func(cell *api.Client) (seating, error) {
+	return operate(&c.operator, func(cell *api.Client) (seating, error) {
 		r, err := cell.Room(ctx, c.Room)
 		return seating{r.State, r.Presence}, err
 	}, printSeats)
@@ -71,7 +71,7 @@ func (c *seatListCmd) Run(ctx context.Context) error {
 type seatInviteCmd struct{ inRoom }
 
 func (c *seatInviteCmd) Run(ctx context.Context) error {
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (api.Invitation, error) { return cell.Invite(ctx, c.Room) },
 		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })
 }
@@ -86,7 +86,7 @@ func (c *seatChangeCmd) Run(ctx context.Context, command *kong.Context) error {
 	if c.Speaker == room.Nobody && op != room.Spotlight {
 		return errors.New("speakers are numbered from 1, which is the host")
 	}
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (room.Event, error) { return cell.Change(ctx, c.Room, op, c.Speaker) },
 		func(w io.Writer, e room.Event) { fmt.Fprintf(w, "Done, as change %d of room %s.\n", e.Version, c.Room) })
 }
@@ -133,7 +133,7 @@ func (c *roomTokenCmd) Run(ctx context.Context) error {
 	if c.Viewer != "" && c.Speaker != room.Nobody {
 		return errors.New("--viewer goes with speaker 0, the audience")
 	}
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (api.Token, error) {
 			if c.Viewer != "" {
 				return cell.ViewerToken(ctx, c.Room, c.Viewer)

@@ -18,9 +18,10 @@ import (
 
 // operator holds the flags that all the operator's verbs share.
 type operator struct {
-	Cluster []string `default:"data/cluster.json" type:"path" placeholder:"FILE" help:"Take the API's URLs and the token from this file of 'kiteline up' (${default}). Repeat it for more cells."`
+	Cluster string   `default:"data/cluster.json" type:"path" placeholder:"FILE" help:"Take the API's URLs and the token from this file of 'kiteline up' (${default})."`
 	API     []string `placeholder:"URL" help:"The control nodes, such as http://10.0.0.1:7001, in place of those in the file."`
 	Token   string   `help:"The operator's token, from 'kiteline token', in place of that in the file."`
+	Cell    string   `env:"-" placeholder:"NAME" help:"In a service of several cells, the one whose rooms or nodes are meant, or where a new room must open."`
 	JSON    bool     `help:"Print JSON, not a table."`
 }
 
@@ -30,22 +31,10 @@ type inRoom struct {
 	Room room.ID `arg:""`
 }
 
-// connect returns a client of each cell.
-func (o *operator) connect() (cells []*api.Client, _ error) {
-	for _, file := range o.Cluster {
-		cell, err := o.find(file)
-		if err != nil {
-			return nil, err
-		}
-		cells = append(cells, api.NewClient(cell.API, cell.AdminToken, nil))
-	}
-	return cells, nil
-}
-
-// find returns a cell's API and token, from the flags or else from the file.
-func (o *operator) find(file string) (cell up.Cluster, _ error) {
+// find returns the service's API and token, from the flags or else from the file.
+func (o *operator) find() (cell up.Cluster, _ error) {
 	if len(o.API) == 0 || o.Token == "" {
-		text, err := os.ReadFile(file)
+		text, err := os.ReadFile(o.Cluster)
 		if err == nil {
 			err = json.Unmarshal(text, &cell)
 		}
@@ -57,7 +46,7 @@ func (o *operator) find(file string) (cell up.Cluster, _ error) {
 		cell.API = o.API
 	}
 	if len(cell.API) == 0 {
-		return cell, fmt.Errorf("%s names no control node; give --api", file)
+		return cell, fmt.Errorf("%s names no control node; give --api", o.Cluster)
 	}
 	cell.AdminToken = cmp.Or(o.Token, cell.AdminToken)
 	return cell, nil
@@ -67,7 +56,7 @@ type pagesCmd struct{ operator }
 
 func (c *pagesCmd) Run() error {
 	links := func(*api.Client) (map[string]string, error) {
-		cell, err := c.find(c.Cluster[0])
+		cell, err := c.find()
 		link := func(page string) string { return fmt.Sprintf("%s/%s#token=%s", cell.API[0], page, cell.AdminToken) }
 		return map[string]string{"studio": link("studio"), "status": link("status")}, err
 	}
@@ -76,36 +65,25 @@ func (c *pagesCmd) Run() error {
 	})
 }
 
-// operate asks one cell for something, and prints it.
+// operate asks the service for something. It prints the answer as JSON or by table, whose columns are
+// separated by tabs. An answer that lacks a cell is printed, and then fails.
 func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {
-	if len(o.Cluster) > 1 {
-		return errors.New("this is asked of one cell; give --cluster once")
-	}
-	return operateAcross(o, ask, table)
-}
-
-// operateAcross asks the first cell that has the room, or has space for it. It
-// prints the answer as JSON or by table, whose columns are separated by tabs.
-func operateAcross[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {
-	cells, err := o.connect()
+	service, err := o.find()
 	if err != nil {
 		return err
 	}
-	answer, cell, err := api.Across(cells, 0, ask)
-	if err != nil {
+	answer, err := ask(api.NewClient(service.API, service.AdminToken, nil).In(o.Cell))
+	if _, partial := errors.AsType[*api.PartialError](err); err != nil && !partial {
 		return err
-	}
-	if len(cells) > 1 {
-		fmt.Fprintln(os.Stderr, "In the cell of", o.Cluster[cell])
 	}
 	if o.JSON {
 		out := json.NewEncoder(os.Stdout)
 		out.SetIndent("", "  ")
-		return out.Encode(answer)
+		return errors.Join(out.Encode(answer), err)
 	}
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	table(out, answer)
-	return out.Flush()
+	return errors.Join(out.Flush(), err)
 }
 
 type roomCmd struct {
@@ -118,9 +96,9 @@ type roomCmd struct {
 }
 
 func printRooms(w io.Writer, rooms []api.Room) {
-	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER\tSITE")
+	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER\tCELL\tSITE")
 	for _, r := range rooms {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer, r.Site)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer, r.Cell, r.Site)
 	}
 }
 
@@ -133,7 +111,7 @@ func (c *roomListCmd) Run(ctx context.Context) error {
 type roomShowCmd struct{ inRoom }
 
 func (c *roomShowCmd) Run(ctx context.Context) error {
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (api.RoomDetail, error) { return cell.Room(ctx, c.Room) },
 		func(w io.Writer, r api.RoomDetail) {
 			printRooms(w, []api.Room{r.Room})
@@ -172,7 +150,7 @@ type roomCreateCmd struct {
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {
 			printRooms(w, []api.Room{r.Room})
@@ -183,7 +161,7 @@ func (c *roomCreateCmd) Run(ctx context.Context) error {
 type roomEndCmd struct{ inRoom }
 
 func (c *roomEndCmd) Run(ctx context.Context) error {
-	return operateAcross(&c.operator,
+	return operate(&c.operator,
 		func(cell *api.Client) (room.Event, error) { return cell.EndRoom(ctx, c.Room) },
 		func(w io.Writer, _ room.Event) { fmt.Fprintf(w, "Room %s has ended.\n", c.Room) })
 }
@@ -201,9 +179,9 @@ type nodeCmd struct {
 }
 
 func printNodes(w io.Writer, nodes []api.Node) {
-	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK")
+	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tCELL\tDISK")
 	for _, n := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, n.Cell, describeDisk(n.Disk))
 	}
 }
 
@@ -234,13 +212,13 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 			if capacity.RoomsLeft < 0 {
 				left = "any number of"
 			}
-			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tRESERVE\n", capacity.Rooms, left)
+			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tCELL\tRESERVE\n", capacity.Rooms, left)
 			for _, r := range capacity.Resources {
-				fmt.Fprintf(w, "%s\t%.0f%%\t%s\n", r.Name, 100*r.Fill, r.Reserve)
+				fmt.Fprintf(w, "%s\t%.0f%%\t%s\t%s\n", r.Name, 100*r.Fill, r.Cell, r.Reserve)
 			}
 			for _, r := range capacity.Resources {
 				if r.Shortage != "" {
-					fmt.Fprintf(w, "\nNew rooms are refused: %s.\n", r.Shortage)
+					fmt.Fprintf(w, "\nNew rooms are refused: %s (cell %s).\n", r.Shortage, r.Cell)
 				}
 			}
 		})

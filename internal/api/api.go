@@ -66,6 +66,7 @@ type ICEServer struct {
 
 // RoomList holds every live room, ordered by id.
 type RoomList struct {
+	Partial
 	Rooms []Room `json:"rooms"`
 }
 
@@ -158,12 +159,13 @@ const (
 	DiskFull = "full"
 )
 
-// NodeList holds every node that has registered and not been removed, by role and then by name.
+// NodeList holds every node that has registered and not been removed, by cell, by role and then by name.
 type NodeList struct {
+	Partial
 	Nodes []Node `json:"nodes"`
 }
 
-// Removal says whether there was such a node to remove.
+// Removal says whether there was such a node or cell to remove.
 type Removal struct {
 	Removed   bool `json:"removed"`
 	WasMember bool `json:"was_member,omitempty" doc:"The node was a member of the ledger, and is leaving it."`
@@ -189,8 +191,9 @@ type MemberChange struct {
 	Remove string `json:"remove,omitempty" maxLength:"300" doc:"The name or HOST:PORT of a member. If it is running, it goes on serving the API."`
 }
 
-// Capacity is how much more the cell will admit.
+// Capacity is how much more the service, or one cell, will admit.
 type Capacity struct {
+	Partial
 	Rooms     int        `json:"rooms" doc:"The live rooms."`
 	RoomsLeft int        `json:"rooms_left" doc:"How many more rooms like them would be admitted, or -1 if nothing limits that."`
 	Resources []Resource `json:"resources"`
@@ -205,6 +208,7 @@ type Site struct {
 
 // Resource is one thing that a cell can run out of.
 type Resource struct {
+	Cell     string  `json:"cell,omitempty"`
 	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,edge,cores,network,engine"`
 	Fill     float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
 	Reserve  string  `json:"reserve" doc:"The loss that the reserve covers."`
@@ -222,6 +226,7 @@ type Recording struct {
 
 // RecordingList holds the oldest recordings, in the order in which they end.
 type RecordingList struct {
+	Partial
 	Recordings []Recording `json:"recordings"`
 }
 

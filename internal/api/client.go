@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,12 +35,14 @@ const (
 	RelayParam = "relay"
 )
 
-// A Client speaks to a cell's control nodes with one token. It stays with the
-// node that last answered. It is safe for concurrent use.
+// A Client speaks to a service's control nodes with one token. It stays with the node
+// that last answered, and learns to ask a room's own cell. It is safe for concurrent use.
 type Client struct {
 	urls  []string
 	token string
 	http  *http.Client
+	cell  string        // See In.
+	homes *sync.Map     // From the name of a cell to its *home.
 	node  *atomic.Int32 // the index in urls to try first
 	// budget limits the hedges and prompt retries.
 	budget *retry.Budget
@@ -63,20 +66,21 @@ func (c *Client) As(token string) *Client {
 // Via returns a client that tries urls[node mod len(urls)] first.
 func (c *Client) Via(node int) *Client {
 	via := *c
-	via.node, via.budget = new(atomic.Int32), retry.NewBudget(hedgeReserve)
+	via.node, via.homes, via.budget = new(atomic.Int32), new(sync.Map), retry.NewBudget(hedgeReserve)
 	via.node.Store(int32(node % len(c.urls)))
 	return &via
 }
 
 // CreateRoom opens a room. It takes the operator's token.
 func (c *Client) CreateRoom(ctx context.Context, r NewRoom) (CreatedRoom, error) {
-	return call[CreatedRoom](ctx, c, http.MethodPost, "/v1/rooms", r)
+	return call[CreatedRoom](ctx, c, http.MethodPost, c.inCell("/v1/rooms"), r)
 }
 
-// Rooms lists the live rooms. It takes the operator's token.
+// Rooms lists the live rooms. It takes the operator's token. Like every list,
+// it comes with a [*PartialError] if some cell could not be asked.
 func (c *Client) Rooms(ctx context.Context) ([]Room, error) {
-	list, err := call[RoomList](ctx, c, http.MethodGet, "/v1/rooms", nil)
-	return list.Rooms, err
+	list, err := call[RoomList](ctx, c, http.MethodGet, c.inCell("/v1/rooms"), nil)
+	return list.Rooms, list.or(err)
 }
 
 // Room shows one room.
@@ -96,8 +100,8 @@ func (c *Client) DeleteRecording(ctx context.Context, id room.ID) (Deletion, err
 
 // Recordings lists up to limit recordings, oldest first. It takes the operator's token.
 func (c *Client) Recordings(ctx context.Context, limit int) ([]Recording, error) {
-	list, err := call[RecordingList](ctx, c, http.MethodGet, fmt.Sprint("/v1/recordings?limit=", limit), nil)
-	return list.Recordings, err
+	list, err := call[RecordingList](ctx, c, http.MethodGet, c.inCell(fmt.Sprint("/v1/recordings?limit=", limit)), nil)
+	return list.Recordings, list.or(err)
 }
 
 // Invite names a new guest. It takes the host's token, or the operator's.
@@ -135,35 +139,36 @@ func (c *Client) ViewerToken(ctx context.Context, id room.ID, viewer string) (To
 
 // Nodes lists the cell's nodes. It takes the operator's token.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
-	list, err := call[NodeList](ctx, c, http.MethodGet, "/v1/nodes", nil)
-	return list.Nodes, err
+	list, err := call[NodeList](ctx, c, http.MethodGet, c.inCell("/v1/nodes"), nil)
+	return list.Nodes, list.or(err)
 }
 
 // Drain asks a node to hand over its work and stop, and returns without waiting
 // for that. It takes the operator's token.
 func (c *Client) Drain(ctx context.Context, name string) (Node, error) {
-	return call[Node](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(name)+"/drain", nil)
+	return call[Node](ctx, c, http.MethodPost, c.inCell("/v1/nodes/"+url.PathEscape(name)+"/drain"), nil)
 }
 
 // RemoveNode makes the cell forget a node that is down. It takes the operator's token.
 func (c *Client) RemoveNode(ctx context.Context, name string) (Removal, error) {
-	return call[Removal](ctx, c, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil)
+	return call[Removal](ctx, c, http.MethodDelete, c.inCell("/v1/nodes/"+url.PathEscape(name)), nil)
 }
 
 // Members lists the ledger's members. It takes the operator's token.
 func (c *Client) Members(ctx context.Context) (MemberList, error) {
-	return call[MemberList](ctx, c, http.MethodGet, "/v1/members", nil)
+	return call[MemberList](ctx, c, http.MethodGet, c.inCell("/v1/members"), nil)
 }
 
 // ChangeMembers starts a change of the ledger's members, and returns without waiting
 // for its end. It takes the operator's token.
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange) (MemberList, error) {
-	return call[MemberList](ctx, c, http.MethodPost, "/v1/members", change)
+	return call[MemberList](ctx, c, http.MethodPost, c.inCell("/v1/members"), change)
 }
 
 // Capacity says how much more the cell will admit. It takes the operator's token.
 func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
-	return call[Capacity](ctx, c, http.MethodGet, "/v1/capacity", nil)
+	capacity, err := call[Capacity](ctx, c, http.MethodGet, c.inCell("/v1/capacity"), nil)
+	return capacity, capacity.or(err)
 }
 
 // Offer passes a seated speaker's SDP offer to one of the room's relays. It replaces
@@ -193,6 +198,7 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 
 // hedge makes all the tries of a request under one idempotency key.
 func hedge[T any](ctx context.Context, c *Client, req request, k race[T]) (T, error) {
+	c = c.toward(req.room())
 	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
 	k.try = func(ctx context.Context, node int32) (T, error) { return ask[T](ctx, c, node, req) }
 	r := k.run(ctx, c)
@@ -232,23 +238,30 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 	if req.header != nil {
 		r.Header = req.header.Clone()
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		r.Header.Set(TimeoutHeader, strconv.FormatInt(max(0, time.Until(deadline).Milliseconds()), 10))
-	}
+	SetTimeout(ctx, r.Header)
 	r.Header.Set("Authorization", "Bearer "+c.token)
 	r.Header.Set("Content-Type", "application/json")
 	res, err := c.http.Do(r)
 	if err != nil {
 		return nil, err
 	}
+	c.learn(req.room(), res.Header.Values(ControlHeader))
 	if res.StatusCode >= http.StatusMultipleChoices {
 		defer res.Body.Close()
-		return nil, readRefusal(res)
+		return nil, ReadRefusal(res)
 	}
 	return res.Body, nil
 }
 
-func readRefusal(res *http.Response) *Error {
+// SetTimeout puts what is left of ctx's time into a request's header.
+func SetTimeout(ctx context.Context, h http.Header) {
+	if deadline, ok := ctx.Deadline(); ok {
+		h.Set(TimeoutHeader, strconv.FormatInt(max(0, time.Until(deadline).Milliseconds()), 10))
+	}
+}
+
+// ReadRefusal returns the refusal in a response that is no success.
+func ReadRefusal(res *http.Response) *Error {
 	const longest = 64 << 10
 	refusal := &Error{Status: res.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(res.Body, longest))

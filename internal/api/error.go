@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -60,6 +61,29 @@ type Error struct {
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`
+}
+
+// CapacityRetryAfter is how long a client that was refused for lack of capacity should wait.
+const CapacityRetryAfter = 5 * time.Second
+
+// Refusal returns the refusal with that code and reason, and the usual RetryAfter.
+func Refusal(code Code, format string, args ...any) *Error {
+	refusal := &Error{Status: code.Status(), Code: code, Reason: fmt.Sprintf(format, args...)}
+	switch code {
+	case AtCapacity:
+		refusal.RetryAfter = CapacityRetryAfter
+	case Unavailable, RateLimited:
+		refusal.RetryAfter = time.Second
+	}
+	return refusal
+}
+
+// AsRefusal returns the refusal in err, or nil for nil. Any other failure is Unavailable.
+func AsRefusal(err error) *Error {
+	if refusal, ok := errors.AsType[*Error](err); ok || err == nil {
+		return refusal
+	}
+	return Refusal(Unavailable, "%v", err)
 }
 
 func (e *Error) Error() string { return e.Reason }

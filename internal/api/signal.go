@@ -116,13 +116,13 @@ type follower struct {
 }
 
 // listen follows one stream to its end, and reports whether it ever spoke. After a failure, the client turns to the next node.
-func (f *follower) listen(ctx context.Context) (heard bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
+func (f *follower) listen(parent context.Context) (heard bool, err error) {
+	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	// The first wait includes the handshakes, which a bad link makes long.
 	watchdog := time.AfterFunc(2*silence, cancel)
 	defer watchdog.Stop()
-	c, req := f.client, request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
+	c, req := f.client.toward(f.room), request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
 	open := func(ctx context.Context, node int32) (io.ReadCloser, error) { return c.open(ctx, node, req) }
 	stream := race[io.ReadCloser]{try: open, hedgeAfter: HedgeAfter, once: true}.run(ctx, c)
 	defer func() {
@@ -134,6 +134,10 @@ func (f *follower) listen(ctx context.Context) (heard bool, err error) {
 		return false, stream.err
 	}
 	defer stream.answer.Close()
+	if c == f.client && f.client.toward(f.room) != c { // Another cell forwards this stream, and need not.
+		cancel()
+		return f.listen(parent)
+	}
 	for _, who := range f.late {
 		f.hear(Signal{Notice: &Notice{Speaker: who}})
 	}

@@ -230,6 +230,9 @@ func terms(ask api.NewRoom) room.Placement {
 
 // admit gives a new room its nodes, and assumes it open if admission agrees.
 func (u *update) admit(ask api.NewRoom) (room.Placement, *api.Error) {
+	if u.CellClosed {
+		return room.Placement{}, refuse(api.AtCapacity, "the cell is draining, and takes no new rooms; `kiteline cell list` shows the cells")
+	}
 	if refusal := cmp.Or(u.known(ledger.Relay, ask.Relay), u.known(ledger.Mixer, ask.Mixer)); refusal != nil {
 		return room.Placement{}, refusal
 	}

@@ -11,6 +11,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/heartbeat"
@@ -102,11 +104,19 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
+	s.cells = federation.New(federation.Config{
+		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
+		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: s.admission.Capacity, Opened: s.hasOpened,
+	})
+	n.Unready = s.cells.Standing
 	s.ledgerLost = n.Ledger.Lost
 	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	if err := s.cells.Start(ctx, work); err != nil {
+		return err
+	}
 	heartbeats, err := heartbeat.Listen(n.ListenAddr(), heartbeat.NewKeys(n.Secret))
 	if err != nil {
 		return err
@@ -127,7 +137,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 		s.signals.close()
 	}()
-	n.ServePublic(ctx, s.routes())
+	routes := s.routes()
+	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
+	n.ServePublic(ctx, routes)
 	return nil
 }
 
@@ -140,6 +152,7 @@ type server struct {
 	mirror *ledger.Mirror
 	clock  *clock.Clock
 	peers  *http.Client
+	cells  *federation.Federation
 
 	relaySlots relaySlots
 	tokens     token.Key
@@ -174,7 +187,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 	metrics := newMetrics(registry, admitter)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
-		tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
+		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
 		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))

@@ -51,19 +51,26 @@ func (s *server) guard(meantFor token.Role) func(huma.Context, func(huma.Context
 	return func(ctx huma.Context, next func(huma.Context)) {
 		c, refusal := s.authorize(ctx, meantFor)
 		if refusal == nil {
-			s.requested.Store(true)
+			if !forwarded(ctx.Context()) { // Another cell's request shows nothing about this cell's uplink.
+				s.requested.Store(true)
+			}
 			connlimit.FromContext(ctx.Context()).Progress(connlimit.Anonymous)
 			next(huma.WithValue(ctx, clientKey{}, c))
 			return
 		}
 		s.metrics.answered(refusal)
-		for name, values := range headersOf(refusal) {
-			ctx.SetHeader(name, values[0])
-		}
-		ctx.SetHeader("Content-Type", "application/json")
-		ctx.SetStatus(refusal.Status)
-		_ = json.NewEncoder(ctx.BodyWriter()).Encode(refusal) // The client may have gone.
+		writeRefusal(ctx, refusal)
 	}
+}
+
+// writeRefusal answers a request from a middleware.
+func writeRefusal(ctx huma.Context, refusal *api.Error) {
+	for name, values := range headersOf(refusal) {
+		ctx.SetHeader(name, values[0])
+	}
+	ctx.SetHeader("Content-Type", "application/json")
+	ctx.SetStatus(refusal.Status)
+	_ = json.NewEncoder(ctx.BodyWriter()).Encode(refusal) // The client may have gone.
 }
 
 func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.Error) {

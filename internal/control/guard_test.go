@@ -28,6 +28,11 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		"DELETE /v1/nodes/{node}":           {"", "operator"},
 		"GET /v1/members":                   {"", "operator"},
 		"POST /v1/members":                  {`{"add":"control-1"}`, "operator"},
+		"GET /v1/cells":                     {"", "operator"},
+		"POST /v1/cells":                    {`{"peer":"nowhere"}`, "operator"},
+		"POST /v1/cells/{name}/drain":       {"", "operator"},
+		"POST /v1/cells/{name}/undrain":     {"", "operator"},
+		"DELETE /v1/cells/{name}":           {"", "operator"},
 		"DELETE /v1/rooms/{room}":           {"", "operator host"},
 		"POST /v1/rooms/{room}/invitations": {"", "operator host"},
 		"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
@@ -52,7 +57,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		for _, name := range strings.Fields("none forged expired stranger audience kicked asker guest host operator") {
 			id, credentials := f.cast()
 			credentials["stranger"] = elsewhere[room.Host]
-			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0").Replace(route), credentials[name], "", row.body)
+			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0", "{name}", room.DefaultCell).Replace(route), credentials[name], "", row.body)
 			res.Body.Close()
 			passed, refused := res.StatusCode/100 == 2, res.StatusCode == http.StatusUnauthorized || res.StatusCode == http.StatusForbidden
 			// A conflict comes from behind the guard, where only someone who is waiting for a seat may be told to wait.
@@ -61,6 +66,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			// A ledger in memory, like an operator's own etcd, has no members to list or change.
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
+			// There is no other cell to add, and the only one cannot be removed.
+			passed = passed || route == "POST /v1/cells" && res.StatusCode == api.BadRequest.Status() || route == "DELETE /v1/cells/{name}" && res.StatusCode == api.Unsafe.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
 			}

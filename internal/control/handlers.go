@@ -3,9 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -62,69 +60,19 @@ func respond[T any](body T, refusal *api.Error) (*output[T], error) {
 	return &output[T]{body}, nil
 }
 
-func (s *server) createRoom(ctx context.Context, in *struct {
-	Keyed
-	Body *api.NewRoom
-},
-) (*output[api.CreatedRoom], error) {
-	salt, err := s.roomIDSalt(ctx)
-	if err != nil {
-		return nil, reply(refuse(api.Unavailable, "%v", err))
-	}
-	// The id follows from the key, so all the tries of one request open one room.
-	mac := hmac.New(sha256.New, salt)
-	mac.Write([]byte(in.key()))
-	r := &Request{Room: room.IDFrom(mac.Sum(nil)), Open: cmp.Or(in.Body, &api.NewRoom{})}
-	if refusal := s.open(ctx, r); refusal != nil {
-		return nil, reply(refusal)
-	}
-	opened := describe(ledger.Room{ID: r.Room, Placement: r.Placement}, s.mirror)
-	return respond(api.CreatedRoom{Room: opened, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil)
-}
-
-// roomIDSalt reads the salt once. A cell's first salt is derived from its secret, as all
-// ids were before the ledger kept one.
-func (s *server) roomIDSalt(ctx context.Context) ([]byte, error) {
-	if salt := s.salt.Load(); salt != nil {
-		return *salt, nil
-	}
-	salt, err := ledger.RoomIDSalt(ctx, s.ledger, s.secret.Key("room ids"))
-	if err == nil {
-		s.salt.Store(&salt)
-	}
-	return salt, err
-}
-
 func (s *server) sign(id room.ID, who room.Speaker) string { return s.signFor(token.Speaker(id, who)) }
 
 func (s *server) signFor(h token.Holder) string {
 	return s.tokens.Sign(h, s.clock.Now().Add(tokenLife).UTC())
 }
 
-func describe(r ledger.Room, nodes *ledger.Mirror) api.Room {
+func (s *server) describe(r ledger.Room) api.Room {
 	p := r.Placement
-	relay, _ := nodes.Node(p.Relay.Node)
+	relay, _ := s.mirror.Node(p.Relay.Node)
 	return api.Room{
-		ID: r.ID, Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
+		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node,
 	}
-}
-
-func (s *server) listRooms(ctx context.Context, _ *struct{}) (*output[api.RoomList], error) {
-	rev, err := ledger.LastAdmission(ctx, s.ledger)
-	if err == nil {
-		err = s.mirror.WaitFor(ctx, rev)
-	}
-	if err != nil {
-		return nil, reply(refuse(api.Unavailable, "%v", err))
-	}
-	list := api.RoomList{Rooms: []api.Room{}}
-	for _, r := range s.mirror.Rooms() {
-		if !r.Seats.Ended {
-			list.Rooms = append(list.Rooms, describe(r, s.mirror))
-		}
-	}
-	return respond(list, nil)
 }
 
 // lookUp returns a live room that welcomes the request's holder. The mirror's word
@@ -157,7 +105,7 @@ func nothing(*ledger.Room) bool { return false }
 func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDetail], error) {
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	detail := api.RoomDetail{
-		Room: describe(r, s.mirror), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
+		Room: s.describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
 		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 	}
@@ -248,21 +196,17 @@ func (s *server) follow(ctx context.Context, in *struct {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
 	defer cancel()
-	if _, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After }); refusal != nil {
+	r, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After })
+	if refusal != nil {
 		return nil, reply(refusal)
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
 	st.operator = holder(ctx).Role == token.Operator
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
+		if forwarded(ctx.Context()) && r.Seats.Admits(st.who) {
+			w.Header().Set(admittedHeader, "1")
+		}
 		s.signals.serve(ctx.Context(), w, st)
 	}}, nil
-}
-
-func (s *server) listNodes(context.Context, *struct{}) (*output[api.NodeList], error) {
-	return respond(api.NodeList{Nodes: s.admission.Nodes()}, nil)
-}
-
-func (s *server) capacity(context.Context, *struct{}) (*output[api.Capacity], error) {
-	return respond(s.admission.Capacity(), nil)
 }

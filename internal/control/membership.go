@@ -17,6 +17,7 @@ import (
 
 // NamedNode is the part of a request that names a node.
 type NamedNode struct {
+	InCell
 	Name string `path:"node"`
 }
 
@@ -204,7 +205,7 @@ func errOwnEtcd() *api.Error {
 	return refuse(api.BadRequest, "this cell keeps its ledger in an etcd of your own, whose members are changed with etcdctl")
 }
 
-func (s *server) listMembers(ctx context.Context, _ *struct{}) (*output[api.MemberList], error) {
+func (s *server) listMembers(ctx context.Context, _ *InCell) (*output[api.MemberList], error) {
 	c, refusal := s.readNodes(ctx, always)
 	if refusal == nil && c.list.Rev == 0 {
 		refusal = errOwnEtcd()
@@ -213,7 +214,11 @@ func (s *server) listMembers(ctx context.Context, _ *struct{}) (*output[api.Memb
 }
 
 // changeMembers records the request, and leaves the rest to the ledger's leader.
-func (s *server) changeMembers(ctx context.Context, in *struct{ Body api.MemberChange }) (*output[api.MemberList], error) {
+func (s *server) changeMembers(ctx context.Context, in *struct {
+	InCell
+	Body api.MemberChange
+},
+) (*output[api.MemberList], error) {
 	c, refusal := s.readNodes(ctx, always)
 	if refusal != nil {
 		return nil, reply(refusal)

@@ -11,7 +11,7 @@ import (
 type metrics struct {
 	waits, heartbeats         prometheus.Histogram
 	answers, actions, hooks   *prometheus.CounterVec
-	timeouts, shed            *prometheus.CounterVec
+	timeouts, shed, forwarded *prometheus.CounterVec
 	repeats, overflows, stuck prometheus.Counter
 	streams                   prometheus.Gauge
 }
@@ -32,6 +32,7 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
 		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
 		shed:      with.NewCounterVec(counter("shed_total", "Requests that were not started, because the node was overloaded or their client had gone."), []string{"class"}),
+		forwarded: with.NewCounterVec(counter("forwarded_total", "Requests that this node forwarded to another cell, by whether that cell answered."), []string{"cell", "result"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
 		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the batcher's queue was too long.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),

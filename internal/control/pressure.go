@@ -68,11 +68,14 @@ func timeoutOf(r *http.Request) time.Duration {
 func (s *server) classOf(r *http.Request) shed.Class {
 	rest, inRoom := strings.CutPrefix(r.URL.Path, "/v1/rooms/")
 	id, action, _ := strings.Cut(rest, "/")
+	_, elsewhere := s.cells.Directory().Elsewhere(room.ID(id))
 	switch {
 	case !inRoom && r.Method != http.MethodGet && r.URL.Path != "/v1/rooms":
 		return shed.Speaker // An operator who drains or replaces a node may be ending the overload.
 	case !inRoom, action == "recording":
 		return shed.Background
+	case elsewhere:
+		return shed.Standby // A storm in another cell must not delay this cell's speakers. That cell ranks the request again.
 	case action == "offers":
 		placed, _ := s.mirror.Room(room.ID(id))
 		if standby := placed.Placement.Standby.Node; standby != "" && standby == r.URL.Query().Get(api.RelayParam) {

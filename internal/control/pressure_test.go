@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
 )
 
 func TestRequestsAreRankedByTheirURLs(t *testing.T) {
-	s := &server{mirror: ledger.NewMirror()}
+	s := &server{mirror: ledger.NewMirror(), cells: federation.New(federation.Config{})}
 	placed := ledger.PutJSON(ledger.PlaceKey("r"), room.Placement{Relay: room.Post{Node: "a"}, Standby: room.Post{Node: "b"}})
 	s.mirror.Apply(ledger.Update{Rev: 1, Events: []ledger.Event{{Entry: ledger.Entry{Key: placed.Key, Value: placed.Value, Rev: 1}}}})
 	for request, want := range map[string]shed.Class{

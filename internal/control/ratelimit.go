@@ -84,6 +84,9 @@ func (s *server) crowdOf(c client) string {
 	case c.Role == token.Audience:
 		return "anonymous viewers"
 	}
+	if _, elsewhere := s.cells.Directory().Elsewhere(c.Room); elsewhere {
+		return "" // Only the room's cell knows its former guests.
+	}
 	// A revoked token cannot be refused from the mirror: it may be retrying a change that was made.
 	r, live := s.mirror.Room(c.Room)
 	if tooNew := c.Speaker > room.Host+room.Speaker(r.Seats.Guests); live && (tooNew || r.Seats.Knows(c.Speaker)) {

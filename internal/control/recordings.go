@@ -41,6 +41,8 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 	switch role := holder(ctx).Role; {
 	case err != nil:
 		return refusalOf(id, err)
+	case status == catalog.Unknown && s.cells.Directory().Removed(id.Cell()):
+		return refuse(api.NotFound, "room %s is of cell %s, which was removed from the service", id, id.Cell())
 	case status == catalog.Recorded:
 		return refusalOf(id, room.ErrEnded)
 	case status == catalog.Unknown && (role == token.Host || role == token.Guest):
@@ -67,15 +69,11 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }
 
-func (s *server) listRecordings(ctx context.Context, in *struct {
-	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
-},
-) (*output[api.RecordingList], error) {
-	feeds, err := s.catalog.Oldest(ctx, s.ledger, in.Limit)
+func (s *server) ownRecordings(ctx context.Context, limit int) (list api.RecordingList, _ *api.Error) {
+	feeds, err := s.catalog.Oldest(ctx, s.ledger, limit)
 	if err != nil {
-		return nil, reply(refuse(api.Unavailable, "list the recordings: %v", err))
+		return list, refuse(api.Unavailable, "list the recordings: %v", err)
 	}
-	list := api.RecordingList{Recordings: []api.Recording{}}
 	for _, f := range feeds {
 		r := api.Recording{ID: f.Room, Segments: f.Next.Segment()}
 		state, known := s.mirror.Room(f.Room)
@@ -85,5 +83,5 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 		}
 		list.Recordings = append(list.Recordings, r)
 	}
-	return respond(list, nil)
+	return list, nil
 }

@@ -2,30 +2,20 @@ package control
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 func refuse(code api.Code, format string, args ...any) *api.Error {
-	refusal := &api.Error{Status: code.Status(), Code: code, Reason: fmt.Sprintf(format, args...)}
-	switch code {
-	case api.AtCapacity:
-		refusal.RetryAfter = admission.RetryAfter
-	case api.Unavailable, api.RateLimited:
-		refusal.RetryAfter = time.Second
-	}
-	return refusal
+	return api.Refusal(code, format, args...)
 }
 
 // codes says how the refusals of a room's seats and of its relays reach a client.

@@ -20,7 +20,7 @@ const maxBody = rtc.MaxSDP + 32<<10
 // maxJSON bounds every body that carries no SDP.
 const maxJSON = 4 << 10
 
-const description = `Rooms, seats and signaling. Any control node serves any request.
+const description = `Rooms, seats and signaling. Any control node of any cell serves any request.
 
 A change may carry an Idempotency-Key. Asked again by the same caller under the same key, of any node, it gets the
 same answer and happens once. Every refusal has a code for programs and a reason for people.
@@ -38,7 +38,7 @@ func (s *server) routes() http.Handler {
 	web.Mount(mux, s.mirror)
 	a := humago.New(mux, config)
 
-	huma.Register(a, created(s.route("POST /v1/rooms", token.Operator, "Open a room")), s.createRoom)
+	huma.Register(a, created(anyCell(s.route("POST /v1/rooms", token.Operator, "Open a room"))), s.createRoom)
 	huma.Register(a, s.route("GET /v1/rooms", token.Operator, "List the live rooms"), s.listRooms)
 	huma.Register(a, s.route("GET /v1/rooms/{room}", token.Guest, "Show a room"), s.showRoom)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}", token.Host, "End a room"), s.endRoom)
@@ -60,6 +60,11 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("GET /v1/members", token.Operator, "List the members of the ledger"), s.listMembers)
 	huma.Register(a, s.route("POST /v1/members", token.Operator, "Change the members of the ledger"), s.changeMembers)
 	huma.Register(a, s.route("GET /v1/capacity", token.Operator, "Show the room that is left"), s.capacity)
+	huma.Register(a, anyCell(s.route("GET /v1/cells", token.Operator, "List the cells")), s.listCells)
+	huma.Register(a, anyCell(s.route("POST /v1/cells", token.Operator, "Add a cell")), s.addCell)
+	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", token.Operator, "Drain a cell")), s.drainCell)
+	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/undrain", token.Operator, "Undrain a cell")), s.undrainCell)
+	huma.Register(a, anyCell(s.route("DELETE /v1/cells/{name}", token.Operator, "Remove a cell")), s.removeCell)
 	return s.underPressure(welcome(mux))
 }
 
@@ -77,8 +82,14 @@ func (s *server) route(pattern string, least token.Role, summary string) huma.Op
 		OperationID:  strings.ToLower(strings.ReplaceAll(summary, " ", "-")),
 		MaxBodyBytes: maxJSON,
 		Security:     []map[string][]string{{"token": {}}},
-		Middlewares:  huma.Middlewares{s.guard(least)},
+		Middlewares:  huma.Middlewares{s.guard(least), s.forward},
 	}
+}
+
+// anyCell marks an operation whose handler finds its own way to the cell that it needs.
+func anyCell(op huma.Operation) huma.Operation {
+	op.Middlewares = op.Middlewares[:1]
+	return op
 }
 
 func withSDP(op huma.Operation) huma.Operation {

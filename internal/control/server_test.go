@@ -18,6 +18,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -56,6 +57,7 @@ func newFront(t testing.TB, config Config) *front {
 		return fmt.Sprint("an answer for speaker ", o.Speaker), nil
 	}))
 	t.Cleanup(relay.Close)
+	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(ledger.NewIdentity())}}))
 	var rev int64
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		rev = must(ledger.Register(t.Context(), f.kv, ledger.Node{Name: string(role) + "-0", Role: role, Addr: relay.Listener.Addr().String()})).Rev
@@ -67,6 +69,10 @@ func newFront(t testing.TB, config Config) *front {
 		go s.queue.serve(t.Context(), NewBatcher(s.cell, s.admission), f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
+			t.Fatal(err)
+		}
+		s.cells = federation.New(federation.Config{Ledger: f.kv, Mirror: s.mirror, Ready: s.signals.outOfTouch, Capacity: s.admission.Capacity})
+		if err := s.cells.Start(t.Context(), t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		public := httptest.NewServer(s.routes())

@@ -63,6 +63,14 @@ func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals 
 	}
 }
 
+// outOfTouch returns an error while the node would not keep a stream's client up to date.
+func (s *signals) outOfTouch() error {
+	if s.cutOff.Load() || s.behind.Load() || s.isClosed() {
+		return errors.New("this node is out of touch with its cell")
+	}
+	return nil
+}
+
 // close ends every stream, so that its speaker resumes it at another node.
 func (s *signals) close() { close(s.closed) }
 

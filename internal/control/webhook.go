@@ -167,7 +167,7 @@ func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) 
 	if err := w.turns.Wait(ctx, shed.Background); err != nil {
 		return fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
 	}
-	d := api.Delivery{Room: describe(r, w.mirror), Opened: told.Rev == 0}
+	d := api.Delivery{Room: w.describe(r), Opened: told.Rev == 0}
 	var remembered bool
 	if d.Events, remembered = r.Seats.EventsAfter(told.Version); !remembered {
 		d.State = new(r.Seats.Public())

@@ -19,6 +19,29 @@ const refusalsPrefix = "refusals/"
 
 func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
 
+// A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal.
+const plansPrefix = refusalsPrefix + "plans/"
+
+// Plan returns the cells that every try of one opening must ask. If there are none
+// yet and some are proposed, it records those. It may be called again after an error.
+func Plan(ctx context.Context, kv KV, opening string, propose []string, now clock.Time) ([]string, error) {
+	type plan struct {
+		At    clock.Time `json:"at"` // as in an Answer
+		Cells []string   `json:"cells"`
+	}
+	key := plansPrefix + opening
+	t := Txn{Then: []Op{Get(key)}}
+	if len(propose) > 0 {
+		t = Txn{If: []Compare{Absent(key)}, Then: []Op{PutJSON(key, plan{now, propose}), Get(key)}, Else: []Op{Get(key)}}
+	}
+	res, err := kv.Do(ctx, t)
+	if err != nil {
+		return nil, fmt.Errorf("record the plan of an opening: %w", err)
+	}
+	p, err := Decode[plan](res.Ops[len(res.Ops)-1].Entry())
+	return p.Cells, err
+}
+
 // An Answer is how a change was decided, kept for whoever asks again.
 type Answer struct {
 	Key uint64     `json:"key"` // a hash of the idempotency key
@@ -38,7 +61,7 @@ func (a Answer) SameCaller(b Answer) bool { return a.Event.By == b.Event.By && a
 // Old reports whether the answer may be forgotten.
 func (a Answer) Old(now clock.Time) bool { return now.Sub(a.At) > room.AnswerLife }
 
-// ForgetRefusals forgets the openings whose refusal is old.
+// ForgetRefusals forgets the openings whose refusal or plan is old.
 func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {
 	var old []Txn
 	err := scan(ctx, kv, refusalsPrefix, func(e Entry) error {

@@ -16,6 +16,9 @@ import (
 // directoryKey holds this cell's copy of the [Directory].
 const directoryKey = "directory"
 
+// closedToRoomsKey is present while the directory says that this cell takes no new rooms. Every opening compares it.
+const closedToRoomsKey = "closed-to-rooms"
+
 // CellState says what part a cell plays in its service.
 type CellState string
 
@@ -50,6 +53,9 @@ type Cell struct {
 	Term    uint64 `json:"term,omitempty"`
 	Version uint64 `json:"version"`
 }
+
+// HasBareIDs reports whether the cell may have rooms whose ids name no cell.
+func (c Cell) HasBareIDs() bool { return c.BareIDs || c.Name == room.DefaultCell }
 
 // supersedes is a total order on the records of one cell, so merging gives the same result in any order.
 func (c Cell) supersedes(old Cell) bool {
@@ -112,12 +118,18 @@ func (d Directory) Members() []Cell {
 // Elsewhere returns the other cell that a room belongs to. It reports false if the room is this
 // cell's to answer for: it is its own, or of no cell that is known. It allocates nothing.
 func (d Directory) Elsewhere(id room.ID) (Cell, bool) {
-	own, name := d.Own(), id.Cell()
-	if name == own.Name || name == "" && own.BareIDs {
-		return Cell{}, false
+	name := id.Cell()
+	holds := func(c Cell) bool { return c.Name == name || name == "" && c.HasBareIDs() }
+	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return holds(c) && c.State != CellRemoved }); i >= 0 && !holds(d.Own()) {
+		return d.Cells[i], true
 	}
-	c, ok := d.Named(cmp.Or(name, room.DefaultCell))
-	return c, ok && c.ID != d.Self
+	return Cell{}, false
+}
+
+// Removed reports whether a cell of that name was removed, and no member has the name now.
+func (d Directory) Removed(name string) bool {
+	_, member := d.Named(name)
+	return !member && slices.ContainsFunc(d.Cells, func(c Cell) bool { return c.Name == name })
 }
 
 // With returns the directory with c in place of that cell's record, whatever their versions.
@@ -155,7 +167,11 @@ func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directo
 		if err != nil || reflect.DeepEqual(next, old) {
 			return old, err
 		}
-		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: []Op{PutJSON(directoryKey, next)}})
+		fence := Put(closedToRoomsKey, nil)
+		if next.IsMember(next.Self) && next.Own().State == CellActive {
+			fence = Delete(closedToRoomsKey)
+		}
+		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: []Op{PutJSON(directoryKey, next), fence}})
 		if err != nil {
 			return old, fmt.Errorf("write the directory of cells: %w", err)
 		}

@@ -50,6 +50,8 @@ type File struct {
 	Retired bool
 	// Refusal is the answer to its opening, if that was lately refused.
 	Refusal *Answer
+	// CellClosed says, for a room that is not open, that the cell is draining or has left its service.
+	CellClosed bool
 	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
 	Catalog Catalog
 }
@@ -62,7 +64,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 		ops[i] = Nest(Txn{
 			If:   []Compare{Present(SeatsKey(id))},
 			Then: []Op{Get(answersKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id))},
-			Else: []Op{Get(answersKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(refusalKey(id))},
+			Else: []Op{Get(answersKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey)},
 		})
 	}
 	res, err := kv.Do(ctx, Txn{Then: ops})
@@ -79,6 +81,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 			f.Seats, f.SeatsRev, errs[1] = decodeWithRev[room.Seats](got.Ops[1].Entry())
 			f.Placement, f.PlacementRev, errs[2] = decodeWithRev[room.Placement](got.Ops[2].Entry())
 		} else {
+			f.CellClosed = got.Ops[4].Entry().Rev != 0
 			f.Retired = got.Ops[1].Entry().Rev != 0
 			f.Catalog, errs[1] = decodeCatalog(got.Ops[2].Entry())
 			f.Refusal, errs[2] = Decode[*Answer](got.Ops[3].Entry())
@@ -138,7 +141,7 @@ func (a *Amendment) txn() Txn {
 			return Txn{If: unopened, Then: []Op{PutJSON(refusalKey(a.ID), a.Refusal)}}
 		}
 		return Txn{
-			If:   unopened,
+			If:   append(unopened, Absent(closedToRoomsKey)),
 			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
 		}
 	}

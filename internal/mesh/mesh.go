@@ -26,6 +26,8 @@ type Mesh struct {
 	// HTTP reaches the others at https://ADDR/. It has no timeout of its own: a
 	// dead peer is silent, so every request needs a deadline.
 	HTTP *http.Client
+	// Multiplexed is HTTP on one HTTP/2 connection to each node, for requests that are many or long.
+	Multiplexed *http.Client
 
 	identity *Identity
 	streams  sync.Map // protocol name to func(net.Conn)
@@ -43,7 +45,25 @@ func New(id *Identity) *Mesh {
 			IdleConnTimeout:     connlimit.IdleTimeout / 2, // The client closes first, so it never writes to a closed connection.
 			DisableCompression:  true,
 		}},
+		Multiplexed: &http.Client{Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: connlimit.HandshakeTimeout}).DialContext,
+			TLSClientConfig:     id.TLS(),
+			TLSHandshakeTimeout: connlimit.HandshakeTimeout,
+			ForceAttemptHTTP2:   true,
+			HTTP2:               multiplexing(),
+			IdleConnTimeout:     connlimit.IdleTimeout / 2,
+			DisableCompression:  true,
+		}},
 		identity: id,
+	}
+}
+
+// multiplexing closes a connection whose other end has been silent for as long as a handshake may take.
+// So after a long partition a new one is made, which does not wait for TCP's backed-off retransmission.
+func multiplexing() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		SendPingTimeout: connlimit.HandshakeTimeout / 2, PingTimeout: connlimit.HandshakeTimeout / 2,
+		MaxConcurrentStreams: 1 << 20, MaxReceiveBufferPerConnection: 4<<20 - 1,
 	}
 }
 
@@ -78,6 +98,7 @@ func (m *Mesh) Serve(ctx context.Context, l net.Listener) error {
 	requests := &requestListener{Listener: l, conns: make(chan net.Conn), ctx: ctx}
 	server := &http.Server{
 		Handler:           m.Mux,
+		HTTP2:             multiplexing(),
 		ReadHeaderTimeout: connlimit.HandshakeTimeout,
 		IdleTimeout:       connlimit.IdleTimeout,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -100,10 +121,10 @@ func (m *Mesh) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-// negotiate agrees to the stream protocol that a peer asks for, if we serve it.
+// negotiate agrees to the stream protocol that a peer asks for, if we serve it, or to HTTP/2.
 func (m *Mesh) negotiate(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	for _, protocol := range hello.SupportedProtos {
-		if _, ok := m.streams.Load(protocol); ok {
+		if _, ok := m.streams.Load(protocol); ok || protocol == "h2" {
 			config := m.identity.TLS()
 			config.NextProtos = []string{protocol}
 			return config, nil

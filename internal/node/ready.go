@@ -17,15 +17,15 @@ func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
 // ready answers /readyz.
 func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
-	if err := n.unready(); err != nil {
+	if err := n.NotReady(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	alive(w, r)
 }
 
-// unready returns why the node cannot do its job now, or nil.
-func (n *Node) unready() error {
+// NotReady returns why the node cannot do its job now, or nil.
+func (n *Node) NotReady() error {
 	if err := n.Refusal(); err != nil {
 		return err
 	}

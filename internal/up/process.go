@@ -24,6 +24,7 @@ const (
 
 // A process is one node, through all its restarts.
 type process struct {
+	cell  string
 	name  string
 	role  ledger.Role
 	addr  string // at which other nodes reach it

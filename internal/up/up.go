@@ -1,4 +1,4 @@
-// Package up runs a whole cell on one machine, each node a process of its own,
+// Package up runs a whole cell on one machine, or several as one service, each node a process of its own,
 // for trying Kiteline out and for testing it.
 package up
 
@@ -20,12 +20,14 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
 
 // Command is `kiteline up`.
 type Command struct {
 	Dir       string   `default:"data" type:"path" help:"Where the cell keeps its disks, logs and cluster.json (${default})."`
+	Cells     int      `default:"1" help:"How many cells to run as one service (${default}). They are called main, b, c and so on."`
 	DemoRooms int      `help:"Open this many rooms of synthetic speakers."`
 	Port      int      `default:"7000" help:"The first port (${default}). Each node takes the next hundred."`
 	Flag      []string `sep:"none" placeholder:"[ROLE=]--NAME=VALUE" help:"Pass a flag to every node, or to those of one role. May be repeated."`
@@ -42,6 +44,8 @@ type group struct {
 const (
 	host         = "127.0.0.1"
 	portsPerNode = 100
+	// maxCells keeps the default ports below 16384.
+	maxCells = 7
 	// startTimeout is for a laptop that is busy with other things.
 	startTimeout = 90 * time.Second
 	// tokenLife is long, as the token lies beside the secret that could make another.
@@ -64,10 +68,14 @@ type Node struct {
 	Name string      `json:"name"`
 	Role ledger.Role `json:"role"`
 	PID  int         `json:"pid"`
+	Cell string      `json:"cell,omitempty"`
 }
 
 // Validate refuses settings that cannot work.
 func (c *Command) Validate() error {
+	if c.Cells < 1 || c.Cells > maxCells {
+		return fmt.Errorf("--cells must be from 1 to %d", maxCells)
+	}
 	if c.DemoRooms < 0 {
 		return errors.New("--demo-rooms cannot be negative")
 	}
@@ -165,10 +173,32 @@ type cell struct {
 
 func (c *Command) plan(adminToken string) *cell {
 	cl := &cell{file: filepath.Join(c.Dir, FileName), Cluster: Cluster{AdminToken: adminToken}}
-	var join []string
+	var peers []string
+	for i := range max(c.Cells, 1) {
+		if join := c.planCell(cl, cellName(i), peers); i == 0 {
+			peers = join
+		}
+	}
+	return cl
+}
+
+// cellName returns the name of the cell with that index. The first has the default, so a folder of one cell can grow.
+func cellName(index int) string {
+	if index == 0 {
+		return room.DefaultCell
+	}
+	return string(rune('a' + index))
+}
+
+// planCell adds the processes of one cell, which joins the service at peers, and returns its control nodes' addresses.
+func (c *Command) planCell(cl *cell, cellName string, peers []string) (join []string) {
+	first, prefix := len(cl.processes), cellName+"-"
+	if len(peers) == 0 {
+		prefix = ""
+	}
 	for _, s := range shape {
 		for i := range s.count {
-			name, port := fmt.Sprintf("%s-%d", s.role, i), c.Port+portsPerNode*len(cl.Nodes)
+			name, port := fmt.Sprintf("%s%s-%d", prefix, s.role, i), c.Port+portsPerNode*len(cl.Nodes)
 			public := fmt.Sprintf("http://%s:%d", host, port+1)
 			switch s.role {
 			case ledger.Control:
@@ -176,18 +206,21 @@ func (c *Command) plan(adminToken string) *cell {
 			case ledger.Edge:
 				cl.Edges = append(cl.Edges, public)
 			}
-			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role})
+			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role, Cell: cellName})
 			debug := fmt.Sprintf("%s:%d", host, port+portsPerNode-1)
-			cl.processes = append(cl.processes, &process{name: name, role: s.role, addr: fmt.Sprintf("%s:%d", host, port), debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
+			cl.processes = append(cl.processes, &process{name: name, cell: cellName, role: s.role, addr: fmt.Sprintf("%s:%d", host, port), debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
 				string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
 				"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
 			}, flagsFor(s.role, c.Flag...)...)})
 		}
 	}
-	for _, p := range cl.processes {
+	for _, p := range cl.processes[first:] {
 		p.args = append(p.args, "--join", strings.Join(join, ","))
+		if p.role == ledger.Control && len(peers) > 0 {
+			p.args = append(p.args, "--cell", cellName, "--peer", strings.Join(peers, ","))
+		}
 	}
-	return cl
+	return join
 }
 
 // flagsFor returns those of the given flags that go to a role.
@@ -232,7 +265,8 @@ func (c *cell) ready(ctx context.Context, operator *api.Client) bool {
 		return false
 	}
 	nodes, err := operator.Nodes(ctx)
-	return err == nil && len(nodes) >= len(c.processes) &&
+	_, partial := errors.AsType[*api.PartialError](err) // The folder may have had more cells.
+	return (err == nil || partial) && len(nodes) >= len(c.processes) &&
 		!slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State != string(ledger.Up) })
 }
 

@@ -14,8 +14,6 @@ import (
 const (
 	// UsualSpeakers is booked for a room that does not say how many it expects.
 	UsualSpeakers = 4
-	// RetryAfter is how long a client that was refused for lack of capacity should wait.
-	RetryAfter = 5 * time.Second
 
 	// A guest may use a part of the margin above the limit for rooms. That part rises with the room's seniority,
 	// which is how long before the newest room it opened: from leastMargin, halfway to 1 at halfSeniority. So a

@@ -11,8 +11,6 @@
 package admission
 
 import (
-	"fmt"
-
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -74,5 +72,5 @@ func (c *Controller) Count(r *cell.Room, sign int) {
 func (c *Controller) usage() usage { return c.booked.plus(c.measured(), 1) }
 
 func atCapacity(format string, args ...any) *api.Error {
-	return &api.Error{Status: api.AtCapacity.Status(), Code: api.AtCapacity, Reason: fmt.Sprintf(format, args...), RetryAfter: RetryAfter}
+	return api.Refusal(api.AtCapacity, format, args...)
 }

@@ -91,7 +91,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		API: c.urls(scenario.Control), Edges: c.urls(scenario.Edge),
 		AdminToken: token.ForOperator(secret, cfg.Scenario.Ramp+cfg.Scenario.Duration+time.Hour),
 	}
-	c.operator = api.NewClient(c.Access.API, c.Access.AdminToken, &http.Client{Transport: &http.Transport{}})
+	c.operator = api.NewClient(c.Access.API, c.Access.AdminToken, &http.Client{Transport: &http.Transport{}}).In(api.OwnCell)
 	if err := c.boot(ctx); err != nil {
 		c.Stop()
 		return nil, err

@@ -73,7 +73,7 @@ func (p *part) picks(ctx context.Context, s scenario.Selector, n *Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	cell := p.cells[n.Cell]
-	listed, _ := api.NewClient(cell.API, cell.AdminToken, direct).Nodes(ctx)
+	listed, _ := api.NewClient(cell.API, cell.AdminToken, direct).In(api.OwnCell).Nodes(ctx)
 	listed = slices.DeleteFunc(listed, func(o api.Node) bool {
 		return o.Role != string(n.Role) || p.plan.Cells > 1 && o.Cell != cellName(n.Cell)
 	})

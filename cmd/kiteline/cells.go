@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"kiteline.dev/kiteline/internal/api"
+)
+
+type cellCmd struct {
+	List    cellListCmd    `cmd:"" help:"List the cells, and how full each is."`
+	Add     cellAddCmd     `cmd:"" help:"Take a running cell into the service, or back into it. A cell that has --peer adds itself."`
+	Drain   cellDrainCmd   `cmd:"" help:"Open no more rooms in a cell. Its live rooms go on, and its recordings still play."`
+	Undrain cellUndrainCmd `cmd:"" help:"Open rooms in it again."`
+	Remove  cellRemoveCmd  `cmd:"" help:"Take a drained cell out of the service. Nothing on its disks is deleted."`
+}
+
+func printCells(w io.Writer, cells []api.Cell) {
+	fmt.Fprintln(w, "CELL\tSTATE\tROOMS\tLEFT")
+	for _, c := range cells {
+		switch {
+		case !c.Reachable:
+			fmt.Fprintf(w, "%s\t%s\t-\tunreachable: %s\n", c.Name, c.State, c.Reason)
+		case c.RoomsLeft < 0:
+			fmt.Fprintf(w, "%s\t%s\t%d\tno limit\n", c.Name, c.State, c.Rooms)
+		default:
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", c.Name, c.State, c.Rooms, c.RoomsLeft)
+		}
+	}
+}
+
+func printCellState(w io.Writer, c api.Cell) { fmt.Fprintf(w, "Cell %s is %s.\n", c.Name, c.State) }
+
+type cellListCmd struct{ operator }
+
+func (c *cellListCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(service *api.Client) ([]api.Cell, error) { return service.Cells(ctx) }, printCells)
+}
+
+type cellAddCmd struct {
+	operator
+	Addr string `arg:"" help:"The HOST:PORT of one of its control nodes, as in its --join."`
+}
+
+func (c *cellAddCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(service *api.Client) (api.Cell, error) { return service.AddCell(ctx, c.Addr) }, printCellState)
+}
+
+// namedCell begins the verbs that are about one cell.
+type namedCell struct {
+	operator
+	Name string `arg:""`
+}
+
+type cellDrainCmd struct{ namedCell }
+
+func (c *cellDrainCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(service *api.Client) (api.Cell, error) { return service.DrainCell(ctx, c.Name) }, printCellState)
+}
+
+type cellUndrainCmd struct{ namedCell }
+
+func (c *cellUndrainCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(service *api.Client) (api.Cell, error) { return service.UndrainCell(ctx, c.Name) }, printCellState)
+}
+
+type cellRemoveCmd struct {
+	namedCell
+	AbandonRecordings bool `env:"-" help:"Remove it although it has recordings. Only its own edges will serve them."`
+	Force             bool `env:"-" help:"Remove it without asking it, as when it is lost. Whatever rooms and recordings it has leave the service."`
+}
+
+func (c *cellRemoveCmd) Run(ctx context.Context) error {
+	how := api.CellRemoval{AbandonRecordings: c.AbandonRecordings, Force: c.Force}
+	return operate(&c.operator,
+		func(service *api.Client) (api.Removal, error) { return service.RemoveCell(ctx, c.Name, how) },
+		func(w io.Writer, r api.Removal) {
+			if r.Removed {
+				fmt.Fprintf(w, "Cell %s has left the service. Its nodes can be stopped.\n", c.Name)
+			} else {
+				fmt.Fprintf(w, "The service has no cell %s.\n", c.Name)
+			}
+		})
+}

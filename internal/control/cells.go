@@ -1,0 +1,166 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/federation"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// This file has the operator's routes for whole cells. A cell changes its own state, so that the change is
+// ordered with its openings. Only a removal by force is written by another.
+
+// NamedCell is the part of a request that names a cell.
+type NamedCell struct {
+	Name string `path:"name"`
+}
+
+func describeCell(m federation.Member) api.Cell {
+	c := api.Cell{
+		Name: m.Name, State: string(m.State), Reachable: m.Err == nil, Control: []string{},
+		Rooms: m.Capacity.Rooms, RoomsLeft: m.Capacity.RoomsLeft, Sites: m.Capacity.Sites,
+	}
+	if m.Err != nil {
+		c.Reason = m.Err.Error()
+	}
+	if m.State != ledger.CellActive {
+		c.RoomsLeft, c.Sites = 0, nil
+	}
+	for _, e := range m.Control {
+		c.Control = append(c.Control, e.URL)
+	}
+	return c
+}
+
+func (s *server) listCells(context.Context, *struct{}) (*output[api.CellList], error) {
+	var list api.CellList
+	for _, m := range s.cells.Members() {
+		list.Cells = append(list.Cells, describeCell(m))
+	}
+	return respond(list, nil)
+}
+
+// changed describes a cell whose record has just been written.
+func (s *server) changed(c ledger.Cell, err error) (*output[api.Cell], error) {
+	now := federation.Member{Cell: c}
+	for _, m := range s.cells.Members() {
+		if m.ID == c.ID {
+			now.Status = m.Status
+		}
+	}
+	return respond(describeCell(now), api.AsRefusal(err))
+}
+
+func (s *server) addCell(ctx context.Context, in *struct{ Body api.NewCell }) (*output[api.Cell], error) {
+	if _, _, err := net.SplitHostPort(in.Body.Peer); err != nil {
+		return nil, reply(refuse(api.BadRequest, "peer must be the HOST:PORT of one of the cell's control nodes: %v", err))
+	}
+	return s.changed(s.cells.Add(ctx, in.Body.Peer))
+}
+
+func (s *server) drainCell(ctx context.Context, in *NamedCell) (*output[api.Cell], error) {
+	return s.setCellState(ctx, in.Name, "/drain", ledger.CellDraining)
+}
+
+func (s *server) undrainCell(ctx context.Context, in *NamedCell) (*output[api.Cell], error) {
+	return s.setCellState(ctx, in.Name, "/undrain", ledger.CellActive)
+}
+
+func (s *server) setCellState(ctx context.Context, name, verb string, state ledger.CellState) (*output[api.Cell], error) {
+	c, refusal := s.cellNamed(name)
+	switch {
+	case refusal != nil:
+		return nil, reply(refusal)
+	case c.ID != s.cells.Directory().Self:
+		return respond(askCell[api.Cell](ctx, s, c, http.MethodPost, "/v1/cells/"+name+verb))
+	}
+	return s.changed(s.cells.Amend(ctx, c.ID, func(d ledger.Directory, c *ledger.Cell) error {
+		if !d.IsMember(c.ID) {
+			return refuse(api.Forbidden, "cell %s is no longer part of its service", name)
+		}
+		c.State = state
+		return nil
+	}))
+}
+
+type cellRemoval struct {
+	NamedCell
+	AbandonRecordings bool `query:"abandon_recordings" doc:"Remove the cell although it has recordings. They stay on its disks, and only its own edges serve them."`
+	Force             bool `query:"force" doc:"Remove the cell without asking it, as when it is lost. Whatever rooms and recordings it has leave the service."`
+}
+
+// removeCell succeeds for a cell that is not there, so that it can be asked again.
+func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.Removal], error) {
+	c, refusal := s.cellNamed(in.Name)
+	own := c.ID == s.cells.Directory().Self
+	switch {
+	case refusal != nil || c.State == ledger.CellRemoved:
+		return respond(api.Removal{}, nil)
+	case !s.cells.Several():
+		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
+	case in.Force:
+		slog.Warn("removing a cell by force; its rooms and recordings leave the service", "cell", c.Name)
+	case own:
+		refusal = s.mayLeave(ctx, in.AbandonRecordings)
+	default:
+		path := "/v1/cells/" + c.Name
+		if in.AbandonRecordings {
+			path += "?abandon_recordings=true"
+		}
+		removal, refusal := askCell[api.Removal](ctx, s, c, http.MethodDelete, path)
+		if refusal != nil && refusal.Code == api.Unavailable && !s.cells.Reachable(c) {
+			refusal = refuse(api.Unsafe, "%v; it may still have live rooms and recordings, so bring it back, or give them up with --force", refusal)
+		}
+		return respond(removal, refusal)
+	}
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
+	_, err := s.cells.Amend(ctx, c.ID, func(_ ledger.Directory, now *ledger.Cell) error {
+		if now.Version != c.Version && !in.Force { // It may have been undrained since its rooms were counted.
+			return refuse(api.Unavailable, "cell %s changed meanwhile; ask again", c.Name)
+		}
+		now.State = ledger.CellRemoved
+		return nil
+	})
+	return respond(api.Removal{Removed: true}, api.AsRefusal(err))
+}
+
+// mayLeave refuses to take this cell out of its service while that would lose anything that the operator has not given up.
+func (s *server) mayLeave(ctx context.Context, abandonRecordings bool) *api.Error {
+	own := s.cells.Directory().Own()
+	if own.State != ledger.CellDraining {
+		return refuse(api.Unsafe, "cell %s still takes new rooms; first `kiteline cell drain %[1]s`, and let its rooms end", own.Name)
+	}
+	switch live, refusal := s.ownRooms(ctx); {
+	case refusal != nil:
+		return refusal
+	case len(live.Rooms) > 0:
+		return refuse(api.Unsafe, "cell %s has %d live rooms; wait for them, or end them; `kiteline room list --cell %[1]s` shows them", own.Name, len(live.Rooms))
+	case abandonRecordings:
+		return nil
+	}
+	switch recorded, refusal := s.ownRecordings(ctx, 1); {
+	case refusal != nil:
+		return refusal
+	case len(recorded.Recordings) > 0:
+		return refuse(api.Unsafe, "cell %s has recordings, which the service could no longer play; `kiteline room recordings --cell %[1]s` shows them; "+
+			"delete them, leave the cell draining, or give them up with --abandon-recordings", own.Name)
+	}
+	return nil
+}
+
+// askCell makes an operator's request of another cell.
+func askCell[T any](ctx context.Context, s *server, c ledger.Cell, method, path string) (T, *api.Error) {
+	answer, err := federation.Ask[T](ctx, s.cells, c, federation.Request{Method: method, Path: path, Header: s.asHolder(ctx)})
+	return answer, api.AsRefusal(err)
+}
+
+// asHolder returns the header with which to ask another cell on behalf of the request's holder.
+func (s *server) asHolder(ctx context.Context) http.Header {
+	return http.Header{"Authorization": {"Bearer " + s.signFor(holder(ctx).Holder)}}
+}

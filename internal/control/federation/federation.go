@@ -1,0 +1,233 @@
+// Package federation makes one service of the cells that share a secret.
+//
+// Cells share no state. Each ledger holds its own copy of the directory of cells, and each control node
+// polls the control nodes of every cell (link.go), merging directories when they differ (gossip.go). On that
+// rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go), and the
+// protocol by which one idempotency key opens one room (opening.go).
+//
+// A node reaches its own cell as it does any other, so all of this works while its own ledger is down.
+// A cell that is alone polls nobody.
+package federation
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// pollInterval is how often a control node asks each of the others for its status.
+	pollInterval = 500 * time.Millisecond
+	// pollTimeout is how long another cell may take to answer a poll or a lookup. It outlasts an election there.
+	pollTimeout = ledger.MaxElection
+)
+
+// Config is what a control node gives its [Federation].
+type Config struct {
+	// Name and Peers are the flags --cell and --peer.
+	Name  string
+	Peers []string
+	// Addr is the node's own mesh address.
+	Addr string
+
+	Ledger ledger.Ledger
+	Mirror *ledger.Mirror
+	Clock  *clock.Clock
+	HTTP   *http.Client
+
+	// Ready returns why the node cannot serve its cell's rooms, or nil.
+	Ready func() error
+	// Capacity returns the cell's capacity.
+	Capacity func() api.Capacity
+	// Opened reports whether an idempotency key has ever opened a room in the cell.
+	Opened func(ctx context.Context, key string) (bool, error)
+}
+
+// A Federation is one control node's view of its service. It is safe for concurrent use.
+type Federation struct {
+	config Config
+	view   atomic.Pointer[view]
+	// unjoined is why no --peer has taken the cell in yet.
+	unjoined atomic.Pointer[error]
+	// exchanging admits one exchange of directories for all of the node's polls.
+	exchanging sync.Mutex
+}
+
+// A view is one version of the directory, with the links to its members.
+type view struct {
+	ledger.Directory
+	digest     uint64 // of the whole directory
+	membership uint64 // a digest of the members and their states
+	peers      []*peer
+	replaced   chan struct{} // is closed by the next version
+}
+
+// New returns the federation of a cell that is alone, until it is started.
+func New(config Config) *Federation {
+	f := &Federation{config: config}
+	f.view.Store(&view{replaced: make(chan struct{})})
+	return f
+}
+
+// Directory returns the cell's copy of the directory.
+func (f *Federation) Directory() ledger.Directory { return f.view.Load().Directory }
+
+// Name returns the name of the node's own cell.
+func (f *Federation) Name() string { return cmp.Or(f.Directory().Own().Name, room.DefaultCell) }
+
+// Several reports whether the service has more cells than this one.
+func (f *Federation) Several() bool { return len(f.view.Load().peers) > 0 }
+
+// Standing returns why the cell is not part of the service that it was meant for, or nil.
+func (f *Federation) Standing() error {
+	d := f.Directory()
+	switch own, unjoined := d.Own(), f.unjoined.Load(); {
+	case own.State == ledger.CellRemoved:
+		return fmt.Errorf("cell %s was removed from its service, and answers only for its own rooms; "+
+			"stop it, or add it back with `kiteline cell add %s` at another cell", own.Name, f.config.Addr)
+	case d.Self != "" && !d.IsMember(d.Self):
+		return fmt.Errorf("an older cell of the service is also called %s, so this one answers only for its own rooms; "+
+			"let them end, and start a new cell under another --cell", own.Name)
+	case unjoined != nil && len(d.Cells) == 1:
+		return *unjoined
+	}
+	return nil
+}
+
+// Start enters the cell in its own directory, and then keeps up with the service until runtime ends.
+// It fails if the cell has a name that --cell cannot change.
+func (f *Federation) Start(ctx, runtime context.Context) error {
+	d, err := f.name(ctx)
+	for ; api.CodeOf(err) == api.Unavailable; d, err = f.name(ctx) {
+		if !clock.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if len(f.config.Peers) > 0 {
+		f.unjoined.Store(new(fmt.Errorf("cell %s has not heard from a --peer yet", d.Own().Name)))
+	}
+	f.adopt(runtime, d)
+	go ledger.WatchDirectory(runtime, f.config.Ledger, func(d ledger.Directory) { f.adopt(runtime, d) })
+	go f.keepRecord(runtime)
+	for _, addr := range f.config.Peers {
+		go f.join(runtime, addr)
+	}
+	return nil
+}
+
+// name gives the cell a record if it has none, or renames it if that breaks no room's id.
+func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
+	identity, err := ledger.ReadIdentity(ctx, f.config.Ledger)
+	if err != nil {
+		return ledger.Directory{}, err
+	}
+	return ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+		if d.Self != identity.Cell { // There is none, or `kiteline recover` has put another cell into this ledger.
+			d = ledger.Directory{Self: identity.Cell}
+		}
+		own := d.Own()
+		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
+		if name == own.Name {
+			return d, nil
+		}
+		hasRooms, err := ledger.HasRooms(ctx, f.config.Ledger)
+		switch {
+		case err != nil:
+			return d, err
+		case len(d.Cells) > 1 || hasRooms && own.Name != "" && own.Name != room.DefaultCell:
+			return d, api.Refusal(api.BadRequest, "this node's cell is called %s, and other cells or its rooms' ids rely on that; "+
+				"it cannot become %s, so check --cell and --join", own.Name, name)
+		}
+		return d.With(ledger.Cell{ID: d.Self, Name: name, State: ledger.CellActive, BareIDs: hasRooms, Named: time.Now().Unix()}), nil
+	})
+}
+
+// keepRecord keeps the addresses in the cell's own record current.
+func (f *Federation) keepRecord(ctx context.Context) {
+	for {
+		v := f.view.Load()
+		if _, changed := f.withAddresses(v.Directory); changed {
+			_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+				d, _ = f.withAddresses(d)
+				return d, nil
+			})
+			if err != nil {
+				slog.Debug("cannot update this cell's addresses in the directory", "err", err)
+			}
+		}
+		if !clock.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+}
+
+// withAddresses returns d with the addresses of the cell's nodes, as the mirror has them.
+//
+// A record's version stays 0 until there is another cell to hold a copy. So when a ledger
+// that `kiteline recover` has emptied meets its service again, the service's record wins.
+func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, changed bool) {
+	own, shared := d.Own(), len(d.Cells) > 1
+	control, edges := f.endpoints(ledger.Control), f.endpoints(ledger.Edge)
+	if own.ID == "" || slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges) && (own.Version > 0 || !shared) {
+		return d, false
+	}
+	if own.Control, own.Edges = control, edges; shared {
+		own.Version++
+	}
+	return d.With(own), true
+}
+
+func (f *Federation) endpoints(role ledger.Role) (endpoints []ledger.Endpoint) {
+	for _, n := range f.config.Mirror.Nodes(role) {
+		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL})
+	}
+	return endpoints
+}
+
+// adopt makes d the node's view, starts polling the addresses that are new in it, and stops polling those that are gone.
+func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
+	old := f.view.Load()
+	next := &view{Directory: d, digest: digestOf(d.Cells), replaced: make(chan struct{})}
+	if members := d.Members(); len(members) > 1 {
+		var states []string
+		for _, c := range members {
+			next.peers, states = append(next.peers, f.connect(ctx, c, old.peer(c.ID))), append(states, c.ID+string(c.State))
+		}
+		next.membership = digestOf(states)
+	}
+	f.view.Store(next)
+	close(old.replaced)
+	for _, p := range old.peers {
+		for _, l := range p.links {
+			if kept := next.peer(p.ID); kept == nil || !slices.Contains(kept.links, l) {
+				l.stop()
+			}
+		}
+	}
+	for _, c := range d.Cells {
+		if before, _ := old.ByID(c.ID); before.State != c.State && len(d.Cells) > 1 {
+			slog.Info("a cell is "+string(c.State), "cell", c.Name)
+		}
+	}
+}
+
+func (v *view) peer(id string) *peer {
+	if i := slices.IndexFunc(v.peers, func(p *peer) bool { return p.ID == id }); i >= 0 {
+		return v.peers[i]
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package federation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
+)
+
+// Two cells exchange directories in one round trip, and each merges the other's by the same rule. Merging
+// keeps the later record of each cell, so all copies converge once their cells can talk, in whatever order.
+
+// accept returns d with what a cell that holds theirs has to add, or refuses that cell.
+func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
+	sender, merged := theirs.Own(), d.Merge(theirs.Cells...)
+	if known, ok := d.ByID(sender.ID); ok {
+		// A cell that was removed may have stayed behind a partition and removed the others, so nothing that it says counts.
+		if !d.IsMember(sender.ID) && sender.Term <= known.Term {
+			return d, api.Refusal(api.Forbidden, "cell %s is no longer part of the service", known.Name)
+		}
+		return merged, nil
+	}
+	if _, introduced := theirs.ByID(d.Self); introduced {
+		return merged, nil
+	}
+	// Two services are about to become one, so no cell of either may lose its name.
+	for _, c := range merged.Cells {
+		if c.State != ledger.CellRemoved && !merged.IsMember(c.ID) && (d.IsMember(c.ID) || theirs.IsMember(c.ID)) {
+			return d, api.Refusal(api.Forbidden, "the service already has another cell called %s; restart the new cell's control nodes with a --cell of their own, "+
+				"or, if it is that cell on new disks, run `kiteline recover` on it or `kiteline cell remove %[1]s --force` first", c.Name)
+		}
+	}
+	return merged, nil
+}
+
+// An exchangeReply has the directory also when the caller is refused, which is how a cell learns of its removal.
+type exchangeReply struct {
+	Directory ledger.Directory `json:"directory"`
+	Refusal   *api.Error       `json:"refusal,omitempty"`
+}
+
+func (f *Federation) serveExchange(ctx context.Context, theirs ledger.Directory) (exchangeReply, error) {
+	d, err := f.merge(ctx, theirs)
+	if api.CodeOf(err) == api.Unavailable {
+		return exchangeReply{}, err
+	}
+	return exchangeReply{d, api.AsRefusal(err)}, nil
+}
+
+// merge writes what accept makes of another cell's directory. A cell's own directory changes nothing.
+func (f *Federation) merge(ctx context.Context, theirs ledger.Directory) (ledger.Directory, error) {
+	return f.update(ctx, func(d ledger.Directory) (_ ledger.Directory, err error) {
+		if theirs.Self != d.Self {
+			d, err = accept(d, theirs)
+		}
+		return d, err
+	})
+}
+
+// update changes the ledger's directory, with the cell's current addresses, and gives the node's view a moment to show it.
+func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
+	before := f.view.Load()
+	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+		d, err := change(d)
+		d, _ = f.withAddresses(d)
+		return d, err
+	})
+	if err == nil && digestOf(d.Cells) != before.digest {
+		select {
+		case <-before.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return d, err
+}
+
+// exchange merges directories with the control node at addr, and returns that node's.
+func (f *Federation) exchange(ctx context.Context, addr string) (ledger.Directory, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout) // for the other cell's ledger, and for ours
+	defer cancel()
+	ours, _ := f.withAddresses(f.Directory())
+	var reply exchangeReply
+	if err := f.call(ctx, addr, "", exchangePath, ours, &reply); err != nil {
+		return ledger.Directory{}, err
+	}
+	if _, listed := reply.Directory.ByID(ours.Self); reply.Refusal != nil && !listed {
+		return reply.Directory, reply.Refusal
+	}
+	_, err := f.merge(ctx, reply.Directory)
+	return reply.Directory, err
+}
+
+// join exchanges directories with a --peer, until that has worked or the directory lists the address.
+func (f *Federation) join(ctx context.Context, addr string) {
+	listed := func(c ledger.Cell) bool {
+		return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
+	}
+	warnings := rate.Sometimes{Interval: retry.LogInterval}
+	for !slices.ContainsFunc(f.Directory().Cells, listed) {
+		_, err := f.exchange(ctx, addr)
+		if err == nil {
+			break
+		}
+		if api.CodeOf(err) == api.Unavailable {
+			err = fmt.Errorf("%w; check that it is the --port of a running control node, and that both cells have the same secret", err)
+		}
+		err = fmt.Errorf("cell %s has not joined the service at --peer %s: %w", f.Name(), addr, err)
+		if old := f.unjoined.Load(); old != nil {
+			f.unjoined.CompareAndSwap(old, &err)
+		}
+		warnings.Do(func() { slog.Warn("cannot join the service", "err", err) })
+		if !clock.Sleep(ctx, pollInterval) {
+			return
+		}
+	}
+	f.unjoined.Store(nil)
+}
+
+// Add takes the cell of the control node at addr into the service, or back into it, and returns its record.
+func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) {
+	if err := f.Standing(); err != nil {
+		return ledger.Cell{}, api.Refusal(api.Unavailable, "%v", err)
+	}
+	theirs, err := f.exchange(ctx, addr)
+	c, listed := f.Directory().ByID(theirs.Self)
+	if listed && c.State == ledger.CellRemoved {
+		c, err = f.Amend(ctx, c.ID, func(d ledger.Directory, c *ledger.Cell) error {
+			if other, taken := d.Named(c.Name); taken && other.ID != c.ID {
+				return api.Refusal(api.Forbidden, "another cell has been called %s since this one was removed; remove that one first", c.Name)
+			}
+			c.Term, c.State, c.Control = c.Term+1, ledger.CellActive, theirs.Own().Control
+			return nil
+		})
+	} else if err == nil {
+		f.spread(ctx, f.view.Load().peers)
+	}
+	if err != nil {
+		return c, api.Refusal(api.CodeOf(err), "cannot add the cell at %s: %v", addr, err)
+	}
+	return c, nil
+}
+
+// Amend changes a cell's record, and tells the cells that can be reached before it returns. The others learn of it by polling.
+func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Directory, *ledger.Cell) error) (ledger.Cell, error) {
+	peers := f.view.Load().peers // A cell that removes itself has none afterwards.
+	d, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) {
+		c, _ := d.ByID(id)
+		state := c.State
+		if err := change(d, &c); err != nil || c.State == state {
+			return d, err
+		}
+		c.Version++
+		return d.With(c), nil
+	})
+	if err != nil {
+		return ledger.Cell{}, err
+	}
+	if now := f.view.Load().peers; len(now) > len(peers) {
+		peers = now
+	}
+	f.spread(ctx, peers)
+	c, _ := d.ByID(id)
+	return c, nil
+}
+
+func (f *Federation) spread(ctx context.Context, peers []*peer) {
+	var all sync.WaitGroup
+	for _, p := range peers {
+		all.Go(func() {
+			for _, l := range p.links {
+				if _, open, _ := l.state(); open.Err() != nil {
+					continue
+				}
+				if _, err := f.exchange(ctx, l.addr); err == nil {
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+}

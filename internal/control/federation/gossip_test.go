@@ -1,0 +1,100 @@
+package federation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+func alone(id, name string, named int64) ledger.Directory {
+	return ledger.Directory{Self: id}.With(ledger.Cell{ID: id, Name: name, State: ledger.CellActive, Named: named})
+}
+
+// meet is one exchange that a begins.
+func meet(a, b *ledger.Directory) (refusal error) {
+	*b, refusal = accept(*b, *a)
+	if _, listed := b.ByID(a.Self); listed {
+		*a, _ = accept(*a, *b)
+	}
+	return refusal
+}
+
+func set(d *ledger.Directory, id string, state ledger.CellState) {
+	c, _ := d.ByID(id)
+	c.State, c.Version = state, c.Version+1
+	*d = d.With(c)
+}
+
+func TestASecondCellOfOneNameIsRefusedOrLosesIt(t *testing.T) {
+	a, b, first, second := alone("A", "a", 1), alone("B", "b", 1), alone("1", "c", 3), alone("2", "c", 4)
+	_ = meet(&b, &a)
+	_ = meet(&first, &a)
+	if older := alone("0", "c", 2); meet(&older, &a) == nil || len(older.Cells) != 1 || len(a.Cells) != 3 {
+		t.Errorf("a cell took a member's name: %+v", a)
+	}
+	// b is behind a partition, and knows of no c.
+	_ = meet(&second, &b)
+	_ = meet(&a, &b)
+	_ = meet(&second, &b)
+	if holder, _ := b.Named("c"); holder.ID != "1" || second.IsMember("2") || len(second.Members()) != 1 {
+		t.Errorf("after the partition, %s holds the name, and the other sees %+v", holder.ID, second.Members())
+	}
+}
+
+func TestARemovedCellRemovesNobody(t *testing.T) {
+	a, b := alone("A", "a", 1), alone("B", "b", 1)
+	c := alone("C", "c", 1)
+	_, _, _ = meet(&b, &a), meet(&c, &a), meet(&b, &a)
+	set(&a, "B", ledger.CellRemoved)
+	set(&b, "C", ledger.CellRemoved)
+	set(&b, "B", ledger.CellDraining)
+	if meet(&b, &a) == nil || !a.IsMember("C") || b.Own().State != ledger.CellRemoved {
+		t.Errorf("a has %+v, and b has %+v", a.Cells, b.Cells)
+	}
+}
+
+// Cells join, change their states and remove each other while any two may or may not meet.
+func TestDirectoriesConvergeAfterAnyPartition(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		cells := []*ledger.Directory{new(alone("0", "n0", 0))}
+		for step := range 60 {
+			d, other := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
+			switch dice := random.IntN(20); {
+			case !d.IsMember(d.Self):
+			case dice < 3:
+				if joiner := new(alone(fmt.Sprint(step+1), fmt.Sprint("n", random.IntN(12)), int64(step+1))); meet(joiner, d) == nil {
+					cells = append(cells, joiner)
+				}
+			case dice < 8:
+				set(d, d.Self, []ledger.CellState{ledger.CellActive, ledger.CellDraining}[dice%2])
+			case dice == 8 && d != other && d.IsMember(other.Self):
+				set(d, other.Self, ledger.CellRemoved)
+			case d != other && d.IsMember(other.Self):
+				_ = meet(d, other)
+			}
+		}
+		polls := func(d, other *ledger.Directory) bool {
+			return d != other && d.IsMember(d.Self) && d.IsMember(other.Self)
+		}
+		for range cells {
+			for _, d := range cells {
+				for _, other := range cells {
+					if polls(d, other) {
+						_ = meet(d, other)
+					}
+				}
+			}
+		}
+		for _, d := range cells {
+			for _, other := range cells {
+				if polls(d, other) && !reflect.DeepEqual(d.Cells, other.Cells) {
+					t.Fatalf("seed %d: cell %s has\n%+v\nand its member %s has\n%+v", seed, d.Self, d.Cells, other.Self, other.Cells)
+				}
+			}
+		}
+	}
+}

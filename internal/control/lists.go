@@ -1,0 +1,146 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// This file has the operator's lists. Each covers every cell of the service, and names those that could not be asked.
+
+// InCell is the part of a request that may narrow it to one cell.
+type InCell struct {
+	Cell string `query:"cell" doc:"The cell that is meant, in a service of several. A dot is that of the node that is asked."`
+}
+
+// gather returns the answers of all cells to GET path, in order of their names. own gives this cell's.
+// It fails only if no cell answers.
+func gather[T any](ctx context.Context, s *server, in InCell, path string, own func() (T, *api.Error)) (answers []T, _ api.Partial, _ *api.Error) {
+	if in.Cell != "" || forwarded(ctx) || !s.cells.Several() {
+		answer, refusal := own()
+		return []T{answer}, api.Partial{}, refusal
+	}
+	if deadline, ok := ctx.Deadline(); ok { // A slow cell must leave time to answer without it.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	members := s.cells.Directory().Members()
+	all, refusals := make([]T, len(members)), make([]*api.Error, len(members))
+	var asking sync.WaitGroup
+	for i, c := range members {
+		asking.Go(func() { all[i], refusals[i] = askCell[T](ctx, s, c, http.MethodGet, path) })
+	}
+	asking.Wait()
+	var partial api.Partial
+	for i, c := range members {
+		if refusals[i] == nil {
+			answers = append(answers, all[i])
+		} else {
+			partial.Unreachable = append(partial.Unreachable, api.UnreachableCell{Cell: c.Name, Reason: refusals[i].Reason})
+		}
+	}
+	if len(answers) == 0 {
+		return nil, partial, refusals[0]
+	}
+	return answers, partial, nil
+}
+
+func (s *server) listRooms(ctx context.Context, in *InCell) (*output[api.RoomList], error) {
+	lists, partial, refusal := gather(ctx, s, *in, "/v1/rooms", func() (api.RoomList, *api.Error) { return s.ownRooms(ctx) })
+	all := api.RoomList{Rooms: []api.Room{}, Partial: partial}
+	for _, list := range lists {
+		all.Rooms = append(all.Rooms, list.Rooms...)
+	}
+	slices.SortFunc(all.Rooms, func(a, b api.Room) int { return cmp.Compare(a.ID, b.ID) })
+	return respond(all, refusal)
+}
+
+func (s *server) ownRooms(ctx context.Context) (list api.RoomList, _ *api.Error) {
+	rev, err := ledger.LastAdmission(ctx, s.ledger)
+	if err == nil {
+		err = s.mirror.WaitFor(ctx, rev)
+	}
+	if err != nil {
+		return list, refuse(api.Unavailable, "%v", err)
+	}
+	for _, r := range s.mirror.Rooms() {
+		if !r.Seats.Ended {
+			list.Rooms = append(list.Rooms, s.describe(r))
+		}
+	}
+	return list, nil
+}
+
+func (s *server) listRecordings(ctx context.Context, in *struct {
+	InCell
+	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+},
+) (*output[api.RecordingList], error) {
+	own := func() (api.RecordingList, *api.Error) { return s.ownRecordings(ctx, in.Limit) }
+	lists, partial, refusal := gather(ctx, s, in.InCell, fmt.Sprint("/v1/recordings?limit=", in.Limit), own)
+	all := api.RecordingList{Recordings: []api.Recording{}, Partial: partial}
+	for _, list := range lists {
+		all.Recordings = append(all.Recordings, list.Recordings...)
+	}
+	if len(lists) > 1 {
+		slices.SortStableFunc(all.Recordings, func(a, b api.Recording) int { return a.Until.Compare(b.Until) })
+		all.Recordings = all.Recordings[:min(in.Limit, len(all.Recordings))]
+	}
+	return respond(all, refusal)
+}
+
+func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeList], error) {
+	lists, partial, refusal := gather(ctx, s, *in, "/v1/nodes", func() (api.NodeList, *api.Error) {
+		nodes := s.admission.Nodes()
+		for i := range nodes {
+			nodes[i].Cell = s.cells.Name()
+		}
+		return api.NodeList{Nodes: nodes}, nil
+	})
+	all := api.NodeList{Nodes: []api.Node{}, Partial: partial}
+	for _, list := range lists {
+		all.Nodes = append(all.Nodes, list.Nodes...)
+	}
+	return respond(all, refusal)
+}
+
+func (s *server) capacity(ctx context.Context, in *InCell) (*output[api.Capacity], error) {
+	cells, partial, refusal := gather(ctx, s, *in, "/v1/capacity", func() (api.Capacity, *api.Error) {
+		own := s.admission.Capacity()
+		if state := s.cells.Directory().Own().State; state == ledger.CellDraining || state == ledger.CellRemoved {
+			own.RoomsLeft, own.Sites = 0, nil
+		}
+		for i := range own.Resources {
+			own.Resources[i].Cell = s.cells.Name()
+		}
+		return own, nil
+	})
+	all := api.Capacity{Partial: partial}
+	for _, c := range cells {
+		all.Rooms, all.RoomsLeft, all.Resources = all.Rooms+c.Rooms, addLeft(all.RoomsLeft, c.RoomsLeft), append(all.Resources, c.Resources...)
+		for _, site := range c.Sites {
+			if i := slices.IndexFunc(all.Sites, func(other api.Site) bool { return other.Name == site.Name }); i >= 0 {
+				all.Sites[i].RoomsLeft = addLeft(all.Sites[i].RoomsLeft, site.RoomsLeft)
+			} else {
+				all.Sites = append(all.Sites, site)
+			}
+		}
+	}
+	return respond(all, refusal)
+}
+
+// addLeft adds two numbers of rooms that are left, where -1 is no limit.
+func addLeft(a, b int) int {
+	if a < 0 || b < 0 {
+		return -1
+	}
+	return a + b
+}

@@ -1,0 +1,116 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"net/http"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control/federation"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+)
+
+func (s *server) createRoom(ctx context.Context, in *struct {
+	Keyed
+	InCell
+	Body *api.NewRoom
+},
+) (*output[api.CreatedRoom], error) {
+	key, ask := in.key(), cmp.Or(in.Body, &api.NewRoom{})
+	if err := s.cells.Standing(); err != nil {
+		return nil, reply(refuse(api.Unavailable, "%v", err))
+	}
+	var only ledger.Cell
+	if in.Cell != "" {
+		var refusal *api.Error
+		if only, refusal = s.cellNamed(in.Cell); refusal != nil {
+			return nil, reply(refusal)
+		}
+	}
+	if forwarded(ctx) || !s.cells.Several() {
+		return respond(s.openHere(ctx, key, ask))
+	}
+	request := federation.Request{Method: http.MethodPost, Path: "/v1/rooms", Header: s.asHolder(ctx)}
+	request.Header.Set(api.KeyHeader, key)
+	request.Body, _ = json.Marshal(ask) // It was JSON a moment ago.
+	created, err := s.cells.Open(ctx, federation.Opening{Key: key, Ask: *ask, Only: only.ID, Request: request})
+	return respond(created, api.AsRefusal(err))
+}
+
+func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom) (api.CreatedRoom, *api.Error) {
+	ids, err := s.idsOf(ctx, key)
+	var opened room.ID
+	if err == nil {
+		opened, err = s.firstOpened(ctx, ids[1:])
+	}
+	if err != nil {
+		return api.CreatedRoom{}, refuse(api.Unavailable, "%v", err)
+	}
+	r := &Request{Room: cmp.Or(opened, ids[0]), Open: ask}
+	if refusal := s.open(ctx, r); refusal != nil {
+		return api.CreatedRoom{}, refusal
+	}
+	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})
+	return api.CreatedRoom{Room: described, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil
+}
+
+// idsOf returns the id that an idempotency key gives a new room in this cell, and then the one that it gave
+// before the cell's ids named it, if there was such a time. The id follows from the key, so all its tries open one room.
+func (s *server) idsOf(ctx context.Context, key string) ([]room.ID, error) {
+	salt, err := s.roomIDSalt(ctx)
+	if err != nil {
+		return nil, err
+	}
+	mac := hmac.New(sha256.New, salt)
+	mac.Write([]byte(key))
+	bare, name, d := room.IDFrom(mac.Sum(nil)), s.cells.Name(), s.cells.Directory()
+	switch {
+	case name == room.DefaultCell && len(d.Cells) <= 1:
+		return []room.ID{bare}, nil
+	case d.Own().HasBareIDs():
+		return []room.ID{bare.In(name), bare}, nil
+	}
+	return []room.ID{bare.In(name)}, nil
+}
+
+// firstOpened returns the first of the rooms that was ever opened, or "".
+func (s *server) firstOpened(ctx context.Context, ids []room.ID) (room.ID, error) {
+	if len(ids) == 0 {
+		return "", nil
+	}
+	statuses, err := s.catalog.Statuses(ctx, s.ledger, ids)
+	for i, status := range statuses {
+		if status != catalog.Unknown {
+			return ids[i], nil
+		}
+	}
+	return "", err
+}
+
+// hasOpened reports whether an idempotency key has ever opened a room in this cell.
+func (s *server) hasOpened(ctx context.Context, key string) (bool, error) {
+	ids, err := s.idsOf(ctx, key)
+	if err != nil {
+		return false, err
+	}
+	opened, err := s.firstOpened(ctx, ids)
+	return opened != "", err
+}
+
+// roomIDSalt reads the salt once. A cell's first salt is derived from its secret, as all
+// ids were before the ledger kept one.
+func (s *server) roomIDSalt(ctx context.Context) ([]byte, error) {
+	if salt := s.salt.Load(); salt != nil {
+		return *salt, nil
+	}
+	salt, err := ledger.RoomIDSalt(ctx, s.ledger, s.secret.Key("room ids"))
+	if err == nil {
+		s.salt.Store(&salt)
+	}
+	return salt, err
+}
