@@ -30,12 +30,18 @@ func (p *part) apply(ctx context.Context, f Fault) {
 	applied := AppliedFault{Index: f.Index, OutsideFault: lab.OutsideFault{Cell: f.Cell, Do: f.Do}}
 	var victims []*process
 	for _, n := range p.nodes {
-		if !f.names(n.Node) && !(n.Cell == f.Cell && slices.ContainsFunc(f.Picks, func(s scenario.Selector) bool { return p.picks(ctx, s, n.Node) })) {
+		if n.Cell != f.Cell {
 			continue
 		}
-		victims, applied.Nodes = append(victims, n), append(applied.Nodes, n.Name)
-		if leader := (scenario.Selector{Role: scenario.Control, Pick: scenario.Leader}); slices.Contains(f.Picks, leader) && !f.names(n.Node) && n.Role == leader.Role || p.picks(ctx, leader, n.Node) {
-			applied.Leader = n.Name
+		leads := n.Role == scenario.Control && n.leads(ctx)
+		picked := slices.ContainsFunc(f.Picks, func(s scenario.Selector) bool {
+			return s.Role == n.Role && (s.Pick == scenario.Leader && leads || s.Pick == scenario.Busiest && p.isBusiest(ctx, n.Node))
+		})
+		if picked || f.names(n.Node) {
+			victims, applied.Nodes = append(victims, n), append(applied.Nodes, n.Name)
+			if leads {
+				applied.Leader = n.Name
+			}
 		}
 	}
 	if len(victims) == 0 || !p.clock.Reach(ctx, planned.At) {
@@ -60,16 +66,15 @@ func (p *part) apply(ctx context.Context, f Fault) {
 	p.note(func(r *Record) { r.Faults = append(r.Faults, applied) })
 }
 
-// picks reports whether a selector resolves to a node of this machine now. Check notices if no machine, or more than
-// one, thought so.
-func (p *part) picks(ctx context.Context, s scenario.Selector, n *Node) bool {
-	if s.Role != n.Role {
-		return false
-	}
-	if s.Pick == scenario.Leader {
-		leads, _ := n.metric(ctx, "kiteline_ledger_leader") // A node that does not answer does not lead.
-		return leads == 1
-	}
+// leads reports whether a control node leads its ledger. One that does not answer does not.
+func (n *Node) leads(ctx context.Context) bool {
+	leader, _ := n.metric(ctx, "kiteline_ledger_leader")
+	return leader == 1
+}
+
+// isBusiest reports whether a relay or a mixer has the most rooms of its cell. Check notices if no machine, or more than
+// one, thought so of its own node.
+func (p *part) isBusiest(ctx context.Context, n *Node) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	cell := p.cells[n.Cell]
