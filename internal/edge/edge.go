@@ -5,11 +5,14 @@
 // shown. It fetches a part once and renders a playlist once, however many wait
 // for them, and does nothing for a room that nobody watches. It keeps no state
 // that matters, and its URLs name no viewer, so any CDN can stand in front.
+//
+// It serves the feeds of the service's other cells too, from their edges (cells.go).
 package edge
 
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,7 +27,7 @@ import (
 
 // Config holds an edge's own flags.
 type Config struct {
-	CacheMB uint64 `default:"1024" help:"The most memory to hold parts in (${default}). A watched room needs about 0.7 MB."`
+	CacheMB uint64 `default:"1024" help:"The most memory to hold parts in (${default}), and as much again for other cells' feeds. A watched room needs about 0.7 MB."`
 }
 
 // Run serves viewers until ctx ends or the node is drained.
@@ -36,7 +39,14 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	parts := newCache(config.CacheMB<<20, saved.Read)
 	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
 	feeds.heads.leaderInReach = func() bool { return n.Ledger.Leader() != "" }
-	feeds.downloads = newDownloads(feeds)
+	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
+	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
+	var serveOthers sync.Once
+	go ledger.WatchDirectory(ctx, n.Ledger, func(d ledger.Directory) {
+		if feeds.others.update(ctx, d); d.Self != "" {
+			serveOthers.Do(func() { feeds.serveOtherCells(n.Mesh.Mux, d.Self, n.NotReady) })
+		}
+	})
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
@@ -83,6 +93,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 		counter("kiteline_edge_served_bytes_total", "Bytes of playlists, parts and segments served.", s.servedBytes.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
+		counter("kiteline_edge_upstream_fetches_total", "Requests to the edges of other cells.", s.others.fetched.Load),
 		counter("kiteline_edge_downloads_evicted_total", "Downloads that were ended to make room for a new one.", s.downloads.active.Evicted),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_edge_blocked", Help: "Requests that wait for the next part."},
 			func() float64 { return float64(s.blocked.Load()) }),

@@ -96,6 +96,7 @@ type hls struct {
 	heads     *heads
 	cache     *cache
 	downloads *downloads
+	others    *otherCells
 	cell      *ledger.Mirror // of its nodes
 	// served and refused count answers. blocked counts the requests that wait.
 	served, refused, blocked atomic.Int64
@@ -103,7 +104,16 @@ type hls struct {
 }
 
 func (s *hls) answer(ctx context.Context, r request) answer {
+	if u := s.others.upstreamOf(r.room); u != nil {
+		a, err := s.others.find(ctx, u, r)
+		return s.outcome(ctx, a, err)
+	}
 	a, err := s.find(ctx, r.room, r.file, r.query)
+	return s.outcome(ctx, a, err)
+}
+
+// outcome counts an answer, or turns an error into one.
+func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 	if errors.Is(err, errLedgerLost) && s.heads.inOutage() {
 		clock.Sleep(ctx, refusalDelay)
 	}

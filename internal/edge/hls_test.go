@@ -107,13 +107,20 @@ type reply struct {
 }
 
 // routes starts an edge.
-func (o *origin) routes() http.Handler {
+func (o *origin) routes() http.Handler { return o.start(nil).routes() }
+
+// start starts an edge that reaches other cells through a client.
+func (o *origin) start(mesh *http.Client) *hls {
 	parts := newCache(1<<20, o.fetch)
 	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
-	s.downloads = newDownloads(s)
+	s.downloads, s.others = newDownloads(s, nil), newOtherCells(1<<20, mesh)
 	go s.heads.follow(o.t.Context())
-	o.t.Cleanup(func() { s.cache.saved.StopAllGoroutines(); s.downloads.layouts.known.StopAllGoroutines() })
-	return s.routes()
+	o.t.Cleanup(func() {
+		s.cache.saved.StopAllGoroutines()
+		s.downloads.layouts.known.StopAllGoroutines()
+		s.others.files.StopAllGoroutines()
+	})
+	return s
 }
 
 // edge starts an edge, and returns a way to get files from under /live/.

@@ -33,13 +33,22 @@ type downloads struct {
 	layouts *layouts
 	active  *connlimit.Pool
 	reads   *semaphore.Weighted
+	mesh    http.RoundTripper // for the recordings of other cells
 }
 
-func newDownloads(s *hls) *downloads {
-	return &downloads{s, newLayouts(s.cache), connlimit.NewPool(maxDownloads), semaphore.NewWeighted(downloadReads)}
+func newDownloads(s *hls, mesh http.RoundTripper) *downloads {
+	return &downloads{s, newLayouts(s.cache), connlimit.NewPool(maxDownloads), semaphore.NewWeighted(downloadReads), mesh}
 }
 
 func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if u := d.hls.others.upstreamOf(room.ID(r.PathValue("room"))); u != nil {
+		d.forward(w, r, u)
+	} else {
+		d.serveOwn(w, r)
+	}
+}
+
+func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	id := room.ID(r.PathValue("room"))
 	l, err := d.layoutOf(r.Context(), id)
@@ -53,15 +62,11 @@ func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del("Range")
 	}
 
-	conn, deadline := connlimit.FromContext(r.Context()), &writeDeadline{w: w}
-	slot := d.active.Admit(conn.Source(), deadline.expire)
-	defer slot.Release()
-	defer deadline.detach()
+	progress, release := d.admit(w, r)
+	defer release()
 	file := &recording{layout: l, read: func(ref feed.Ref) ([]byte, error) {
 		data, err := d.read(r.Context(), ref)
-		slot.Progress(connlimit.Anonymous)
-		conn.Progress(connlimit.Anonymous)
-		deadline.renew()
+		progress()
 		return data, err
 	}}
 	w.Header().Set("Content-Type", "video/mp4")
@@ -70,6 +75,18 @@ func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, len(l.refs)))
 	d.hls.served.Add(1)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.ends[len(l.ends)-1]))
+}
+
+// admit counts a download among the active ones. It may be evicted unless it calls progress now and then.
+func (d *downloads) admit(w http.ResponseWriter, r *http.Request) (progress, release func()) {
+	conn, deadline := connlimit.FromContext(r.Context()), &writeDeadline{w: w}
+	slot := d.active.Admit(conn.Source(), deadline.expire)
+	progress = func() {
+		slot.Progress(connlimit.Anonymous)
+		conn.Progress(connlimit.Anonymous)
+		deadline.renew()
+	}
+	return progress, func() { deadline.detach(); slot.Release() }
 }
 
 func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {

@@ -1,0 +1,226 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const heartbeatPath = "/heartbeat"
+
+// meshPrefix is where an edge serves its own cell's feeds to the edges of other cells. It names
+// the cell, so an address that has passed to another cell's edge sends no heartbeats.
+func meshPrefix(cellID string) string { return "/edge/" + cellID }
+
+// otherCells serves the feeds of the service's other cells. It is to their edges what a CDN would be: it fetches
+// each file once, however many viewers ask for it. So no edge reads another cell's ledger or stores.
+type otherCells struct {
+	client *http.Client
+	known  atomic.Pointer[knownCells]
+	// files holds the answers that stay true. It forgets each soon after fetching it, so a deleted recording goes too.
+	files     *otter.Cache[string, answer]
+	playlists latestFetches
+	fetched   atomic.Int64
+}
+
+type knownCells struct {
+	directory ledger.Directory
+	upstreams map[string]*upstream // by the cell's ID
+}
+
+func newOtherCells(bytes uint64, client *http.Client) *otherCells {
+	c := &otherCells{client: client, files: otter.Must(&otter.Options[string, answer]{
+		MaximumWeight:    bytes,
+		Weigher:          func(_ string, a answer) uint32 { return uint32(len(a.body[0])) },
+		ExpiryCalculator: otter.ExpiryWriting[string, answer](keepUnread),
+	})}
+	c.known.Store(&knownCells{})
+	return c
+}
+
+// update keeps an upstream for each other cell in the directory, until ctx ends. Calls must not overlap.
+func (c *otherCells) update(ctx context.Context, d ledger.Directory) {
+	old, next := c.known.Load().upstreams, map[string]*upstream{}
+	for _, cell := range d.Cells {
+		switch u := old[cell.ID]; {
+		case cell.ID == d.Self || !d.IsMember(cell.ID):
+		case u != nil && slices.Equal(u.cell.Edges, cell.Edges):
+			next[cell.ID] = u
+		default:
+			next[cell.ID] = newUpstream(ctx, cell, c.client, rand.IntN(max(1, len(cell.Edges))))
+		}
+	}
+	c.known.Store(&knownCells{d, next})
+	for id, u := range old {
+		if next[id] != u {
+			time.AfterFunc(blockLimit+fetchTimeout, u.stop) // By then its last request has ended.
+		}
+	}
+}
+
+// upstreamOf returns the way to a room's cell, or nil if the room is ours to answer for.
+func (c *otherCells) upstreamOf(id room.ID) *upstream {
+	known := c.known.Load()
+	if cell, ok := known.directory.Elsewhere(id); ok && id.Valid() {
+		return known.upstreams[cell.ID]
+	}
+	return nil
+}
+
+// A refusedUpstream carries an answer that must not be cached to all who waited for it.
+type refusedUpstream struct{ answer }
+
+func (refusedUpstream) Error() string { return "the room's cell refused" }
+
+// find answers a request from the room's cell. It passes on only what names a file, and in one spelling,
+// so a viewer cannot make us fetch the same thing twice.
+func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, error) {
+	path := string(r.room) + "/" + r.file
+	fetch := func() (answer, error) {
+		c.fetched.Add(1)
+		return u.fetch(path)
+	}
+	switch _, _, isMedia := parseName(r.file); {
+	case r.file == liveName && strings.Contains(r.query, "_HLS_"):
+		part, ok := parseReload(r.query)
+		if !ok {
+			return answer{}, errBadReload
+		}
+		path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
+	case r.file == liveName, r.file == replayName:
+		return c.playlists.get(path, fetch)
+	case !isMedia && r.file != initName:
+		return answer{}, errNoFile
+	}
+	a, err := c.files.Get(ctx, path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) {
+		a, err := fetch()
+		if err == nil && a.status != http.StatusOK {
+			err = refusedUpstream{a}
+		}
+		return a, err
+	}))
+	if refused, ok := errors.AsType[refusedUpstream](err); ok {
+		return refused.answer, nil
+	}
+	return a, err
+}
+
+// latestFetches shares the fetches of playlists that must be current. A fetch that is under way may return a
+// playlist older than one that the viewer has just seen elsewhere, so all who come during it share the next.
+type latestFetches struct {
+	mu   sync.Mutex
+	next map[string]*sharedFetch // has a key while a fetch is under way, and a value once somebody waits for the next
+}
+
+type sharedFetch struct {
+	done   chan struct{}
+	answer answer
+	err    error
+}
+
+func (l *latestFetches) get(path string, fetch func() (answer, error)) (answer, error) {
+	l.mu.Lock()
+	f, running := l.next[path]
+	if f == nil {
+		if l.next == nil {
+			l.next = map[string]*sharedFetch{}
+		}
+		f = &sharedFetch{done: make(chan struct{})}
+		l.next[path] = f
+	}
+	l.mu.Unlock()
+	if !running {
+		go l.run(path, fetch)
+	}
+	<-f.done
+	return f.answer, f.err
+}
+
+// run fetches for as long as anybody is waiting.
+func (l *latestFetches) run(path string, fetch func() (answer, error)) {
+	for {
+		l.mu.Lock()
+		f := l.next[path]
+		if l.next[path] = nil; f == nil {
+			delete(l.next, path)
+			l.mu.Unlock()
+			return
+		}
+		l.mu.Unlock()
+		f.answer, f.err = fetch()
+		close(f.done)
+	}
+}
+
+// forward streams a download from the room's cell. It has a connection of its own, so that no live part waits behind it.
+func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream) {
+	route, err := u.route()
+	if err != nil {
+		d.hls.refusal(err).writeTo(w)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	progress, release := d.admit(w, r)
+	defer release()
+	proxy := httputil.ReverseProxy{
+		Transport: d.mesh,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.Path = "https", route.addr, meshPrefix(u.cell.ID)+r.URL.Path
+			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", ""
+		},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { d.hls.refusal(err).writeTo(w) },
+	}
+	// An edge that dies in mid-download is silent. The client can resume with a range.
+	stalled := time.AfterFunc(connlimit.WriteTimeout, cancel)
+	defer stalled.Stop()
+	proxy.ServeHTTP(observedWriter{w, func() { progress(); stalled.Reset(connlimit.WriteTimeout) }}, r.WithContext(ctx))
+}
+
+// An observedWriter calls wrote before each write.
+type observedWriter struct {
+	http.ResponseWriter
+	wrote func()
+}
+
+func (w observedWriter) Write(b []byte) (int, error) {
+	w.wrote()
+	return w.ResponseWriter.Write(b)
+}
+
+// serveOtherCells adds the routes by which other cells' edges fetch our feeds. They never lead on to a third cell.
+func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func() error) {
+	prefix := "GET " + meshPrefix(cellID)
+	mux.HandleFunc(prefix+"/live/{room}/{file}", func(w http.ResponseWriter, r *http.Request) {
+		a, err := s.find(r.Context(), room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery)
+		s.outcome(r.Context(), a, err).writeTo(w)
+	})
+	mux.HandleFunc(prefix+"/live/{room}/"+recordingName, s.downloads.serveOwn)
+	mux.HandleFunc(prefix+heartbeatPath, func(w http.ResponseWriter, r *http.Request) {
+		if err := notReady(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		for flusher := http.NewResponseController(w); notReady() == nil; {
+			if _, err := w.Write([]byte{0}); err != nil || flusher.Flush() != nil || !clock.Sleep(r.Context(), upstreamHeartbeat) {
+				return
+			}
+		}
+	})
+}

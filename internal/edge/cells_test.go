@@ -1,0 +1,160 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// A pipeListener accepts connections that are made in memory.
+type pipeListener struct {
+	conns chan net.Conn
+	done  <-chan struct{}
+	dead  atomic.Bool // What its server writes is lost, as if its machine had gone.
+}
+
+func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+func (l *pipeListener) Close() error   { return nil }
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return mortalConn{conn, &l.dead}, nil
+	case <-l.done:
+		return nil, net.ErrClosed
+	}
+}
+
+type mortalConn struct {
+	net.Conn
+	dead *atomic.Bool
+}
+
+func (c mortalConn) Write(b []byte) (int, error) {
+	if c.dead.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// twoCells starts three edges in the origin's cell, and one in another cell, which it returns.
+func twoCells(o *origin) (far *hls, homes map[string]*pipeListener) {
+	homes = map[string]*pipeListener{}
+	home := ledger.Cell{ID: "1", Name: "main", State: ledger.CellActive, BareIDs: true}
+	for i := range 3 {
+		addr, mux := fmt.Sprintf("edge-%d:1", i), http.NewServeMux()
+		o.start(nil).serveOtherCells(mux, home.ID, func() error { return nil })
+		homes[addr] = &pipeListener{conns: make(chan net.Conn), done: o.t.Context().Done()}
+		home.Edges = append(home.Edges, ledger.Endpoint{Addr: addr})
+		server := &http.Server{Handler: mux}
+		go func() { _ = server.Serve(homes[addr]) }()
+		o.t.Cleanup(func() { _ = server.Close() })
+	}
+	transport := &http.Transport{DialTLSContext: func(_ context.Context, _, addr string) (net.Conn, error) {
+		ours, theirs := net.Pipe()
+		homes[addr].conns <- theirs
+		return ours, nil
+	}}
+	o.t.Cleanup(transport.CloseIdleConnections)
+
+	// The far edge's own ledger and stores answer nothing.
+	empty := &origin{t: o.t, cell: ledger.NewMirror()}
+	empty.ledgerCut.Store(true)
+	far = empty.start(&http.Client{Transport: transport})
+	far.others.update(o.t.Context(), ledger.Directory{Self: "2"}.Merge(home, ledger.Cell{ID: "2", Name: "b", State: ledger.CellActive}))
+	return far, homes
+}
+
+func get(s *hls, path string) reply {
+	w, start := httptest.NewRecorder(), time.Now()
+	s.routes().ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/live/"+path, nil))
+	return reply{w, time.Since(start)}
+}
+
+// follow watches some parts as they are announced, and returns the longest wait for one.
+func (o *origin) follow(s *hls, from feed.Part, parts int) (longest time.Duration) {
+	for part := from; part < from+feed.Part(parts); part++ {
+		name := fmt.Sprintf("%d.%d.m4s", part.Segment(), part.Index())
+		listed := get(s, fmt.Sprintf("r/index.m3u8?_HLS_msn=%d&_HLS_part=%d&viewer=%p", part.Segment(), part.Index(), &longest))
+		o.expect(listed, http.StatusOK, name)
+		media := get(s, "r/"+name)
+		o.expect(media, http.StatusOK, fmt.Sprintf("<%d>", part))
+		longest = max(longest, listed.took+media.took)
+	}
+	return longest
+}
+
+func TestAnAudienceInAnotherCellCostsTheRoomsCellOneViewer(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		const viewers, parts = 200, 10
+		far, _ := twoCells(o)
+		o.mix(4)
+		var audience sync.WaitGroup
+		for range viewers {
+			audience.Go(func() {
+				o.expect(get(far, "r/index.m3u8"), http.StatusOK, "1.1.m4s")
+				o.expect(get(far, "r/init.mp4"), http.StatusOK, "init")
+				o.follow(far, 4, parts)
+			})
+		}
+		o.mix(parts)
+		audience.Wait()
+		if fetched := far.others.fetched.Load(); fetched > 2*parts+3 {
+			t.Errorf("%d viewers of %d parts caused %d requests to the room's cell", viewers, parts, fetched)
+		}
+	})
+}
+
+func TestAnotherCellsPlaylistIsNeverStale(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, _ := twoCells(o)
+		o.mix(4)
+		o.expect(get(far, "r/index.m3u8"), http.StatusOK, "1.1.m4s")
+		o.expect(get(far, "r/2.m4s"), http.StatusNotFound, "no such")
+		o.mix(2)
+		o.expect(get(far, "r/index.m3u8"), http.StatusOK, "2.1.m4s\"\n")
+		o.expect(get(far, "r/2.m4s"), http.StatusOK, "<4><5>")
+	})
+}
+
+// A viewer of another cell's edge has no excuse for a hold when an edge of the room's cell dies.
+func TestTheDeathOfAnUpstreamEdgeDelaysAPartByLessThanAPlayerWaits(t *testing.T) {
+	for offset := time.Duration(0); offset < 500*time.Millisecond; offset += 70 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			far, homes := twoCells(o)
+			o.mix(4)
+			route, err := far.others.upstreamOf("r").route()
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.AfterFunc(time.Second+offset, func() { homes[route.addr].dead.Store(true) })
+			go o.mix(8)
+			if longest := o.follow(far, 4, 8); longest > 533*time.Millisecond+500*time.Millisecond {
+				t.Errorf("with a death %v into a part, a viewer waited %v for one", offset, longest)
+			}
+		})
+	}
+}
+
+func TestALostCellsFeedsAreRefusedQuickly(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, homes := twoCells(o)
+		o.mix(4)
+		for _, l := range homes {
+			l.dead.Store(true)
+		}
+		r := get(far, "r/index.m3u8")
+		if o.expect(r, http.StatusServiceUnavailable, "cell main"); r.took > 750*time.Millisecond {
+			t.Errorf("the refusal took %v", r.took)
+		}
+	})
+}
