@@ -29,6 +29,8 @@ func (p *Plan) Check(roots []string) (*report.Report, error) {
 		case r == nil:
 			missing = append(missing, m.Name)
 			continue
+		case r.Plan != p.ID:
+			return nil, fmt.Errorf("%s is a record of another plan", dirs[m.Name])
 		case first != nil && !r.Zero.Equal(first.Zero):
 			return nil, fmt.Errorf("the records of %s and %s are of runs with different start times", first.Machine, m.Name)
 		case m.Shard != nil:

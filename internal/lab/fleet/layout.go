@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
@@ -116,7 +117,7 @@ func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 
 	sized := *s
 	sized.Cluster, sized.Zones, sized.CPUs = map[scenario.Role]int{}, 0, nil
-	p := &Plan{Scenario: &sized, Cells: l.Cells, Port: l.Port, Crossing: l.crossing()}
+	p := &Plan{ID: strconv.FormatUint(rand.Uint64(), 36), Scenario: &sized, Cells: l.Cells, Port: l.Port, Crossing: l.crossing()}
 	for _, m := range alternateRegions(machines)[:needed] {
 		p.Machines = append(p.Machines, new(*m))
 	}
@@ -153,7 +154,7 @@ func alternateRegions(machines []*Machine) []*Machine {
 //
 // To kill a tenth of the machines would send their rooms' speakers across the network to a few others, and fill those.
 // So where the scenario kills a zone, each machine has a second, small node in that zone. Control deals rooms by cores,
-// so one core beside eight holds a ninth of them, and the failover is spread over all machines.
+// so one core beside eight holds a ninth of the load, and the failover is spread over all machines.
 func (p *Plan) assign(m *Machine, d duty) {
 	add := func(role scenario.Role, zone string, cores int) {
 		p.Nodes = append(p.Nodes, &Node{

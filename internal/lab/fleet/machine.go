@@ -73,7 +73,7 @@ func Run(ctx context.Context, opts Options) (err error) {
 	}
 	s := p.plan.Scenario
 	p.cells, p.clock = p.plan.access(secret), record.Clock{Zero: opts.Start.Add(s.Ramp), Duration: s.Duration}
-	p.record = Record{Machine: p.machine.Name, Zero: p.clock.Zero}
+	p.record = Record{Plan: p.plan.ID, Machine: p.machine.Name, Zero: p.clock.Zero}
 	if p.stages, err = serveStages(p.plan, p.machine); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ import (
 
 // A Plan says what runs where, and what is done to it.
 type Plan struct {
+	ID       string             // tells its records from those of another plan
 	Scenario *scenario.Scenario // at the size of the run; its Cluster counts the nodes of one cell
 	Cells    int
 	Shards   int

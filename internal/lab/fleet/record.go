@@ -22,6 +22,7 @@ const recordFile = "machine.json"
 
 // A Record is what one machine did and measured.
 type Record struct {
+	Plan       string // its ID
 	Machine    string
 	Zero       time.Time     // the end of the ramp
 	ClockError time.Duration // against the plan's first machine
