@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,6 +96,10 @@ func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	}
 	for i, url := range w.job.Cells[news.Cell].Edges {
 		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
+	}
+	// The near edge may be of another cell, since any edge serves any feed. No fault of the room's cell names it.
+	if near := w.job.Edge; near != "" && !slices.Contains(w.job.Cells[news.Cell].Edges, "http://"+near) {
+		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: "the edge at " + near, Addr: near})
 	}
 	doors, shut := w.until(ctx, w.clock.Duration)
 	watching, dismiss := context.WithCancel(ctx)
