@@ -10,7 +10,6 @@ import (
 
 const (
 	Handovers         = handovers
-	RebalanceCost     = rebalanceCost
 	PacedCores        = pacedCores
 	SettleTime        = room.MoveTime
 	FormerPrimaryTime = formerPrimaryTime

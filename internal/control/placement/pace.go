@@ -42,13 +42,43 @@ func (s *sweep) handoverRate(n *cell.Node) float64 {
 }
 
 // idleRate returns how many connections a second a relay has time for because it carries less than the average.
-func (s *sweep) idleRate(relay *cell.Node) float64 {
-	relays, total := s.cell.Available(ledger.Relay), int64(1)
-	for _, other := range relays {
-		total += other.Load
+func (s *sweep) idleRate(relay *cell.Node) float64 { return s.spareRate(relay, relay.Load) }
+
+// spareRate is idleRate for a node that carries the given load.
+func (s *sweep) spareRate(n *cell.Node, load int64) float64 {
+	total, size := 1.0, 0.0
+	for _, other := range s.cell.Available(n.Role) {
+		total, size = total+float64(other.Load), size+other.Size
 	}
-	empty := max(0, 1-float64(relay.Load)*float64(len(relays))/float64(total))
-	return empty * emptyDuty * s.coreShare(relay) / connectCost.Seconds()
+	empty := max(0, 1-float64(load)/n.Size*size/total)
+	return empty * emptyDuty * s.coreShare(n) / connectCost.Seconds()
+}
+
+// refill adds one sweep's tokens to each node's bucket. A move that can wait takes one token from its target.
+//
+// A node that carries less than the average has idle cores, and gets more tokens, up to the pace of an evacuation.
+// The rooms on their way to a relay count as carried, so its pace falls before their media arrives. A mixer
+// shows whether it is well only by carrying rooms, so in a second it gets at most as many extra as it has already.
+func (s *sweep) refill() {
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		for _, n := range s.cell.Nodes(role) {
+			usual, idle := s.handoverRate(n), s.spareRate(n, n.Load+max(0, n.Pending))/roomSpeakers
+			if role == ledger.Mixer {
+				idle = min(idle, usual+float64(n.Rooms))
+			}
+			allowance := min(max(usual, idle)*sweepInterval.Seconds(), evacuationsPerSweep)
+			s.tokens[n.Name] = min(s.tokens[n.Name], 1) + allowance
+		}
+	}
+}
+
+// spend reports whether a node can be given a room now, and takes the token for that. n may be nil.
+func (s *sweep) spend(n *cell.Node) bool {
+	if n == nil || !s.cell.IsWell(n) || s.tokens[n.Name] < 1 {
+		return false
+	}
+	s.tokens[n.Name]--
+	return true
 }
 
 // connectRate returns how many connections a second a relay should be sent. Speakers who have no other
@@ -71,7 +101,7 @@ func (s *sweep) fillStandby(r *cell.Room) bool {
 	}
 	rate := s.idleRate(to)
 	if rate <= roomSpeakers*s.handoverRate(to) {
-		return s.settled(r, room.MoveTime) && s.moveStandby(r, to, 1)
+		return s.settled(r, room.MoveTime) && s.moveStandby(r, to)
 	}
 	if s.filled == nil {
 		s.filled = map[string]int{}

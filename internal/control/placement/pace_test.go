@@ -48,7 +48,7 @@ func TestStandbysTakeOverAndAreReplacedAtAPace(t *testing.T) {
 	w.Pass(1100 * time.Millisecond)
 	w.Want(ByPair, Counts{"relay-1 ": 40, "relay-2 ": 40, "relay-1 relay-2": 20, "relay-2 relay-1": 20})
 	w.Pass(2 * time.Second)
-	if made := w.Actions[placement.Reconciled]; made == 0 || made > 2*(placement.Handovers+2*placement.RebalanceCost) {
+	if made := w.Actions[placement.Reconciled]; made == 0 || made > 2*(placement.Handovers+12) {
 		t.Errorf("%d standbys were made in the first 3 s", made)
 	}
 	w.Pass(3 * time.Second)

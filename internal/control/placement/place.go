@@ -58,7 +58,7 @@ func canTake(c *cell.Cell, m *cell.Node) bool {
 // bestRelay returns the relay that the room would leave least full.
 func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Relay)
-	return best(c, ledger.Relay, func(m *cell.Node) float64 { return m.Fill(weight) })
+	return best(c, ledger.Relay, func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
 }
 
 // bestMixer returns the mixer that the room would leave least full, of those that have its engine.
@@ -81,7 +81,7 @@ func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 		if m == primary {
 			return math.Inf(1)
 		}
-		return sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Inherits[primary.Name]+weight)
+		return sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Pending+m.Inherits[primary.Name]+weight)
 	})
 }
 

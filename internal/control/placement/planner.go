@@ -155,7 +155,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	s.pass(Reconciled, c.Rooms(), s.reconcile)
 	// A move holds the room's feed for several transactions, which is long on a starved ledger.
 	if self := c.Node(p.self); len(s.actions) == 0 && (self == nil || !health.ShortOfCPU(self.Report)) {
-		s.pass(Rebalanced, p.window(), s.rebalance)
+		s.rebalance(p.window)
 	}
 	return s.actions, p.retirements(now)
 }

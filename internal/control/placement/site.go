@@ -39,7 +39,7 @@ func (s *sweep) betterAtSite(r *cell.Room, primary *cell.Node) *cell.Node {
 	case to == nil || primary.Name == r.Placement.Booking.Relay:
 	case primary.Site != to.Site && to.Fill(to.Pending+weight) <= max(1, primary.Fill(primary.Pending-weight)):
 		return to
-	case primary.Site == to.Site && evens(primary, primary.Pending, to, to.Pending, weight):
+	case primary.Site == to.Site && evens(primary, 0, to, 0, weight):
 		return to
 	}
 	return nil

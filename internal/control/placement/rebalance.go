@@ -1,0 +1,141 @@
+package placement
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// formerPrimaryTime is how long after a move a room's relays are left alone by rebalancing. The speakers may take
+	// 4 s to leave the old primary, and a mixer that dies may need what only that holds. A speaker on a lossy
+	// link may take as long to connect to a new standby, and would not hear the others if they moved there first.
+	formerPrimaryTime = 8 * time.Second
+	// uneven is the share of the fuller node's fill by which two nodes must differ
+	// to be evened out. Seats that come and go make less of a difference than that.
+	uneven = 0.25
+)
+
+// rebalance takes rooms to their sites and evens out the load. It looks at one window of rooms after another
+// for as long as some of them move, so a balanced cell costs one window. Standbys get the tokens that are left.
+func (s *sweep) rebalance(window func() []*cell.Room) {
+	var handingOver []*cell.Room
+	for _, r := range s.cell.Rooms() {
+		if r.Placement.HandingOver() && !r.Ended {
+			handingOver = append(handingOver, r)
+		}
+	}
+	s.pass(Rebalanced, handingOver, s.finishHandover())
+	for moved := true; moved; {
+		rooms, before := window(), len(s.actions)
+		if s.pass(Rebalanced, rooms, s.rebalanceRoom); len(s.actions) == before {
+			s.pass(Rebalanced, rooms, s.rebalanceStandby)
+		}
+		moved = len(s.actions) > before
+	}
+}
+
+// atRest returns the room's relays if both may be changed for the sake of balance, and otherwise nil.
+func (s *sweep) atRest(r *cell.Room) (primary, standby *cell.Node) {
+	c, p := s.cell, &r.Placement
+	primary, standby = c.Holder(p.Relay), c.Holder(p.Standby)
+	if r.Ended || primary == nil || standby == nil || c.Suspect(primary) || !s.settled(r, formerPrimaryTime) {
+		return nil, nil
+	}
+	return primary, standby
+}
+
+// rebalanceRoom gives a room a better mixer or begins to give it a better primary relay.
+func (s *sweep) rebalanceRoom(r *cell.Room) bool {
+	if s.rebalanceMixer(r) {
+		return true
+	}
+	primary, standby := s.atRest(r)
+	if primary == nil || r.Placement.HandingOver() {
+		return false
+	}
+	if to := s.betterAtSite(r, primary); to != nil {
+		return s.handOver(r, to)
+	}
+	if !mayLeave(r, primary) {
+		return false
+	}
+	if s.worthMoving(r, primary, standby) { // That needs no new connections.
+		return s.handOver(r, standby)
+	}
+	to := bestRelay(s.cell, r)
+	return to != nil && s.worthMoving(r, primary, to) && s.handOver(r, to)
+}
+
+func (s *sweep) rebalanceMixer(r *cell.Room) bool {
+	c, p := s.cell, &r.Placement
+	primary, mixer := c.Holder(p.Relay), c.Holder(p.Mixer)
+	// If the primary is in trouble, the old mixer may hold media that a new one could not get from it.
+	if r.Ended || !s.settled(r, room.MoveTime) || primary == nil || c.Suspect(primary) || mixer == nil || mixer.Name == p.Booking.Mixer {
+		return false
+	}
+	to := bestMixer(c, r)
+	return to != nil && s.worthMoving(r, mixer, to) && s.moveMixer(r, to)
+}
+
+// rebalanceStandby moves a room's standby to a relay that would be much less full after the primary's death.
+func (s *sweep) rebalanceStandby(r *cell.Room) bool {
+	primary, standby := s.atRest(r)
+	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
+	if primary == nil || r.Placement.HandingOver() || standby.Report.Shelters {
+		return false
+	}
+	to, weight := bestStandby(s.cell, r), s.cell.Capacity.Weight(r, ledger.Relay)
+	return to != nil && to.Zone != primary.Zone &&
+		evens(standby, standby.Inherits[primary.Name], to, to.Inherits[primary.Name], weight) && s.moveStandby(r, to)
+}
+
+// worthMoving reports whether a room should move between two nodes. A failover may leave a node
+// too full ever to catch up, so such a node gives rooms to any where they fit.
+func (s *sweep) worthMoving(r *cell.Room, from, to *cell.Node) bool {
+	weight := s.cell.Capacity.Weight(r, from.Role)
+	return from.Fill(from.Pending) > from.MaxFill && to.Fill(to.Pending+weight) <= 1 || evens(from, 0, to, 0, weight)
+}
+
+// evens reports whether two nodes, each with some extra load, will be uneven once the handovers that are under way
+// have finished, and would be no less even the other way after one more room of this weight had moved.
+func evens(from *cell.Node, fromExtra int64, to *cell.Node, toExtra, weight int64) bool {
+	fromExtra, toExtra = fromExtra+from.Pending, toExtra+to.Pending
+	return to.Fill(toExtra) < (1-uneven)*from.Fill(fromExtra) && to.Fill(toExtra+weight) <= from.Fill(fromExtra-2*weight)
+}
+
+// handOver begins to make a relay the room's primary. The speakers must be connected to it first, so
+// unless it is the standby already, it becomes that, and [sweep.finishHandover] does the rest.
+func (s *sweep) handOver(r *cell.Room, to *cell.Node) bool {
+	c, p := s.cell, &r.Placement
+	standby := c.Holder(p.Standby)
+	if to == standby {
+		return hears(c.Holder(p.Mixer), to) && s.swapRelays(r, to)
+	}
+	if standby.Report.Shelters || !s.moveStandby(r, to) {
+		return false
+	}
+	p.Successor = p.Standby.Epoch
+	return true
+}
+
+// finishHandover returns the rule that makes successors primaries, for one sweep. One that is no longer fit for
+// that becomes an ordinary standby. The promotion needs no connections, so it takes no token.
+func (s *sweep) finishHandover() func(*cell.Room) bool {
+	promoted := map[*cell.Node]int{}
+	return func(r *cell.Room) bool {
+		p := &r.Placement
+		_, successor := s.atRest(r)
+		if successor == nil || promoted[successor] >= evacuationsPerSweep {
+			return false
+		}
+		if successor.IsUp() && s.isRefuge(successor, r) && hears(s.cell.Holder(p.Mixer), successor) {
+			p.Relay, p.Standby = p.Standby, p.Relay
+			promoted[successor]++
+		}
+		p.Successor = 0
+		return true
+	}
+}
