@@ -126,10 +126,16 @@ func (c *manualCell) writeClusterFile() {
 // room.Host, send media until the test ends. It returns once the feed is running.
 func (c *cell) openShow(speakers int) room.ID {
 	c.t.Helper()
+	return c.openShowAt("", speakers)
+}
+
+// openShowAt is openShow for a room that asks for a site.
+func (c *cell) openShowAt(site string, speakers int) room.ID {
+	c.t.Helper()
 	var r api.CreatedRoom
 	eventually(c.t, "a room to be admitted", func() bool {
 		var err error
-		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: speakers})
+		r, err = c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: speakers, Site: site})
 		return err == nil
 	})
 	pool := must(speaker.NewPool(feed.Standard, speakers))

@@ -107,7 +107,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 		}
 		if u.altered {
 			amendments = append(amendments, u.Amendment)
-			wishes = wishes || u.Admits && u.Placement.Booking.Relay+u.Placement.Booking.Mixer != ""
+			wishes = wishes || u.Admits && b.admission.Contended(&u.Placement)
 		} else {
 			answer(byRoom[file.ID])
 		}

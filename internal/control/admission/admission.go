@@ -93,10 +93,21 @@ type Mark struct{ booked usage }
 // Mark returns what is booked now.
 func (c *Controller) Mark() Mark { return Mark{c.booked} }
 
+// concurrentShare is the share of a limit that all the lanes together may book without seeing each other's admissions.
+const concurrentShare = 0.25
+
+// Contended reports whether a room's admission must see all others, even in a roomy cell. That is so if it named a
+// node. A site reserves nothing, and may be overfilled a little, except where that would break the operator's cap.
+func (c *Controller) Contended(p *room.Placement) bool {
+	relay := c.cell.Node(p.Relay.Node)
+	nearCap := c.config.NodeRooms > 0 && relay != nil && relay.Fill(0) > 1-concurrentShare
+	return p.Booking.Relay != "" || p.Booking.Mixer != "" || p.Booking.Site != "" && nearCap
+}
+
 // Roomy reports whether what has been booked since before fits whatever other control nodes admit
 // meanwhile. It does if it is within one lane's share of every limit, and leaves as much for all the lanes.
 func (c *Controller) Roomy(before Mark) bool {
-	const share = 0.25 / ledger.Lanes
+	const share = concurrentShare / ledger.Lanes
 	now := c.usage()
 	return !slices.ContainsFunc(c.limits(), func(l limit) bool {
 		return l.fill(c.booked)-l.fill(before.booked) > share || l.fill(now)+share*ledger.Lanes > 1

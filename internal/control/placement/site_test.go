@@ -107,3 +107,21 @@ func TestASiteDoesNotSerializeAdmission(t *testing.T) {
 		t.Errorf("of 16 stale views, %d admitted to a site and %d to a relay; want 14 (seven lanes of eight) and 0", site, relay)
 	}
 }
+
+func TestAStaleViewCannotTakeASitesRelayOverTheOperatorsCap(t *testing.T) {
+	for i := range 8 {
+		w := controltest.NewWorld(t, controltest.Config{NodeRooms: 20}, 5, 5)
+		w.Locate("oslo", "relay-0")
+		w.Pass(time.Second)
+		w.Open(19, at("oslo"))
+		stale := ledger.NewMirror()
+		stale.Apply(w.KV.Since(ledger.StatePrefix, 0))
+		w.Ask(w.Opening(at("oslo")))
+		second := []*control.Request{w.Opening(at("oslo"))}
+		if err := w.OtherBatcher(stale).Decide(t.Context(), w.KV, w.Now.Add(time.Duration(i)*time.Microsecond), second); err != nil {
+			t.Fatal(err)
+		}
+		w.CatchUp()
+		w.Want(controltest.ByRelay, controltest.Counts{"relay-0": 20})
+	}
+}

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	c.node("relay-0").flags = []string{"--site", "lima"}
+	c.add(ledger.Relay).flags = []string{"--site", "lima"}
+	oslo := c.add(ledger.Relay)
+	oslo.flags = []string{"--site", "oslo"}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	ctx := t.Context()
+	for node := range c.API {
+		eventually(t, "both sites to have space", func() bool {
+			capacity, _ := c.operator.Via(node).Capacity(ctx)
+			return len(capacity.Sites) == 2 && !slices.ContainsFunc(capacity.Sites, func(s api.Site) bool { return s.RoomsLeft <= 0 })
+		})
+	}
+
+	id := c.openShowAt("oslo", 2)
+	c.expectVerb("room create --engine synthetic --profile thin --speakers 1 --site oslo", "oslo", false)
+	if r := must(c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Speakers: 1, Site: "atlantis"})); r.Site != "lima" {
+		t.Errorf("a room that asked for an unknown site is at %q, want the emptier lima", r.Site)
+	}
+	awaitSite := func(site string) {
+		t.Helper()
+		eventually(t, "the show to be at "+site+" with a standby", func() bool {
+			r, _ := c.operator.Room(ctx, id)
+			return r.Site == site && r.Standby != ""
+		})
+	}
+	awaitSite("oslo")
+	killNodes(oslo)
+	awaitSite("lima")
+	oslo.start()
+	awaitSite("oslo")
+
+	// With the other relays gone, the speakers stay connected only if they have followed the room.
+	killNodes(c.node("relay-0"), c.node("relay-1"))
+	time.Sleep(5 * time.Second) // A silent speaker is listed as disconnected after 4 s at most.
+	if r := must(c.operator.Room(ctx, id)); r.Relay != oslo.name || len(r.Disconnected) > 0 {
+		t.Errorf("the show is on %s, and speakers %v are disconnected", r.Relay, r.Disconnected)
+	}
+}
