@@ -47,6 +47,7 @@ func (c *planCmd) Run() error {
 	}
 	fmt.Printf("%s: %d rooms and %d viewers on %d of the %d machines, with %d shards and %d cells of %v.\n",
 		s.Name, s.RoomCount(), s.ViewerCount(), len(plan.Machines), len(machines), plan.Shards, plan.Cells, plan.Scenario.Cluster)
+	fmt.Printf("Each store will write about %.1f GB, and needs that much above its floor.\n", plan.StoreBytes()/1e9)
 	fmt.Printf("On each machine, as root: kitelab machine %s --start TIME --record DIR\n", c.Out)
 	return plan.Save(c.Out)
 }

@@ -29,11 +29,12 @@ type machineLoad struct {
 	mixer      int // rooms
 	store      int // rooms of the cell, for each store
 	edgeApart  int // viewers on other machines
+	feedBytes  int // that a room saves in a second
 }
 
 var machineLoads = map[string]machineLoad{
-	"thin":     {relayNear: 310, relayApart: 75, mixer: 1400, store: 1400, edgeApart: 2500},
-	"standard": {relayNear: 25, relayApart: 20, mixer: 50, store: 70, edgeApart: 300},
+	"thin":     {relayNear: 310, relayApart: 75, mixer: 1400, store: 1400, edgeApart: 2500, feedBytes: 14_000},
+	"standard": {relayNear: 25, relayApart: 20, mixer: 50, store: 70, edgeApart: 300, feedBytes: 102_000},
 }
 
 const (
@@ -138,6 +139,14 @@ func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 		sized.Cluster[role] = len(p.role(0, role))
 	}
 	return p, p.placeFaults()
+}
+
+// StoreBytes returns about how much the run writes to each store.
+func (p *Plan) StoreBytes() float64 {
+	const copies = 3
+	s := p.Scenario
+	roomSeconds := float64(s.RoomCount()) / float64(p.Cells) * (s.Ramp/2 + s.Duration).Seconds()
+	return roomSeconds * float64(machineLoads[s.Profile].feedBytes) * min(1, copies/float64(s.Cluster[scenario.Store]))
 }
 
 // alternateRegions orders machines so that the regions take turns.
