@@ -74,7 +74,7 @@ func keptTimeless(r report.Report) bool {
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	// Without a network namespace each, two runs would want the same ports.
 	namespaces := exec.Command("unshare", "--map-root-user", "--net", "true").Run() == nil
-	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy", "outage", "stock"} {
+	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy", "outage", "stock", "cells"} {
 		t.Run(name, func(t *testing.T) {
 			if namespaces {
 				t.Parallel()

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/heap"
+	"kiteline.dev/kiteline/internal/lab/check"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/network"
@@ -102,7 +105,7 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	}
 	defer c.Stop()
 
-	job := load.Job{Scenario: s, Cells: []cluster.Access{c.Access}, Spare: net.Spare, Raw: b.Raw}
+	job := load.Job{Scenario: s, Cells: c.Cells, Spare: net.Spare, Raw: b.Raw}
 	crew, err := hire(ctx, assignment{Job: job, Profile: b.Profile, ProfileAt: b.ProfileAt}, nil)
 	if err != nil {
 		return nil, err
@@ -126,7 +129,26 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 		return nil, err
 	}
 	run.Crashes = c.Crashes()
-	return tallies[0].Judge(run), nil
+	return judge(tallies, run), nil
+}
+
+// judge returns the verdict on a run. Several cells are judged apart, each against all the faults.
+func judge(tallies check.Tallies, run record.Run) *report.Report {
+	if len(tallies) == 1 {
+		return tallies[0].Judge(run)
+	}
+	runs := slices.Repeat([]record.Run{{Scenario: run.Scenario, Faults: run.Faults, Usage: run.Usage}}, len(tallies))
+	for cell := range runs {
+		runs[cell].Cell = cell
+	}
+	runs[0].Gauges = run.Gauges
+	outside := Outside{Steal: run.Steal, Invalid: run.Invalid, Crashes: run.Crashes}
+	r := outside.judgeCells(tallies, runs)
+	slices.SortStableFunc(r.Faults, func(a, b report.Fault) int { return cmp.Compare(a.At, b.At) })
+	if cores := run.Scenario.Cores(); cores > 0 {
+		r.RoomsPerCore = new(math.Round(100*r.Rooms/float64(cores)) / 100)
+	}
+	return r
 }
 
 // readBackLimit, and as long as it took to write them, is how long we try to read the feeds back.
@@ -135,7 +157,7 @@ const readBackLimit = 30 * time.Second
 // watch does the faults and takes the measurements while the crew drives its load.
 func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	run := record.Run{Scenario: b.Scenario}
-	c.OnFault = func(applied []record.Fault) { crew.announceOutages(b.Scenario, applied) }
+	c.OnFault = func(applied []record.Fault) { crew.announceOutages(check.CellOutages(b.Scenario, applied)) }
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		crew.clock.Reach(crew.ctx, 0)

@@ -15,7 +15,6 @@ import (
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
 // A crew is the workers of one machine, as their parent sees them.
@@ -146,12 +145,8 @@ func (c *crew) order(o order, but *line) {
 	}
 }
 
-// announceOutages tells every viewer when the faults put the cluster in an outage. Only then may a viewer jump.
-func (c *crew) announceOutages(s *scenario.Scenario, faults []record.Fault) {
-	if outages := check.Outages(s.Cluster, faults); len(outages) > 0 {
-		c.order(order{Outages: outages}, nil)
-	}
-}
+// announceOutages tells every viewer when each cell is in an outage. Only then may a viewer of its rooms jump.
+func (c *crew) announceOutages(outages []record.Spans) { c.order(order{Outages: outages}, nil) }
 
 func (c *crew) await(event func(*hand) <-chan struct{}) error {
 	for _, h := range c.workers {

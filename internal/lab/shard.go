@@ -9,8 +9,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/check"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -46,6 +48,9 @@ type manifest struct {
 
 // Drive drives the shard's rooms, and writes its record. The program's main function must begin with Assist.
 func (s Shard) Drive(ctx context.Context) error {
+	if s.Scenario.Cells() > 1 {
+		return errors.New("`cells` is for a run on one machine; here the scenario describes one cell, and each --cluster is one")
+	}
 	if late := time.Since(s.Start); late > 0 {
 		return fmt.Errorf("the ramp should have begun %v ago", late.Round(time.Millisecond))
 	}
@@ -64,7 +69,7 @@ func (s Shard) Drive(ctx context.Context) error {
 	defer crew.dismiss()
 	slog.Info("driving a shard of "+s.Scenario.Name, "workers", len(crew.workers), "ramp_ends", crew.clock.Zero.UTC())
 
-	crew.announceOutages(s.Scenario, plannedFaults(s.Scenario))
+	crew.announceOutages(slices.Repeat(check.CellOutages(s.Scenario, plannedFaults(s.Scenario)), len(s.Cells)))
 	usage := meter(crew, func() map[string]proc.Usage { return map[string]proc.Usage{} })
 	if err := crew.awaitLoad(); err != nil {
 		return err

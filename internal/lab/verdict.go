@@ -83,20 +83,26 @@ func Check(dirs []string, outside Outside) (*report.Report, error) {
 		}
 		runs[f.Cell].Faults = append(runs[f.Cell].Faults, f.since(first.Zero))
 	}
+	r := outside.judgeCells(tallies, runs)
+	attribute(r, homes)
+	return r, nil
+}
+
+// judgeCells judges each cell alone, and returns the verdict on them all.
+func (o *Outside) judgeCells(tallies check.Tallies, runs []record.Run) *report.Report {
 	var verdicts []*report.Report
 	var cells []report.Cell
 	for cell, tally := range tallies {
 		verdicts = append(verdicts, tally.Judge(runs[cell]))
-		cells = append(cells, outside.sumUpCell(cell, verdicts[cell]))
+		cells = append(cells, o.sumUpCell(cell, verdicts[cell]))
 	}
 	r := check.Together(verdicts)
-	r.ByCell, r.Machines, r.Millicores = cells, outside.Machines, report.Millicores(r.Cores, r.Rooms)
-	r.Invalid, r.Failures = append(r.Invalid, outside.Invalid...), append(r.Failures, outside.Crashes...)
-	check.AddSteal(r, outside.Steal, len(outside.Crashes) > 0)
+	r.ByCell, r.Machines, r.Millicores = cells, o.Machines, report.Millicores(r.Cores, r.Rooms)
+	r.Invalid, r.Failures = append(r.Invalid, o.Invalid...), append(r.Failures, o.Crashes...)
+	check.AddSteal(r, o.Steal, len(o.Crashes) > 0)
 	r.Valid = len(r.Invalid) == 0
 	r.OK = r.OK && r.Valid && len(r.Failures) == 0
-	attribute(r, homes)
-	return r, nil
+	return r
 }
 
 func (f OutsideFault) since(zero time.Time) record.Fault {

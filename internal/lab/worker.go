@@ -27,9 +27,9 @@ type assignment struct {
 
 // An order is what a worker is told after that. One field is set.
 type order struct {
-	News     *load.News    `json:",omitempty"`
-	Outages  record.Spans  `json:",omitempty"` // all that are known so far
-	ReadBack time.Duration `json:",omitempty"` // within this time
+	News     *load.News     `json:",omitempty"`
+	Outages  []record.Spans `json:",omitempty"` // of each cell, all that are known so far
+	ReadBack time.Duration  `json:",omitempty"` // within this time
 }
 
 // A word is what a worker says. One field is set.
@@ -58,7 +58,7 @@ func work(ctx context.Context, parent *line) error {
 
 	heard, readBack := make(chan load.News), make(chan time.Duration, 1)
 	driving, stopped := context.WithCancel(ctx)
-	go obey(driving, parent, &worker.Outages, heard, readBack)
+	go obey(driving, parent, worker.Outages, heard, readBack)
 	go func() {
 		for at := clock.Now(); clock.Reach(driving, at); at += time.Second / 2 {
 			say(word{Progress: new(worker.Progress())})
@@ -85,14 +85,16 @@ func work(ctx context.Context, parent *line) error {
 }
 
 // obey passes on the parent's orders. A worker has nothing to clean up, so it ends as soon as its parent hangs up.
-func obey(driving context.Context, parent *line, outages *viewer.Outages, heard chan<- load.News, readBack chan<- time.Duration) {
+func obey(driving context.Context, parent *line, outages []viewer.Outages, heard chan<- load.News, readBack chan<- time.Duration) {
 	for {
 		var o order
 		if parent.receive(&o) != nil {
 			os.Exit(0)
 		}
 		if o.Outages != nil {
-			outages.Set(o.Outages)
+			for cell, times := range o.Outages {
+				outages[cell].Set(times)
+			}
 			continue
 		}
 		if o.News == nil {

@@ -53,16 +53,19 @@ func (j *judgment) capacity() {
 }
 
 func (j *judgment) opening(r *roomTally, mayRefuse bool) {
-	o, weakened := r.Opening, j.weakened.Touches(r.Opening.Span())
+	o, outages, weakened := r.Opening, j.outages, j.anyWeakened
 	took, refused := o.Span().Length(), o.Outcome != record.Done
 	if refused {
 		j.report.RoomsRefused++
+		if outages = j.allOut; !mayRefuse {
+			weakened = j.allWeakened
+		}
 	}
 	unclear := refused && o.Outcome != record.NoCapacity
 	j.checked(capacityClear, 1)
 	switch {
 	case !unclear && took <= answerWithin && (!refused || mayRefuse):
-	case j.outages.Touches(o.Span()) || weakened && !unclear && took <= answerWhenWeaker:
+	case outages.Touches(o.Span()) || weakened.Touches(o.Span()) && !unclear && took <= answerWhenWeaker:
 		j.excused(capacityClear, 1)
 	case unclear:
 		j.broken(capacityClear, r.Name, o.Asked, "the room had no clear answer after %s: %s", brief(took), o.Reason)
@@ -123,7 +126,7 @@ func (j *judgment) mostRooms() (most int) {
 func (j *judgment) filled() {
 	s := j.run.Scenario
 	i := slices.IndexFunc(j.Rooms, func(r *roomTally) bool {
-		return r.Opening.Outcome == record.NoCapacity && !j.weakened.Touches(r.Opening.Span())
+		return r.Opening.Outcome == record.NoCapacity && !j.anyWeakened.Touches(r.Opening.Span())
 	})
 	if s.NodeRooms == 0 || i < 0 {
 		return

@@ -49,8 +49,8 @@ func (ts Tallies) Merge(r io.Reader) error {
 	return err
 }
 
-// Together makes one report of those of a run's cells, and consumes them. Cells share nothing, so each is judged
-// alone, and a fault in one excuses nothing in another. Counts are added up, and every other figure is the worst cell's.
+// Together makes one report of those of a run's cells, and consumes them. Each cell is judged
+// alone, since a fault in one excuses nothing in another. Counts are added up, and every other figure is the worst cell's.
 func Together(cells []*report.Report) *report.Report {
 	all := cells[0]
 	if len(cells) == 1 {

@@ -24,6 +24,15 @@ type fault struct {
 	index int // among the run's faults, and the report's
 	// late is how long after the fault its one excuse begins. It is zero except for a cap on bandwidth.
 	late time.Duration
+	// name is what a report calls it.
+	name string
+}
+
+func asFaults(applied []record.Fault) (faults []fault) {
+	for i, f := range applied {
+		faults = append(faults, fault{Fault: f, index: i})
+	}
+	return faults
 }
 
 // excuses reports whether the fault is of a kind that excuses anything.
@@ -71,35 +80,42 @@ func (f fault) on(post []record.Visit) bool {
 // stalls reports whether the fault starts a failover for the room: it is on its relay, its mixer or the leader.
 func (f fault) stalls(r *roomTally) bool { return f.on(r.Relays) || f.on(r.Mixers) || f.onLeader() }
 
-func (f fault) String() string {
-	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(f.Nodes, ", "))
+func (f fault) String() string { return f.name }
+
+func (f fault) describe(s *scenario.Scenario) string {
+	text := fmt.Sprintf("%s of %s", f.Do, strings.Join(s.Abridge(f.Nodes), ", "))
 	if slices.Contains(f.Nodes, f.Leader) {
 		text += " (the leader)"
 	}
 	if len(f.From) > 0 {
-		text += " from " + strings.Join(f.From, ", ")
+		text += " from " + strings.Join(s.Abridge(f.From), ", ")
 	}
 	return text
 }
 
-// excuses is all that a run's faults excuse. The zero value excuses nothing.
+// excuses is all that a run's faults excuse in the rooms of one cell. The zero value excuses nothing.
 type excuses struct {
 	faults []fault
-	// outages are the times in which the cluster is out of service, with the 10 s after each.
+	// outages are the times in which the cell is out of service, with the 10 s after each.
 	outages record.Spans
 	// unrecorded are those of them through which not even the recording is judged.
 	unrecorded record.Spans
-	// weakened are the times in which some node is down, with the 10 s after each.
-	weakened record.Spans
+	admission
 }
 
 func newExcuses(run record.Run) excuses {
-	var e excuses
-	for i, f := range run.Faults {
-		e.faults = append(e.faults, fault{Fault: f, index: i})
+	s := run.Scenario
+	e := excuses{faults: asFaults(run.Faults), admission: newAdmission(s, run.Faults)}
+	for i := range e.faults {
+		f := &e.faults[i]
+		if f.Leaders != nil {
+			f.Leader = f.Leaders[run.Cell]
+		}
+		f.name = f.describe(s)
 	}
-	e.outages, e.weakened = downTimes(run.Scenario.Cluster, e.faults)
-	e.unrecorded = unrecordedTimes(run.Scenario.Cluster, e.faults)
+	own := asFaults(ownFaults(s, run.Cell, run.Faults))
+	e.outages, _ = downTimes(s.Cluster, own)
+	e.unrecorded = unrecordedTimes(s.Cluster, own)
 	return e
 }
 

@@ -32,11 +32,7 @@ var needs = map[scenario.Role][]scenario.Role{
 // Outages returns the times in which a cluster is in an outage under these faults, each with the 10 s after it.
 // An outage whose faults have not been undone lasts until record.Never.
 func Outages(cluster map[scenario.Role]int, applied []record.Fault) record.Spans {
-	faults := make([]fault, len(applied))
-	for i, f := range applied {
-		faults[i].Fault = f
-	}
-	outages, _ := downTimes(cluster, faults)
+	outages, _ := downTimes(cluster, asFaults(applied))
 	return outages
 }
 

@@ -44,15 +44,25 @@ type Access struct {
 	AdminToken string   `json:"admin_token"`
 }
 
+// Join returns the access to the service that some cells make up.
+func Join(cells []Access) (all Access) {
+	for _, cell := range cells {
+		all = Access{append(all.API, cell.API...), append(all.Edges, cell.Edges...), cell.AdminToken}
+	}
+	return all
+}
+
 // A Cluster is a running cluster.
 type Cluster struct {
 	Access Access
+	// Cells holds the part of Access that is in each cell.
+	Cells []Access
 	// OnFault, if set, is called by Play each time that it has applied or undone a fault, with all those so far.
 	OnFault func([]record.Fault)
 
-	cfg      Config
-	nodes    []*node
-	operator *api.Client
+	cfg       Config
+	nodes     []*node
+	operators []*api.Client // of each cell
 
 	mu      sync.Mutex // guards what follows, and the state of the nodes
 	active  []*fault
@@ -79,7 +89,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 		return nil, err
 	}
 	for group, role := range scenario.Roles {
-		for index := range cfg.Scenario.Cluster[role] {
+		for index := range cfg.Scenario.Count(role) {
 			n, err := c.newNode(role, group+1, index)
 			if err != nil {
 				return nil, err
@@ -87,11 +97,13 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 			c.nodes = append(c.nodes, n)
 		}
 	}
-	c.Access = Access{
-		API: c.urls(scenario.Control), Edges: c.urls(scenario.Edge),
-		AdminToken: token.ForOperator(secret, cfg.Scenario.Ramp+cfg.Scenario.Duration+time.Hour),
+	admin := token.ForOperator(secret, cfg.Scenario.Ramp+cfg.Scenario.Duration+time.Hour)
+	for cell := range cfg.Scenario.Cells() {
+		access := Access{API: c.urls(scenario.Control, cell), Edges: c.urls(scenario.Edge, cell), AdminToken: admin}
+		c.Cells = append(c.Cells, access)
+		c.operators = append(c.operators, api.NewClient(access.API, admin, &http.Client{Transport: &http.Transport{}}).In(api.OwnCell))
 	}
-	c.operator = api.NewClient(c.Access.API, c.Access.AdminToken, &http.Client{Transport: &http.Transport{}}).In(api.OwnCell)
+	c.Access = Join(c.Cells)
 	if err := c.boot(ctx); err != nil {
 		c.Stop()
 		return nil, err
@@ -141,8 +153,12 @@ func (c *Cluster) role(role scenario.Role) []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.role != role })
 }
 
-func (c *Cluster) urls(role scenario.Role) (urls []string) {
-	for _, n := range c.role(role) {
+func inCell(nodes []*node, cell int) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.cell != cell })
+}
+
+func (c *Cluster) urls(role scenario.Role, cell int) (urls []string) {
+	for _, n := range inCell(c.role(role), cell) {
 		urls = append(urls, "http://"+n.host.At(publicPort))
 	}
 	return urls
@@ -187,11 +203,34 @@ func (c *Cluster) ready(ctx context.Context) error {
 			return fmt.Errorf("%s is not ready: %w", n.name, err)
 		}
 	}
-	capacity, err := c.operator.Capacity(ctx)
-	if err == nil && capacity.Rooms == 0 && capacity.RoomsLeft == 0 {
-		return fmt.Errorf("control would admit no room: %+v", capacity.Resources)
+	for cell, operator := range c.operators {
+		capacity, err := operator.Capacity(ctx)
+		if err == nil && capacity.Rooms == 0 && capacity.RoomsLeft == 0 {
+			err = fmt.Errorf("control would admit no room: %+v", capacity.Resources)
+		}
+		if err == nil && len(c.Cells) > 1 {
+			err = c.joined(ctx, cell)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// joined returns an error unless each control node of a cell knows that every cell takes rooms.
+func (c *Cluster) joined(ctx context.Context, cell int) error {
+	for i, url := range c.Cells[cell].API {
+		listed, err := c.operators[cell].Via(i).Cells(ctx)
+		if err != nil {
+			return err
+		}
+		usable := slices.DeleteFunc(listed, func(other api.Cell) bool { return !other.Reachable || other.Rooms == 0 && other.RoomsLeft == 0 })
+		if len(usable) < len(c.Cells) {
+			return fmt.Errorf("the control node at %s can use %d of the %d cells", url, len(usable), len(c.Cells))
+		}
+	}
+	return nil
 }
 
 // Restart kills every node at once and starts them all again, on their disks and with every fault undone. What they

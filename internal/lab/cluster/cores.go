@@ -42,7 +42,7 @@ func allot(s *scenario.Scenario, free []int) (Cores, error) {
 		shared = cores.Lab
 	}
 	for _, role := range scenario.Roles {
-		for i := range s.Cluster[role] {
+		for i := range s.Count(role) {
 			cores.Nodes[role.Node(i)] = shared
 			if n := s.CPUs[role]; n > 0 {
 				cores.Nodes[role.Node(i)] = take(n)

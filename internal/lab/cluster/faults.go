@@ -157,7 +157,7 @@ func (c *Cluster) begin(ctx context.Context, clock record.Clock, f *fault) error
 	}
 	f.dying = slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.role != scenario.Store || !takesData(f.Do) })
 	err := c.reconcile()
-	slog.Info(string(f.Do), "nodes", f.record.Nodes, "at", f.record.At.Round(time.Millisecond))
+	slog.Info(string(f.Do), "nodes", c.cfg.Scenario.Abridge(f.record.Nodes), "at", f.record.At.Round(time.Millisecond))
 	for _, n := range f.nodes {
 		if !slices.Contains(f.dying, n) {
 			err = errors.Join(err, c.strike(ctx, f, n))
@@ -193,7 +193,7 @@ func (c *Cluster) strike(ctx context.Context, f *fault, n *node) error {
 	case f.Do == scenario.Drain && n.process != nil:
 		n.draining = true
 		go func() {
-			if _, err := c.operator.Drain(ctx, n.name); err != nil && ctx.Err() == nil {
+			if _, err := c.operators[n.cell].Drain(ctx, n.name); err != nil && ctx.Err() == nil {
 				slog.Warn("the drain was not accepted", "node", n.name, "err", err)
 			}
 		}()
@@ -208,7 +208,7 @@ func (c *Cluster) end(_ context.Context, clock record.Clock, f *fault) error {
 	c.active = slices.DeleteFunc(c.active, func(other *fault) bool { return other == f })
 	err := c.reconcile()
 	f.record.Undone = clock.Now()
-	slog.Info("undo "+string(f.Do), "nodes", f.record.Nodes, "at", f.record.Undone.Round(time.Millisecond))
+	slog.Info("undo "+string(f.Do), "nodes", c.cfg.Scenario.Abridge(f.record.Nodes), "at", f.record.Undone.Round(time.Millisecond))
 	return err
 }
 

@@ -33,6 +33,7 @@ const (
 type node struct {
 	name, zone string
 	role       scenario.Role
+	cell       int
 	host       *network.Host
 	disk       *disk.Disk
 	inside     *http.Client // dials from the node's own host, so no cut stands in its way
@@ -49,7 +50,7 @@ type node struct {
 }
 
 func (c *Cluster) newNode(role scenario.Role, group, index int) (n *node, err error) {
-	n = &node{name: role.Node(index), zone: c.cfg.Scenario.Zone(index), role: role}
+	n = &node{name: role.Node(index), zone: c.cfg.Scenario.Zone(index), role: role, cell: c.cfg.Scenario.CellOf(role, index)}
 	if n.host, err = c.cfg.Network.Add(byte(group), byte(index)); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (c *Cluster) mayMeet(n *node, action scenario.Action) bool {
 
 func (c *Cluster) arguments(n *node) []string {
 	var members []string
-	for _, control := range c.role(scenario.Control) {
+	for _, control := range inCell(c.role(scenario.Control), n.cell) {
 		members = append(members, control.host.At(0))
 	}
 	s := c.cfg.Scenario
@@ -81,6 +82,9 @@ func (c *Cluster) arguments(n *node) []string {
 		string(n.role), "--name", n.name, "--zone", n.zone, "--dir", n.disk.Dir(),
 		"--listen", n.host.Addr.String(), "--port", strconv.Itoa(n.host.Port), "--debug-addr", n.host.At(debugPort),
 		"--join", strings.Join(members[:min(len(members), maxMembers)], ","), "--secret-file", c.secretFile(),
+	}
+	if s.Cells() > 1 && n.role == scenario.Control {
+		args = append(args, "--cell", scenario.CellName(n.cell), "--peer", c.role(scenario.Control)[0].host.At(0))
 	}
 	if s.NodeRooms > 0 && n.role == scenario.Control {
 		args = append(args, "--node-rooms", strconv.Itoa(s.NodeRooms))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
@@ -18,11 +19,16 @@ const resolveLimit = 1500 * time.Millisecond
 func (c *Cluster) resolve(ctx context.Context, f *fault) {
 	ctx, cancel := context.WithTimeout(ctx, resolveLimit)
 	defer cancel()
-	isControl := func(s scenario.Selector) bool { return s.Role == scenario.Control }
+	f.Node, f.From = c.confineLeaders(f, f.Node), c.confineLeaders(f, f.From)
 	named := slices.Concat(f.Node, f.From)
-	if slices.ContainsFunc(named, isControl) {
-		wanted := slices.Contains(named, scenario.Selector{Role: scenario.Control, Pick: scenario.Leader})
-		f.record.Leader = c.leader(ctx, wanted)
+	if slices.ContainsFunc(named, func(s scenario.Selector) bool { return s.Role == scenario.Control }) {
+		for cell := range c.Cells {
+			wanted := slices.ContainsFunc(named, func(s scenario.Selector) bool { return s.Pick == scenario.Leader && s.Cell == cell })
+			f.record.Leaders = append(f.record.Leaders, c.leader(ctx, cell, wanted))
+		}
+		if len(c.Cells) == 1 {
+			f.record.Leader = f.record.Leaders[0]
+		}
 	}
 	for _, s := range f.Node {
 		f.nodes = c.choose(ctx, f, s, f.nodes, nil)
@@ -42,10 +48,24 @@ func (c *Cluster) resolve(ctx context.Context, f *fault) {
 	}
 }
 
+// confineLeaders draws a cell for each "control:leader" that names none.
+func (c *Cluster) confineLeaders(f *fault, selectors scenario.Selectors) scenario.Selectors {
+	selectors = slices.Clone(selectors)
+	for i, s := range selectors {
+		if s.Pick == scenario.Leader && !s.InCell && len(c.Cells) > 1 {
+			selectors[i].InCell, selectors[i].Cell = true, f.draw.IntN(len(c.Cells))
+		}
+	}
+	return selectors
+}
+
 // choose adds what a selector names to the nodes chosen so far. Where it has the choice, it takes a node that runs,
 // and that is neither chosen already nor one of others.
 func (c *Cluster) choose(ctx context.Context, f *fault, s scenario.Selector, chosen, others []*node) []*node {
 	all := c.role(s.Role)
+	if s.InCell {
+		all = inCell(all, s.Cell)
+	}
 	running := c.running(all)
 	fresh := slices.DeleteFunc(slices.Clone(running), func(n *node) bool {
 		return slices.Contains(chosen, n) || slices.Contains(others, n)
@@ -55,7 +75,7 @@ func (c *Cluster) choose(ctx context.Context, f *fault, s scenario.Selector, cho
 	}
 
 	var picked []*node
-	switch leader := slices.IndexFunc(all, func(n *node) bool { return n.name == f.record.Leader }); {
+	switch leader := slices.IndexFunc(all, func(n *node) bool { return slices.Contains(f.record.Leaders, n.name) }); {
 	case s.Pick == scenario.Numbered:
 		picked = all[s.Index : s.Index+1]
 	case s.Pick == scenario.Leader && leader >= 0:
@@ -115,9 +135,15 @@ func (c *Cluster) work(ctx context.Context, nodes []*node) map[string]int64 {
 // rooms returns how many rooms each node carries. If control can't say, the CPU time of each must do instead.
 func (c *Cluster) rooms(ctx context.Context, nodes []*node) map[string]int64 {
 	work := map[string]int64{}
-	listed, err := c.operator.Nodes(ctx)
-	for _, n := range listed {
-		work[n.Name] = int64(n.Rooms)
+	var err error
+	for cell := 0; cell < len(c.Cells) && err == nil; cell++ {
+		var listed []api.Node
+		if len(inCell(nodes, cell)) > 0 {
+			listed, err = c.operators[cell].Nodes(ctx)
+		}
+		for _, n := range listed {
+			work[n.Name] = int64(n.Rooms)
+		}
 	}
 	if err != nil {
 		slog.Warn("control cannot say who is busiest, so CPU time decides", "err", err)
@@ -128,11 +154,11 @@ func (c *Cluster) rooms(ctx context.Context, nodes []*node) map[string]int64 {
 	return work
 }
 
-// leader returns the name of the control node that leads, or nothing. If patient, it waits out an election.
-func (c *Cluster) leader(ctx context.Context, patient bool) string {
+// leader returns the name of the control node that leads a cell, or nothing. If patient, it waits out an election.
+func (c *Cluster) leader(ctx context.Context, cell int, patient bool) string {
 	for {
 		var leaders []string
-		for _, n := range c.running(c.role(scenario.Control)) {
+		for _, n := range c.running(inCell(c.role(scenario.Control), cell)) {
 			if metrics, err := n.metrics(ctx); err == nil && metrics["kiteline_ledger_leader"] == 1 {
 				leaders = append(leaders, n.name)
 			}

@@ -57,11 +57,11 @@ func (p *part) apply(ctx context.Context, f Fault) {
 
 	applied.At = time.Now()
 	each(func(n *process) error { return n.strike(f.Do) })
-	slog.Info(string(f.Do), "cell", cellName(f.Cell), "nodes", applied.Nodes, "at", p.clock.Of(applied.At).Round(time.Millisecond))
+	slog.Info(string(f.Do), "cell", scenario.CellName(f.Cell), "nodes", applied.Nodes, "at", p.clock.Of(applied.At).Round(time.Millisecond))
 	if planned.For != nil && planned.At+*planned.For <= p.clock.Duration && p.clock.Reach(ctx, planned.At+*planned.For) {
 		each((*process).revive)
 		applied.Undone = time.Now()
-		slog.Info("undo "+string(f.Do), "cell", cellName(f.Cell), "nodes", applied.Nodes, "at", p.clock.Now().Round(time.Millisecond))
+		slog.Info("undo "+string(f.Do), "cell", scenario.CellName(f.Cell), "nodes", applied.Nodes, "at", p.clock.Now().Round(time.Millisecond))
 	}
 	p.note(func(r *Record) { r.Faults = append(r.Faults, applied) })
 }
@@ -80,7 +80,7 @@ func (p *part) isBusiest(ctx context.Context, n *Node) bool {
 	cell := p.cells[n.Cell]
 	listed, _ := api.NewClient(cell.API, cell.AdminToken, direct).In(api.OwnCell).Nodes(ctx)
 	listed = slices.DeleteFunc(listed, func(o api.Node) bool {
-		return o.Role != string(n.Role) || p.plan.Cells > 1 && o.Cell != cellName(n.Cell)
+		return o.Role != string(n.Role) || p.plan.Cells > 1 && o.Cell != scenario.CellName(n.Cell)
 	})
 	return len(listed) > 0 && n.Name == slices.MaxFunc(listed, func(a, b api.Node) int {
 		return cmp.Or(cmp.Compare(a.Rooms, b.Rooms), cmp.Compare(b.Name, a.Name))

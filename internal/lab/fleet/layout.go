@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -102,6 +103,9 @@ func (l Layout) duties() (front, back []duty) {
 // Lay makes the plan for a scenario, on as many of the machines as it needs, in the order of their list. The scenario's
 // own cluster, zones and cpus are replaced.
 func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
+	if s.Cells() > 1 {
+		return nil, errors.New("`cells` is for a run on one machine; leave it out, and give --cells")
+	}
 	cores := fullCores
 	for _, m := range machines {
 		cores = min(cores, m.Cores)

@@ -72,9 +72,7 @@ func (n *Node) at(offset int) string {
 	return netip.AddrPortFrom(n.Addr, uint16(n.Port+offset)).String()
 }
 
-func (n *Node) String() string { return cellName(n.Cell) + "/" + n.Name }
-
-func cellName(cell int) string { return "c" + strconv.Itoa(cell) }
+func (n *Node) String() string { return scenario.CellName(n.Cell) + "/" + n.Name }
 
 // A Fault is one of the scenario's faults in one cell.
 type Fault struct {
@@ -110,7 +108,7 @@ func (p *Plan) arguments(n *Node, dir, secret string) []string {
 		"--listen", n.Addr.String(), "--port", strconv.Itoa(n.Port), "--debug-addr", n.at(debugPort), "--join", strings.Join(members, ","),
 	}
 	if n.Role == scenario.Control && p.Cells > 1 {
-		args = append(args, "--cell", cellName(n.Cell), "--peer", p.role(0, scenario.Control)[0].at(0))
+		args = append(args, "--cell", scenario.CellName(n.Cell), "--peer", p.role(0, scenario.Control)[0].at(0))
 	}
 	if n.Role == scenario.Control && p.Scenario.NodeRooms > 0 {
 		args = append(args, "--node-rooms", strconv.Itoa(p.Scenario.NodeRooms))
@@ -177,7 +175,7 @@ func (p *Plan) cluster(secret mesh.Secret) any {
 		all.API, all.Edges, all.AdminToken = append(all.API, cell.API...), append(all.Edges, cell.Edges...), cell.AdminToken
 	}
 	for _, n := range p.Nodes {
-		all.Nodes = append(all.Nodes, listed{n, cellName(n.Cell), n.Machine})
+		all.Nodes = append(all.Nodes, listed{n, scenario.CellName(n.Cell), n.Machine})
 	}
 	return all
 }
@@ -192,7 +190,7 @@ func (p *Plan) commands() string {
 			fmt.Fprintf(&text, "#   %s\n", strings.Join(words, " "))
 		}
 		if m.Shard != nil {
-			fmt.Fprintf(&text, "#   shard %d/%d of the lab, in cell %s\n", *m.Shard, p.Shards, cellName(*m.Shard%p.Cells))
+			fmt.Fprintf(&text, "#   shard %d/%d of the lab, in cell %s\n", *m.Shard, p.Shards, scenario.CellName(*m.Shard%p.Cells))
 		}
 		text.WriteString("\n")
 	}

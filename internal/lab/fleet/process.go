@@ -47,7 +47,7 @@ func (p *part) newProcess(n *Node) (*process, error) {
 	return &process{Node: n, part: p, disk: d}, err
 }
 
-func (n *Node) fileName() string { return cellName(n.Cell) + "-" + n.Name }
+func (n *Node) fileName() string { return scenario.CellName(n.Cell) + "-" + n.Name }
 
 func (n *process) logFile() string { return n.disk.Dir() + ".log" }
 

@@ -91,10 +91,10 @@ func (w *Worker) hear(ctx context.Context, news News) *audience {
 func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	v := w.venues[news.Venue]
 	cfg := viewer.Config{
-		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages, Near: w.job.Edge,
+		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages[news.Cell], Near: w.job.Edge,
 		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
 	}
-	for i, url := range w.job.Cells[news.Cell].Edges {
+	for i, url := range w.job.access(news.Cell).Edges {
 		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
 	}
 	// The near edge may be of another cell, since any edge serves any feed. No fault of the room's cell names it.

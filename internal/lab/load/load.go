@@ -31,7 +31,7 @@ import (
 // A Job is what one worker is to do.
 type Job struct {
 	Scenario *scenario.Scenario
-	Cells    []cluster.Access // a shard asks one of them first, so that each gets a like share
+	Cells    []cluster.Access // see isService
 	Shard    Share            // of the scenario's rooms, for this machine
 	Worker   Share            // of the shard's
 	Site     string           // that the shard's rooms ask for, if any
@@ -41,6 +41,18 @@ type Job struct {
 	Raw      string           // the folder for the worker's whole record, if that is to be kept
 }
 
+// isService reports whether the clients use any node of any cell, and leave it to the service where a room goes.
+// Otherwise a shard asks one cell first, so that each gets a like share, and a room's clients use only its cell.
+func (j Job) isService() bool { return j.Scenario.Cells() > 1 }
+
+// access returns what the clients of a room in a cell are told. A node's place in it is its number.
+func (j Job) access(cell int) cluster.Access {
+	if j.isService() {
+		return cluster.Join(j.Cells)
+	}
+	return j.Cells[cell]
+}
+
 func (j Job) firstCell() int { return j.Shard.Index % len(j.Cells) }
 
 // holds reports whether the i-th of some things that are dealt to the shards, and then to their workers, is ours.
@@ -48,13 +60,14 @@ func (j Job) holds(i int) bool { return j.Shard.has(i) && j.Worker.has(i/max(1, 
 
 // A Worker does a Job: first Drive, then ReadBack, then Save.
 type Worker struct {
-	// Outages is what the worker's viewers have been told. It may be set at any time.
-	Outages viewer.Outages
+	// Outages is what the worker's viewers have been told of each cell. It may be set at any time.
+	Outages []viewer.Outages
 
 	job       Job
 	clock     record.Clock
 	venues    []venue       // of the whole scenario
 	operators []*api.Client // of each cell
+	service   *api.Client   // of all cells, if they are one service
 	pool      *speaker.Pool
 	tallies   check.Tallies
 	tell      func(News)
@@ -87,9 +100,13 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 		tallies: check.NewTallies(job.Scenario, len(job.Cells)), audiences: map[string]*audience{},
 	}
 	w.hosts, w.records = map[string]string{}, make([]sync.Map, len(job.Cells))
-	for _, cell := range job.Cells {
-		w.operators = append(w.operators, newOperator(cell))
-		for i, url := range cell.API {
+	w.Outages = make([]viewer.Outages, len(job.Cells))
+	if job.isService() {
+		w.service = newOperator(job.access(0))
+	}
+	for cell, own := range job.Cells {
+		w.operators = append(w.operators, newOperator(own).In(api.OwnCell))
+		for i, url := range job.access(cell).API {
 			w.hosts[strings.TrimPrefix(url, "http://")] = scenario.Control.Node(i)
 		}
 	}

@@ -114,7 +114,7 @@ func (s *show) invite(ctx context.Context) (join room.Change, ok bool) {
 // change asks for one change, or for several at the same moment and through different control nodes.
 func (s *show) change(ctx context.Context, changes ...room.Change) {
 	answers := make([]record.Change, len(changes))
-	first := s.draw.IntN(len(s.job.Cells[s.cell].API))
+	first := s.draw.IntN(len(s.job.access(s.cell).API))
 	var asking sync.WaitGroup
 	for i, c := range changes {
 		client := s.control.As(s.people[c.By].token)

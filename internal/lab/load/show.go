@@ -92,16 +92,14 @@ func (s *show) open(ctx context.Context) bool {
 	}
 
 	var created api.CreatedRoom
-	var cells []*api.Client
-	for i, operator := range s.operators {
-		cells = append(cells, operator.Via(s.draw.IntN(len(s.job.Cells[i].API))))
-	}
 	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
-		create := func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, wish) }
-		created, s.cell, err = api.Across(cells, s.job.firstCell(), create)
+		if s.job.isService() {
+			created, err = s.createInService(ctx, wish)
+		} else {
+			created, err = s.createInSomeCell(ctx, wish)
+		}
 		return err
 	})
-	s.control = cells[s.cell]
 	if s.record.Opening.Outcome != record.Done {
 		s.counts.refused.Add(1)
 		s.judge(s.cell, s.record)
@@ -111,6 +109,30 @@ func (s *show) open(ctx context.Context) bool {
 	s.record.Placed(s.clock.Now(), created.Room)
 	s.people[room.Host] = &person{token: created.HostToken}
 	return true
+}
+
+// createInSomeCell asks one cell after another, until one has space.
+func (s *show) createInSomeCell(ctx context.Context, wish api.NewRoom) (created api.CreatedRoom, err error) {
+	var cells []*api.Client
+	for i, operator := range s.operators {
+		cells = append(cells, operator.Via(s.draw.IntN(len(s.job.Cells[i].API))))
+	}
+	create := func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, wish) }
+	created, s.cell, err = api.Across(cells, s.job.firstCell(), create)
+	s.control = cells[s.cell]
+	return created, err
+}
+
+// createInService asks any control node. A refusal speaks for every cell, so refusals are filed under each in turn.
+func (s *show) createInService(ctx context.Context, wish api.NewRoom) (api.CreatedRoom, error) {
+	s.control, s.cell = s.service.Via(s.draw.IntN(s.job.Scenario.Count(scenario.Control))), s.index%len(s.job.Cells)
+	created, err := s.control.CreateRoom(ctx, wish)
+	for cell := range s.job.Cells {
+		if created.Cell == scenario.CellName(cell) {
+			s.cell = cell
+		}
+	}
+	return created, err
 }
 
 // run fills the room, changes its seats, and ends it at the given time or with the run. It returns as soon as the
@@ -177,7 +199,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	observer := s.record.Speaker(s.clock, who, settings)
 	observer.Suffers(network)
 	cfg := speaker.Config{
-		Control: s.job.Cells[s.cell].API, Token: p.token, Room: s.record.ID, Speaker: who,
+		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
 		Stock: s.venue.group.Stock(), Link: network, Observer: observer,
 	}

@@ -51,8 +51,10 @@ type Fault struct {
 	Delay  time.Duration // that a slow disk adds to each sync, or a degrade to each packet
 	Share  float64       // of its nodes' CPU that a starve takes
 	Nodes  []string
-	Leader string   // the control node that led when the fault began; needed only if it is among Nodes
-	From   []string // of a cut: nodes, "speakers" and "viewers"; empty means everyone
+	Leader string // the control node that led when the fault began; needed only if it is among Nodes
+	// Leaders, if it is set, gives the Leader for each of the scenario's cells.
+	Leaders []string
+	From    []string // of a cut: nodes, "speakers" and "viewers"; empty means everyone
 	// Filled is when the cap of a degrade first queued a packet for 100 ms or dropped one. It is zero if it never did.
 	Filled Time
 }
@@ -86,6 +88,7 @@ func (u Usage) Add(v Usage) Usage {
 // A Run is what only the conductor of a run knows.
 type Run struct {
 	Scenario *scenario.Scenario
+	Cell     int // whose rooms are judged, if the scenario has several
 	Faults   []Fault
 	Usage    map[string]Usage // by role, and for "lab"
 	Steal    []Steal

@@ -106,9 +106,12 @@ func listMillicores(each map[string]float64) string {
 	return strings.Join(list, ", ")
 }
 
-// writeMachines writes the tables of a run across machines.
+// writeMachines writes the tables of a run across machines, or the cells of a run on one.
 func (r *Report) writeMachines(table io.Writer) {
 	if len(r.Machines) == 0 {
+		for _, c := range r.ByCell {
+			fmt.Fprintf(table, "Cell %d %s with %g rooms and %g viewers, and a longest hold of %g ms.\n", c.Index, c.Verdict, c.Rooms, c.Viewers, c.HoldMax)
+		}
 		return
 	}
 	fmt.Fprintf(table, "\nmachine\truns\tsteal %%, mean / max\tbusy %%\tkpackets/s in, out, max\tMbit/s in, out, max\tlab lag\tlocal relay\tbroken\n")

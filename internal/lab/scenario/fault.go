@@ -121,9 +121,9 @@ func (s *Scenario) weaknesses(skip int) []weakness {
 
 func namesNodes(s Selector) bool { return !s.Clients() }
 
-// mayDiffer reports whether two selectors can resolve to different nodes of one role.
+// mayDiffer reports whether two selectors can resolve to different nodes of one role in one cell.
 func (s *Scenario) mayDiffer(a, b Selector) bool {
-	return a.Role == b.Role && s.Cluster[a.Role] > 1 && (a != b || a.Pick != Numbered)
+	return a.Role == b.Role && s.Cluster[a.Role] > 1 && (a != b || a.Pick != Numbered) && s.mayShareCell(a, b)
 }
 
 // several reports whether a selector can resolve to more than one node.

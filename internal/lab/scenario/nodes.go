@@ -26,6 +26,8 @@ const (
 	Shared      Role = "shared"   // in Scenario.CPUs: all the roles that have no cores of their own
 	AllSpeakers Role = "speakers" // in Fault.From
 	AllViewers  Role = "viewers"  // in Fault.From
+	cellCount   Role = "cells"    // in Scenario.Cluster
+	wholeCell   Role = "cell"     // in a selector, until Parse replaces it by the cell's nodes
 )
 
 // Roles lists the roles in the order in which a cluster starts them.
@@ -46,7 +48,7 @@ func (s *Scenario) Zone(i int) string {
 func (s *Scenario) Cores() int {
 	cores := s.CPUs[Shared]
 	for _, role := range Roles {
-		cores += s.CPUs[role] * s.Cluster[role]
+		cores += s.CPUs[role] * s.Count(role)
 	}
 	return cores
 }
@@ -68,6 +70,9 @@ type Selector struct {
 	Role  Role
 	Pick  Pick
 	Index int
+	// InCell confines the choice to the nodes of one Cell, as in "control:leader@1".
+	InCell bool `json:",omitempty"`
+	Cell   int  `json:",omitempty"`
 }
 
 // Clients reports whether the selector names speakers or viewers rather than nodes.
@@ -77,6 +82,8 @@ func (s Selector) String() string {
 	switch {
 	case s.Clients():
 		return string(s.Role)
+	case s.InCell:
+		return fmt.Sprintf("%v@%d", Selector{Role: s.Role, Pick: s.Pick, Index: s.Index}, s.Cell)
 	case s.Pick == Numbered:
 		return fmt.Sprintf("%s:%d", s.Role, s.Index)
 	}
@@ -87,18 +94,27 @@ func parseSelector(text string) (Selector, error) {
 	if s := (Selector{Role: Role(text)}); s.Clients() {
 		return s, nil
 	}
+	if nodes, number, inCell := strings.Cut(text, "@"); inCell {
+		s, err := parseSelector(nodes)
+		cell, notNumber := strconv.Atoi(number)
+		if err == nil && (notNumber != nil || cell < 0 || !slices.Contains(Roles, s.Role)) {
+			err = fmt.Errorf("%q names no node: put a cell's number after a role's nodes, as in relay:busiest@1", text)
+		}
+		s.InCell, s.Cell = true, cell
+		return s, err
+	}
 	role, which, _ := strings.Cut(text, ":")
 	s := Selector{Role: Role(role), Pick: Pick(which)}
-	if !slices.Contains(Roles, s.Role) {
+	if !slices.Contains(Roles, s.Role) && s.Role != wholeCell {
 		return s, fmt.Errorf("%q does not begin with a role: use one of %v", text, Roles)
 	}
 	if index, err := strconv.Atoi(which); err == nil && index >= 0 {
 		return Selector{Role: s.Role, Index: index}, nil
 	}
-	if s.Pick == Any || s.Pick == Busiest || s.Pick == Zone || s.Pick == Leader && s.Role == Control {
+	if s.Role != wholeCell && (s.Pick == Any || s.Pick == Busiest || s.Pick == Zone || s.Pick == Leader && s.Role == Control) {
 		return s, nil
 	}
-	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone or control:leader", text)
+	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader or cell:N", text)
 }
 
 // Selectors is a list of selectors, which a file may write as a single one.

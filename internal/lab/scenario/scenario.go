@@ -27,7 +27,7 @@ type Scenario struct {
 	Ramp     time.Duration `yaml:"ramp"`     // rooms open evenly over this time
 	Duration time.Duration `yaml:"duration"` // the time after the ramp that is judged
 
-	Cluster   map[Role]int      `yaml:"cluster"`    // processes of each role
+	Cluster   map[Role]int      `yaml:"cluster"`    // processes of each role in each cell, and how many cells
 	Zones     int               `yaml:"zones"`      // zero gives each node of a role a zone of its own
 	NodeRooms int               `yaml:"node_rooms"` // zero lets relays and mixers find their own cap
 	CPUs      map[Role]int      `yaml:"cpus"`       // cores for each process of a role, and for Shared
@@ -137,6 +137,9 @@ func Parse(text []byte) (*Scenario, error) {
 	}
 	for i := range s.Rooms {
 		s.Rooms[i].Name = cmp.Or(s.Rooms[i].Name, fmt.Sprintf("group-%d", i))
+	}
+	for i, f := range s.Faults {
+		s.Faults[i].Node, s.Faults[i].From = s.expandCells(f.Node), s.expandCells(f.From)
 	}
 	if err := s.validate(); err != nil {
 		return nil, err

@@ -61,12 +61,14 @@ func (s *Scenario) validate() error {
 func (s *Scenario) checkCluster(m *mistakes) {
 	notNegative(m, "zones", s.Zones)
 	notNegative(m, "node_rooms", s.NodeRooms)
-	checkKeys(m, "cluster", s.Cluster, Roles...)
+	checkKeys(m, "cluster", s.Cluster, append(slices.Clone(Roles), cellCount)...)
 	checkKeys(m, "flags", s.Flags, Roles...)
 	checkKeys(m, "cpus", s.CPUs, append(slices.Clone(Roles), Shared)...)
+	cells, given := s.Cluster[cellCount]
+	m.unless(!given || cells >= 1 && cells <= maxNodes, "cluster has %d cells, but needs 1 to %d", cells, maxNodes)
 	for _, role := range Roles {
-		n := s.Cluster[role]
-		m.unless(n >= 1 && n <= maxNodes, "cluster has %d %s nodes, but needs 1 to %d", n, role, maxNodes)
+		n, most := s.Cluster[role], maxNodes/s.Cells()
+		m.unless(n >= 1 && n <= most, "cluster has %d %s nodes, but needs 1 to %d", n, role, most)
 	}
 	for _, role := range slices.Sorted(maps.Keys(s.CPUs)) {
 		notNegative(m, "cpus."+string(role), s.CPUs[role])
@@ -101,6 +103,9 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 		if index, ok := g.Place[role]; ok {
 			s.checkExists(m, Selector{Role: role, Index: index})
 		}
+	}
+	if len(g.Place) > 1 {
+		m.unless(s.CellOf(Relay, g.Place[Relay]) == s.CellOf(Mixer, g.Place[Mixer]), "place names a relay and a mixer in different cells")
 	}
 
 	checkLink(m, "link", g.Link)
@@ -166,8 +171,15 @@ func (s *Scenario) checkFault(m *mistakes, f Fault) {
 }
 
 func (s *Scenario) checkExists(m *mistakes, nodes Selector) {
-	m.unless(nodes.Clients() || nodes.Index >= 0 && nodes.Index < s.Cluster[nodes.Role],
-		"there is no %v: the cluster has %d, numbered from 0", nodes, s.Cluster[nodes.Role])
+	switch {
+	case nodes.Role == wholeCell, nodes.Cell >= s.Cells():
+		m.unless(false, "there is no %v: the cluster's cells are numbered from 0 to %d", nodes, s.Cells()-1)
+	case nodes.InCell:
+		m.unless(nodes.Pick != Numbered, "there is no %v: each cell has %d, numbered from 0", nodes, s.Cluster[nodes.Role])
+	case !nodes.Clients():
+		m.unless(nodes.Index >= 0 && nodes.Index < s.Count(nodes.Role),
+			"there is no %v: the cluster has %d, numbered from 0", nodes, s.Count(nodes.Role))
+	}
 }
 
 var (
