@@ -25,13 +25,14 @@ So each machine has a second relay with one core, and those are killed. Mixers a
 
 ## Rehearsals
 
-Eight virtual machines of 8 cores, with control, mixers and stores sharing three or four of them. Each was shortened, and run once.
+Eight virtual machines of 8 cores, with control, mixers and stores sharing three or four of them. Each was run once, and all but the last were shortened. The machines' names and addresses are replaced in the reports.
 
 | rehearsal | verdict | what it showed |
 |---|---|---|
-| `peak.yaml`, two cells, 240 rooms | passed | The mixer fault took 22% of the rooms and the relay fault 35%, where we had expected 11%. |
-| `crowd.yaml`, 5,000 viewers apart from two edges | failed: 3 late first pictures and 13 stalls | All came after one edge was killed, when the other sent up to 1,185 Mbit/s in 50,000 packets a second. A thin viewer takes about 240 kbit/s, so a plan gives an edge 2,500. |
-| `peak.yaml`, two cells, 1,240 rooms: a full 310 on each relay's machine | passed | Those machines were 32 to 59% busy, with 23,000 to 28,000 packets a second each way and 39,000 in the worst second. The mixer fault took 13% of the rooms, and the relay fault 23%. |
+| `peak.yaml`, two cells, 240 rooms | [passed](runs/peak-rehearsal-240.json) | The mixer fault took 22% of the rooms and the relay fault 35%, where we had expected 11%. |
+| `crowd.yaml`, 5,000 viewers apart from two edges | [failed](runs/peak-rehearsal-edges-failed.json): 3 late first pictures and 13 stalls | All came after one edge was killed, when the other sent up to 1,185 Mbit/s in 50,000 packets a second. A thin viewer takes about 240 kbit/s, so a plan gives an edge 2,500. |
+| `peak.yaml`, two cells, 1,240 rooms: a full 310 on each relay's machine | [passed](runs/peak-rehearsal-1240-short.json) | Those machines were 32 to 59% busy, with 23,000 to 28,000 packets a second each way and 39,000 in the worst second. The mixer fault took 13% of the rooms, and the relay fault 23%. |
+| The same at full length after a 30 s ramp, with viewers at their own machine's edge whatever the room's cell | [passed](runs/peak-rehearsal-1240.json) | 8,000 to 10,000 packets a second each way, and 33,000 in the worst second. etcd applied entries for up to 9% of the time, at 620 rooms a cell. |
 
 **A wrong guess.** We took control to deal rooms by cores. But admission split a machine evenly among its nodes of one role, and only then capped each at its own cores. A node of eight cores beside one of one
 counted as four, and three cores were booked by nobody. It now splits in proportion to cores. The small relays still hold a fifth of the rooms, probably because a room goes where
