@@ -42,7 +42,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
 	var serveOthers sync.Once
+	directoryRead, haveDirectory := context.WithCancel(ctx)
 	go ledger.WatchDirectory(ctx, n.Ledger, func(d ledger.Directory) {
+		defer haveDirectory()
 		if feeds.others.update(ctx, d); d.Self != "" {
 			serveOthers.Do(func() { feeds.serveOtherCells(n.Mesh.Mux, d.Self, n.NotReady) })
 		}
@@ -50,6 +52,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go feeds.heads.follow(ctx)
 	feeds.register(n.Metrics)
 
+	// Without the directory we would answer 404 for another cell's feed, and a player believes that.
+	<-directoryRead.Done()
 	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
 	if err := n.Announce(ctx, feeds.reporter()); err != nil {
 		return err

@@ -120,6 +120,10 @@ func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 	if err != nil {
 		return s.refusal(err)
 	}
+	if a.status != http.StatusOK { // The room's cell refused.
+		s.refused.Add(1)
+		return a
+	}
 	s.served.Add(1)
 	s.servedBytes.Add(int64(len(a.body[0]) + len(a.body[1])))
 	return a
