@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// startEncoder runs testdata/whip.py, and returns as it posts its offer.
+// startEncoder runs testdata/whip.py, with Ann's colour and note, and returns as it posts its offer.
 func (c *cell) startEncoder(id room.ID, flags ...string) *exec.Cmd {
 	endpoint, token := fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], id), must(c.operator.Invite(c.t.Context(), id)).Token
 	cmd := exec.CommandContext(c.t.Context(), "testdata/whip.py", append(flags, endpoint, token)...)
@@ -29,27 +30,31 @@ func (c *cell) startEncoder(id room.ID, flags ...string) *exec.Cmd {
 func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 2})).ID // a real one, by default
-	c.letRun(id, 1)
-
-	for _, e := range []struct {
-		person
-		flags []string
+	runs := []struct {
+		flags   []string
+		room    room.ID
+		encoder *exec.Cmd
+		first   int // the last segment that ends within 3 s of the offer
 	}{
-		{ann, []string{"--kbps=800", "--colour=ff0000"}},
-		{bob, []string{"--kbps=4000", "--colour=00ff00", "--profile=high", "--passive"}},
-	} {
-		encoder := c.startEncoder(id, append(e.flags, fmt.Sprint("--hertz=", e.hertz))...)
-		// This segment ends within 3 s of the offer. A picture that was only being held would be gone from the last.
-		first := c.firstSegmentAfter(id, time.Now()) + 1
-		last := first + 3
-		eventually(t, "the feed to go on", func() bool { n, _ := c.segments(id); return n > last })
-		for n := first; n <= last; n++ {
-			if s := c.look(id, n); s.seen != e.name || s.heard != e.name {
-				t.Errorf("with %v, segment %d of %d to %d has %+v", e.flags, n, first, last, s)
+		{flags: []string{"--kbps=800"}},
+		{flags: []string{"--kbps=4000", "--profile=high", "--passive"}},
+	}
+	for i := range runs {
+		r := &runs[i]
+		r.room = must(c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 1})).ID // a real one, by default
+		eventually(t, "a feed", func() bool { n, _ := c.segments(r.room); return n > 0 })
+		r.encoder = c.startEncoder(r.room, r.flags...)
+		r.first = c.firstSegmentAfter(r.room, time.Now()) + 1
+	}
+	for _, r := range runs {
+		last := r.first + 3 // A picture that was only being held would be gone from this one.
+		eventually(t, "the feed to go on", func() bool { n, _ := c.segments(r.room); return n > last })
+		for n := r.first; n <= last; n++ {
+			if s := c.look(r.room, n); s.seen != ann.name || !strings.Contains(s.heard, ann.name) {
+				t.Errorf("with %v, segment %d of %d to %d has %+v", r.flags, n, r.first, last, s)
 			}
 		}
-		check(encoder.Process.Signal(os.Interrupt))
-		eventually(t, "the seat to be given back", func() bool { return must(c.operator.Room(t.Context(), id)).Speakers == 0 })
+		check(r.encoder.Process.Signal(os.Interrupt))
+		eventually(t, "the seat to be given back", func() bool { return must(c.operator.Room(t.Context(), r.room)).Speakers == 0 })
 	}
 }

@@ -32,6 +32,7 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 		{"sdp", `sdp.replaceAll(/\d+ typ host/g, "1024 typ host")`, "ice_failed", "127.0.0.1:1024 cannot be reached"},
 	}
 	scripts := openBrowser(t, c.API[0]+"/openapi.json")
+	eval[any](scripts, `const wait = setTimeout; window.setTimeout = (act, ms) => wait(act, Math.min(ms, 4000))`) // halves the wait for ICE
 	for _, s := range spoiled {
 		eval[any](scripts, `
 			const {Control, Speaker} = await import("/static/client/kiteline.js");

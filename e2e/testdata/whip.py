@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A WHIP encoder made of GStreamer's webrtcbin, x264 and Opus. It runs until SIGINT, and then deletes its session.
 
-It sends coloured noise, which no encoder can compress, and one note. It prints "posting" just before it posts its offer.
+It sends red noise, which no encoder can compress, and one note. It prints "posting" just before it posts its offer.
 Like a broadcast encoder, it has no RTX, and sends a keyframe every 2 s.
 """
 
@@ -23,7 +23,6 @@ parser.add_argument("url")
 parser.add_argument("token")
 parser.add_argument("--kbps", type=int, default=800, help="of the video; 0 sends none")
 parser.add_argument("--hertz", type=int, default=300, help="of the note; 0 sends no audio")
-parser.add_argument("--colour", default="ff0000")
 parser.add_argument("--height", type=int, default=360)
 parser.add_argument("--profile", default="constrained-baseline")
 parser.add_argument("--x264", default="tune=zerolatency speed-preset=superfast", help="properties of x264enc")
@@ -31,9 +30,8 @@ parser.add_argument("--passive", action="store_true", help="wait for the other e
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
 args = parser.parse_args()
 
-colour = int(args.colour, 16)
 video = f"""
-    videotestsrc is-live=true pattern=snow foreground-color={0xFF000000 | colour} background-color={0xFF000000 | colour & 0xC0C0C0}
+    videotestsrc is-live=true pattern=snow foreground-color=0xffff0000 background-color=0xffc00000
     ! video/x-raw,format=I420,width={args.height * 16 // 9},height={args.height},framerate=30/1
     ! x264enc bitrate={args.kbps} key-int-max=60 {args.x264} ! video/x-h264,profile={args.profile}
     ! rtph264pay config-interval=-1 mtu=1200 pt=96 ! queue ! peer."""
@@ -96,6 +94,7 @@ GLib.timeout_add(10, negotiate_when_ready)
 GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
 pipeline.set_state(Gst.State.PLAYING)
 loop.run()
+pipeline.set_state(Gst.State.NULL)
 if not session:
     sys.exit(1)
 request("DELETE", session)

@@ -155,7 +155,7 @@ function drawTile(seat) {
   if (video.srcObject !== seat.stream) video.srcObject = seat.stream;
   tile.classList.toggle("talking", seat.talking);
   tile.classList.toggle("dark", !seat.showsVideo);
-  tile.classList.toggle("screen", seat.video === "screen" && seat.showsVideo);
+  tile.classList.toggle("screen", seat.video === "screen" && seat.showsVideo && !seat.self);
   video.classList.toggle("mirror", seat.self && seat.video === "camera");
   tile.style.order = seat.seat;
   [note.textContent, note.className] =
