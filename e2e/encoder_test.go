@@ -36,7 +36,7 @@ func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 		encoder *exec.Cmd
 		first   int // the last segment that ends within 3 s of the offer
 	}{
-		{flags: []string{"--kbps=800"}},
+		{flags: []string{"--kbps=800", "--careless", "--wait=1"}},
 		{flags: []string{"--kbps=4000", "--profile=high", "--passive"}},
 	}
 	for i := range runs {

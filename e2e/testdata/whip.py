@@ -8,6 +8,7 @@ Like a broadcast encoder, it has no RTX, and sends a keyframe every 2 s.
 import argparse
 import signal
 import sys
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -28,6 +29,8 @@ parser.add_argument("--profile", default="constrained-baseline")
 parser.add_argument("--x264", default="tune=zerolatency speed-preset=superfast", help="properties of x264enc")
 parser.add_argument("--passive", action="store_true", help="wait for the other end to start DTLS, as FFmpeg's muxer does")
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
+parser.add_argument("--careless", action="store_true", help="never tell the pipeline its latency, which makes its sender reports wrong by seconds")
+parser.add_argument("--wait", type=float, default=0, help="seconds between the start of the pipeline and the offer")
 args = parser.parse_args()
 
 video = f"""
@@ -84,12 +87,14 @@ def negotiate_when_ready():
     """The offer names the encoders' parameters, which are known once each has put out a frame."""
     if not all(pad.has_current_caps() for pad in peer.sinkpads):
         return GLib.SOURCE_CONTINUE
+    time.sleep(args.wait)
     negotiate()
     return GLib.SOURCE_REMOVE
 
 
 pipeline.get_bus().add_signal_watch()
-pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
+if not args.careless:
+    pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
 GLib.timeout_add(10, negotiate_when_ready)
 GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
 pipeline.set_state(Gst.State.PLAYING)

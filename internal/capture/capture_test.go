@@ -436,3 +436,28 @@ func TestAnEncoderWithASlowHandshakeIsSoonMixedAndNeverAskedForReports(t *testin
 		t.Errorf("a packet of %v was left out", placed)
 	}
 }
+
+// These are the reports of a GStreamer pipeline that does not know its latency. Its first waited behind its backlog.
+func TestAnEncodersRareAndWrongReportsMisplaceNothing(t *testing.T) {
+	const flight = 40 * ms
+	for _, rtt := range []time.Duration{145 * ms, 2 * time.Second} {
+		line := newPipeline()
+		line.SendOnly()
+		for age := time.Duration(0); age < 30*time.Second; age += 20 * ms {
+			now, ticks := epoch.Add(age+flight), func(d time.Duration) uint32 { return uint32(8 * d / ms) }
+			if age%(40*ms) == 0 {
+				line.SentReport(false)
+			}
+			switch age {
+			case 500 * ms:
+				line.RTCP(now, []Report{report(rtc.Audio, now, ticks(age+2600*ms))}, &Echo{RTT: rtt})
+			case 23 * time.Second:
+				line.RTCP(now, []Report{report(rtc.Audio, now, ticks(2*age))}, nil)
+			}
+			s := line.packet(now, rtc.Audio, rtc.Seq(age/ms), ticks(age))
+			if miss := s.Capture.Sub(epoch.Add(age)); s.Unbounded && age > 1200*ms || !s.Unbounded && miss.Abs() > 25*ms {
+				t.Fatalf("after an echo of %v, the packet of %v is stamped %+v, %v from its capture", rtt, age, s, miss)
+			}
+		}
+	}
+}

@@ -57,7 +57,7 @@ type Report struct {
 // Where its lower bounds come from depends on the sender:
 //   - A sender report that shares a datagram with an echo was written within that RTT. This is exact.
 //   - Browsers send the two apart. Then a steady path carried the frames around an echo no slower than the echo itself.
-//   - WHIP encoders echo nothing. They have to be believed: the quickest of a steady run of frames is taken to have met no queue.
+//   - WHIP encoders echo nothing, or too seldom. They have to be believed: the quickest of a steady run of frames is taken to have met no queue.
 type Connection struct {
 	tracks [rtc.Kinds]track
 	layers []track // of simulcast, after the first to arrive. Each has timestamps of its own.
@@ -89,11 +89,11 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 	}
 }
 
-// SendOnly notes that the sender can receive no media, like a WHIP encoder.
+// SendOnly notes that the sender can receive no media, like a WHIP encoder. Its frames are then placed by their arrivals.
 //
-// No echo is expected of it, so a slow handshake is no reason to wait for one: an encoder that had to
-// retransmit a DTLS flight would be left out of the feed for 11 s. It is not asked for sender reports either.
-// They would only place it after a move, which it never makes, and such a request hangs GStreamer 1.22.
+// Such a sender has nothing to report on, so no echo is waited for, however slow the handshake was. An echo that comes
+// all the same is ignored: the next may be 20 s away, and until then nothing would correct a bound that was wrong.
+// It is not asked for sender reports either. They serve a move, which it never makes, and the request hangs GStreamer 1.22.
 func (c *Connection) SendOnly() { c.sendOnly, c.echoDue = true, 0 }
 
 // SentReport notes that we have sent a sender report, and whether the speaker has media to
@@ -133,7 +133,7 @@ func (c *Connection) NoEcho() { c.deaf = true }
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
 func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 	sent := interval{-unknown, unknown}
-	if echo != nil {
+	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
 		if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
 			c.minRTT = rtt
