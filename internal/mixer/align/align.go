@@ -39,7 +39,7 @@ type Aligner struct {
 	engine  media.Engine
 
 	featured room.Speaker
-	videoOff [room.MaxSeats]bool
+	video    [room.MaxSeats]room.VideoSource
 	speakers []*speaker
 	spells   [room.MaxSeats]spell
 	cursors  [room.MaxSeats]cursor
@@ -89,7 +89,7 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 	a.featured = seats.Featured()
 	for i, seat := range seats.Seat {
-		a.videoOff[i] = seat.Video == room.NoVideo
+		a.video[i] = seat.Video
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {
@@ -153,10 +153,10 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
-		if a.videoOff[seat] {
+		if a.video[seat] == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.
 		} else {
-			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, cur, g)
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, a.video[seat], cur, g)
 		}
 		s.play(c, seat, cur, g)
 	}

@@ -358,6 +358,22 @@ func TestVideoThatIsTurnedOffIsNotHeldByAnyMixer(t *testing.T) {
 	}
 }
 
+func TestAStillScreenStaysForAsLongAsItsSpeakerDoes(t *testing.T) {
+	g := &guest{stalls: between(10*second, time.Hour), link: func(s *sending, _ *rand.Rand) {
+		if s.Video && s.truth.At > second {
+			s.copies = 0
+		}
+	}}
+	r := newRig(t, feed.Standard, g)
+	r.change(room.ScreenOn, 0)
+	if r.runTo(10 * second); !g.showing {
+		t.Error("the screen is gone")
+	}
+	if r.runTo(14 * second); g.showing {
+		t.Error("the screen is shown 4 s after its speaker vanished")
+	}
+}
+
 func TestASuccessorDoesNotMixTheMutedGapOfASpellThatItNeverSaw(t *testing.T) {
 	g := new(guest)
 	r := newRig(t, feed.Standard, new(guest), g)

@@ -153,7 +153,7 @@ func (s *speaker) decode(g *grid, report *Report) {
 // show gives each feed frame the speaker's earliest frame within its window that the feed has
 // not had. The windows overlap, so a frame that just misses one takes the next, and those behind
 // it queue up after it rather than push it out.
-func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *grid) {
+func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoSource, cur *cursor, g *grid) {
 	var image media.Picture
 	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing && i >= 0 {
 		image, s.frames[i].shown = s.frames[i].image, true
@@ -168,7 +168,11 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, cur *cursor, g *gr
 			cur.video.advance(p.place)
 			image, p.shown = p.image, true
 		}
-		if g.frame(i).Sub(cur.video.Capture).Abs() > maxHold {
+		heard := cur.video.Capture
+		if source == room.Screen {
+			heard = max(heard, cur.audio.Capture) // A screen on which nothing moves may send no frames.
+		}
+		if g.frame(i).Sub(heard).Abs() > maxHold {
 			image = nil
 		}
 		if image != nil {

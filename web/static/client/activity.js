@@ -31,10 +31,10 @@ export class Activity {
     return performance.now() - (this.#poorAt.get(slot) ?? -Infinity) < POOR_FOR_MS;
   }
 
-  /** Returns the times of the first and the latest frame of a slot's video, unless that has stopped. @param {number} slot */
-  videoRun(slot) {
+  /** Returns the times of the first and the latest frame of a slot's video, unless it had stopped by a time. @param {number} slot */
+  videoRun(slot, by = performance.now()) {
     const run = this.#videoRuns.get(slot);
-    return run && performance.now() - run.to < VIDEO_STOP_MS ? run : undefined;
+    return run && by - run.to < VIDEO_STOP_MS ? run : undefined;
   }
 
   /** @param {any[]} stats A connection's, whose sections are ours and then two for each slot. */

@@ -71,8 +71,8 @@ export class Speaker extends EventTarget {
   /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
   #announced;
   #announcing = false;
-  /** When signaling said that each speaker's video is off, by their seat. @type {number[]} */
-  #videoOffAt = [];
+  /** When signaling last said what each speaker's video is, by their seat. @type {number[]} */
+  #videoSaidAt = [];
   #configuration;
   #stop = new AbortController();
   #joinedAt = 0;
@@ -165,18 +165,25 @@ export class Speaker extends EventTarget {
       const slot = self ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
       // Media that arrives outranks signaling, which may be down while a speaker returns or turns their camera on.
       const disconnected = this.#disconnected.includes(speaker) && !this.#activity.receiving.has(slot);
-      const run = this.#activity.videoRun(slot);
-      const moving = !!run && (said.video !== "off" || run.to - Math.max(run.from, this.#videoOffAt[seat]) > LIVE_VIDEO_MS);
       const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
       return {
         seat, speaker, name, mutedBy, self, micOff, video, disconnected, spotlit: speaker === this.#spotlight,
         undecodable: this.#unseen(speaker, this.#control.speaker), cannotSeeUs: this.#unseen(this.#control.speaker, speaker),
-        showsVideo: !mutedBy && (self ? video !== "off" : moving && !disconnected),
-        talking: !mutedBy && this.#activity.talking.has(slot), poor: this.#activity.isPoor(slot), late: this.#late.has(speaker),
+        showsVideo: !mutedBy && (self ? video !== "off" : !disconnected && this.#hasVideo(seat, slot)),
+        talking: !mutedBy && this.#activity.talking.has(slot), late: this.#late.has(speaker),
+        poor: this.#activity.isPoor(slot) && (self || video !== "screen"), // A still screen counts as frozen.
         // A seat is discarded as soon as we are told, whatever a relay still sends.
         stream: mutedBy ? null : self ? this.#devices.stream : (this.#active?.slots[slot] ?? null),
       };
     });
+  }
+
+  /** Reports whether the last frame that a slot has decoded is fit to show. @param {number} seat @param {number} slot */
+  #hasVideo(seat, slot) {
+    const [said, saidAt] = [this.#seats[seat].video, this.#videoSaidAt[seat]];
+    // A screen on which nothing moves may send no frames.
+    const run = this.#activity.videoRun(slot, said === "screen" ? saidAt : undefined);
+    return run !== undefined && (said !== "off" || run.to - Math.max(run.from, saidAt) > LIVE_VIDEO_MS);
   }
 
   /** The name of the relay that we talk through, while it answers. */
@@ -202,7 +209,7 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Signal} signal */
   #hear({ seats, event, relays, notice, presence }) {
     if (seats) [this.#seats, this.asking, this.#spotlight] = [seats.seats, seats.asking ?? [], seats.spotlight ?? 0];
-    if (seats) [this.#silenced, this.#videoOffAt] = [new Set(seats.silenced), seats.seats.map(() => performance.now())];
+    if (seats) [this.#silenced, this.#videoSaidAt] = [new Set(seats.silenced), seats.seats.map(() => performance.now())];
     // A stream opens with the relays, and then repeats the notices that still stand.
     if (relays && relays.version === this.#relays.version) this.#late.clear();
     if (event) this.#apply(event);
@@ -235,8 +242,8 @@ export class Speaker extends EventTarget {
     if (op === "unmute" && speaker === this.#control.speaker) setTimeout(() => this.#active?.sendKeyframe(), AIR_LEAD_MS);
     if (op === "mic_on" || op === "mic_off") this.#seats[seat].mic_off = op === "mic_off";
     if (op === "camera_on") delete this.#seats[seat].video;
-    if (op === "screen_on") this.#seats[seat].video = "screen";
-    if (op === "video_off") [this.#seats[seat].video, this.#videoOffAt[seat]] = ["off", performance.now()];
+    if (op === "screen_on") [this.#seats[seat].video, this.#videoSaidAt[seat]] = ["screen", performance.now()];
+    if (op === "video_off") [this.#seats[seat].video, this.#videoSaidAt[seat]] = ["off", performance.now()];
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
   }
 
