@@ -31,6 +31,7 @@ parser.add_argument("--passive", action="store_true", help="wait for the other e
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
 parser.add_argument("--careless", action="store_true", help="never tell the pipeline its latency, which makes its sender reports wrong by seconds")
 parser.add_argument("--wait", type=float, default=0, help="seconds between the start of the pipeline and the offer")
+parser.add_argument("--no-loopback", action="store_true", help="for a cell on another machine")
 args = parser.parse_args()
 
 video = f"""
@@ -45,6 +46,10 @@ audio = f"""
 Gst.init(None)
 pipeline = Gst.parse_launch("webrtcbin name=peer bundle-policy=max-bundle" + (video if args.kbps else "") + (audio if args.hertz else ""))
 peer, loop, session = pipeline.get_by_name("peer"), GLib.MainLoop(), None
+if not args.no_loopback:
+    # Left to itself, libnice leaves out loopback, and so reaches a relay there only by TCP, or not at all.
+    ice = peer.props.ice_agent
+    ice.emit("add-local-ip-address", "127.0.0.1")
 
 
 def request(method, url, sdp=None):

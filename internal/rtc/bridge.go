@@ -25,7 +25,7 @@ const (
 	// A frame may cost its sender two bytes, and costs us a system call. So a bridge forwards at most
 	// this many a second, and TCP holds back the rest. A speaker's limit is above what a loop accepts.
 	strangerFrames = 4
-	speakerFrames  = 1200
+	speakerFrames  = 2400
 )
 
 // Bridge carries one ICE-TCP connection (RFC 6544) to a loop's UDP port and back,
