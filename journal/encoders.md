@@ -14,14 +14,16 @@ We did not have the reviewer's pipeline, so we wrote `e2e/testdata/whip.py`, and
 | what the encoder met | how it showed | now |
 |---|---|---|
 | The offer's profile was `42c01e`, and we looked for `42e0` | 400 | accepted |
-| The limit of 1.3 Mbit/s. The relay NACKed what it had dropped, and dropped the answers | at 108a10a and 1.5 Mbit/s: 489,059 NACKs in 27 s, and 81 frames decoded | the limit is 8 Mbit/s in a real room. At 11 Mbit/s: 20 NACKs in 12 s, and a line in the log |
+| The limit of 1.3 Mbit/s. The relay NACKed what it had dropped, and dropped the answers | at 108a10a and 1.5 Mbit/s: 489,059 NACKs in 27 s, and 81 frames decoded | the limit is 8 Mbit/s in a real room. At 11 Mbit/s: 14 to 70 NACKs in 10 to 12 s, a line in the log, and audio but no video in the feed |
 | Our request for a sender report (RFC 6051), which was added after 108a10a | GStreamer 1.22's RTCP thread hung at its next report, and all media stopped within 0.7 s, in every run with audio | not sent to an encoder |
-| Its first sender report came with an echo, so we took it for an exact bound. It was wrong by 2.6 s, and the next came 7 to 25 s later | blank and silent for 8, 25 and 25 s, in three runs of three | in the second segment of the feed, in both runs |
+| Its first sender report came with an echo, so we took it for an exact bound. In the run that we traced it was wrong by 2.6 s, and the next came 7 s later | blank and silent for 8, 25 and 25 s, in three runs of three | in the first segment after the offer, in three runs of three |
 | We waited for an echo for ten times the length of the handshake | in virtual time, a handshake of 2.2 s cost 23 s | 1 s |
 | x264 puts an access unit delimiter before the SPS | in virtual time, the relay knew of no keyframe after the first | found anywhere in the frame |
 | `a=setup:passive`, which we understand FFmpeg's muxer to send | 400 | the relay starts DTLS |
 | Then its first keyframe overtook the end of our handshake | 57 datagrams dropped, and a keyframe request, which a broadcast encoder may ignore | kept until the keys come |
 | The ICE-TCP bridge passed 1,200 frames a second, less than the relay's new limit | at 11 Mbit/s a queue grew in TCP, and took the audio out of the feed too | 2,400 |
+
+Now 720p and 1080p at 6 Mbit/s, audio alone, video alone, and x264 with its lookahead are each in the first segment that starts after the offer.
 
 The wrong reports come from a pipeline that never handles GStreamer's latency message, as a short script may well not, and that has a backlog when it connects
 (`--careless --wait=2`). Its reports' RTP times then run at about twice the true rate.

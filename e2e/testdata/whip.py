@@ -6,6 +6,7 @@ Like a broadcast encoder, it has no RTX, and sends a keyframe every 2 s.
 """
 
 import argparse
+import os
 import signal
 import sys
 import time
@@ -105,6 +106,6 @@ GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
 pipeline.set_state(Gst.State.PLAYING)
 loop.run()
 pipeline.set_state(Gst.State.NULL)
-if not session:
-    sys.exit(1)
-request("DELETE", session)
+if session:
+    request("DELETE", session)
+os._exit(0 if session else 1)  # On an ordinary exit, the bindings of GStreamer 1.22 free the ICE agent twice.
