@@ -19,7 +19,7 @@ Only the last was built.
 | That, and a choice for each sender when it matters | Chosen. |
 
 The choice is a function of the offers, which both relays get, so they agree without talking. It travels in the primary's presence report, which control already polls,
-and only for rooms whose clients differ. Our client changes codec with `setParameters`, within a second or so, and with no new offer. A stock browser gets the choice as the first codec of its answer.
+and only for rooms whose clients differ. Our client changes codec with `setParameters`, and needs no new offer. A stock browser gets the choice as the first codec of its answer.
 One that ignores a later change is reported by what it really sends.
 
 We accept an H.264-only encoder into a room with a Firefox, and do not refuse either: the feed and the other speakers can show it, and Firefox still hears it.
@@ -32,6 +32,7 @@ The usual cure rewrites them for each listener. That means a copy of every packe
 
 All those fields are optional (RFC 7741), and without them libwebrtc goes by RTP sequence numbers, as it does for H.264. So the relay cuts them off once, as the packet comes in, and a slot knows nothing of VP8.
 What we give up is a receiver's freedom to skip a lost frame of an upper temporal layer. The relay repairs each hop and sends only whole chains, so it never offered that.
+We did not measure what a jump costs: with the fields left in, Chromium still showed a slot's next VP8 source in the end.
 
 ## Opus that never came
 

@@ -91,5 +91,6 @@ libswscale replaced ours. Its `fast_bilinear` does the first row in 0.24 ms, but
 | 720p, 2.5 Mbit/s | 0.23, 0.21 | 0.62, 0.62 | 0.88, 0.94 |
 | 720p, 6 Mbit/s | 0.27, 0.33 | 0.84, 1.08 | 1.10, 1.43 |
 
-Admission charged 0.25 cores whatever the room held. It now charges 0.14, and 0.09 for each speaker, which is the middle row. Our own client costs about the first row, as the mixer takes the
-layer that the tile needs, but a seat is booked before we know who takes it. The handheld footage was dearer than the pattern: six cameras took 0.36 to 0.40 at 360p, and 0.84 to 0.86 at 720p.
+Admission charged 0.25 cores whatever the room held. It now charges 0.14, and 0.09 for each speaker, which is the middle row. Our own client costs less, as the mixer takes the
+layer that the tile needs, but a seat is booked before we know who takes it. Four Chromiums with 720p cameras took 0.35 cores in the codec and 0.08 in the mixer, for a price of 0.50
+(10 s on a machine that they kept 96% busy). The handheld footage was dearer than the pattern: six cameras took 0.36 to 0.40 at 360p, and 0.84 to 0.86 at 720p.

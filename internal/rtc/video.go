@@ -114,7 +114,7 @@ func vp8DescriptorSize(payload []byte) int {
 // AppendPlainVP8 appends a VP8 payload to dst without the optional fields of its descriptor.
 //
 // Those fields number one encoder's pictures and temporal layers. A receiver that is given them relies on
-// them, and discards frames when they jump, as they would whenever a slot changes its source. Without them it
+// them, and may discard frames when they jump, as they would whenever a slot changes its source. Without them it
 // orders frames by RTP sequence number, as it does H.264's, and a slot keeps those numbers continuous.
 func AppendPlainVP8(dst, payload []byte) []byte {
 	if len(payload) == 0 {
