@@ -22,19 +22,19 @@ const (
 // playoutDelay returns the bounds for a slot's jitter buffer: at least enough for one retransmission on either hop.
 // The uplink of a speaker who sends to the other relay is not known.
 func (c *conn) playoutDelay(slot int) rtc.PlayoutDelay {
-	least := retransmissionTime(c.downlink.bandwidth.RandomLoss(), c.path.rtt())
+	least := repairTime(c.downlink.bandwidth.RandomLoss(), c.path.rtt())
 	if speaker := c.stage.seats[room.SeatInSlot(c.seat, slot)].conn; speaker != nil {
-		least = max(least, retransmissionTime(float64(speaker.uplinkLoss), speaker.path.rtt()))
+		least = max(least, repairTime(float64(speaker.uplinkLoss), speaker.path.rtt()))
 	}
 	return rtc.NewPlayoutDelay(min(least, maxPlayoutDelay), maxPlayoutDelay)
 }
 
-// retransmissionTime returns how much later a lost packet arrives over a hop, or zero if too few are lost to wait for
-// them. The request and its answer take an RTT. Before that, the loss must show, at the next frame or in the next
-// transport-cc feedback. Two intervals of the latter allow for either, and for jitter.
-func retransmissionTime(loss float64, rtt time.Duration) time.Duration {
+// repairTime returns how much later than the others a hop may deliver a packet. One that is lost takes an RTT for the
+// request and its answer. Before that, the loss must show, at the next frame or in the next transport-cc feedback,
+// and two intervals of the latter allow for either. If too few are lost to wait for, one interval covers reordering.
+func repairTime(loss float64, rtt time.Duration) time.Duration {
 	if loss <= residualLoss {
-		return 0
+		return arrivalsEvery
 	}
 	return rtt + 2*arrivalsEvery
 }
