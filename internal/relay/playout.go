@@ -13,8 +13,9 @@ import (
 // downlink it holds up to 400 ms. The relay knows both hops, and bounds the buffer with the playout-delay extension.
 // journal/mouth-to-ear.md has the measurements.
 const (
-	// maxPlayoutDelay is what the promised 400 ms leave for the buffer, after two mobile links and the codecs.
-	maxPlayoutDelay = 200 * time.Millisecond
+	// maxPlayoutDelay is what the promised 400 ms leave for the buffer. Two mobile links, the codecs and the display
+	// take 130 ms, and a frame that the encoder skips after a keyframe is replaced up to 70 ms later.
+	maxPlayoutDelay = 180 * time.Millisecond
 	// uplinkLossMemory is the number of reception reports, of any of the speaker's SSRCs, over which loss is averaged.
 	uplinkLossMemory = 32
 )

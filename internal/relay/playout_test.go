@@ -17,8 +17,8 @@ func TestThePlayoutDelayLeavesTimeForARetransmissionOnTheSlowerLossyHop(t *testi
 		from, to uint16 // the least delay, in units of 10 ms
 	}{
 		"clean and far":  {wire{delay: 80 * ms}, 13, 14},
-		"lossy and near": {wire{delay: 25 * ms, loss: 0.05}, 17, 18},
-		"lossy and far":  {wire{delay: 80 * ms, loss: 0.05}, 20, 20},
+		"lossy and near": {wire{delay: 15 * ms, loss: 0.05}, 15, 16},
+		"lossy and far":  {wire{delay: 80 * ms, loss: 0.05}, 18, 18},
 	} {
 		cell := newCell(t)
 		formats := rtc.SpeakerFormats
@@ -35,8 +35,8 @@ func TestThePlayoutDelayLeavesTimeForARetransmissionOnTheSlowerLossyHop(t *testi
 		if _, err := header.Unmarshal(listener.active.seen[rtc.Header{SSRC: last.SSRC, Seq: last.Seq}]); err != nil {
 			t.Fatal(err)
 		}
-		if err := delay.Unmarshal(header.GetExtension(extension)); err != nil || delay.MinDelay < c.from || delay.MinDelay > c.to || delay.MaxDelay != 20 {
-			t.Errorf("an uplink that is %s: got %+v and %v, want a least delay of %d to %d, and at most 20", name, delay, err, c.from, c.to)
+		if err := delay.Unmarshal(header.GetExtension(extension)); err != nil || delay.MinDelay < c.from || delay.MinDelay > c.to || delay.MaxDelay != 18 {
+			t.Errorf("an uplink that is %s: got %+v and %v, want a least delay of %d to %d, and at most 18", name, delay, err, c.from, c.to)
 		}
 	}
 }

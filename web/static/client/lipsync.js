@@ -4,10 +4,11 @@
 // relays answer with separate streams, which turns it off. Here audio waits only as far as a viewer would otherwise
 // notice, and never for so long that people talk over each other.
 
-// Viewers accept audio that is up to 90 ms ahead of the lips (ITU-R BT.1359).
-const LEAD_MS = 80;
-// A relay lets video wait for 200 ms at most, whatever the browser's own target is.
-const MAX_VIDEO_BUFFER_MS = 200;
+// Viewers accept audio that is up to 90 ms ahead of the lips (ITU-R BT.1359). Video takes about 20 ms more than audio
+// outside its jitter buffer, which leaves this much between the two buffers.
+const LEAD_MS = 70;
+// A relay lets video wait for 180 ms at most, whatever the browser's own target is.
+const MAX_VIDEO_BUFFER_MS = 180;
 // The audio jitter buffer works in whole packets.
 const PACKET_MS = 20;
 // The video's target is averaged for this long, so that a short freeze does not move the audio.
