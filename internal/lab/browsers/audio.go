@@ -24,9 +24,11 @@ const (
 	speechDB = 6
 	// The alignment pays this much, in decibels of mismatch, to change its delay by one hop or by any amount.
 	stepCost, jumpCost = 1.5, 25
-	// Speech was not heard if it differs from what was played by more than unheardDB on average, over the block and
-	// unheardReach blocks on either side. Opus alone makes it differ by 1 dB, and one concealed packet by 2 or 3.
-	unheardDB, unheardReach = 5, 3
+	// A block is missing if it differs by more than missingDB from what was played. Opus alone makes it differ by 1 dB.
+	missingDB = 5
+	// A missing block was not heard if most of the blocks within unheardReach of it are missing too, which takes 80 ms.
+	// A shorter gap is concealed, and counts in that figure alone.
+	unheardReach = 3
 )
 
 // A recording is the audio of one track.
@@ -113,25 +115,18 @@ func mouthToEar(mouth, ear recording, w window) (delays []delay) {
 	said := spectrogram(mouth.place(w, true))
 	heard := spectrogram(ear.place(window{w.from, w.to + float64(lags*hopMs)}, false))
 	path := align(said, heard)
-	mismatch := make([]float64, len(path))
+	missing := make([]float64, len(path)) // 1 or 0
 	for block, lag := range path {
-		mismatch[block] = said[block*blockHops].distance(&heard[block*blockHops+lag])
-	}
-	isSpeech := func(block int) bool {
-		return block >= 0 && block < len(path) && said[block*blockHops].distance(&spectrum{}) >= speechDB
+		if said[block*blockHops].distance(&heard[block*blockHops+lag]) > missingDB {
+			missing[block] = 1
+		}
 	}
 	for block, lag := range path {
-		if !isSpeech(block) {
+		if said[block*blockHops].distance(&spectrum{}) < speechDB {
 			continue
 		}
-		var nearby []float64
-		for other := block - unheardReach; other <= block+unheardReach; other++ {
-			if isSpeech(other) {
-				nearby = append(nearby, mismatch[other])
-			}
-		}
 		d := delay{at: w.from + float64(block*blockHops*hopMs), ms: float64(lag * hopMs)}
-		if mean(nearby) > unheardDB {
+		if nearby := missing[max(0, block-unheardReach):min(len(path), block+unheardReach+1)]; missing[block] > 0 && mean(nearby) > 0.5 {
 			d.ms = math.Inf(1)
 		}
 		delays = append(delays, d)
@@ -156,7 +151,7 @@ func align(said, heard []spectrum) []int {
 			}
 			cameFrom[block][lag] = uint16(from)
 			// Capping the mismatch keeps speech that was lost from being matched with other speech that merely resembles it.
-			cost[lag] = least + min(unheardDB, said[block*blockHops].distance(&heard[block*blockHops+lag]))
+			cost[lag] = least + min(missingDB, said[block*blockHops].distance(&heard[block*blockHops+lag]))
 		}
 	}
 	for block, lag := len(path)-1, cheapest(); block >= 0; block-- {
