@@ -13,9 +13,8 @@ const (
 	deepQueues = 3
 	lostShare  = 8
 	// A stall at either end looks the same for a moment, so the signs must last for signWindows times a Window.
+	// They are timed and not counted, because a full queue drops most of our sender reports too.
 	signWindows = 6
-	// A full queue drops most of our sender reports too. They go more often while one packet in heavyShare is NACKed.
-	heavyShare = 3
 
 	// A trial lasts trialIntervals times probeInterval: a wait for keyframes, and as long again for a queue to build.
 	trialIntervals = 3
@@ -47,8 +46,7 @@ func (e *Estimator) Nacked() { e.reports.nacked++ }
 
 // WantsReports reports whether the RTT should be sampled in every Window.
 func (e *Estimator) WantsReports() bool {
-	r := &e.reports
-	return (r.firstSign != 0 || e.Limited() || r.nacked > minSamples && r.nacked*heavyShare > r.packets) && !e.perPacket()
+	return (e.reports.firstSign != 0 || e.Limited()) && !e.perPacket()
 }
 
 // Report takes how far the RTT of a receiver report is above the minimum, and reports whether that shows new congestion.
