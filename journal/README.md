@@ -69,6 +69,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [A room has no codec](a-rooms-codec.md): each sender is told what the others can decode.
+- [Bandwidth](bandwidth.md) is measured while a queue stands, by our own estimator: pion's and LiveKit's take random loss for congestion.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
 - [Timer slack](timer-slack.md) of 1 ms takes 4% off relays and mixers.
 
