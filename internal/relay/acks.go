@@ -76,14 +76,14 @@ func (c *conn) number(now clock.Time, p outgoing) uint16 {
 	seq, e := l.next, logEntry{sentAt: shorten(now), firstSentAt: shorten(now), slot: -1}
 	if slot, kind, ok := rtc.SlotOf(p.header.SSRC); ok && kind == rtc.Video {
 		e.slot, e.seq = int8(slot), uint16(p.header.Seq)
-		if p.header.Seq <= openingBurst {
-			e.status = missing
-		}
 	} else if slot, ok := rtc.SlotOfRepair(p.header.SSRC); ok && p.rtx {
 		e.slot, e.seq = int8(slot), binary.BigEndian.Uint16(p.payload)
 		if earlier := l.next.Widen(p.record.transportSeq); l.holds(earlier) {
 			e.firstSentAt = l.entry(earlier).firstSentAt
 		}
+	}
+	if e.slot >= 0 && e.seq <= openingBurst {
+		e.status = missing
 	}
 	*l.entry(seq) = e
 	l.next, l.judged = seq+1, max(l.judged, seq+1-logSize)
@@ -148,7 +148,7 @@ func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
 	}
 	// The packet may have been sent again since, in answer to a NACK.
 	if sent := c.downlink.videos[e.slot].find(e.seq); sent != nil && sent.transportSeq == uint16(l.judged) {
-		c.plan(request{now, rtc.SlotSSRC(int(e.slot), rtc.Video), e.seq}, rtc.Video)
+		c.plan(request{at: now, ssrc: rtc.SlotSSRC(int(e.slot), rtc.Video), seq: e.seq, final: true}, rtc.Video)
 	}
 }
 

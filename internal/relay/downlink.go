@@ -78,7 +78,7 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 		if record == nil {
 			return sent
 		}
-		c.queueVideo(now, slot, h, &p, record)
+		c.queueVideo(slot, h, &p, record)
 	}
 	c.stage.hurry()
 	return sent

@@ -30,7 +30,7 @@ type queuedFrame struct {
 }
 
 // queueVideo queues a slot's video packet for its first transmission.
-func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packet, sent *sentPacket) {
+func (c *conn) queueVideo(slot int, h rtc.Header, p *trunk.Packet, sent *sentPacket) {
 	core := c.core()
 	paddable := !c.downlink.bandwidth.Limited() // Padding for GSO saves our CPU at the cost of the listener's bandwidth.
 	core.outbox.add(outgoing{header: c.address(h, slot, p), payload: p.Payload, paddable: paddable, record: &sent.wireRecord})
@@ -51,8 +51,9 @@ func (c *conn) queueVideo(now clock.Time, slot int, h rtc.Header, p *trunk.Packe
 func (c *conn) needsFEC(now clock.Time, f queuedFrame) bool {
 	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.
 	late := now.Sub(f.capture)+2*c.path.rtt() > repairDeadline
-	b := &c.downlink.bandwidth
-	return (late || f.packets >= largeFrame) && b.RandomLoss() > residualLoss && !b.Congested()
+	d := c.downlink
+	wanted := late && d.repair.budget.allows(lateFECShare) || f.packets >= largeFrame && d.repair.budget.allows(optionalShare)
+	return wanted && d.bandwidth.RandomLoss() > residualLoss && !d.bandwidth.Congested()
 }
 
 // queueFEC queues FEC for those of the frames noted by queueVideo that need it. FEC covers the padding, so their
@@ -64,7 +65,7 @@ func (c *conn) queueFEC(now clock.Time) {
 			continue
 		}
 		groups := (f.packets + maxFECGroup - 1) / maxFECGroup
-		for i := 0; i < groups && c.downlink.repair.budget.allows(fecShare); i++ {
+		for i := range groups {
 			c.protect(f, f.first+rtc.Seq(i*f.packets/groups), f.first+rtc.Seq((i+1)*f.packets/groups))
 		}
 	}
@@ -77,6 +78,7 @@ func (c *conn) protect(f queuedFrame, first, end rtc.Seq) {
 	var p trunk.Packet
 	for seq := first; seq < end; seq++ {
 		if h, sent, ok := c.downlink.videos[f.slot].again(uint16(seq), &p); ok {
+			sent.hasFEC = true
 			core.fec.Add(c.address(h, f.slot, &p), p.Payload, int(sent.padding))
 		}
 	}

@@ -39,6 +39,7 @@ type wireRecord struct {
 	transportSeq uint16 // of its latest transmission
 	padding      uint8
 	redDepth     uint8
+	hasFEC       bool
 }
 
 // size returns the size of the sealed datagram, if its cipher has the longest tag.

@@ -101,7 +101,7 @@ func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
 		link     wire
 		from, to float64 // the bytes of FEC for each of video
 	}{
-		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, 0.3, 0.55},
+		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, 0.3, 0.6},
 		{"a long RTT and no loss", wire{delay: 100 * ms}, 0, 0},
 		{"a short RTT, where only the keyframes are large enough", wire{delay: 20 * ms, loss: 0.03}, 0.02, 0.06},
 	} {

@@ -37,6 +37,8 @@ type request struct {
 	at   clock.Time
 	ssrc uint32
 	seq  uint16
+	// final is set if feedback has shown the packet lost. The budget allowed it then, and no NACK need ever follow.
+	final bool
 }
 
 func (r *repair) answeredSince(t clock.Time, q request) bool {
@@ -67,7 +69,7 @@ func (p *path) sameRequest() time.Duration {
 }
 
 func (c *conn) receiveNACK(now clock.Time, ssrc uint32, seq uint16) {
-	d, q := c.downlink, request{now, ssrc, seq}
+	d, q := c.downlink, request{at: now, ssrc: ssrc, seq: seq}
 	slot, kind, ok := rtc.SlotOf(ssrc)
 	switch {
 	case !ok || c.crossed(q, slot, kind) || d.repair.answeredSince(now.Add(-c.path.sameRequest()), q):
@@ -128,12 +130,14 @@ func (c *conn) retransmitOne(q request) {
 	if kind == rtc.Audio {
 		share, find = audioShare, c.audioAgain
 	}
-	if !r.budget.allows(share) {
+	if !q.final && !r.budget.allows(share) {
 		core.counts[countRetransmitRefused]++
 		return
 	}
 	again, ok := find(slot, q.seq)
-	for n := 0; ok && n < c.path.copies() && (n == 0 || r.budget.allows(secondCopyShare)); n++ {
+	// A packet that had FEC has most likely been recovered.
+	twice := c.path.copies() > 1 && (again.record == nil || !again.record.hasFEC)
+	for n := 0; ok && (n == 0 || n == 1 && twice && r.budget.allows(optionalShare)); n++ {
 		if again.rtx {
 			r.rtxSeq[slot]++
 			again.header.Seq = rtc.Seq(r.rtxSeq[slot])
