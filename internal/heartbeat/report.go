@@ -30,6 +30,10 @@ type Report struct {
 	Lateness time.Duration `json:"lateness,omitempty"`
 	// Shelters says that some room's speakers are using this relay, its standby.
 	Shelters bool `json:"shelters,omitempty"`
+	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them
+	// share their room with a stock client, which makes the room dearer to forward.
+	Listeners      int `json:"listeners,omitempty"`
+	StockListeners int `json:"stock_listeners,omitempty"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its

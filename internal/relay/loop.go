@@ -61,6 +61,8 @@ type loop struct {
 	// For the heartbeat.
 	lateness latenessMeter
 	shelters atomic.Bool // see stage.shelters
+	// See core.listeners.
+	listeners, stockListeners atomic.Int64
 
 	mu           sync.Mutex
 	inbox, spare inbox
@@ -147,6 +149,9 @@ func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
 	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
+	all, stock := l.core.listeners()
+	l.listeners.Store(int64(all))
+	l.stockListeners.Store(int64(stock))
 }
 
 // step takes in all that has arrived, and has the core send what is due.

@@ -41,6 +41,19 @@ func tickFor(tick time.Duration, stock bool) time.Duration {
 	return tick
 }
 
+// listeners counts the listeners of the synthetic rooms, and those of them whose room has the stock tick.
+// A real room's price assumes that tick, so admission needs no count of those.
+func (c *core) listeners() (all, stock int) {
+	for _, s := range c.stages {
+		if _, n := s.attendance(); !s.assignment.real {
+			if all += n; s.stock {
+				stock += n
+			}
+		}
+	}
+	return all, stock
+}
+
 // average returns an exponential moving average after a sample that held for some time.
 func average(mean, sample float64, held time.Duration) float64 {
 	return mean + (sample-mean)*float64(held)/float64(averagingTime+held)

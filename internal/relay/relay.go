@@ -171,6 +171,8 @@ func (r *relay) report() (report heartbeat.Report) {
 	for _, l := range r.loops {
 		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
 		report.Shelters = report.Shelters || l.shelters.Load()
+		report.Listeners += int(l.listeners.Load())
+		report.StockListeners += int(l.stockListeners.Load())
 	}
 	return report
 }

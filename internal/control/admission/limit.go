@@ -157,8 +157,14 @@ func (c *Controller) syncLimit() []limit {
 	return []limit{l}
 }
 
-// measured returns the usage that no room books, from the latest heartbeats: the viewers' and control's.
+// measured returns the usage that no room books, from the latest heartbeats: the stock clients', the viewers' and control's.
 func (c *Controller) measured() (u usage) {
+	// A seat is booked before its client is known, so the speakers who are still to come are taken to be like those who listen.
+	var listeners, stock int
+	for _, n := range c.cell.Available(ledger.Relay) {
+		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
+	}
+	u[relayCPU] = int64(stockSurcharge * float64(c.booked[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
 	for _, n := range c.cell.Available(ledger.Edge) {
 		u[edgeCPU] += int64(1e6 * n.Report.Busy)
 		u[edgeBytes] += n.Report.Egress

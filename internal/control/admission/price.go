@@ -20,7 +20,8 @@ const (
 	storeCPU
 	edgeCPU
 	controlCPU
-	realCPU // The part of mixerCPU that needs the real engine.
+	realCPU      // The part of mixerCPU that needs the real engine.
+	syntheticCPU // The part of relayCPU that is for synthetic rooms.
 
 	// The traffic of all of a role's nodes in their busier direction, in bytes a second.
 	relayBytes
@@ -32,6 +33,10 @@ const (
 	roomCount
 	terms
 )
+
+// stockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
+// downlink FEC and transport-cc. journal/admission.md has the measurement.
+const stockSurcharge = 0.5
 
 // copies is how many stores keep each pack.
 const copies = 3
@@ -74,6 +79,9 @@ func price(p *room.Placement, speakers int) (u usage) {
 		t = thinTariff
 	}
 	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*pairs, t.stream*(pairs+n)
+	if p.Engine != room.Real {
+		u[syntheticCPU] = u[relayCPU]
+	}
 	u[mixerCPU], u[mixerBytes] = t.encode+t.decode*n, max(t.stream*n, copies*t.feed)
 	u[storeCPU], u[storeBytes] = t.store, copies*t.feed
 	u[edgeBytes], u[feedBytes], u[roomCount] = t.feed, t.feed, 1
