@@ -40,6 +40,14 @@ const (
 	// history is how far back a watch can resume. Heads are rewritten twice a
 	// second, so it is this that sets the size of the database.
 	history = 5 * time.Second
+	// etcd acknowledges a write once it is in the WAL, and later flushes it to the database's file. It applies and reads
+	// nothing during the two fsyncs of a flush, which take 20 to 60 ms on a starved member. By default it flushes
+	// ten times a second, and again after each 1,000 revisions that it compacts.
+	//
+	// writesPerFlush is about a megabyte. It bounds what a restart replays, and the buffer that reads must copy.
+	writesPerFlush = 2000
+	// compactedPerFlush revisions take 10 to 50 ms of CPU to compact, during which nothing is applied either.
+	compactedPerFlush = 5000
 	// passTimeout is how long to wait for a handover, which Raft gives up after one
 	// election's worth of ticks. On a lossy link it takes a few tries.
 	passTimeout = 2 * electionTicks * tick
@@ -112,6 +120,9 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 
 		AutoCompactionMode:      "periodic",
 		AutoCompactionRetention: history,
+		CompactionBatchLimit:    compactedPerFlush,
+		BackendBatchLimit:       writesPerFlush,
+		BackendBatchInterval:    history, // Each compaction ends in a flush, so a longer interval would change nothing.
 		MaxWALFiles:             2,
 		MaxSnapFiles:            2,
 		// At its quota etcd raises an alarm that refuses every write, those that end rooms too, until
