@@ -30,9 +30,6 @@ const (
 	// maxWrites bounds those that are not durable yet, so that stores that come back
 	// from an outage are met by a few large packs and not by a stampede.
 	maxWrites = 8
-	// maxCommits is how many commits may be at the ledger before packs leave only when they are full.
-	// That takes a ledger that needs 300 ms for one, and it then gets fewer and larger transactions.
-	maxCommits = 3
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -92,7 +89,8 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		due(now.Add(packInterval))
 	}
 	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
-		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) >= maxCommits || !due(p.sealAt)) {
+		// As in Nagle's algorithm, only a full pack leaves while a commit is unanswered. So a slow ledger gets fewer, larger ones.
+		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) > 0 || !due(p.sealAt)) {
 			break
 		}
 		p.seal(now)

@@ -436,3 +436,21 @@ func TestASlowLedgerGetsFewerCommitsAndKeepsUp(t *testing.T) {
 		t.Errorf("%d parts took %d commits and %d writes of a head", rooms*parts, commits, advances)
 	}
 }
+
+func TestPartsShareOnePackWhileACommitIsUnanswered(t *testing.T) {
+	w := newWorld(t)
+	m := w.mixer(1, 1, "red", "blue", "green")
+	m.settle()
+	m.add("red", "a")
+	m.run(m.poll()...)
+	slow := m.poll()
+	m.add("blue", "x")
+	m.want("")
+	m.add("green", "y")
+	m.want("")
+	m.run(slow...)
+	m.want("red committed 1, blue committed 1, green committed 1")
+	if packs := m.Counts().Packs; packs != 2 {
+		t.Errorf("the parts took %d packs, want 2", packs)
+	}
+}
