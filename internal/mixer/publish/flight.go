@@ -30,8 +30,6 @@ const (
 	// maxWrites bounds those that are not durable yet, so that stores that come back
 	// from an outage are met by a few large packs and not by a stampede.
 	maxWrites = 8
-	// maxRest bounds the pause after a room's commit, which is otherwise four times the ledger's latency.
-	maxRest = 1500 * time.Millisecond
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -47,7 +45,6 @@ type flight struct {
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
 	running bool
-	started clock.Time // when the job last began to run
 	retryAt clock.Time
 }
 
@@ -103,7 +100,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 			fl.job = fl.commit()
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
-			fl.running, fl.started = true, now
+			fl.running = true
 			jobs = append(jobs, fl.job)
 		}
 	}
@@ -142,9 +139,6 @@ func (p *Publisher) enqueue(f *feedState) {
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
 		if f.packed > 0 && (f.saved || f.committing || now.Sub(f.packedAt).Abs() < gatherTime) {
-			return false
-		}
-		if now.Sub(f.committedAt).Abs() < min(4*p.commitLatency, maxRest) {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
@@ -250,7 +244,7 @@ func (s share) advance() ledger.Advance {
 
 // land ends a flight with the ledger's verdict on each of its shares. With no verdicts the
 // pack was void: the stores gave it up because it stayed uncommitted, and it is packed again.
-func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) {
+func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == fl })
 	for i, s := range fl.shares {
 		f := s.feed
@@ -259,7 +253,7 @@ func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) 
 		case verdicts == nil:
 			p.repack(f)
 		case verdicts[i].Committed:
-			f.head, f.committedAt = verdicts[i].Head, now
+			f.head = verdicts[i].Head
 			p.committed(s)
 		default:
 			if verdicts[i].Head.Rev != f.head.Rev {
