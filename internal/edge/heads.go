@@ -222,16 +222,12 @@ func (h *heads) watch(id room.ID) *watched {
 func (h *heads) follow(ctx context.Context) {
 	ticker := time.NewTicker(pollTick)
 	defer ticker.Stop()
-	var restUntil time.Time // The ledger is left alone for as long as the last poll took.
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			if began := time.Now(); began.After(restUntil) {
-				h.poll(ctx, true)
-				restUntil = time.Now().Add(time.Since(began))
-			}
+			h.poll(ctx, true)
 		case <-h.hurry:
 			h.poll(ctx, false)
 			time.Sleep(pollGap)

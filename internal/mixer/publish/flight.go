@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -46,7 +45,6 @@ type flight struct {
 	// job is what must be done next. It is nil between the write and the commit.
 	job     Job
 	running bool
-	started clock.Time // when the job last began to run
 	retryAt clock.Time
 }
 
@@ -91,12 +89,6 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		due(now.Add(packInterval))
 	}
 	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
-		if p.commitLatency > packInterval { // The queue stays here, where the room that has waited longest can go first.
-			if len(p.flights) > 0 {
-				break
-			}
-			slices.SortStableFunc(p.waiting, func(a, b *feedState) int { return cmp.Compare(a.committedAt, b.committedAt) })
-		}
 		// As in Nagle's algorithm, only a full pack leaves while a commit is unanswered. So a slow ledger gets fewer, larger ones.
 		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) > 0 || !due(p.sealAt)) {
 			break
@@ -108,7 +100,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 			fl.job = fl.commit()
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
-			fl.running, fl.started = true, now
+			fl.running = true
 			jobs = append(jobs, fl.job)
 		}
 	}
@@ -252,7 +244,7 @@ func (s share) advance() ledger.Advance {
 
 // land ends a flight with the ledger's verdict on each of its shares. With no verdicts the
 // pack was void: the stores gave it up because it stayed uncommitted, and it is packed again.
-func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) {
+func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 	p.flights = slices.DeleteFunc(p.flights, func(other *flight) bool { return other == fl })
 	for i, s := range fl.shares {
 		f := s.feed
@@ -261,7 +253,7 @@ func (p *Publisher) land(now clock.Time, fl *flight, verdicts []ledger.Verdict) 
 		case verdicts == nil:
 			p.repack(f)
 		case verdicts[i].Committed:
-			f.head, f.committedAt = verdicts[i].Head, now
+			f.head = verdicts[i].Head
 			p.committed(s)
 		default:
 			if verdicts[i].Head.Rev != f.head.Rev {

@@ -107,11 +107,10 @@ func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) erro
 func (j *commitJob) finish(p *Publisher, now clock.Time) {
 	switch {
 	case j.err == nil:
-		p.commitLatency += (now.Sub(j.flight.started).Abs() - p.commitLatency) / 4
-		p.land(now, j.flight, j.verdicts)
+		p.land(j.flight, j.verdicts)
 	case errors.Is(j.err, ledger.ErrVoid):
 		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
-		p.land(now, j.flight, nil)
+		p.land(j.flight, nil)
 	default:
 		// The commit may have applied. Only the same one again can tell.
 		p.retry(j.flight, now)

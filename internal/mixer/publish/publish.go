@@ -106,8 +106,6 @@ type Publisher struct {
 	savedAt  clock.Time    // and when it did
 	outcomes []Outcome
 	counts   Counts
-
-	commitLatency time.Duration // a moving average
 }
 
 // A feedState is one claim's hold on a room's feed.
@@ -134,8 +132,6 @@ type feedState struct {
 	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool
-
-	committedAt clock.Time
 }
 
 // next returns the number of the part that the room should add.

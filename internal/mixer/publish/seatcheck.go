@@ -33,9 +33,7 @@ func (f *feedState) clearedParts() int { return int(max(f.cleared, f.head.Next) 
 
 // keepingUp reports whether the room's commits are slow but flowing. The one that is at the ledger will then
 // say as much as a check would, and checks of all such rooms would be a third of a slow ledger's reads.
-func (f *feedState) keepingUp() bool {
-	return (f.committing || f.packed == 0) && len(f.parts) <= maxShare/2
-}
+func (f *feedState) keepingUp() bool { return f.committing && len(f.parts) <= maxShare/2 }
 
 // fence returns the revision of the seats that must still stand for the room's first n
 // parts to be committed. The first part that is not cleared has the oldest.
