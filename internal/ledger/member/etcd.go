@@ -46,8 +46,8 @@ const (
 	//
 	// writesPerFlush is about a megabyte. It bounds what a restart replays, and the buffer that reads must copy.
 	writesPerFlush = 2000
-	// compactedPerFlush revisions take 10 to 50 ms of CPU to compact, during which nothing is applied either.
-	compactedPerFlush = 5000
+	// compactedPerFlush revisions take about 50 ms of CPU to compact, during which nothing is applied either.
+	compactedPerFlush = 20_000
 	// passTimeout is how long to wait for a handover, which Raft gives up after one
 	// election's worth of ticks. On a lossy link it takes a few tries.
 	passTimeout = 2 * electionTicks * tick
