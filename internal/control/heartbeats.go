@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -35,13 +36,14 @@ func (s *server) awaitHeartbeats(ctx context.Context) {
 }
 
 // passOnHealth tells signaling what the heartbeats say, until ctx ends: which speakers are late,
-// and whether this node's speakers would be better served by another.
+// whether this node is short of CPU, and whether its speakers would be better served by another.
 func (s *server) passOnHealth(ctx context.Context) {
 	for clock.Sleep(ctx, pingGrid) {
 		now := s.monotonic.Now()
 		// In an outage of the ledger no other node could tell the speakers more, and their
 		// search for one would meet control just as it comes back.
 		s.signals.cutOff.Store(!s.hasLedger() && s.health.Isolated(now))
+		s.signals.shortOfCPU.Store(health.ShortOfCPU(s.health.Report(now, 0)))
 		s.signals.setBehind(s.health.Behind(now, s.mirror.Rev()))
 		for mixer, late := range s.health.LateGuests() {
 			s.signals.setLate(mixer, late)

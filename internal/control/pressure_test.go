@@ -45,3 +45,24 @@ func TestAClientCanOnlyShortenItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestPingsSlowDownOnlyWhileTheNodeIsShortOfCPU(t *testing.T) {
+	s, busy := new(signals), false
+	for _, ping := range []struct {
+		what       string
+		shortOfCPU bool
+		lateness   time.Duration
+		busy       bool
+	}{
+		{"a late ping on an idle node", false, time.Second, false},
+		{"a punctual ping on a starved node", true, 0, false},
+		{"a late ping on a starved node", true, pingGrid, true},
+		{"a punctual ping after that", true, 0, true},
+		{"a late ping once the CPU is back", false, pingGrid, false},
+	} {
+		s.shortOfCPU.Store(ping.shortOfCPU)
+		if busy = s.pingsAsBusy(busy, ping.lateness); busy != ping.busy {
+			t.Errorf("%s says busy: %v, want %v", ping.what, busy, ping.busy)
+		}
+	}
+}

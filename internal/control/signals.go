@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -27,12 +28,14 @@ const (
 	maxStreams = 8
 )
 
-// pings[n] says that the next ping comes within 2^n times api.PingInterval. Pings can be a quarter of a node's
-// work, so each that is late doubles its stream's interval, and one that is on time resets it.
+// Pings can be half of the work of a node that is short of CPU. So a stream whose ping is late on such a node turns to
+// busyPing, which says that the next comes within busyIntervals times api.PingInterval, until the node has CPU again.
 //
 // A ping must not allocate. During a garbage collection, each goroutine that allocates first does
 // a minimum share of the marking, and thousands of streams would then hold up the ledger's goroutines.
-var pings = [...][]byte{[]byte(":\n\n"), []byte(api.BusyPing + "2\n\n"), []byte(api.BusyPing + "4\n\n"), []byte(api.BusyPing + "8\n\n")}
+var plainPing, busyPing = []byte(":\n\n"), fmt.Appendf(nil, "%s%d\n\n", api.BusyPing, busyIntervals)
+
+const busyIntervals = 8
 
 // signals tells speakers what happens in their rooms.
 //
@@ -47,6 +50,7 @@ type signals struct {
 	// A node that is cut off from the ledger stops its pings, and one that is behind closes its
 	// streams. Either way its speakers go to a node that can tell them of a kick.
 	cutOff, behind atomic.Bool
+	shortOfCPU     atomic.Bool // See busyPing.
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
@@ -171,7 +175,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no")
-	ping, late := time.NewTimer(0), 0 // late is the number of late pings in a row.
+	ping, busy := time.NewTimer(0), false
 	defer ping.Stop()
 	for !s.behind.Load() {
 		var text []byte
@@ -193,11 +197,10 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				ping.Reset(4 * pingGrid)
 				continue
 			}
-			if late++; time.Since(due) <= pingGrid/4 {
-				late = 0
+			text, busy = plainPing, s.pingsAsBusy(busy, time.Since(due))
+			if busy {
+				text, interval = busyPing, busyIntervals*api.PingInterval
 			}
-			doublings := min(late, len(pings)-1)
-			text, interval = pings[doublings], api.PingInterval<<doublings
 		}
 		if s.isClosed() {
 			return // A select that is late finds both news and the close, and may take either.
@@ -214,6 +217,11 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 		slot.Progress(trust)
 		ping.Reset(interval - time.Duration(s.clock.Now())%pingGrid)
 	}
+}
+
+// pingsAsBusy reports whether a stream should send busyPing, given whether its last ping was that and how late this one is.
+func (s *signals) pingsAsBusy(wasBusy bool, lateness time.Duration) bool {
+	return s.shortOfCPU.Load() && (wasBusy || lateness > pingGrid/4)
 }
 
 func send(w http.ResponseWriter, text []byte) error {
