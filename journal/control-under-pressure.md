@@ -62,10 +62,10 @@ whose host took up to 39% of a core at times; the lab was late there too, so all
 | slower pings, four reads a round, changes rest | 5.1 s, with four elections | 8.9 s; **the run passed** |
 | a slower Raft clock | 2.4 s | 5.9 s; **the run passed** |
 
-**The target of 3 s is missed at full size.** With only the leader starved the gap was 1.4 to 1.9 s, and 6.1 s in one run whose machine had stalled just before.
+**This work missed the target of 3 s at full size.** With only the leader starved the gap was 1.4 to 1.9 s, and 6.1 s in one run whose machine had stalled just before.
 With all three, players still fall up to 17 s behind. Nothing fails or is repeated any more, but the leader is simply full. Applying the log gets a quarter of its CPU, the API and pings a fifth, and reads a seventh.
 By our reading every room then has a commit queued in etcd, reads wait behind that queue, and a room whose commit is refused goes through it twice.
-Next we would keep that queue in the mixers, with a window that follows the ledger's latency, and make a commit cheaper for each room.
+That reading was only partly right: [the next step](a-starved-ledger.md) found that the leader was also waiting for its own flushes.
 
 `outage.yaml` on one machine of 8 cores lost 3% of the speakers' frames when control came back. It has since passed there with 0.003% lost. Two later runs were invalid, as the lab was late, and had one and two speakers under 95%.
 On that machine `zombies.yaml` passed once and was invalid once, with no breach. `failover.yaml` ran once, and was invalid with one speaker under 95%.

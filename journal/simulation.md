@@ -101,6 +101,21 @@ its control does not wait 500 ms for the mixers after an outage.
 The request that is refused could clear the parts for their second cut, since any later kick comes after their capture. That would bound the work by the ledger's latency. It is not built: under a wrong clock a
 second cut may take in frames that the first did not have, so `absent` would rest on a clock unless the aligner were kept from them.
 
+We tried smaller changes on 400 seeds in which only the ledger is slow, at 1 to 7% of its speed for 10 to 14 s. Nine failed. None of these is kept, as none removes the cause:
+
+| change | seeds that failed |
+|---|---|
+| the model's control rests between slow rounds, and waits for the mixers after an outage, as the real one does | 11 |
+| control waits 500 ms between a slow read and its write | 11 |
+| it waits for as long as the read took | 4 |
+| seat checks overlap | 5 |
+| a check also reads the head, so that it can refuse a room whose commit is unanswered | 6 |
+| all of these but the longer wait, and every held-up room is checked | 3 |
+
+The transcripts show why. A kick refuses all that was cut while it waited in the ledger, and all that is cut until the mixer has an answer. With calls that time out after 5 s, that is 10 s, and no request
+may have been answered that could clear any of it. Parts that were cut after the mixer heard of the kick are sound, and are dropped only because they follow the others. Keeping them would halve the work, but
+needs a second cut that ends on the same cursors as the first.
+
 Real mixers may be 92% full after a failover, and not half. By arithmetic, mixers that were all starved for long enough to be 7 s behind are live again within 10 s only if they are under about 60% full.
 The simulation does not draw that case.
 

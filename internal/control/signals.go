@@ -28,7 +28,7 @@ const (
 	maxStreams = 8
 )
 
-// Pings can be half of the work of a node that is short of CPU. So a stream whose ping is late on such a node turns to
+// Pings can be a third of the work of a node that is short of CPU. So a stream whose ping is late on such a node turns to
 // busyPing, which says that the next comes within busyIntervals times api.PingInterval, until the node has CPU again.
 //
 // A ping must not allocate. During a garbage collection, each goroutine that allocates first does
