@@ -16,7 +16,7 @@ type browsersCmd struct {
 	Case string `arg:"" default:"two" enum:"two,cap1000,cap300,nine" help:"Two speakers; four, with one downlink capped for a while at 1000 or 300 kbit/s; or nine."`
 
 	Speakers  int              `placeholder:"N" help:"Replace the case's number of speakers."`
-	Listeners int              `placeholder:"N" help:"Replace the number of speakers who display video and are reported on."`
+	Listeners int              `placeholder:"N" help:"Replace the number of speakers who receive and are reported on. The rest only send."`
 	Camera    *browsers.Camera `placeholder:"WxH@FPS" help:"Replace the case's cameras."`
 	For       time.Duration    `placeholder:"TIME" help:"Replace the length of each phase."`
 	Warmup    time.Duration    `placeholder:"TIME" help:"Replace the time before the first phase."`

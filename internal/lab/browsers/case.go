@@ -12,8 +12,8 @@ import (
 type Case struct {
 	Name     string
 	Speakers int
-	// Listeners is how many of the speakers, from the first on, show the others' video and record what they get.
-	// The rest receive and decode just the same. Sparing them the display lets a large room fit a small machine.
+	// Listeners is how many of the speakers, from the first on, receive the others and are reported on. The rest
+	// only send, which lets a large room fit a small machine.
 	Listeners int
 	Camera    Camera
 	// Up and Down are the directions of every speaker's link, with one exception: if a phase caps the first speaker's

@@ -31,7 +31,7 @@ type gateway struct {
 }
 
 // newGateway returns a gateway that serves until ctx ends.
-func newGateway(ctx context.Context, api string, up, down *link.Path, prelude string) (*gateway, error) {
+func newGateway(ctx context.Context, api string, up, down *link.Path, listens bool, prelude string) (*gateway, error) {
 	target, err := url.Parse(api)
 	if err != nil {
 		return nil, err
@@ -46,6 +46,9 @@ func newGateway(ctx context.Context, api string, up, down *link.Path, prelude st
 	proxy.ModifyResponse = func(r *http.Response) error { return g.rerouteAnswer(ctx, r) }
 	mux := http.NewServeMux()
 	mux.Handle("/", proxy)
+	if !listens {
+		mux.Handle("POST /v1/rooms/{room}/offers", withoutSlots(proxy))
+	}
 	mux.HandleFunc("/{$}", serve("text/html", `<!doctype html><script src="/prelude.js"></script><body>`))
 	mux.HandleFunc("/prelude.js", serve("text/javascript", prelude))
 	mux.HandleFunc("/page.js", serve("text/javascript", pageScript))
@@ -59,6 +62,15 @@ func serve(contentType, body string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", contentType)
 		_, _ = io.WriteString(w, body)
+	}
+}
+
+// withoutSlots marks an offer's receiving sections as inactive, so that the relay refuses them.
+func withoutSlots(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		offer, _ := io.ReadAll(r.Body) // The cell refuses an offer that is cut short.
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(offer, []byte("a=recvonly"), []byte("a=inactive"))))
+		next.ServeHTTP(w, r)
 	}
 }
 

@@ -127,7 +127,7 @@ func (t *talk) open(ctx context.Context, cell cluster.Access, opts Options, dir 
 			return err
 		}
 		up, down := t.pathsOf(i, seed)
-		g, err := newGateway(ctx, cell.API[0], up, down, opts.Prelude)
+		g, err := newGateway(ctx, cell.API[0], up, down, i < t.Listeners, opts.Prelude)
 		if err != nil {
 			return err
 		}
