@@ -147,7 +147,7 @@ export class Speaker extends EventTarget {
   setTrack(source, track) {
     this.#devices.set(source, track);
     this.#updateDevices();
-    this.dispatchEvent(new Event("change"));
+    if (this.state === "seated") this.dispatchEvent(new Event("change"));
   }
 
   /** Gives up the seat. */
