@@ -105,20 +105,55 @@ func (c *cell) look(id room.ID, segment int) (s sighting) {
 	return s
 }
 
-// loudness returns the greatest amplitude of one note in any 50 ms of 8 kHz sound.
+// loudness returns the greatest amplitude of one note in any 50 ms of 8 kHz audio.
+//
+// A gap in a louder note clicks, and a click has some of every frequency, less with the distance from that note.
+// So a window counts only if it has more of this note than of those 100 Hz below and above.
 func loudness(sound []byte, hertz int) (most float64) {
 	const window = 400
 	for samples := range slices.Chunk(sound, 2*window) {
-		var re, im float64
-		for i := 0; i+1 < len(samples); i += 2 {
-			hann := 1 - math.Cos(math.Pi*float64(i)/window)
-			sin, cos := math.Sincos(math.Pi * float64(hertz*i) / 8000)
-			v := hann * float64(int16(binary.LittleEndian.Uint16(samples[i:])))
-			re, im = re+v*cos, im+v*sin
+		amplitude := func(hertz int) float64 {
+			var re, im float64
+			for i := 0; i+1 < len(samples); i += 2 {
+				hann := 1 - math.Cos(math.Pi*float64(i)/window)
+				sin, cos := math.Sincos(math.Pi * float64(hertz*i) / 8000)
+				v := hann * float64(int16(binary.LittleEndian.Uint16(samples[i:])))
+				re, im = re+v*cos, im+v*sin
+			}
+			return 2 * math.Hypot(re, im) / window
 		}
-		most = max(most, 2*math.Hypot(re, im)/window)
+		if a := amplitude(hertz); a > max(amplitude(hertz-100), amplitude(hertz+100)) {
+			most = max(most, a)
+		}
 	}
 	return most
+}
+
+func TestAClickIsNotTakenForANote(t *testing.T) {
+	// Ann hums throughout, but for a gap of one packet. Bob hums for a stretch of samples.
+	mix := func(gap, from, length int, level float64) (sound []byte) {
+		for i := range 800 {
+			var v float64
+			if i < gap || i >= gap+160 {
+				v = 16000 * math.Sin(2*math.Pi*float64(ann.hertz*i)/8000)
+			}
+			if i >= from && i < from+length {
+				v += level * math.Sin(2*math.Pi*float64(bob.hertz*i)/8000)
+			}
+			sound = binary.LittleEndian.AppendUint16(sound, uint16(int16(v)))
+		}
+		return sound
+	}
+	for at := range 400 {
+		if got := loudness(mix(at, 0, 0, 0), bob.hertz); got > 100 {
+			t.Fatalf("a gap at sample %d is heard as Bob, at %.0f", at, got)
+		}
+		for _, leak := range [][]byte{mix(800, at, 160, 15000), mix(800, 0, 800, 110), mix(at, at, 160, 15000)} {
+			if loudness(leak, bob.hertz) <= 100 {
+				t.Fatalf("a packet of Bob's at sample %d, or a whisper, is not heard", at)
+			}
+		}
+	}
 }
 
 // expectFeed waits for a new segment in which exactly these people are seen and heard.

@@ -32,3 +32,10 @@ These changes end no spell on air, so they refuse no commit.
 - With two Chromiums and a Firefox on loopback, two relay deaths left gaps in video of 417 to 526 ms for Chromium, and of 651 and 700 ms for Firefox. One of the Chromiums had no devices at all.
 - A canvas that is shared as a screen, and not redrawn, sends no frames from Chromium, and its tile vanished after 3 s. A screen is now held for as long as its speaker's audio comes.
   A mixer that takes over has no frame of such a screen until it next changes.
+
+## A test that took a click for a kicked speaker
+
+`TestThreeBrowsersHostAShowAndAFourthWatches` twice heard Bob's 700 Hz in a segment after his kick, on a busy machine. Neither segment was kept, so the cause is inferred.
+In five more runs, Bob's note measured 13,200 to 15,500 before the kick, and at most 68 after it, against a threshold of 100. That 68 came with 131 at 500 Hz and 56 at 800 Hz,
+which is the skirt of a click in Ann's 300 Hz. A gap of one packet in her note alone gives 142. The threshold is still 100, but a note must now also be louder than
+the frequencies 100 Hz to each side. `TestAClickIsNotTakenForANote` shows that one packet of Bob's is still heard.
