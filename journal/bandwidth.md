@@ -57,7 +57,22 @@ The onset's loss is a mean. With no cap, six hours over those three lossy links 
 
 ## With real browsers
 
-`kitelab browsers cap1000`, `cap300` and `nine` measure the targets with real Chromiums.
+`kitelab browsers cap1000`, `cap300` and `nine`, with seeds 11, 12 and 13, on a virtual machine of 8 cores. Cameras are 360p at 15 frames/s, so they have two layers. The cap lasts 30 s, and the figures include its onset.
+
+| | 1,000 kbit/s | 300 kbit/s |
+|---|---|---|
+| mouth to ear at p99, ms | 355, 400, 350 | **missed**, 380, **missed** |
+| speech that was not heard, % | 0.5, 0, 0.2 | 2.0, 0.4, 1.2 |
+| the worst mouth to ear after the first second, ms | 355, 395, 350 | 395, 380, 395 |
+| frames/s of the slowest picture | 11.1, 11.7, 9.9 | paused |
+| full quality after the cap, s | 8, 5, **never** | 8, 7, 8 |
+| another listener's mouth to ear at p99, before and during | 250 to 270, 235 to 225, 240 to 235 | 225 to 225, 230 to 230, missed to 260 |
+| steal, % | 0.3, 7.4, 0 | 0.9, 1.4, 0.2 |
+
+- At 300 kbit/s the onset drops about 0.3 s of audio, which is 1% of the phase, so p99 is missed in two runs. Before the cap, 0.8 to 1.0% of the speech was not heard either in those runs.
+- In the run that says never, all three slots were back at 360 lines after 5 s, and the estimate at 2,910 kbit/s. But they showed 10 frames/s, under the 85% of the earlier pixels that the benchmark asks for.
+  The uncapped listener's slowest picture fell likewise, from 11.9 to 10.3. We did not find why.
+- In a room of nine on 5% links a listener got 2,014, 1,991 and 2,075 kbit/s, repair included. Two seconds of the 180 were over 2,500, at most 2,743. Audio and repair leave so little there that the talker seldom gets the second layer.
 
 Firefox asks for transport-cc on video alone. Its audio is counted with the next numbered packet, and a probe always has twelve of those.
 `TestBrowsersGetTheLayerThatTheirDownlinkCarries` caps a Firefox and a Chromium at 330 kbit/s. In three runs both had 30 frames of the lower layer within 3.2 s, and of the higher within 4.7 s of the cap's end.
@@ -77,6 +92,7 @@ One talker and three silent cameras of 270 kbit/s, for 90 s from the cap's start
 | 600, 5% | 83 to 92 | 98 to 99 | 83 to 89 |
 | 800, 5% | 85 to 97 | 99 to 100 | 86 to 98 |
 
+`BenchmarkLoop` at 5% loss and a tick of 80 ms took 2.2 to 3.3 µs a packet before and 2.2 to 3.2 after, in six pairs of runs, with 0.8% more bytes. `odd-links.yaml`, `capped.yaml` and `lossy.yaml` at 100 rooms passed.
 The price is the way back: after 90 s of a cap, all video returns in 21 to 29 s, where it took 2 to 36 s, and mostly under 7. At 600 kbit/s the old rule also got about 1.25 pictures through, and this one 1.0.
 
 ## Wrong guesses
