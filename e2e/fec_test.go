@@ -39,6 +39,8 @@ func (f *fecTrap) enter(datagram []byte) (arrives func() bool) {
 	ssrc, timestamp := binary.BigEndian.Uint32(datagram[8:]), binary.BigEndian.Uint32(datagram[4:])
 	if slot, ok := rtc.SlotOfRepair(ssrc); ok {
 		switch frame := f.frames[frameKey{slot, timestamp}]; {
+		case ssrc == rtc.SlotRTXSSRC(slot) && f.done():
+			return never
 		case frame == nil:
 		case ssrc == rtc.SlotRTXSSRC(slot) && frame.damaged:
 			return never

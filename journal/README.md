@@ -27,6 +27,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
 | 6 [Admission](admission.md), provisionally | a benchmark and a brake: no state to go wrong, but about 520 rooms of `main.yaml` on an EPYC, and too many on a Xeon | a price corrected by measured CPU: 640 rooms, with no slack planned | `0b07b85` |
 | 7 [Failover with no warm standby](cold-failover.md) | handshakes in turns: a hold of 0.8 s after 3 s of warning, and 2.0 s with none | resumption, which Chromium can do: 1.6 and 1.8 s, and no forward secrecy | `3e60dd2` |
+| 8 [Repair for stock clients](stock-repair.md) | retransmissions led by transport-cc, and FEC for late frames: p99 342 ms for 29% more bytes | FEC for every frame: 326 ms for 61%. Answering NACKs alone: 412 ms for 41% | `92874fd`, `a0591f1` |
 | 10 [Codec libraries](codec-libraries.md) | FFmpeg's, with x264: 0.08 cores to decode 720p High | OpenH264 and libvpx: 0.2 cores, and not the frame asked for. The encoders tie | `adb7988` |
 
 ## Order and ownership

@@ -1,5 +1,7 @@
 # How do we repair loss? Parity going up, resends coming down
 
+This is the design for our own client. [Browsers get another](stock-repair.md).
+
 **The problem.** At 5% loss on each of two hops, a picture of two packets meets a loss about one time in five, and every
 later picture waits for it. The promise is 400 ms at p99; the target is 280 ms for at most 30% more bytes.
 

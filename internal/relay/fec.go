@@ -12,9 +12,6 @@ const (
 	// repairDeadline is how long after its capture a frame should be whole at a listener. It leaves a browser
 	// 70 ms of the promised 400 to decode and show it.
 	repairDeadline = 330 * time.Millisecond
-	// largeFrame is the number of packets from which a frame always gets FEC on a lossy link. At 5% loss one such
-	// frame in five would wait for a retransmission, and its FEC adds only a quarter.
-	largeFrame = 4
 	// maxFECGroup is the most packets that one FEC packet protects. At 5% loss, one such group in 30 loses two.
 	maxFECGroup = 5
 	// maxFECDatagram fits an Ethernet frame over IPv6. An FEC packet is a little larger than those that it protects.
@@ -45,15 +42,14 @@ func (c *conn) queueVideo(slot int, h rtc.Header, p *trunk.Packet, sent *sentPac
 	}
 }
 
-// needsFEC reports whether a frame is worth protecting. FEC for every small frame would add half to the bytes, where
-// retransmissions add a seventh. So a small one gets it only if it has no time left for a retransmission, because it
-// waited for one on the speaker's uplink or the listener's RTT is long. journal/stock-repair.md has the measurements.
+// needsFEC reports whether a frame has no time left for a retransmission, on a link that loses packets. That is so if it
+// waited for one on the speaker's uplink, or if the listener's RTT is long. FEC for every frame would add up to half
+// to the bytes, where retransmissions add a seventh. journal/stock-repair.md has the measurements.
 func (c *conn) needsFEC(now clock.Time, f queuedFrame) bool {
 	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.
 	late := now.Sub(f.capture)+2*c.path.rtt() > repairDeadline
 	d := c.downlink
-	wanted := late && d.repair.budget.allows(lateFECShare) || f.packets >= largeFrame && d.repair.budget.allows(optionalShare)
-	return wanted && d.bandwidth.RandomLoss() > residualLoss && !d.bandwidth.Congested()
+	return late && d.repair.budget.allows(fecShare) && d.bandwidth.RandomLoss() > residualLoss && !d.bandwidth.Congested()
 }
 
 // queueFEC queues FEC for those of the frames noted by queueVideo that need it. FEC covers the padding, so their

@@ -103,7 +103,7 @@ func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
 	}{
 		{"a long RTT", wire{delay: 100 * ms, loss: 0.03}, 0.3, 0.6},
 		{"a long RTT and no loss", wire{delay: 100 * ms}, 0, 0},
-		{"a short RTT, where only the keyframes are large enough", wire{delay: 20 * ms, loss: 0.03}, 0.02, 0.06},
+		{"a short RTT", wire{delay: 20 * ms, loss: 0.03}, 0, 0},
 	} {
 		c, guests := startStock(t, rtc.StockFormats, test.link, clean, clean)
 		c.run(10 * time.Second)

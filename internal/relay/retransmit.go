@@ -137,7 +137,7 @@ func (c *conn) retransmitOne(q request) {
 	again, ok := find(slot, q.seq)
 	// A packet that had FEC has most likely been recovered.
 	twice := c.path.copies() > 1 && (again.record == nil || !again.record.hasFEC)
-	for n := 0; ok && (n == 0 || n == 1 && twice && r.budget.allows(optionalShare)); n++ {
+	for n := 0; ok && (n == 0 || n == 1 && twice && r.budget.allows(secondCopyShare)); n++ {
 		if again.rtx {
 			r.rtxSeq[slot]++
 			again.header.Seq = rtc.Seq(r.rtxSeq[slot])
