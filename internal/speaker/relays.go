@@ -100,7 +100,8 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 		standby.offerBy(now)
 	default:
 		// We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-		standby.shortenTurns(now, 3*s.client.silence)
+		// At this length the four or five that are usually left end in time for us to be back within 3 s.
+		standby.shortenTurns(now, s.client.silence*3/2)
 	}
 	return next
 }

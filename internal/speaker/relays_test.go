@@ -166,7 +166,7 @@ func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
 		s.place(epoch, api.Relays{Primary: a, Standby: b, TurnMS: 4000})
 		expect("to a new standby", 4*time.Second)
 		s.chooseRelay(epoch)
-		expect("with the primary silent", 3*silence)
+		expect("with the primary silent", silence*3/2)
 		s.place(epoch, api.Relays{Primary: b, TurnMS: 10})
 		expect("with the standby promoted", 10*ms)
 	}

@@ -359,7 +359,8 @@ export class Speaker extends EventTarget {
     const unreachedMs = primary?.unreachedMs(now) ?? 0;
     if (!active && unreachedMs > SILENCE_MS) standby?.offerWithin(0);
     // We have nowhere to send, and control may never know. The standby's turns were meant for speakers who do.
-    if (stranded) standby?.shortenTurns(3 * SILENCE_MS);
+    // At this length the four or five that are usually left end in time for us to be back within 3 s.
+    if (stranded) standby?.shortenTurns(1.5 * SILENCE_MS);
     // At the start, the standby may merely have won the race to connect, unless it had a head start or the primary is out of reach.
     const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
