@@ -11,7 +11,8 @@ third of the calls, and a timeout short enough to hide that also fires under loa
 to do. So we use the generated gRPC stubs under a small router:
 
 - All calls and watches go to the leader. A follower's death is not even noticed.
-- An answer that is 100 ms overdue makes the client ask every member, each 25 ms, for its term and its leader.
+- The client asks every member for its term and its leader each 100 ms, and each 25 ms once the leader's answer is 100 ms overdue.
+  It used to time every call as well, which [gained nothing](fewer-rules.md).
 - A call is given up only when a better member is known. A call made during an election waits, and leaves the moment
   that there is a leader, so the client adds about 25 ms at most to the election.
 - A write is never repeated, because its caller could not tell its own first try from a rival's.
