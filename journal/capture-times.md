@@ -36,7 +36,7 @@ With the lab's senders stopped for up to 400 ms at a time, half of all the time,
 | fields of state, on the relay and on the mixer | 22 and 7 | 28 and 5 |
 | named durations | 30 | 12 |
 
-So the code is no shorter. It has fewer constants, and a queue can now only widen a bound, where it could move an estimate.
+So the code is no shorter. It has fewer constants, and a queue can now only widen a bound, where it could move an estimate. We later [tried to remove](fewer-rules.md#what-had-to-stay) more of them, and kept them.
 `BenchmarkLoop` (5% loss, a 20 ms tick) took 3.5 to 3.8 µs a packet in three runs, against 3.4 to 4.3 before. The mixer's `BenchmarkRooms` did not change either.
 
 ## The options

@@ -100,7 +100,7 @@ The full `storm.yaml` ran once, and **failed** at the mixer's death, with holds 
 
 | | at 108a10a | now |
 |---|---|---|
-| lines that pace connections, in control, the relay and the Go speaker | about 70 | about 310 |
+| lines that pace connections, in control, the relay and the Go speaker | about 70 | about 315 |
 | a connection's states at the relay | pending, handshaking, secure, proven | the same, and queued |
 | named durations in the servers | 1 (`mourning`) | 2 (`connectCost`, `handshakeCost`) |
 | rules for when a speaker offers | a random wait, and a fifth of it when stranded | its turn, which may be shortened |

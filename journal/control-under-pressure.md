@@ -100,4 +100,4 @@ each they were a quarter of a node's CPU, and one small allocation in each made 
 | states | | new: a queue's credit, a budget's balance, a member's queueing delay, a room's `saved`, a stream's late pings, the period of Raft's clock |
 
 So this mechanism has not become smaller. At 108a10a there was no shedding to replace, and the timeouts that remain in the ledger's client and the edges are for real failures.
-[Since then](fewer-rules.md) the same packages have come down to NOWN named durations, and share 5 more with others.
+[Since then](fewer-rules.md) the same packages have come down to 59 named durations, and share 6 more with other packages.

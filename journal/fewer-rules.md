@@ -63,7 +63,7 @@ Switched off, each of these failed a test or a scenario.
 | `longestReplay`, `offerPatience` | Only their own tests were tried. |
 
 Six more were switched off together, in one run each of eight small scenarios. Among them was `maxWakeDelay`, which `starved.yaml` then showed as above. No promise broke in the
-eight, except that two could not finish their read-back because the machine's disk was nearly full. We kept the other five all the same:
+eight, except `saved` in two whose read-back never began, because the machine's disk was too full for the restarted cell to admit a room. We kept the other five all the same:
 
 | rule | why |
 |---|---|
@@ -78,7 +78,14 @@ would drain in 13 s, and a takeover would make other rooms late. The last three 
 
 ## The runs
 
-RUNS
+On a virtual machine of 8 cores, one run each, the small ones three at a time.
+
+| | result |
+|---|---|
+| `small-failover`, `small-zombies`, `small-outage`, `small-disks`, `dominoes`, `frozen`, `splits`, `stores`, `unwell`, `relay-restarts`, `unmutes-and-drains`, `odd-links`, `narrow-leader`, `narrow-relay`, `degraded-control`, `degraded-badly`, `outage-of-ledger`, `outage-with-exits` | passed, before the last two changes of behaviour (e9db127, 06aaae4) |
+| `starved`, `starved-relay`, `small-cold` | passed. In the last, announcements were at most 1,399 ms apart; a run from before these changes had 1,307, and was invalid. |
+| 1,000 fresh seeds of the simulation | Three overloads failed, which is the [known rate](../docs/known-issues.md#a-very-slow-ledger-can-make-a-room-cut-its-backlog-again). Seeds 50197 and 50766 fail at b9da481 too. Seed 50333 passes there, and now meets that known defect. |
+| The end-to-end tests, without S3 | 48 passed. One [failed](../docs/known-issues.md#the-watch-page-can-freeze-after-its-edge-is-killed), and does so at b9da481 too. |
 
 ## What is left
 

@@ -96,4 +96,4 @@ The states for a node that only lagged were tried in 0b4c1d7, b4fd776 and 150721
 | ways to call a node slow or dead | 11 | 2 states, from 8 kinds of signal under one rule |
 | named durations | 15 | 12 |
 
-The code is longer. The ledger had done the signing, the delivery and the agreeing for nothing, and that was the defect.
+The code is longer. The ledger had done the signing, the delivery and the agreeing for nothing, and that was the defect. We later [tried to remove](fewer-rules.md#what-had-to-stay) five of the durations, and kept them all.

@@ -35,6 +35,8 @@ another *request*. RFC 5104 lets a FIR be repeated under its sequence number, an
 | fields of state | 14, on both relays and the trunk | 11, all local |
 | named durations | 8 | 6 |
 
+The mixer had a limit of its own on top of these, which has [gone too](fewer-rules.md).
+
 ## Why a second request after a swap takes 1.7 s, and cannot take 1
 
 At 108a10a a new primary made its second request within 1 s of a swap, because the old primary told it that it had not just asked twice.

@@ -19,7 +19,7 @@ const (
 	flagsMask = 0x3f
 )
 
-// A Parity gathers the parity of a run of packets. The zero value is empty.
+// An FEC gathers the parity of a run of packets. The zero value is empty.
 type FEC struct {
 	payload []byte
 	first   Seq
