@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -105,4 +106,34 @@ func TestTheWatchPage(t *testing.T) {
 
 	b = openBrowser(t, c.Edges[0]+"/watch/nosuchroom")
 	b.until(`document.body.innerText.includes("no such room")`)
+}
+
+func TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	c.add(ledger.Edge)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	page := fmt.Sprintf("%s/watch/%s", c.Edges[0], c.openShow(2))
+	live, replay := openBrowser(t, page), openBrowser(t, page+"?replay")
+	for _, b := range []*browser{live, replay} {
+		// This is what Chromium reports when loopback is the only interface.
+		eval[any](b, `Object.defineProperty(Navigator.prototype, "onLine", {get: () => false})`)
+		b.until(`feed.played.length && feed.currentTime > 1`)
+	}
+
+	edges := c.ofRole(ledger.Edge)
+	killNodes(edges[0])
+	live.until("feed.currentTime > %f", eval[float64](live, "return feed.currentTime")+4)
+
+	reached := eval[float64](replay, "return feed.currentTime")
+	killNodes(edges[1])
+	replay.until(`document.body.innerText.includes("cannot be reached")`)
+	eval[any](replay, `feed.addEventListener("playing", () => window.resumedAt ??= feed.currentTime)`)
+	startNodes(edges[0])
+	replay.until("window.resumedAt !== undefined")
+	if resumed := eval[float64](replay, "return resumedAt"); resumed < reached {
+		t.Errorf("the replay had reached %.1f s, and resumed at %.1f s", reached, resumed)
+	}
+	live.until(`!feed.paused && feed.readyState > 2 && feed.currentTime > %f && parseFloat(behind.textContent) < 4`, reached)
 }

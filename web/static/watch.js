@@ -17,6 +17,10 @@ const PATIENCE_MS = 1500;
 const retry = { maxNumRetry: 2 * edges.length, retryDelayMs: 0, maxRetryDelayMs: 0, shouldRetry: (_, tries, __, response) => tries < 2 * edges.length && response?.code !== 404 };
 const patience = { default: { maxTimeToFirstByteMs: PATIENCE_MS, maxLoadTimeMs: 10000, timeoutRetry: retry, errorRetry: retry } };
 
+// While the browser says that it is offline, hls.js makes no request after one has failed. A machine
+// with no network says so for good, yet reaches a cell on loopback. So only the edges' answers count.
+Object.defineProperty(navigator, "onLine", { value: true });
+
 function fromCurrentEdge(request, url) {
   const asked = edge;
   const { pathname, search } = new URL(url, location);
@@ -44,13 +48,14 @@ function jumpToLiveIfFarBehind(hls) {
   ui.feed.currentTime = hls.liveSyncPosition;
 }
 
-function play() {
+// Plays the live end of the feed, or a replay from a position in seconds.
+function play(position = 0) {
   const hls = new Hls({
     xhrSetup: fromCurrentEdge,
     playlistLoadPolicy: patience,
     fragLoadPolicy: patience,
     // By default hls.js never wins back the time that a stall cost.
-    ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
+    ...(replay ? { startPosition: position } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
   });
   let live = false;
 
@@ -65,10 +70,11 @@ function play() {
   hls.on(Hls.Events.LEVEL_UPDATED, () => live && ui.feed.played.length && jumpToLiveIfFarBehind(hls));
   hls.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
+    const reached = ui.feed.currentTime || position;
     hls.destroy();
     if (error.response?.code === 404) return say("There is no such room, or its recording was deleted. Check the link.", true);
     say("The feed cannot be reached. Trying again…", true);
-    setTimeout(play, 1000 + 1000 * Math.random());
+    setTimeout(() => play(reached), 1000 + 1000 * Math.random());
   });
   ui.feed.ontimeupdate = () => {
     const captured = live && hls.playingDate;
