@@ -27,6 +27,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 5 [Commits](commits.md) | a key per room: 3.4 cores of etcd at 20,000 rooms | a record per pack: 2.8, but each edge pays for every room | `e2af7cc` |
 | 6 [Admission](admission.md), provisionally | a benchmark and a brake: no state to go wrong, but about 520 rooms of `main.yaml` on an EPYC, and too many on a Xeon | a price corrected by measured CPU: 640 rooms, with no slack planned | `0b07b85` |
 | 7 [Failover with no warm standby](cold-failover.md) | handshakes in turns: a hold of 0.8 s after 3 s of warning, and 2.0 s with none | resumption, which Chromium can do: 1.6 and 1.8 s, and no forward secrecy | `3e60dd2` |
+| 8 [Repair for stock clients](stock-repair.md) | retransmissions led by transport-cc, and FEC for late frames: p99 342 ms for 29% more bytes | FEC for every frame: 326 ms for 61%. Answering NACKs alone: 412 ms for 41% | `92874fd`, `a0591f1` |
 | 10 [Codec libraries](codec-libraries.md) | FFmpeg's, with x264: 0.08 cores to decode 720p High | OpenH264 and libvpx: 0.2 cores, and not the frame asked for. The encoders tie | `adb7988` |
 
 ## Order and ownership
@@ -44,7 +45,9 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
+- [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
+- [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
 - [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6).
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.
@@ -54,6 +57,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
+- [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
+- [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
@@ -67,6 +72,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [A room has no codec](a-rooms-codec.md): each sender is told what the others can decode.
+- [Bandwidth](bandwidth.md) is measured while a queue stands, by our own estimator: pion's and LiveKit's take random loss for congestion.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
 - [Timer slack](timer-slack.md) of 1 ms takes 4% off relays and mixers.
 

@@ -6,6 +6,7 @@ on the sender's own clock. On the mixer, one estimator for each speaker (`estima
 and places each frame in the middle. It is rebuilt after a takeover from the replay and the committed cursor.
 
 - **Doubt.** A frame that might be mixed over 300 ms from its capture is left out.
+- **Encoders** are [placed by their arrivals alone](encoders.md).
 - **Discontinuity.** Bounds that miss each other by over 150 ms do not describe one clock, so the older ones are given up.
 - **Order.** Within a stream, by sequence number. Across streams, by the sender's clock; and since a speaker sends on one stream at a time, the old
   stream's run of frames must be over, and the new one's must reach 250 ms past its start (`internal/mixer/align/cursor.go`).
@@ -36,7 +37,7 @@ With the lab's senders stopped for up to 400 ms at a time, half of all the time,
 | fields of state, on the relay and on the mixer | 22 and 7 | 28 and 5 |
 | named durations | 30 | 12 |
 
-So the code is no shorter. It has fewer constants, and a queue can now only widen a bound, where it could move an estimate.
+So the code is no shorter. It has fewer constants, and a queue can now only widen a bound, where it could move an estimate. We later [tried to remove](fewer-rules.md#what-had-to-stay) more of them, and kept them.
 `BenchmarkLoop` (5% loss, a 20 ms tick) took 3.5 to 3.8 µs a packet in three runs, against 3.4 to 4.3 before. The mixer's `BenchmarkRooms` did not change either.
 
 ## The options

@@ -1,13 +1,15 @@
 #!/usr/bin/python3
 """A WHIP encoder made of GStreamer's webrtcbin, x264 and Opus. It runs until SIGINT, and then deletes its session.
 
-It sends coloured noise, which no encoder can compress, and one note. It prints "posting" just before it posts its offer.
+It sends red noise, which no encoder can compress, and one note. It prints "posting" just before it posts its offer.
 Like a broadcast encoder, it has no RTX, and sends a keyframe every 2 s.
 """
 
 import argparse
+import os
 import signal
 import sys
+import time
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -23,17 +25,18 @@ parser.add_argument("url")
 parser.add_argument("token")
 parser.add_argument("--kbps", type=int, default=800, help="of the video; 0 sends none")
 parser.add_argument("--hertz", type=int, default=300, help="of the note; 0 sends no audio")
-parser.add_argument("--colour", default="ff0000")
 parser.add_argument("--height", type=int, default=360)
 parser.add_argument("--profile", default="constrained-baseline")
 parser.add_argument("--x264", default="tune=zerolatency speed-preset=superfast", help="properties of x264enc")
 parser.add_argument("--passive", action="store_true", help="wait for the other end to start DTLS, as FFmpeg's muxer does")
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
+parser.add_argument("--careless", action="store_true", help="never tell the pipeline its latency, which makes its sender reports wrong by seconds")
+parser.add_argument("--wait", type=float, default=0, help="seconds between the start of the pipeline and the offer")
+parser.add_argument("--no-loopback", action="store_true", help="for a cell on another machine")
 args = parser.parse_args()
 
-colour = int(args.colour, 16)
 video = f"""
-    videotestsrc is-live=true pattern=snow foreground-color={0xFF000000 | colour} background-color={0xFF000000 | colour & 0xC0C0C0}
+    videotestsrc is-live=true pattern=snow foreground-color=0xffff0000 background-color=0xffc00000
     ! video/x-raw,format=I420,width={args.height * 16 // 9},height={args.height},framerate=30/1
     ! x264enc bitrate={args.kbps} key-int-max=60 {args.x264} ! video/x-h264,profile={args.profile}
     ! rtph264pay config-interval=-1 mtu=1200 pt=96 ! queue ! peer."""
@@ -44,6 +47,10 @@ audio = f"""
 Gst.init(None)
 pipeline = Gst.parse_launch("webrtcbin name=peer bundle-policy=max-bundle" + (video if args.kbps else "") + (audio if args.hertz else ""))
 peer, loop, session = pipeline.get_by_name("peer"), GLib.MainLoop(), None
+if not args.no_loopback:
+    # Left to itself, libnice leaves out loopback, and so reaches a relay there only by TCP, or not at all.
+    ice = peer.props.ice_agent
+    ice.emit("add-local-ip-address", "127.0.0.1")
 
 
 def request(method, url, sdp=None):
@@ -86,16 +93,19 @@ def negotiate_when_ready():
     """The offer names the encoders' parameters, which are known once each has put out a frame."""
     if not all(pad.has_current_caps() for pad in peer.sinkpads):
         return GLib.SOURCE_CONTINUE
+    time.sleep(args.wait)
     negotiate()
     return GLib.SOURCE_REMOVE
 
 
 pipeline.get_bus().add_signal_watch()
-pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
+if not args.careless:
+    pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
 GLib.timeout_add(10, negotiate_when_ready)
 GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
 pipeline.set_state(Gst.State.PLAYING)
 loop.run()
-if not session:
-    sys.exit(1)
-request("DELETE", session)
+pipeline.set_state(Gst.State.NULL)
+if session:
+    request("DELETE", session)
+os._exit(0 if session else 1)  # On an ordinary exit, the bindings of GStreamer 1.22 free the ICE agent twice.

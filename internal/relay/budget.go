@@ -10,7 +10,7 @@ const (
 	// A listener's repair may add these shares to the bytes of their media. The second copy of a retransmission is
 	// given up first, and then FEC, which keeps a good link within the promised overhead of 0.5. Audio stops last.
 	secondCopyShare = 1.0 / 3
-	fecShare        = 0.4
+	fecShare        = 0.45
 	videoShare      = 2.0 / 3
 	audioShare      = 1.0
 
