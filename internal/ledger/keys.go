@@ -8,8 +8,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// The ledger's keys fall under these prefixes. Every node mirrors the state,
-// which changes at the pace of people. Heads change many times a
+// The ledger's keys fall under these prefixes. Control mirrors the state, and every other node
+// its share of it. The state changes at the pace of people. Heads change many times a
 // second, and are read only by those who need them.
 const (
 	StatePrefix = "state/"

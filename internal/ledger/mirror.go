@@ -56,6 +56,12 @@ func (m *Mirror) Follow(ctx context.Context, w Watcher) { w.Watch(ctx, StatePref
 // holds none, and their changes cost it nothing.
 func (m *Mirror) FollowNodes(ctx context.Context, w Watcher) { w.Watch(ctx, NodesPrefix, m.Apply) }
 
+// FollowShare is Follow for a relay or a mixer. Its mirror holds every node, but only the rooms in which
+// the named node has a post or has just lost one. The other rooms cost it and the ledger nothing.
+func (m *Mirror) FollowShare(ctx context.Context, c *Client, node string) {
+	c.WatchShare(ctx, node, m.Apply)
+}
+
 // Rev returns the revision that the mirror shows.
 func (m *Mirror) Rev() int64 {
 	m.mu.RLock()
@@ -131,7 +137,8 @@ func (m *Mirror) Rooms() []Room {
 func (m *Mirror) Apply(u Update) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if u.Rev <= m.rev {
+	// A snapshot of the revision that the mirror shows may hold more rooms than the share that it replaces.
+	if u.Rev < m.rev || u.Rev == m.rev && !u.Snapshot {
 		return
 	}
 	if u.Snapshot {

@@ -210,10 +210,13 @@ func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
 	if err := n.followMembers(ctx, runtime); err != nil {
 		return err
 	}
-	if n.Role == ledger.Store || n.Role == ledger.Edge {
-		go n.Mirror.FollowNodes(runtime, n.Ledger)
-	} else {
+	switch n.Role {
+	case ledger.Control:
 		go n.Mirror.Follow(runtime, n.Ledger)
+	case ledger.Relay, ledger.Mixer:
+		go n.Mirror.FollowShare(runtime, n.Ledger, n.Name)
+	default:
+		go n.Mirror.FollowNodes(runtime, n.Ledger)
 	}
 	if err := n.Mirror.WaitFor(ctx, 1); err != nil {
 		return err

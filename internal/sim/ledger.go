@@ -117,6 +117,20 @@ func (c *cell) register(p *process, report func() heartbeat.Report, started func
 	})
 }
 
+// share returns a mirror of the share of p, a relay or a mixer. The dispatcher
+// is the real one, but runs at the receiving end of the watch.
+func (c *cell) share(p *process) *ledger.Mirror {
+	m, d := ledger.NewMirror(), ledger.NewDispatcher()
+	share := d.Open(p.host.name, ledger.Holdings{})
+	c.etcd.watch(p, ledger.StatePrefix, func(u ledger.Update) {
+		d.Apply(p.monotonic(), u)
+		if u, ok := share.Take(); ok {
+			m.Apply(u)
+		}
+	})
+	return m
+}
+
 // mirror returns a mirror that p keeps.
 func (c *cell) mirror(p *process) *ledger.Mirror {
 	m := ledger.NewMirror()

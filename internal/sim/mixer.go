@@ -50,7 +50,7 @@ type assignment struct {
 }
 
 func (c *cell) bootMixer(p *process) {
-	m := &mixerNode{process: p, cell: c, mirror: c.mirror(p), publisher: publish.New(c.Uint64()), cutter: server{owner: p}}
+	m := &mixerNode{process: p, cell: c, mirror: c.share(p), publisher: publish.New(c.Uint64()), cutter: server{owner: p}}
 	m.changes = m.mirror.Subscribe()
 	c.register(p, m.report, func(self ledger.Node) {
 		m.self = self

@@ -86,7 +86,7 @@ type tap struct {
 }
 
 func (c *cell) bootRelay(p *process) {
-	r := &relay{process: p, cell: c, mirror: c.mirror(p)}
+	r := &relay{process: p, cell: c, mirror: c.share(p)}
 	c.register(p, r.report, func(self ledger.Node) {
 		c.relays[self.Run] = r
 		p.every(relayTick, r.wake)

@@ -178,6 +178,9 @@ func (m *Member) serve(e *etcd) error {
 			return handle(server, stream)
 		}),
 	)...)
+	shares := ledger.NewDispatcher()
+	shares.Serve(e.clients)
+	e.GoAttach(func() { e.dispatch(shares) })
 	go func() { _ = e.clients.Serve(l) }() // It returns when the server is stopped.
 	e.serving.Store(true)
 	return nil
@@ -254,7 +257,7 @@ func (e *etcd) get(key string) (ledger.Entry, error) {
 	if err != nil || len(found.KVs) == 0 {
 		return ledger.Entry{}, err
 	}
-	return ledger.Entry{Key: key, Value: found.KVs[0].Value, Rev: found.KVs[0].ModRevision}, nil
+	return entryOf(found.KVs[0]), nil
 }
 
 // holds reports whether this etcd's database holds the write that mark names, if it names one.

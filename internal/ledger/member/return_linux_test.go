@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // A door leads to a member. While it is shut, all that is sent to it vanishes, as at
@@ -71,11 +72,15 @@ func TestAWatchResumesSoonAfterASilentOutage(t *testing.T) {
 	leader, _, _ := c.roles()
 	door, mirror := c.doorTo(leader), ledger.NewMirror()
 	go mirror.Follow(t.Context(), c.dial(door.Addr().String()))
-	c.must(mirror.WaitFor(t.Context(), 1))
+	expectPromptNews(c, door, mirror, ledger.Put(ledger.StatePrefix+"news", nil))
+}
 
+func expectPromptNews(c *cell, door *door, mirror *ledger.Mirror, news ledger.Op) {
+	t := c.TB
+	c.must(mirror.WaitFor(t.Context(), 1))
 	for outage := 800 * time.Millisecond; outage < 2*time.Second; outage += 270 * time.Millisecond {
 		door.shutFor(outage)
-		res, err := c.client.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.StatePrefix+"news", nil)}})
+		res, err := c.client.Do(t.Context(), ledger.Txn{Then: []ledger.Op{news}})
 		c.must(err)
 		acknowledged := time.Now()
 		c.must(mirror.WaitFor(t.Context(), res.Rev))
@@ -84,4 +89,13 @@ func TestAWatchResumesSoonAfterASilentOutage(t *testing.T) {
 			t.Fail()
 		}
 	}
+}
+
+// The same holds for a relay that follows its share alone.
+func TestAShareResumesSoonAfterASilentOutage(t *testing.T) {
+	c := newCell(t)
+	leader, _, _ := c.roles()
+	door, mirror := c.doorTo(leader), ledger.NewMirror()
+	go mirror.FollowShare(t.Context(), c.dial(door.Addr().String()), "relay-0")
+	expectPromptNews(c, door, mirror, ledger.PutJSON(ledger.PlaceKey("a"), room.Placement{Relay: room.Post{Node: "relay-0"}}))
 }
