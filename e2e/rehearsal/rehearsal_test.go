@@ -2,12 +2,22 @@
 // machine. The three control nodes are real. The other nodes are understudies
 // that carry no media: they mirror, claim, commit and read heads through
 // the real client and the real publisher, at the rates of scenarios/peak.yaml.
-// It judges no promise, and its figures are no substitute for a run.
+// It fails if a room does not open, or stops committing after the leader's death. It judges no
+// other promise, and its figures are no substitute for a run.
 //
-//	make build && go test ./e2e/rehearsal -bench . -benchtime 1x -rooms 20000
+//	make build && go test ./e2e/rehearsal -bench . -benchtime 1x -rooms 8000
+//
+// For a service of several cells, run one rehearsal for each, on any machines. All of them wait until the
+// service has -service-rooms rooms, and so measure, and lose their leaders, at the same time.
+//
+//	go test -c -o bin/rehearsal ./e2e/rehearsal
+//	bin/rehearsal -test.bench . -test.benchtime 1x -kiteline bin/kiteline -rooms 4000 -service-rooms 100000 \
+//		-cell c7 -host THIS_HOST -port 7000 -peer FIRST_HOST:7000 -secret-file secret
 package rehearsal
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -17,6 +27,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,6 +50,16 @@ var (
 	rooms    = flag.Int("rooms", 2000, "how many rooms to open; the other nodes grow in proportion")
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
 	profile  = flag.String("profile", "", "a file for a CPU profile of the leader")
+	relays   = flag.Int("relays", 0, "how many relays there are, if not in proportion to the rooms")
+	whole    = flag.Bool("whole-mirrors", false, "relays and mixers follow every room, as they do with an etcd that is not ours")
+	kiteline = flag.String("kiteline", "../../bin/kiteline", "the servers' binary")
+
+	cellName     = flag.String("cell", "main", "this cell's name")
+	host         = flag.String("host", "127.0.0.1", "the address at which other cells reach this one")
+	firstPort    = flag.Int("port", 31_000+30*rand.N(50), "the first of this cell's 30 ports")
+	peer         = flag.String("peer", "", "the host and first port of any one cell of the service, the same for all")
+	secretFile   = flag.String("secret-file", "", "the service's secret; by default, a new one")
+	serviceRooms = flag.Int("service-rooms", 0, "how many rooms all the cells open together")
 )
 
 // These are peak.yaml's figures for 20,000 rooms.
@@ -61,14 +82,21 @@ type stage struct {
 	cast     []*understudy
 	keys     heartbeat.Keys
 	addrs    []string // of the control nodes
+	figures  []string
 
 	openings, changes, commits samples
+	// reach is the time from the request for a seat change until the primary relay's mirror shows it.
+	reach     samples
+	requested sync.Map // when each room's latest change was requested
 }
 
 func BenchmarkControl(b *testing.B) {
 	s := newStage(b)
 	for role, atPeak := range peakNodes {
 		count := max(3, atPeak**rooms/peakRooms)
+		if role == ledger.Relay {
+			count = cmp.Or(*relays, count)
+		}
 		for i := range count {
 			s.cast = append(s.cast, s.newUnderstudy(role, i, count))
 		}
@@ -77,31 +105,40 @@ func BenchmarkControl(b *testing.B) {
 	s.report("open", s.openings.take())
 	s.report("ramp-change", s.changes.take())
 	s.report("ramp-commit", s.commits.take())
+	if len(shows) < *rooms {
+		b.Errorf("only %d of %d rooms opened", len(shows), *rooms)
+	}
 
 	go s.changeSeats(shows)
+	s.awaitService()
 	time.Sleep(3 * time.Second)
 	s.measureSteadyState()
 	s.measureTakeover()
-	s.measureLeaderLoss()
+	s.measureLeaderLoss(shows)
 	b.ReportMetric(0, "ns/op")
+	if b.Failed() {
+		b.Log(s.figures) // A benchmark that fails prints none.
+	}
 }
 
 func newStage(b *testing.B) *stage {
 	s, dir := &stage{B: b}, b.TempDir()
-	secretFile := filepath.Join(dir, "secret")
-	secret := must(mesh.CreateSecret(secretFile))
-	port := 31_000 + 30*rand.N(50)
+	secretFile := cmp.Or(*secretFile, filepath.Join(dir, "secret"))
+	secret, port := must(mesh.CreateSecret(secretFile)), *firstPort
 	var join, urls []string
 	for i := range 3 {
-		join = append(join, fmt.Sprint("127.0.0.1:", port+10*i))
-		urls = append(urls, fmt.Sprint("http://127.0.0.1:", port+10*i+1))
+		join = append(join, fmt.Sprint(*host, ":", port+10*i))
+		urls = append(urls, fmt.Sprint("http://", *host, ":", port+10*i+1))
 		s.debug = append(s.debug, fmt.Sprint("127.0.0.1:", port+10*i+9))
 	}
 	for i := range join {
 		name := fmt.Sprint("control-", i)
-		cmd := exec.CommandContext(b.Context(), "../../bin/kiteline", "control", "--name", name, "--dir", filepath.Join(dir, name),
+		cmd := exec.CommandContext(b.Context(), *kiteline, "control", "--name", name, "--dir", filepath.Join(dir, name),
 			"--port", strconv.Itoa(port+10*i), "--join", strings.Join(join, ","), "--secret-file", secretFile,
-			"--debug-addr", s.debug[i], "--node-rooms", "2500", "--log-level", "warn")
+			"--debug-addr", s.debug[i], "--node-rooms", "2500", "--log-level", "warn", "--listen", *host, "--cell", *cellName)
+		if *peer != "" {
+			cmd.Args = append(cmd.Args, "--peer", *peer)
+		}
 		cmd.Stderr = os.Stderr
 		if err := cmd.Start(); err != nil {
 			b.Fatalf("run `make build` first: %v", err)
@@ -111,8 +148,36 @@ func newStage(b *testing.B) *stage {
 	}
 	s.keys, s.addrs = heartbeat.NewKeys(secret), join
 	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
-	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}})
+	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}}).In(api.OwnCell)
+	for _, addr := range s.debug {
+		s.await("the control nodes are ready", func() bool {
+			response, err := http.Get("http://" + addr + "/readyz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
 	return s
+}
+
+func (s *stage) await(what string, holds func() bool) {
+	for deadline := time.Now().Add(5 * time.Minute); !holds(); time.Sleep(250 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.Fatalf("gave up waiting until %s; so far: %v", what, s.figures)
+		}
+	}
+}
+
+// awaitService returns once all the cells have opened their rooms.
+func (s *stage) awaitService() {
+	s.await("the service has all its rooms", func() bool { return s.countRooms(0) >= *serviceRooms })
+}
+
+// countRooms returns how many live rooms the whole service has, according to one control node.
+func (s *stage) countRooms(node int) (total int) {
+	cells, _ := s.operator.Via(node).Cells(s.Context())
+	for _, c := range cells {
+		total += c.Rooms
+	}
+	return total
 }
 
 func (s *stage) controlNodes() (nodes []ledger.Node) {
@@ -162,6 +227,7 @@ func (s *stage) openRoom(i int) show {
 
 func (s *stage) change(sh show, op room.Op, who room.Speaker) {
 	start := time.Now()
+	s.requested.Store(sh.id, start)
 	_, err := sh.host.Change(s.Context(), sh.id, op, who)
 	s.changes.add(start, err)
 }
@@ -177,6 +243,7 @@ func (s *stage) changeSeats(shows []show) {
 func (s *stage) measureSteadyState() {
 	s.changes.take()
 	s.commits.take()
+	s.reach.take()
 	leader := s.leader()
 	follower := (leader + 1) % 3
 	rates := []struct {
@@ -186,6 +253,7 @@ func (s *stage) measureSteadyState() {
 	}{
 		{node: leader, metric: "process_cpu_seconds_total", unit: "leader-cores"},
 		{node: follower, metric: "process_cpu_seconds_total", unit: "follower-cores"},
+		{node: leader, metric: "etcd_server_apply_duration_seconds_sum", unit: "applying-s/s"},
 		// While the database is being written out, nothing is applied.
 		{node: leader, metric: "etcd_disk_backend_commit_duration_seconds_sum", unit: "writing-s/s"},
 		{node: leader, metric: "etcd_server_proposals_applied_total", unit: "txns/s"},
@@ -193,6 +261,7 @@ func (s *stage) measureSteadyState() {
 	for i, r := range rates {
 		rates[i].before = s.metric(r.node, r.metric)
 	}
+	cpuBefore := ownCPU()
 	if *profile != "" {
 		_ = os.WriteFile(*profile, s.get(leader, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds()))), 0o644)
 	} else {
@@ -202,11 +271,24 @@ func (s *stage) measureSteadyState() {
 	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
 	s.report("commit", commits)
 	s.report("change", s.changes.take())
+	s.report("reach", s.reach.take())
+	s.ReportMetric((ownCPU()-cpuBefore).Seconds()/duration.Seconds(), "understudy-cores")
 	for _, r := range rates {
 		s.ReportMetric((s.metric(r.node, r.metric)-r.before)/duration.Seconds(), r.unit)
 	}
 	s.ReportMetric(s.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
 	s.ReportMetric(s.metric(leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "db-MB")
+
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	s.ReportMetric(float64(memory.HeapAlloc)/1e6, "understudy-heap-MB")
+}
+
+func ownCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on wrong arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // measureTakeover stops a mixer, and reports the longest that a feed stood still.
@@ -216,14 +298,43 @@ func (s *stage) measureTakeover() {
 	s.reportWorst("mixer-death")
 }
 
-func (s *stage) measureLeaderLoss() {
-	_ = s.controls[s.leader()].Process.Signal(syscall.SIGSTOP)
+// measureLeaderLoss freezes the leader, so that its peers get no reset, and checks that every room goes on.
+func (s *stage) measureLeaderLoss(shows []show) {
+	leader := s.leader()
+	s.changes.take()
+	s.reach.take()
+	_ = s.controls[leader].Process.Signal(syscall.SIGSTOP)
+	time.Sleep(5 * time.Second)
+	s.Logf("the leader died at %s", time.Now().Add(-5*time.Second).UTC().Format(time.TimeOnly))
+	ids := make([]room.ID, len(shows))
+	for i, sh := range shows {
+		ids[i] = sh.id
+	}
+	before, errBefore := ledger.Heads(s.Context(), s.cast[0].client, ids)
 	time.Sleep(5 * time.Second)
 	s.reportWorst("leader-death")
+	s.report("leader-death-change", s.changes.take())
+	s.report("leader-death-reach", s.reach.take())
+	s.ReportMetric(float64(s.countRooms((leader+1)%3)), "service-rooms")
+	after, errAfter := ledger.Heads(s.Context(), s.cast[0].client, ids)
+	if err := errors.Join(errBefore, errAfter); err != nil {
+		s.Errorf("after the leader's death: %v", err)
+		return
+	}
+	var stalled int
+	for i := range after {
+		if after[i].Next <= before[i].Next {
+			stalled++
+		}
+	}
+	if stalled > 0 {
+		s.Errorf("%d rooms committed nothing between 5 and 10 s after the leader's death", stalled)
+	}
+	time.Sleep(5 * time.Second) // The other cells may still be counting our rooms.
 }
 
 func (s *stage) reportWorst(name string) {
-	s.ReportMetric(float64(slices.Max(s.commits.take()).Milliseconds()), name+"-late-ms")
+	s.ReportMetric(float64(slices.Max(append(s.commits.take(), 0)).Milliseconds()), name+"-late-ms")
 }
 
 func (s *stage) leader() int {
@@ -236,13 +347,31 @@ func (s *stage) get(node int, path string) []byte {
 	return must(io.ReadAll(response.Body))
 }
 
-func (s *stage) metric(node int, name string) float64 {
-	return must(strconv.ParseFloat(string(regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(s.get(node, "/metrics"))[1]), 64))
+// metric returns the sum of a metric over its labels.
+func (s *stage) metric(node int, name string) (sum float64) {
+	for _, match := range regexp.MustCompile(`(?m)^`+name+`(?:\{.*\})? (.*)$`).FindAllSubmatch(s.get(node, "/metrics"), -1) {
+		sum += must(strconv.ParseFloat(string(match[1]), 64))
+	}
+	return sum
 }
 
+// ReportMetric also keeps the figure, for the log of a rehearsal that fails.
+func (s *stage) ReportMetric(value float64, unit string) {
+	s.B.ReportMetric(value, unit)
+	s.figures = append(s.figures, fmt.Sprintf("%.5g %s,", value, unit))
+}
+
+// report gives the quantiles of what succeeded, and counts what failed.
 func (s *stage) report(name string, took []time.Duration) {
 	slices.Sort(took)
-	for _, q := range []int{50, 99} {
+	succeeded, _ := slices.BinarySearch(took, time.Hour)
+	if succeeded < len(took) {
+		s.ReportMetric(float64(len(took)-succeeded), name+"-failed")
+	}
+	if took = took[:succeeded]; succeeded == 0 {
+		return
+	}
+	for _, q := range []int{50, 99, 100} {
 		s.ReportMetric(float64(took[(len(took)-1)*q/100].Milliseconds()), fmt.Sprintf("%s-p%d-ms", name, q))
 	}
 }

@@ -45,8 +45,7 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	})
 	switch role {
 	case ledger.Relay:
-		// What a relay makes of the state costs the ledger nothing.
-		go u.client.Watch(ctx, ledger.StatePrefix, func(ledger.Update) {})
+		go u.hearChanges(ctx)
 	case ledger.Mixer:
 		go u.mix(ctx)
 	case ledger.Store:
@@ -55,6 +54,40 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 		go u.readHeads(ctx)
 	}
 	return u
+}
+
+// follow returns the mirror that a relay or a mixer would keep.
+func (u *understudy) follow(ctx context.Context) *ledger.Mirror {
+	mirror := ledger.NewMirror()
+	if *whole {
+		go mirror.Follow(ctx, u.client)
+	} else {
+		go mirror.FollowShare(ctx, u.client, u.Name)
+	}
+	return mirror
+}
+
+// hearChanges notes how long each seat change took to reach the room's primary relay.
+func (u *understudy) hearChanges(ctx context.Context) {
+	mirror, seen := u.follow(ctx), map[room.ID]int64{}
+	for changes := mirror.Subscribe(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changes.C:
+		}
+		for _, id := range changes.Take().Rooms {
+			state, _ := mirror.Room(id)
+			if state.Placement.Relay.Node != u.Name {
+				delete(seen, id)
+				continue
+			}
+			if start, ok := u.stage.requested.Load(id); ok && seen[id] != 0 && seen[id] != state.SeatsRev {
+				u.stage.reach.add(start.(time.Time), nil)
+			}
+			seen[id] = state.SeatsRev
+		}
+	}
 }
 
 func (u *understudy) opened(n int, id room.ID) {
@@ -110,8 +143,7 @@ func (p *post) due(part feed.Part) time.Time { return p.origin.Add(time.Duration
 var cursors = make([]byte, 240)
 
 func (u *understudy) mix(ctx context.Context) {
-	mirror, posts := ledger.NewMirror(), map[room.ID]*post{}
-	go mirror.Follow(ctx, u.client)
+	mirror, posts := u.follow(ctx), map[room.ID]*post{}
 	changes := mirror.Subscribe()
 	publisher := publish.NewService(u.client, nowhere{}, clock.New(), prometheus.NewRegistry())
 	go publisher.Run(ctx, func(outcomes []publish.Outcome) {
