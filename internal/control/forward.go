@@ -125,7 +125,9 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	}
 	request, cancel := context.WithCancel(ctx.Context())
 	defer cancel()
-	res, err := s.cells.Forward(request, to, federation.Request{Method: r.Method, Path: r.URL.RequestURI(), Header: header, Body: body})
+	// The query is encoded afresh, since a request that cannot be sent would count against the other cell's node.
+	path := r.URL.EscapedPath() + "?" + r.URL.Query().Encode()
+	res, err := s.cells.Forward(request, to, federation.Request{Method: r.Method, Path: path, Header: header, Body: body})
 	if err != nil {
 		return api.AsRefusal(err)
 	}

@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,8 +59,6 @@ type Federation struct {
 	view   atomic.Pointer[view]
 	// unjoined is why no --peer has taken the cell in yet.
 	unjoined atomic.Pointer[error]
-	// exchanging admits one exchange of directories for all of the node's polls.
-	exchanging sync.Mutex
 }
 
 // A view is one version of the directory, with the links to its members.

@@ -50,15 +50,21 @@ type peer struct {
 	ledger.Cell
 	// links has one for each of the cell's control nodes, in the order in which this node prefers them.
 	links []*link
-	slots chan struct{}
+	*limits
+}
+
+// limits are what a node may have under way with one cell. They outlast changes of its record.
+type limits struct {
+	slots      chan struct{}
+	exchanging sync.Mutex
 }
 
 // connect returns the peer for a cell's record, keeping what it can of the one for its last record.
 func (f *Federation) connect(ctx context.Context, c ledger.Cell, old *peer) *peer {
 	if old == nil {
-		old = &peer{slots: make(chan struct{}, maxInFlight)}
+		old = &peer{limits: &limits{slots: make(chan struct{}, maxInFlight)}}
 	}
-	p := &peer{Cell: c, slots: old.slots}
+	p := &peer{Cell: c, limits: old.limits}
 	for _, e := range c.Control {
 		if i := slices.IndexFunc(old.links, func(l *link) bool { return l.addr == e.Addr }); i >= 0 {
 			p.links = append(p.links, old.links[i])
@@ -68,7 +74,7 @@ func (f *Federation) connect(ctx context.Context, c ledger.Cell, old *peer) *pee
 		l := &link{cell: c.ID, addr: e.Addr, stop: stop}
 		l.open, l.close = context.WithCancelCause(ctx)
 		p.links = append(p.links, l)
-		go f.poll(polling, l, c.Name)
+		go f.poll(polling, l, c.Name, &p.exchanging)
 	}
 	// The nth control node of a cell prefers the nth of every other. That spreads the load, keeps a
 	// client's rate limit on one node, and takes a client that hedges to a different node there too.
@@ -147,7 +153,7 @@ func (l *link) answered(s Status) (failed bool) {
 }
 
 // poll asks a node for its status until ctx ends, and exchanges directories with it when they differ.
-func (f *Federation) poll(ctx context.Context, l *link, cell string) {
+func (f *Federation) poll(ctx context.Context, l *link, cell string, exchanging *sync.Mutex) {
 	for {
 		var s Status
 		err := f.call(ctx, l.addr, l.cell, statusPath, nil, &s)
@@ -161,9 +167,9 @@ func (f *Federation) poll(ctx context.Context, l *link, cell string) {
 		case l.answered(s):
 			slog.Info("reached a control node of the service again", "cell", cell, "addr", l.addr)
 		}
-		if v := f.view.Load(); err == nil && s.Digest != v.digest && s.Unready == "" && l.cell != v.Self && f.exchanging.TryLock() {
+		if v := f.view.Load(); err == nil && s.Digest != v.digest && l.cell != v.Self && exchanging.TryLock() {
 			go func() {
-				defer f.exchanging.Unlock()
+				defer exchanging.Unlock()
 				if _, err := f.exchange(ctx, l.addr); err != nil {
 					slog.Debug("cannot exchange directories", "cell", cell, "err", err)
 				}

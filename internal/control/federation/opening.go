@@ -27,9 +27,12 @@ import (
 // A cell that cannot be reached is passed over, as the arbiter and in a plan. Otherwise its loss would stop
 // openings everywhere. That is the one case in which a key may open a second room.
 
+// endOfPlan is the ID of no cell. With it, a plan that has no cells is recorded too, so that refusal is final like any other.
+const endOfPlan = ""
+
 // A lookup asks a cell what it knows of an idempotency key.
 type lookup struct {
-	Key string `json:"key"`
+	Key []byte `json:"key"` // A header need not be UTF-8.
 	// Membership is the caller's digest of the members. Nodes that disagree on it might disagree on the arbiter.
 	Membership uint64 `json:"membership"`
 	// Propose is set for the arbiter.
@@ -50,7 +53,7 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (found finding,
 	if in.Membership != f.view.Load().membership {
 		return finding{OtherMembership: true}, nil
 	}
-	hash := sha256.Sum256([]byte(in.Key))
+	hash := sha256.Sum256(in.Key)
 	plan := func() ([]string, error) {
 		return ledger.Plan(ctx, f.config.Ledger, hex.EncodeToString(hash[:16]), in.Propose, f.config.Clock.Now())
 	}
@@ -60,7 +63,9 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (found finding,
 		}
 	}
 	// A cell that cannot read its catalog has only ended rooms there, and must not stop the keys that it arbitrates.
-	found.Opened, _ = f.config.Opened(ctx, in.Key)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
+	defer cancel()
+	found.Opened, _ = f.config.Opened(ctx, string(in.Key))
 	return found, nil
 }
 
@@ -94,9 +99,13 @@ func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, erro
 		last := slices.MaxFunc(opened, func(a, b finding) int { return slices.Index(plan, a.peer.ID) - slices.Index(plan, b.peer.ID) })
 		return Ask[api.CreatedRoom](ctx, f, last.peer.Cell, o.Request)
 	}
-	var full error
+	var full, passedOver error
 	for _, id := range plan {
-		if p := f.view.Load().peer(id); p != nil && p.reachable() {
+		switch p := f.view.Load().peer(id); {
+		case p == nil:
+		case !p.reachable():
+			passedOver = api.Refusal(api.Unavailable, "cell %s, which may have opened the room, cannot be reached, and no other can take it", p.Name)
+		default:
 			created, err := Ask[api.CreatedRoom](ctx, f, p.Cell, o.Request)
 			if api.CodeOf(err) != api.AtCapacity {
 				return created, err
@@ -104,7 +113,7 @@ func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, erro
 			full = cmp.Or(full, err)
 		}
 	}
-	return api.CreatedRoom{}, cmp.Or(full, errNoCell)
+	return api.CreatedRoom{}, cmp.Or(full, passedOver, errNoCell)
 }
 
 var errNoCell error = api.Refusal(api.AtCapacity, "every cell that could take the room is draining or cannot be reached; `kiteline cell list` shows them")
@@ -148,10 +157,10 @@ func (f *Federation) askAll(ctx context.Context, o Opening) (findings []finding)
 	defer cancel()
 	var all sync.WaitGroup
 	for i, found := range findings {
-		in := lookup{Key: o.Key, Membership: v.membership}
+		in := lookup{Key: []byte(o.Key), Membership: v.membership}
 		if i == 0 {
 			allowed := slices.DeleteFunc(v.members(), func(m Member) bool { return o.Only != "" && m.ID != o.Only })
-			in.Propose = choose(allowed, o.Ask, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+			in.Propose = append(choose(allowed, o.Ask, rand.New(rand.NewPCG(rand.Uint64(), 0))), endOfPlan)
 		}
 		all.Go(func() {
 			findings[i], found.err = Ask[finding](ctx, f, found.peer.Cell, post(lookupPath, in))
