@@ -37,6 +37,7 @@ type cell struct {
 	dir      string
 	port     int
 	flags    []string
+	cells    int // for `up --cells`, if it is more than one
 	cmd      *exec.Cmd
 	operator *api.Client
 	demo     room.ID
@@ -46,7 +47,11 @@ type cell struct {
 // its nodes, as `kiteline up --flag` takes it.
 func startCell(t *testing.T, flags ...string) *cell {
 	t.Helper()
-	c := &cell{t: t, dir: t.TempDir(), port: freePorts(t), flags: flags}
+	return startUp(t, &cell{t: t, dir: t.TempDir(), port: freePorts(t), flags: flags})
+}
+
+func startUp(t *testing.T, c *cell) *cell {
+	t.Helper()
 	t.Cleanup(func() {
 		c.stop()
 		if t.Failed() {
@@ -79,7 +84,7 @@ func freePorts(t *testing.T) int {
 
 func (c *cell) start() {
 	c.t.Helper()
-	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port), "--demo-rooms", "1")
+	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port), "--demo-rooms", "1", "--cells", strconv.Itoa(max(c.cells, 1)))
 	for _, flag := range c.flags {
 		c.cmd.Args = append(c.cmd.Args, "--flag="+flag)
 	}

@@ -22,6 +22,9 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
+// twoCellsPort begins 2,400 ports below those of freePorts.
+const twoCellsPort = 14_500
+
 // planPeer plans another cell of c's service, which joins it at c's first control node.
 func (c *manualCell) planPeer(name string) *manualCell {
 	peer := planCell(c.t)
@@ -273,8 +276,7 @@ func TestARecoveredCellReturnsToItsService(t *testing.T) {
 	t.Parallel()
 	main, b := startService(t)
 	main.expectVerb("cell drain main", "draining", false)
-	main.Edges = b.Edges
-	show := main.openShow(1) // Its speaker knows only main's control nodes.
+	show := main.openShow(1) // Its speaker and its viewer know only main's nodes.
 	main.expectVerb("cell undrain main", "active", false)
 	main.expectVerb("cell drain b", "draining", false)
 
@@ -292,4 +294,31 @@ func TestARecoveredCellReturnsToItsService(t *testing.T) {
 	main.awaitCells("b draining, main active")
 	b.awaitCells("b draining, main active")
 	main.expectVerb("room recordings", string(show), false)
+}
+
+func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
+	t.Parallel()
+	c := startUp(t, &cell{t: t, dir: t.TempDir(), port: twoCellsPort, cells: 2})
+	for _, name := range []string{"main", "b"} {
+		eventually(t, "a room to open in "+name, func() bool {
+			out, err := c.verb("room create --engine synthetic --cell " + name)
+			return err == nil && strings.Contains(out, " "+name+"-")
+		})
+	}
+	status := openBrowser(t, c.API[0]+"/status#token="+c.AdminToken)
+	status.until(`cells.innerText.includes("cell b") && nodes.innerText.includes("b-relay-1") && rooms.rows.length == 3`)
+	status.screenshot("status-cells")
+
+	// The first cell's nodes are stopped and not killed, since `up` would restart them.
+	signalMain := func(signal syscall.Signal) {
+		for _, n := range c.Nodes {
+			if n.Cell == "main" {
+				_ = syscall.Kill(n.PID, signal)
+			}
+		}
+	}
+	signalMain(syscall.SIGSTOP)
+	defer signalMain(syscall.SIGCONT)
+	status.until(`summary.innerText.includes("not counting cell main") && nodes.innerText.includes("cell main cannot be reached")`)
+	status.screenshot("status-cell-lost")
 }

@@ -22,7 +22,7 @@ var embedded embed.FS
 const policy = "script-src 'self'; worker-src blob:; object-src 'none'; base-uri 'none'; frame-ancestors 'self'"
 
 // Mount adds the pages to mux, with the files that they load.
-func Mount(mux *http.ServeMux, cell *ledger.Mirror) {
+func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Directory) {
 	files := http.FileServerFS(embedded)
 	mux.HandleFunc("GET /static/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // other sites may import the client
@@ -33,7 +33,7 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror) {
 	mux.HandleFunc("GET /static/cell.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "max-age=5")
-		_ = json.NewEncoder(w).Encode(map[string][]string{"control": urls(cell, ledger.Control), "edges": urls(cell, ledger.Edge)})
+		_ = json.NewEncoder(w).Encode(addressesOf(cell, directory()))
 	})
 	for route, page := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
 		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) {
@@ -41,6 +41,23 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror) {
 			http.ServeFileFS(w, r, embedded, "static/"+page+".html")
 		})
 	}
+}
+
+// addresses are the service's public addresses. Those of the cell that serves the page come first.
+type addresses struct {
+	Control []string `json:"control"`
+	Edges   []string `json:"edges"`
+	// Others has the control nodes of each other cell, by its name, for a page whose room is there.
+	Others map[string][]string `json:"others"`
+}
+
+func addressesOf(cell *ledger.Mirror, d ledger.Directory) addresses {
+	a := addresses{urls(cell, ledger.Control), urls(cell, ledger.Edge), map[string][]string{}}
+	for _, c := range d.Others() {
+		a.Others[c.Name] = c.URLs(ledger.Control)
+		a.Control, a.Edges = append(a.Control, a.Others[c.Name]...), append(a.Edges, c.URLs(ledger.Edge)...)
+	}
+	return a
 }
 
 // urls lists a role's public addresses, those that are up first.

@@ -51,9 +51,9 @@ type RoomDetail struct {
 	Room
 	Presence
 	State      room.Seats  `json:"state"`
-	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge that is up."`
-	Watch      []string    `json:"watch" doc:"The watch page's URL at each edge that is up."`
-	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent."`
+	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge of the room's cell that is up, and then at those of the other cells."`
+	Watch      []string    `json:"watch" doc:"The watch page's URL at the same edges."`
+	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent. Those of the room's cell come first."`
 	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
 }
 

@@ -21,7 +21,7 @@ type NamedCell struct {
 
 func describeCell(m federation.Member) api.Cell {
 	c := api.Cell{
-		Name: m.Name, State: string(m.State), Reachable: m.Err == nil, Control: []string{},
+		Name: m.Name, State: string(m.State), Reachable: m.Err == nil, Control: m.URLs(ledger.Control),
 		Rooms: m.Capacity.Rooms, RoomsLeft: m.Capacity.RoomsLeft, Sites: m.Capacity.Sites,
 	}
 	if m.Err != nil {
@@ -29,9 +29,6 @@ func describeCell(m federation.Member) api.Cell {
 	}
 	if m.State != ledger.CellActive {
 		c.RoomsLeft, c.Sites = 0, nil
-	}
-	for _, e := range m.Control {
-		c.Control = append(c.Control, e.URL)
 	}
 	return c
 }

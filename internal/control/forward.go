@@ -147,9 +147,7 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	for name, values := range res.Header {
 		w.Header()[name] = values
 	}
-	for _, e := range to.Control {
-		w.Header().Add(api.ControlHeader, e.URL)
-	}
+	w.Header()[api.ControlHeader] = to.URLs(ledger.Control)
 	w.WriteHeader(res.StatusCode)
 	if streaming {
 		relayStream(w, res.Body, connlimit.FromContext(request), trust)

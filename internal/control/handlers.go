@@ -109,14 +109,23 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 	}
+	var edges []string
 	for _, n := range s.mirror.Nodes(ledger.Control, ledger.Edge) {
 		switch {
 		case n.Role == ledger.Control:
 			detail.Control = append(detail.Control, n.URL)
 		case n.State == ledger.Up:
-			detail.Feeds = append(detail.Feeds, n.URL+"/live/"+string(r.ID)+"/index.m3u8")
-			detail.Watch = append(detail.Watch, n.URL+"/watch/"+string(r.ID))
+			edges = append(edges, n.URL)
 		}
+	}
+	for _, c := range s.cells.Directory().Others() {
+		if s.cells.Reachable(c) {
+			detail.Control, edges = append(detail.Control, c.URLs(ledger.Control)...), append(edges, c.URLs(ledger.Edge)...)
+		}
+	}
+	for _, edge := range edges {
+		detail.Feeds = append(detail.Feeds, edge+"/live/"+string(r.ID)+"/index.m3u8")
+		detail.Watch = append(detail.Watch, edge+"/watch/"+string(r.ID))
 	}
 	return respond(detail, refusal)
 }

@@ -35,7 +35,7 @@ func (s *server) routes() http.Handler {
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", BearerFormat: "JWT"}}
 	mux := http.NewServeMux()
-	web.Mount(mux, s.mirror)
+	web.Mount(mux, s.mirror, s.cells.Directory)
 	a := humago.New(mux, config)
 
 	huma.Register(a, created(anyCell(s.route("POST /v1/rooms", token.Operator, "Open a room"))), s.createRoom)

@@ -83,7 +83,7 @@ func (s *hls) routes() http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux, s.cell)
+	web.Mount(mux, s.cell, func() ledger.Directory { return s.others.known.Load().directory })
 	return mux
 }
 

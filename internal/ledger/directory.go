@@ -54,6 +54,15 @@ type Cell struct {
 	Version uint64 `json:"version"`
 }
 
+// URLs returns the public addresses of the cell's control nodes or of its edges.
+func (c Cell) URLs(role Role) []string {
+	urls := []string{}
+	for _, e := range map[Role][]Endpoint{Control: c.Control, Edge: c.Edges}[role] {
+		urls = append(urls, e.URL)
+	}
+	return urls
+}
+
 // HasBareIDs reports whether the cell may have rooms whose ids name no cell.
 func (c Cell) HasBareIDs() bool { return c.BareIDs || c.Name == room.DefaultCell }
 
@@ -113,6 +122,11 @@ func (d Directory) IsMember(id string) bool {
 func (d Directory) Members() []Cell {
 	alone := !d.IsMember(d.Self)
 	return slices.DeleteFunc(slices.Clone(d.Cells), func(c Cell) bool { return c.ID != d.Self && (alone || !d.IsMember(c.ID)) })
+}
+
+// Others returns the members but for the cell that holds this copy.
+func (d Directory) Others() []Cell {
+	return slices.DeleteFunc(d.Members(), func(c Cell) bool { return c.ID == d.Self })
 }
 
 // Elsewhere returns the other cell that a room belongs to. It reports false if the room is this

@@ -1,13 +1,21 @@
 // What the pages have in common.
 
+import { Control } from "./client/kiteline.js";
+
 /** The page's elements, by id. */
 export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));
 
 /** What the link's fragment holds. */
 export const link = new URLSearchParams(location.hash.slice(1));
 
-/** The public addresses of the cell's control nodes and edges. */
+/** The public addresses of the service's control nodes and edges, those of this page's cell first. */
 export const cell = await (await fetch("/static/cell.json")).json();
+
+/** Returns a client for a token, which asks the cell of the token's room first. */
+export function controlFor(token) {
+  const home = /^(.+)-[^-]+$/.exec(new Control(cell.control, token).room ?? "")?.[1];
+  return new Control([...new Set([...(Object.hasOwn(cell.others, home) ? cell.others[home] : []), ...cell.control])], token);
+}
 
 /** Makes an element. Strings become text, never markup. */
 export function make(tag, properties, ...children) {

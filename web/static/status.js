@@ -1,7 +1,6 @@
 // The operator's view of the service, looked at often enough to watch a failover happen.
 
-import { Control } from "./client/kiteline.js";
-import { cell, link, make, say, trying, ui } from "./page.js";
+import { cell, controlFor, link, make, say, trying, ui } from "./page.js";
 
 const LOOK_MS = 500;
 // Each room that is listed is followed like a viewer would, so a large service shows a sample.
@@ -96,5 +95,5 @@ async function keep(draw, control) {
   }
 }
 
-if (link.has("token")) for (const draw of [drawNodes, drawRooms]) keep(draw, new Control(cell.control, link.get("token")));
+if (link.has("token")) for (const draw of [drawNodes, drawRooms]) keep(draw, controlFor(link.get("token")));
 else say("This page needs the operator's token. `kiteline pages` prints a link that has it.", true);

@@ -1,8 +1,8 @@
 // The studio. With the operator's token it starts a room; with a host's or a
 // guest's it takes a seat in theirs.
 
-import { Control, HOST, openDevice, Speaker } from "./client/kiteline.js";
-import { cell, explain, link, make, say, show, trying, ui } from "./page.js";
+import { HOST, openDevice, Speaker } from "./client/kiteline.js";
+import { controlFor, explain, link, make, say, show, trying, ui } from "./page.js";
 
 // The top simulcast layer. Listeners get a smaller one if their link needs it.
 const CAMERA = { width: 1280, height: 720, frameRate: 30 };
@@ -33,7 +33,7 @@ const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Gues
 
 async function openLobby() {
   if (!link.has("token")) throw new Error("this page needs a link from a host. To host a show yourself, run `kiteline pages`");
-  control = new Control(cell.control, link.get("token"));
+  control = controlFor(link.get("token"));
   ui.go.textContent = control.room ? "Take a seat" : "Start the show";
   ui.name.value ||= link.get("name") ?? "";
   if (control.room) await control.show(); // A link that no longer works is refused before the person is asked for a camera.
@@ -117,7 +117,7 @@ async function takeSeat() {
     // From here on the page holds only the host's token, and a reload returns to this room.
     link.set("token", token);
     history.replaceState(null, "", `#${link}`);
-    control = new Control(cell.control, token);
+    control = controlFor(token);
   }
   const room = await control.show();
   ui.watch.href = room.watch[0];

@@ -1,8 +1,7 @@
 // Plays the room that the page's path names: live, or with ?replay from its start.
 // A link that holds the room's audience token also lets the viewer ask for a seat.
 
-import { Control } from "./client/kiteline.js";
-import { cell, link, say, trying, ui } from "./page.js";
+import { cell, controlFor, link, say, trying, ui } from "./page.js";
 
 const room = location.pathname.split("/").pop();
 const replay = new URLSearchParams(location.search).has("replay");
@@ -85,8 +84,8 @@ function play(position = 0) {
 }
 
 async function askForSeat() {
-  const { token } = await new Control(cell.control, link.get("token")).ask(ui.asker.value);
-  const guest = new Control(cell.control, token);
+  const { token } = await controlFor(link.get("token")).ask(ui.asker.value);
+  const guest = controlFor(token);
   const stop = new AbortController();
   ui.askButton.disabled = true;
   say("The host has been asked. Keep watching: you will be taken to the studio when they accept.");

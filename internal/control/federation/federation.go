@@ -47,6 +47,8 @@ type Config struct {
 
 	// Ready returns why the node cannot serve its cell's rooms, or nil.
 	Ready func() error
+	// Turn waits until the node has time for work on a new room, which comes after that of the live ones.
+	Turn func(context.Context) error
 	// Capacity returns the cell's capacity.
 	Capacity func() api.Capacity
 	// Opened reports whether an idempotency key has ever opened a room in the cell.

@@ -53,6 +53,9 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (found finding,
 	if in.Membership != f.view.Load().membership {
 		return finding{OtherMembership: true}, nil
 	}
+	if err := f.config.Turn(ctx); err != nil {
+		return finding{}, err
+	}
 	hash := sha256.Sum256(in.Key)
 	plan := func() ([]string, error) {
 		return ledger.Plan(ctx, f.config.Ledger, hex.EncodeToString(hash[:16]), in.Propose, f.config.Clock.Now())
