@@ -23,7 +23,7 @@ import (
 )
 
 // twoCellsPort begins 2,400 ports below those of freePorts.
-const twoCellsPort = 14_500
+const twoCellsPort = 12_500
 
 // planPeer plans another cell of c's service, which joins it at c's first control node.
 func (c *manualCell) planPeer(name string) *manualCell {
