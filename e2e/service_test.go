@@ -100,6 +100,9 @@ func (c *cell) openIn(name string) (r opening, key string) {
 		if r = c.open(c.API[0], key); r.Code == "" && r.Cell != name {
 			must(c.operator.EndRoom(c.t.Context(), r.ID))
 		}
+		if r.Code != "" {
+			c.t.Log(r.Reason)
+		}
 		return r.Cell == name
 	})
 	return r, key
@@ -205,7 +208,7 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	}
 }
 
-func TestACellIsAddedDrainedAndRemovedWhileTheOthersRun(t *testing.T) {
+func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 	t.Parallel()
 	main := startManualCell(t)
 	ctx := t.Context()
@@ -256,11 +259,29 @@ func TestACellIsAddedDrainedAndRemovedWhileTheOthersRun(t *testing.T) {
 	main.awaitCells("main active")
 	main.expectVerb("room show "+string(r.ID), "which was removed from the service", true)
 
-	// It is added back, lost, and removed by force. When it returns it stays out, though it has --peer.
+	// It is added back, and gets a show whose speaker and viewer know only main's nodes.
 	main.expectVerb("cell add "+b.join[1], "Cell b is active.", false)
 	main.awaitCells("b active, main active")
-	main.openIn("b")
+	main.expectVerb("cell drain main", "draining", false)
+	show := main.openShow(1)
+	main.expectVerb("cell undrain main", "active", false)
+	main.expectVerb("cell drain b", "draining", false)
+
+	// Its control nodes come back on empty disks, and without the flags that named the cell and its service.
+	killNodes(control...)
+	for _, n := range control {
+		check(os.RemoveAll(n.dir))
+	}
+	b.flagControl()
+	startNodes(control...)
+	must(b.recover())
+	main.awaitCells("b draining, main active")
+	b.awaitCells("b draining, main active")
+	main.expectVerb("room recordings", string(show), false)
+
+	// It is lost, and removed by force. When it returns it stays out, though it has --peer.
 	killNodes(b.nodes...)
+	b.flagControl("--cell", "b", "--peer", main.join[0])
 	main.expectVerb("cell remove b --force", "has left the service", false)
 	startNodes(b.nodes...)
 	b.awaitCells("b removed")
@@ -270,30 +291,6 @@ func TestACellIsAddedDrainedAndRemovedWhileTheOthersRun(t *testing.T) {
 	if opened, err := b.operator.CreateRoom(short, api.NewRoom{Engine: room.Synthetic}); err == nil {
 		t.Errorf("a cell that was removed opened %s", opened.ID)
 	}
-}
-
-func TestARecoveredCellReturnsToItsService(t *testing.T) {
-	t.Parallel()
-	main, b := startService(t)
-	main.expectVerb("cell drain main", "draining", false)
-	show := main.openShow(1) // Its speaker and its viewer know only main's nodes.
-	main.expectVerb("cell undrain main", "active", false)
-	main.expectVerb("cell drain b", "draining", false)
-
-	// The control nodes come back on empty disks, and without the flags that named the cell and its service.
-	control := b.ofRole(ledger.Control)
-	killNodes(control...)
-	for _, n := range control {
-		check(os.RemoveAll(n.dir))
-	}
-	b.flagControl()
-	startNodes(control...)
-	if out, err := b.recover(); err != nil {
-		t.Fatalf("recover: %v: %s", err, out)
-	}
-	main.awaitCells("b draining, main active")
-	b.awaitCells("b draining, main active")
-	main.expectVerb("room recordings", string(show), false)
 }
 
 func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
