@@ -40,6 +40,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
+- [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.

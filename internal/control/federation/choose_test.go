@@ -49,7 +49,7 @@ func TestChoose(t *testing.T) {
 
 // fill opens 20,000 rooms in 90 s through 15 nodes, each with news that is up to pollInterval old. It returns the
 // widest gap between the cells' fills at the end, and the most rooms that one cell got in a second.
-func fill(cells []Member, random *rand.Rand, pick func([]Member) string) (gap float64, burst int) {
+func fill(cells []Member, random *rand.Rand) (gap float64, burst int) {
 	const rooms, nodes, period = 20_000, 15, 90 * time.Second
 	cells = slices.Clone(cells)
 	news, heard, perSecond := make([][]Member, nodes), make([]time.Duration, nodes), map[string]int{}
@@ -58,7 +58,7 @@ func fill(cells []Member, random *rand.Rand, pick func([]Member) string) (gap fl
 		if news[node] == nil || now-heard[node] >= pollInterval {
 			news[node], heard[node] = slices.Clone(cells), now
 		}
-		id := pick(news[node])
+		id := choose(news[node], api.NewRoom{}, random)[0]
 		c := &cells[slices.IndexFunc(cells, func(m Member) bool { return m.ID == id })].Capacity
 		c.Rooms, c.RoomsLeft = c.Rooms+1, max(0, c.RoomsLeft-1)
 		second := fmt.Sprint(id, now/time.Second)
@@ -75,15 +75,9 @@ func TestCellsFillEvenlyAndNoneGetsAHerd(t *testing.T) {
 		"unequal":   {member("a", 0, 7000), member("b", 0, 7000), member("c", 0, 5000), member("d", 0, 4000), member("e", 0, 2000)},
 		"one added": {member("a", 3000, 6000), member("b", 3000, 6000), member("c", 3000, 6000), member("d", 3000, 6000), member("e", 0, 9000)},
 	} {
-		random := rand.New(rand.NewPCG(1, 2))
-		gap, burst := fill(cells, random, func(news []Member) string { return choose(news, api.NewRoom{}, random)[0] })
-		t.Logf("%s: two choices: gap %.2f%%, burst %d", name, 100*gap, burst)
+		gap, burst := fill(cells, rand.New(rand.NewPCG(1, 2)))
 		if gap > 0.02 || burst > 125 { // 222 rooms open in a second.
 			t.Errorf("%s: the cells' fills differ by %.1f%%, and one got %d rooms in a second", name, 100*gap, burst)
 		}
-		gap, burst = fill(cells, random, func(news []Member) string { return slices.MinFunc(news, byFill).ID })
-		t.Logf("%s: least full: gap %.2f%%, burst %d", name, 100*gap, burst)
-		gap, burst = fill(cells, random, func(news []Member) string { return draw(news, random).ID })
-		t.Logf("%s: by size: gap %.2f%%, burst %d", name, 100*gap, burst)
 	}
 }
