@@ -49,12 +49,13 @@ Two tries of one key may reach nodes that choose different cells. These were wei
 
 The lookups grow with openings times cells. At 60 openings a second, their handler took 0.35 ms each, 2% of a cell's control CPU, not counting etcd's side and the transport. A service of dozens of cells would need to batch them.
 
-Real processes on one 8-core machine, with admission off, 60 openings a second and each room ended after a second. The client hedges after 400 ms, over all cells' nodes. One run each; no opening failed.
+Real processes on one 8-core machine, with admission off, 60 openings a second and each room ended after a second. The client hedges after 400 ms, over all cells' nodes. Each row is one run, and no opening failed.
 
 | | openings | median | p99 | worst | rooms that no client was told of |
 |---|---|---|---|---|---|
 | one cell | 900 | 10 ms | 43 ms | 58 ms | 0 |
 | three cells (458, 474 and 468 rooms) | 1,400 | 26 ms | 78 ms | 99 ms | 0 |
+| the same again (468, 476 and 456) | 1,400 | 37 ms | 124 ms | 148 ms | 0 |
 | one is drained and undrained four times | 900 | 59 ms | 189 ms | 268 ms | 0 |
 | each of the nine control nodes in turn is frozen for 1.5 s | 2,000 | 90 ms | 590 ms | 763 ms | 0 |
 | a whole cell is killed | 900 | 67 ms | 693 ms | 1.3 s | 0 |
