@@ -27,6 +27,7 @@ func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
 		})
 	}
 
+	c.expectVerb("capacity", "oslo", false)
 	id := c.openShowAt("oslo", 2)
 	c.expectVerb("room create --engine synthetic --profile thin --speakers 1 --site oslo", "oslo", false)
 	if r := must(c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Speakers: 1, Site: "atlantis"})); r.Site != "lima" {

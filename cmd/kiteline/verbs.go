@@ -216,6 +216,16 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 			for _, r := range capacity.Resources {
 				fmt.Fprintf(w, "%s\t%.0f%%\t%s\t%s\n", r.Name, 100*r.Fill, r.Cell, r.Reserve)
 			}
+			if len(capacity.Sites) > 0 {
+				fmt.Fprintln(w, "\nSITE\tROOMS LEFT")
+			}
+			for _, site := range capacity.Sites {
+				if site.RoomsLeft < 0 {
+					fmt.Fprintf(w, "%s\tany number\n", site.Name)
+				} else {
+					fmt.Fprintf(w, "%s\t%d\n", site.Name, site.RoomsLeft)
+				}
+			}
 			for _, r := range capacity.Resources {
 				if r.Shortage != "" {
 					fmt.Fprintf(w, "\nNew rooms are refused: %s (cell %s).\n", r.Shortage, r.Cell)

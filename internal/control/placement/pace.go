@@ -17,6 +17,9 @@ const (
 	connectCost = time.Millisecond
 	// emptyDuty is the share of its cores that a relay with no rooms of its own spends on standbys' connections.
 	emptyDuty = 2.0 / 3
+	// emptyHandovers is how many rooms a second an empty node is handed for each of its cores. That is about a
+	// third of what emptyDuty allows, because these rooms have standbys, and nothing is lost by waiting.
+	emptyHandovers = 40
 	// roomSpeakers is the size of room that the pace of handovers assumes.
 	roomSpeakers = 6
 )
@@ -42,32 +45,32 @@ func (s *sweep) handoverRate(n *cell.Node) float64 {
 }
 
 // idleRate returns how many connections a second a relay has time for because it carries less than the average.
-func (s *sweep) idleRate(relay *cell.Node) float64 { return s.spareRate(relay, relay.Load) }
+func (s *sweep) idleRate(relay *cell.Node) float64 {
+	return s.emptiness(relay, relay.Load) * emptyDuty * s.coreShare(relay) / connectCost.Seconds()
+}
 
-// spareRate is idleRate for a node that carries the given load.
-func (s *sweep) spareRate(n *cell.Node, load int64) float64 {
+// emptiness is 1 for a node with no load, and 0 for one that the load makes as full as its role's average.
+func (s *sweep) emptiness(n *cell.Node, load int64) float64 {
 	total, size := 1.0, 0.0
 	for _, other := range s.cell.Available(n.Role) {
 		total, size = total+float64(other.Load), size+other.Size
 	}
-	empty := max(0, 1-float64(load)/n.Size*size/total)
-	return empty * emptyDuty * s.coreShare(n) / connectCost.Seconds()
+	return max(0, 1-float64(load)/n.Size*size/total)
 }
 
 // refill adds one sweep's tokens to each node's bucket. A move that can wait takes one token from its target.
 //
-// A node that carries less than the average has idle cores, and gets more tokens, up to the pace of an evacuation.
-// The rooms on their way to a relay count as carried, so its pace falls before their media arrives. A mixer
-// shows whether it is well only by carrying rooms, so in a second it gets at most as many extra as it has already.
+// A node that carries less than the average has idle cores, and gets more tokens. The rooms on their way
+// to a relay count as carried, so its pace falls before their media arrives. A mixer shows whether
+// it is well only by carrying rooms, so in a second it gets at most as many extra as it has already.
 func (s *sweep) refill() {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, n := range s.cell.Nodes(role) {
-			usual, idle := s.handoverRate(n), s.spareRate(n, n.Load+max(0, n.Pending))/roomSpeakers
+			usual, idle := s.handoverRate(n), s.emptiness(n, n.Load+max(0, n.Pending))*emptyHandovers*s.coreShare(n)
 			if role == ledger.Mixer {
 				idle = min(idle, usual+float64(n.Rooms))
 			}
-			allowance := min(max(usual, idle)*sweepInterval.Seconds(), evacuationsPerSweep)
-			s.tokens[n.Name] = min(s.tokens[n.Name], 1) + allowance
+			s.tokens[n.Name] = min(s.tokens[n.Name], 1) + max(usual, idle)*sweepInterval.Seconds()
 		}
 	}
 }
