@@ -211,10 +211,4 @@ func TestShardsShareAnAudienceAndGoToAnotherCellWhenOneIsFull(t *testing.T) {
 	if r := readReport(path); len(r.Faults) != 1 || r.Faults[0].Rooms != 0 || r.Promises["mix_complete"].Checked == 0 {
 		t.Errorf("a fault in the cell without rooms excused those of the other: %+v", r.Faults)
 	}
-
-	room := must(small.operator.Rooms(t.Context()))[0].ID
-	shown := must(exec.Command(kiteline, "room", "show", string(room), cells[2], cells[3], cells[0], cells[1]).CombinedOutput())
-	if !strings.Contains(string(shown), cells[1]) {
-		t.Errorf("the operator was not told which cell has the room:\n%s", shown)
-	}
 }

@@ -171,6 +171,7 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	if !limited {
 		t.Error("a viewer's rate limit did not hold through the other cell")
 	}
+	main.expectVerb("room show "+string(far.ID), "mixer-0 b", false) // The operator is told which cell has the room.
 	main.expectVerb("node drain relay-0", "cells b and main each have", true)
 	main.expectVerb("node members --cell b", b.join[0], false)
 
