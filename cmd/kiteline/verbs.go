@@ -179,9 +179,9 @@ type nodeCmd struct {
 }
 
 func printNodes(w io.Writer, nodes []api.Node) {
-	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tCELL\tDISK")
+	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK\tCELL")
 	for _, n := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, n.Cell, describeDisk(n.Disk))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\n", n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk), n.Cell)
 	}
 }
 
@@ -212,9 +212,9 @@ func (c *capacityCmd) Run(ctx context.Context) error {
 			if capacity.RoomsLeft < 0 {
 				left = "any number of"
 			}
-			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tCELL\tRESERVE\n", capacity.Rooms, left)
+			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tRESERVE\tCELL\n", capacity.Rooms, left)
 			for _, r := range capacity.Resources {
-				fmt.Fprintf(w, "%s\t%.0f%%\t%s\t%s\n", r.Name, 100*r.Fill, r.Cell, r.Reserve)
+				fmt.Fprintf(w, "%s\t%.0f%%\t%s\t%s\n", r.Name, 100*r.Fill, r.Reserve, r.Cell)
 			}
 			if len(capacity.Sites) > 0 {
 				fmt.Fprintln(w, "\nSITE\tROOMS LEFT")
