@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httputil"
 	"slices"
@@ -63,7 +62,7 @@ func (c *otherCells) update(ctx context.Context, d ledger.Directory) {
 		case u != nil && slices.Equal(u.cell.Edges, cell.Edges):
 			next[cell.ID] = u
 		default:
-			next[cell.ID] = newUpstream(ctx, cell, c.client, rand.IntN(max(1, len(cell.Edges))))
+			next[cell.ID] = newUpstream(ctx, cell, c.client)
 		}
 	}
 	c.known.Store(&knownCells{d, next})
@@ -91,10 +90,10 @@ func (refusedUpstream) Error() string { return "the room's cell refused" }
 // find answers a request from the room's cell. It passes on only what names a file, and in one spelling,
 // so a viewer cannot make us fetch the same thing twice.
 func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, error) {
-	path := string(r.room) + "/" + r.file
+	path, due := string(r.room)+"/"+r.file, time.Duration(0)
 	fetch := func() (answer, error) {
 		c.fetched.Add(1)
-		return u.fetch(path)
+		return u.fetch(path, due)
 	}
 	switch _, _, isMedia := parseName(r.file); {
 	case r.file == liveName && strings.Contains(r.query, "_HLS_"):
@@ -103,6 +102,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 			return answer{}, errBadReload
 		}
 		path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
+		due = feed.SegmentDuration / feed.PartsPerSegment
 	case r.file == liveName, r.file == replayName:
 		return c.playlists.get(path, fetch)
 	case !isMedia && r.file != initName:

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,8 @@ type pipeListener struct {
 	conns chan net.Conn
 	done  <-chan struct{}
 	dead  atomic.Bool // What its server writes is lost, as if its machine had gone.
+	// sick, if set, answers for feeds in the server's place. The heartbeats go on.
+	sick atomic.Pointer[http.HandlerFunc]
 }
 
 func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
@@ -55,8 +58,15 @@ func twoCells(o *origin) (far *hls, homes map[string]*pipeListener) {
 		o.start(nil).serveOtherCells(mux, home.ID, func() error { return nil })
 		homes[addr] = &pipeListener{conns: make(chan net.Conn), done: o.t.Context().Done()}
 		home.Edges = append(home.Edges, ledger.Endpoint{Addr: addr})
-		server := &http.Server{Handler: mux}
-		go func() { _ = server.Serve(homes[addr]) }()
+		own := homes[addr]
+		server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if sick := own.sick.Load(); sick != nil && strings.Contains(r.URL.Path, "/live/") {
+				(*sick)(w, r)
+			} else {
+				mux.ServeHTTP(w, r)
+			}
+		})}
+		go func() { _ = server.Serve(own) }()
 		o.t.Cleanup(func() { _ = server.Close() })
 	}
 	transport := &http.Transport{DialTLSContext: func(_ context.Context, _, addr string) (net.Conn, error) {
@@ -140,6 +150,28 @@ func TestTheDeathOfAnUpstreamEdgeDelaysAPartByLessThanAPlayerWaits(t *testing.T)
 			go o.mix(8)
 			if longest := o.follow(far, 4, 8); longest > 533*time.Millisecond+500*time.Millisecond {
 				t.Errorf("with a death %v into a part, a viewer waited %v for one", offset, longest)
+			}
+		})
+	}
+}
+
+func TestAnUpstreamEdgeThatLivesButServesBadlyIsLeft(t *testing.T) {
+	for name, sickness := range map[string]http.HandlerFunc{
+		"refuses": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
+		"hangs":   func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		withOrigin(t, func(o *origin) {
+			far, homes := twoCells(o)
+			o.mix(4)
+			route, err := far.others.upstreamOf("r").route()
+			if err != nil {
+				t.Fatal(err)
+			}
+			var asked atomic.Int32
+			homes[route.addr].sick.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { asked.Add(1); sickness(w, r) })))
+			go o.mix(8)
+			if longest := o.follow(far, 4, 8); longest > 533*time.Millisecond+500*time.Millisecond || asked.Load() != 1 {
+				t.Errorf("an edge that %s was asked %d times, and a viewer waited %v for a part", name, asked.Load(), longest)
 			}
 		})
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,69 +17,75 @@ import (
 )
 
 const (
-	// An edge that is ready sends a heartbeat at every upstreamHeartbeat to each edge that fetches from it. After
-	// upstreamSilence without one, that edge fetches from another. A player gives up on an answer that is 750 ms late.
+	// An edge that is ready sends a heartbeat at every upstreamHeartbeat to each edge that may fetch from it. After
+	// upstreamSilence without one, or with an answer that late, that edge asks another. A player waits 750 ms.
 	upstreamHeartbeat = 100 * time.Millisecond
 	upstreamSilence   = 3 * upstreamHeartbeat
 
 	// maxUpstreamRequests bounds the requests in flight to one cell. A watched room has two, whatever its audience.
 	maxUpstreamRequests = 1 << 15
+	// upstreamRoutes is how many of a cell's edges we stay connected to: one in use, and a standby.
+	upstreamRoutes = 2
 )
 
 var errUpstreamBusy = errors.New("this edge has too many requests waiting at the room's cell; try another")
 
-// An upstream is our way to the feeds of one other cell, through one of its edges at a time.
+// An upstream is our way to the feeds of one other cell.
 //
-// A dead edge is silent, and so is a live one that holds a blocking reload. Heartbeats tell the two apart.
+// Our viewers cannot get away from a bad edge of that cell, since the next edge that they try may use it too. So we
+// leave it as a player would, but sooner: when it falls silent, answers 503, or is late.
 type upstream struct {
 	cell     ledger.Cell
 	client   *http.Client
 	inFlight chan struct{}
 	stop     context.CancelFunc
 
-	mu      sync.Mutex
-	current *route        // nil while none of the cell's edges is heard
-	found   chan struct{} // closed when there is one again
+	mu     sync.Mutex
+	routes []*route      // the one in use first
+	added  chan struct{} // closed, and replaced, when a route is added
 }
 
 // A route is an edge whose heartbeats are coming. Its context ends when they stop.
+// Without them, a dead edge would look like one that holds a blocking reload.
 type route struct {
 	ctx  context.Context
 	addr string
 }
 
-// newUpstream keeps a route to a cell until ctx ends. It prefers the edge at index first, modulo their number.
-func newUpstream(ctx context.Context, cell ledger.Cell, client *http.Client, first int) *upstream {
-	u := &upstream{cell: cell, client: client, inFlight: make(chan struct{}, maxUpstreamRequests), found: make(chan struct{})}
+// newUpstream keeps routes to a cell until ctx ends. It deals the cell's edges out to them at random, so no two use the same.
+func newUpstream(ctx context.Context, cell ledger.Cell, client *http.Client) *upstream {
+	u := &upstream{cell: cell, client: client, inFlight: make(chan struct{}, maxUpstreamRequests), added: make(chan struct{})}
 	ctx, u.stop = context.WithCancel(ctx)
-	go func() {
-		for len(cell.Edges) > 0 && ctx.Err() == nil {
-			first = u.follow(ctx, first) + 1
-		}
-	}()
+	var dealt [upstreamRoutes][]string
+	for i, edge := range rand.Perm(len(cell.Edges)) {
+		dealt[i%upstreamRoutes] = append(dealt[i%upstreamRoutes], cell.Edges[edge].Addr)
+	}
+	for _, addrs := range dealt {
+		go func() {
+			for len(addrs) > 0 && ctx.Err() == nil {
+				next := slices.Index(addrs, u.follow(ctx, addrs)) + 1
+				addrs = slices.Concat(addrs[next:], addrs[:next])
+			}
+		}()
+	}
 	return u
 }
 
-// follow finds an edge that is ready, and has requests go there until it is not. It returns that edge's index.
+// follow finds an edge that is ready, and keeps it as a route until it is not. It returns that edge's address.
 // It tries the edges in turn, without giving up on the earlier ones, so a long RTT is not taken for a death.
-func (u *upstream) follow(ctx context.Context, first int) int {
+func (u *upstream) follow(ctx context.Context, addrs []string) string {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	type candidate struct {
-		route
-		index int
-	}
-	heard, edges := make(chan candidate), u.cell.Edges
+	heard := make(chan *route)
 	search, endSearch := context.WithCancel(ctx)
 	defer endSearch()
-	for i := range edges {
-		index := (first + i) % len(edges)
+	for i, addr := range addrs {
 		go func() {
 			wait := time.Duration(i) * upstreamHeartbeat
 			for failures := 0; clock.Sleep(search, wait); failures++ {
-				u.listen(ctx, edges[index].Addr, func(r route) bool {
+				u.listen(ctx, addr, func(r *route) bool {
 					select {
-					case heard <- candidate{r, index}:
+					case heard <- r:
 						return true
 					case <-search.Done():
 						return false
@@ -89,18 +97,17 @@ func (u *upstream) follow(ctx context.Context, first int) int {
 	}
 	select {
 	case <-ctx.Done():
-		return first
-	case c := <-heard:
+		return ""
+	case r := <-heard:
 		endSearch()
-		u.setRoute(&c.route)
-		<-c.ctx.Done()
-		u.setRoute(nil)
-		return c.index
+		u.add(r)
+		<-r.ctx.Done()
+		return r.addr
 	}
 }
 
 // listen offers an edge as a route at its first heartbeat. If that is taken, it returns when the heartbeats stop.
-func (u *upstream) listen(ctx context.Context, addr string, offer func(route) (taken bool)) {
+func (u *upstream) listen(ctx context.Context, addr string, offer func(*route) (taken bool)) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	resp, err := u.get(ctx, addr, heartbeatPath)
@@ -108,7 +115,7 @@ func (u *upstream) listen(ctx context.Context, addr string, offer func(route) (t
 		return
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK || !offer(route{ctx, addr}) {
+	if resp.StatusCode != http.StatusOK || !offer(&route{ctx, addr}) {
 		return
 	}
 	silence := time.AfterFunc(upstreamSilence, stop)
@@ -118,65 +125,117 @@ func (u *upstream) listen(ctx context.Context, addr string, offer func(route) (t
 	}
 }
 
-func (u *upstream) setRoute(r *route) {
+// add makes a route the standby, and forgets those that have ended.
+func (u *upstream) add(r *route) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.current = r; r != nil {
-		close(u.found)
-	} else {
-		u.found = make(chan struct{})
+	u.routes = append(slices.DeleteFunc(u.routes, func(old *route) bool { return old.ctx.Err() != nil }), r)
+	close(u.added)
+	u.added = make(chan struct{})
+}
+
+// prefer makes a route the one in use.
+func (u *upstream) prefer(r *route) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if i := slices.Index(u.routes, r); i > 0 {
+		u.routes[0], u.routes[i] = r, u.routes[0]
 	}
 }
 
-// route returns the edge to ask. If there is none, it waits for as long as a change of edge takes.
-func (u *upstream) route() (*route, error) {
-	for patience := time.After(upstreamSilence); ; {
-		u.mu.Lock()
-		r, found := u.current, u.found
-		u.mu.Unlock()
-		if r != nil && r.ctx.Err() == nil {
+// untried returns the best live route that is not among tried. If there is none, the channel closes when there may be.
+func (u *upstream) untried(tried []*route) (*route, <-chan struct{}) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, r := range u.routes {
+		if r.ctx.Err() == nil && !slices.Contains(tried, r) {
 			return r, nil
 		}
-		if r != nil { // It has just ended, and is about to be cleared.
-			time.Sleep(time.Millisecond)
-			continue
-		}
-		select {
-		case <-found:
-		case <-patience:
-			return nil, fmt.Errorf("this room is in cell %s, and none of that cell's edges is ready; try again shortly", u.cell.Name)
-		}
 	}
+	return nil, u.added
 }
 
-// fetch returns the cell's answer for a path under /live/. If the edge that it asks goes silent, it asks the next.
-func (u *upstream) fetch(path string) (answer, error) {
+// route is untried, but waits for as long as it takes to find an edge.
+func (u *upstream) route(tried ...*route) (*route, error) {
+	r, added := u.untried(tried)
+	for start := time.Now(); r == nil; r, added = u.untried(tried) {
+		select {
+		case <-added:
+		case <-time.After(upstreamSilence - time.Since(start)):
+			return nil, fmt.Errorf("this room is in cell %s, and none of that cell's edges answers; try again shortly", u.cell.Name)
+		}
+	}
+	return r, nil
+}
+
+// An attempt is the outcome of one request on one route.
+type attempt struct {
+	route  *route
+	answer answer
+	err    error
+}
+
+// fetch returns the cell's answer for a path under /live/, which a healthy edge may hold back for up to due.
+// If the edge in use fails or is late, it asks the standby too. Whichever answers first is used from then on.
+func (u *upstream) fetch(path string, due time.Duration) (answer, error) {
 	select {
 	case u.inFlight <- struct{}{}:
 		defer func() { <-u.inFlight }()
 	default:
 		return answer{}, errUpstreamBusy
 	}
-	for deadline := time.Now().Add(blockLimit + fetchTimeout); ; {
-		r, err := u.route()
-		if err != nil {
-			return answer{}, err
+	ctx, cancel := context.WithTimeout(context.Background(), blockLimit+fetchTimeout)
+	defer cancel()
+	late := time.NewTimer(due + upstreamSilence)
+	defer late.Stop()
+
+	var tried []*route
+	var last attempt
+	for attempts, pending := make(chan attempt), 0; ; {
+		r, _ := u.untried(tried)
+		if r == nil && pending == 0 {
+			if last.answer.status != 0 { // Every edge that we hear has refused.
+				return last.answer, nil
+			}
+			var err error
+			if r, err = u.route(tried...); err != nil {
+				return answer{}, err
+			}
 		}
-		a, err := u.fetchFrom(r, deadline, path)
-		if err == nil {
-			return a, nil
+		if r != nil {
+			tried, pending = append(tried, r), pending+1
+			go u.try(ctx, r, path, attempts)
 		}
-		// A connection that breaks takes the heartbeats with it, but we may hear of this request first.
-		if clock.Sleep(r.ctx, min(upstreamHeartbeat, time.Until(deadline))) || time.Now().After(deadline) {
-			return answer{}, fmt.Errorf("cell %s did not answer for this room: %w", u.cell.Name, err)
+		select {
+		case <-late.C:
+		case last = <-attempts:
+			if pending--; last.err != nil || last.answer.status == http.StatusServiceUnavailable {
+				continue
+			}
+			if last.route != tried[0] {
+				u.prefer(last.route)
+			}
+			return last.answer, nil
+		case <-ctx.Done():
+			return answer{}, fmt.Errorf("this room is in cell %s, which has not answered in time; ask again", u.cell.Name)
 		}
 	}
 }
 
-func (u *upstream) fetchFrom(r *route, deadline time.Time, path string) (answer, error) {
-	ctx, cancel := context.WithDeadline(r.ctx, deadline)
+// try makes one request, which ends with its route. It reports the outcome unless ctx ends first.
+func (u *upstream) try(ctx context.Context, r *route, path string, attempts chan<- attempt) {
+	asking, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	resp, err := u.get(ctx, r.addr, "/live/"+path)
+	defer context.AfterFunc(ctx, cancel)()
+	a, err := u.download(asking, r.addr, path)
+	select {
+	case attempts <- attempt{r, a, err}:
+	case <-ctx.Done():
+	}
+}
+
+func (u *upstream) download(ctx context.Context, addr, path string) (answer, error) {
+	resp, err := u.get(ctx, addr, "/live/"+path)
 	if err != nil {
 		return answer{}, err
 	}
