@@ -44,6 +44,8 @@ type Client struct {
 	cell  string        // See In.
 	homes *sync.Map     // From the name of a cell to its *home.
 	node  *atomic.Int32 // the index in urls to try first
+	// homeFirst says that urls begins with the nodes of one room's cell. See toward.
+	homeFirst bool
 	// budget limits the hedges and prompt retries.
 	budget *retry.Budget
 }
@@ -182,7 +184,24 @@ func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answ
 
 func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(id)) }
 
-func (c *Client) after(node int32) int32 { return (node + 1) % int32(len(c.urls)) }
+// usualControls is how many control nodes a cell usually has.
+const usualControls = 3
+
+// after returns the node to ask when one has failed. Following it visits every node once.
+//
+// A service's URLs usually come cell by cell, and a cell can be lost whole. So in a list that may be of several,
+// it goes back and forth between the two halves: of six nodes, 0, 3, 1, 4, 2, 5.
+func (c *Client) after(node int32) int32 {
+	n := int32(len(c.urls))
+	switch half := (n + 1) / 2; {
+	case c.homeFirst || n <= usualControls:
+		return (node + 1) % n
+	case node < half:
+		return (node + half) % n
+	default:
+		return (node - half + 1) % half
+	}
+}
 
 type request struct {
 	method, path string

@@ -203,3 +203,21 @@ func TestABusyNodeMayPingLater(t *testing.T) {
 		}
 	})
 }
+
+func TestALostCellCostsARequestOneHedge(t *testing.T) {
+	for cells := 2; cells <= 5; cells++ {
+		var urls []string
+		for i := range 3 * cells {
+			urls = append(urls, fmt.Sprint("http://", i))
+		}
+		c, visited := NewClient(urls, "token", nil), map[int32]bool{}
+		for node := int32(0); !visited[node]; node = c.after(node) {
+			if visited[node] = true; node/3 == c.after(node)/3 {
+				t.Errorf("with %d cells, node %d is followed by %d, of the same cell", cells, node, c.after(node))
+			}
+		}
+		if len(visited) != len(urls) {
+			t.Errorf("with %d cells, only %d nodes are asked", cells, len(visited))
+		}
+	}
+}

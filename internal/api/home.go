@@ -48,6 +48,7 @@ func (c *Client) toward(id room.ID) *Client {
 	}
 	near := *c
 	near.urls, near.node = learned.(*home).urls, &learned.(*home).node
+	near.homeFirst = true
 	return &near
 }
 
