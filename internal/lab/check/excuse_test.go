@@ -409,3 +409,31 @@ func TestOutages(t *testing.T) {
 		}
 	}
 }
+
+func TestAFreezeThatTheProbeJumpedOverEndsWhenItWasPast(t *testing.T) {
+	// frozen has nobody move from 10 s to 22 s. The probe is held until 22 s, and then plays it all or jumps.
+	frozen := func(jumps, outage bool) func(*sample) {
+		return func(s *sample) {
+			unmix(s.quiet, rtc.Video, during(10, 22), s.quiet.Speakers...)
+			for i := range s.quiet.Feed {
+				if part := &s.quiet.Feed[i]; during(9, 22.5).Has(part.Captured.From) {
+					if part.Played = part.Captured.From + sec(13); jumps {
+						part.Played = sec(23)
+					}
+				}
+			}
+			if outage {
+				s.fault(10, scenario.Cut, "edge-0", "edge-1").Undone = sec(22)
+			}
+		}
+	}
+	s := loadSample(t)
+	frozen(true, true)(s)
+	if hold := s.judge(t).Promises["hold"]; !hold.OK {
+		t.Errorf("a freeze that was jumped over in an outage breaks %+v", hold.Breaches[0])
+	}
+	expect(t, []planting{
+		{"played after it", frozen(false, true), holdNone},
+		{"with no outage", frozen(true, false), holdNone},
+	})
+}

@@ -52,11 +52,22 @@ func (s *study) freezes() {
 		}
 		for _, still := range lively.And(record.Spans{{From: moves[i-1], To: moves[i]}}) {
 			if still.Length() > limit {
-				shown := s.shownAt(still.From)
-				s.room.Freezes = append(s.room.Freezes, record.Span{From: shown, To: shown + still.Length()})
+				s.room.Freezes = append(s.room.Freezes, s.shown(still))
 			}
 		}
 	}
+}
+
+// shown returns when the probe showed a freeze. The result is always as long as the freeze.
+//
+// In an outage the probe may come to a freeze late, and jump over it. The freeze then ends when the probe was past it.
+func (s *study) shown(freeze record.Span) record.Span {
+	from, past := s.shownAt(freeze.From), s.shownAt(freeze.To)
+	// A viewer plays at most 1.2 times as fast, and the parts that it never reached are dated by their download.
+	if jumped := past-from < freeze.Length()*5/6-record.MaxBehind; jumped {
+		from = past - freeze.Length()
+	}
+	return record.Span{From: from, To: from + freeze.Length()}
 }
 
 // lively returns the times in the feed at which a speaker on a good link, showing and unmuted for 2 s, is sending.
