@@ -46,6 +46,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
+- [A site](sites.md) is a preference and reserves nothing, so it does not serialize admission.
+- [Rebalancing](rebalancing.md) names the next primary at once, and takes 15 s where it took minutes.
 - [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
