@@ -3,7 +3,8 @@
 ## The rule in force
 
 Each relay and mixer benchmarks its own hot path once, and registers the result in the ledger with its CPUs, quota, machine and link. A room has a fixed price
-in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 52% busy.
+in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 65% busy.
+A relay's benchmark counts for at most 197 rooms a core, and synthetic rooms cost up to half more where the relays report stock clients.
 No room opens while most relays or most mixers report that they are late. Nothing is learned while the cell runs.
 [docs/control.md](../docs/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
 
@@ -58,7 +59,7 @@ Both machines were shared with other work, which spoiled many runs. All are list
 | B | `overload`, 1711 | Xeon | 330, 1,623 | 0.75 to 0.97 | **failed** `speaker_delay` after the death: 95.5% of the flood's video was in time. A packet cost twice the usual, with browser tests running on the same cores |
 | B | `overload`, 1712 | Xeon | 318, 1,645 | 0.88 to 0.95 | **failed** `speaker_delay`: 98.84% of the flood's video was in time, where 99% is due. Little else of ours was running |
 
-**So `overload.yaml` has not passed with side B.** In the last two runs the relays benchmarked about 260 rooms a core and carried about 150. The profile of seed 1712 has the usual shape, with everything slower,
+In the last two runs the relays benchmarked about 260 rooms a core and carried about 150. The profile of seed 1712 has the usual shape, with everything slower,
 so we suspect the host's memory or its other hardware threads; we have not ruled out a change in the relay. The relays were already dear before the death, which side A would have seen and side B cannot.
 
 Our first limit for relays was 61%, from the quiet moment above. The busy runs brought it to 52%, which is as low as `main.yaml` allows: it needs a benchmark of 237, and the best on the Xeon was 237 to 265.
@@ -69,7 +70,33 @@ We did not run `overload.yaml` with admission off this time. With 331 rooms and 
 
 On a quiet EPYC we then ran `main.yaml` with 640 rooms on both sides alternately, three times each. Side A (7da4592) admitted all and passed each time, with the relays at 4.0 to 4.2
 of their 6 surviving cores. Side B (8d0d92b) stopped at 515 to 532, with the relays at 3.3 to 3.5, and broke nothing else. So one setting is too careful on the EPYC and too bold on the Xeon,
-and **the choice below is provisional**. Untried: the benchmark as a ceiling, lowered by the CPU that the relays are measured to use.
+which is what the next section mends.
+
+## One setting for both machines
+
+We had blamed the benchmark, and we were wrong. When the Xeon's host was quiet again, the same `overload.yaml` passed with the relays at 0.56 cores for 829 speakers each, where
+they had used 0.9. So on a quiet host the benchmark is right on both machines: it said 260 for 246 on the Xeon, and 194 for 184 on the EPYC. What changes is the Xeon itself,
+by a factor of 1.7 from one hour to the next, with no steal to show for it. Our 52% was that factor, charged to every machine.
+
+| option | EPYC | Xeon, quiet | Xeon, at its slowest |
+|---|---|---|---|
+| 52% of the benchmark | 101 rooms a core: refuses `main.yaml` with 640 | 135, at 0.55 cores | 0.9 cores |
+| 65% of the benchmark (calculated) | 126, at 0.68 | 169, at 0.69 | 1.1: a collapse |
+| **65%, and no benchmark counts for more than 197** | 126, at 0.68 (calculated) | 128, at 0.45 to 0.5 | 0.85 (calculated) |
+
+A fast result is the kind that can vanish, so we cap it. On a machine of one's own that wastes a quarter of a fast core, and `--rooms-per-core` gives it back.
+
+We also worked through a brake on measured CPU, and did not build it. A flood is in before any measurement, so the brake must stop guests too. But a relay's load is
+elastic and peaks in a failover, which is just when guests may not be refused. Each answer to that was one of side A's six rules.
+**So a host that slows by more than a third, without steal, can still overload a full cell after a relay's death.** The relay then sheds video, and keeps audio and the feeds.
+
+With admission off, the cell of `overload.yaml` broke four promises with 330 rooms and 2,475 speakers at the death. Admission lets in 1,568, so over 63% of what the cell can carry.
+
+## Stock clients
+
+`stock.yaml` took 3.6 relay cores for 400 rooms, and `main.yaml` 3.1 for 640. A room with a stock client has a tick of at most 20 ms, FEC and transport-cc, and a full core carries about
+128 such rooms, against 197. Control can't know the clients when a room opens. So each relay reports how many of its listeners are in such rooms, and the synthetic rooms' price rises by half
+of that share. It is a count, so starvation and handshakes can't bend it as they did side A's CPU. In `extra/squeeze-stock.yaml` a flood of stock clients stopped at 1,252 speakers, and kept every promise at 0.55 to 0.6 cores.
 
 ## How accurate the benchmark is
 
@@ -102,7 +129,7 @@ For that an operator has `--rooms-per-core`. We chose B because its answer does 
 | lines in control, disks aside | 625 | 829, of which 235 are for shared machines and links |
 | lines in the nodes | about 100 | about 620: the two benchmarks, and finding CPUs, quotas and links |
 
-So there are fewer rules, and more lines. The choice was made before the two failures of `overload.yaml` at 52%, and they weaken it. The next thing to try is a brake on the relays' measured CPU, for guests as well as rooms.
+So there are fewer rules, and more lines.
 
 ## Shared machines and links
 
@@ -113,7 +140,7 @@ three that each have a relay and a mixer. A veth reports 10 Gbit/s whatever it c
 ## Guests, and a flood
 
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need a higher one. Ranking rooms by how full the cell was when they opened does not work: the flood's
-first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 53% of a relay's cores to 59%. A flood that starts the moment the others have opened,
+first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 66% of a relay's cores to 74%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
 The limit on how fast rooms open stays. It now counts the spare CPU of all relays, since handshakes pass and need no reserve. In `squeeze.yaml`'s flood 260 rooms opened in 3 s, and a join took 1.2 s at p99.

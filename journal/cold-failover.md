@@ -2,7 +2,7 @@
 
 **The rule.** Control names new relays quickly, and paces the connections to them. A placement carries the length of a *turn*,
 which is the time that the relay needs for one speaker of every room that is connecting to it. A room's speakers offer in successive turns, in
-the order of their seats. Displaced speakers get the relay's whole share of the cores, standbys at an empty relay 60% of it, and
+the order of their seats. Displaced speakers get the relay's whole share of the cores, standbys at an empty relay two thirds of it, and
 standbys at a loaded relay 9% or less. A loaded relay is also given its standbys no sooner and no faster than any other room that can wait: 2 s after the last move, and 15 a second for each core. The relay enforces the same order in a queue before the DTLS handshake. A feed with no relay goes on after 600 ms.
 
 ## The problem
@@ -65,8 +65,7 @@ picked `AES128_CM_HMAC_SHA1_80` over GCM, which would take every packet of the c
   of those runs the relays also had a priority that the lab's one worker lacked. The workers now always take the same.
 - **A relay's fill was a poor measure of its leisure.** It follows `--node-rooms` and admission's estimates, and after a failover it let new standbys come at full pace, on top of the
   recovery. The pace now goes by how much less than the average a relay carries.
-- **A promotion first started the turns again**, which wasted those of the speakers who were connected already. It now scales what is left of each wait,
-  unless they are nearly done.
+- **A promotion first started the turns again**, which wasted those of the speakers who were connected already. It now scales what is left of each wait.
 
 ## The relay's priority
 
@@ -95,6 +94,24 @@ The final code then passed `small-cold.yaml` three times of three on a quiet hos
 
 The full `storm.yaml` ran once, and **failed** at the mixer's death, with holds of up to 5.1 s. At the relay's death, which is this mechanism's part, it kept every promise, with a longest gap of
 1,246 ms between speakers and no stall.
+
+## The last half second
+
+On 28 cores, `cold.yaml` then failed by three speakers, who were back 3.3 to 3.5 s after the death. The machine was not full. The pace alone made them late: the restarted relays took up to 0.9 s to come up, the
+last rooms were named 0.75 s after the first, and six turns followed.
+
+| change | speakers' longest gap, ms | announcements apart, ms | verdicts |
+|---|---|---|---|
+| none | 4,206 | 1,652 | **failed** |
+| empty relays give two thirds of their cores, not 60%, and every promotion shortens the turns | 3,260, 3,239, 3,004 | 1,662, 1,913, 1,543 | 3 passed |
+| a replay does not wait for a relay that is already silent | 3,240, 3,124, 3,856 | 1,170, 1,267, 1,477 | 2 passed, 1 **failed** by one speaker |
+| a speaker with no relay cuts its turns to 450 ms at once, not to 900 | [the last runs](runs/README.md) | | |
+
+The gap between announcements was a sum of timers. The mixer takes 300 ms to give the primary up, and asks the standby for everything. The standby then waited another 200 ms for the dead relay's share,
+although it had not heard that relay for as long as the mixer had not.
+
+In the last failure one relay came up a sweep before the other, so its first rooms got turns of 1.5 s, as if it would have to take them all. Control corrected that only at the promotion, 2.1 s after the death.
+A speaker knows after 300 ms that it has no relay, so it now does the hurrying itself. That has a price on a machine that is full: the ledger competes with the faster handshakes.
 
 ## Size
 
