@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// The guests fail the test if an SRTP nonce is used for two different packets. Here they NACK packets that they have,
+// and packets that are yet to be sent, while the sources move, are muted, stall, and change the depth of RED.
+func TestNoNACKMakesTheRelayReuseANonce(t *testing.T) {
+	const withoutRTX, withoutRED, withoutTransportCC, mixes = 1, 2, 4, 8
+	for mix := range uint64(mixes) {
+		t.Run(fmt.Sprint(mix), func(t *testing.T) {
+			formats := rtc.StockFormats
+			if mix&withoutRTX != 0 {
+				formats.SlotVideo[rtc.H264].RTX = 0
+			}
+			if mix&withoutRED != 0 {
+				formats.SlotRED = [rtc.Codecs]uint8{}
+			}
+			if mix&withoutTransportCC != 0 {
+				formats.SlotTransportCC = [rtc.Kinds]uint8{}
+			}
+			c, guests := startStock(t, formats, lossy, lossy, lossy)
+			c.random = rand.New(rand.NewPCG(mix, 3))
+			for range 20 {
+				c.upset(guests[1+c.random.IntN(2)])
+				for range 40 {
+					guests[c.random.IntN(len(guests))].nackAtRandom()
+					c.run(15 * ms)
+				}
+			}
+			if n := c.relays[primary].core.counts[countRetransmitted]; n < 500 {
+				t.Errorf("only %d packets were retransmitted", n)
+			}
+		})
+	}
+}
+
+// upset does one thing, drawn at random, to a guest.
+func (c *cell) upset(g *guest) {
+	switch c.random.IntN(4) {
+	case 0:
+		g.move(c.random.IntN(len(c.relays)))
+	case 1:
+		c.change(room.Mute, g.id)
+		c.after(time.Duration(c.random.IntN(400))*ms, func() { c.change(room.Unmute, g.id) })
+	case 2: // The packets of the next 300 ms arrive after later ones.
+		g.up.delay = time.Duration(c.random.IntN(2000)) * ms
+		c.after(300*ms, func() { g.up.delay = lossy.delay })
+	case 3:
+		g.down.loss = c.random.Float64() * 0.3
+	}
+}
+
+// nackAtRandom NACKs one packet near the newest of one slot.
+func (g *guest) nackAtRandom() {
+	e, random := g.active, g.cell.random
+	ssrc := rtc.SlotSSRC(random.IntN(2), rtc.Kind(random.IntN(rtc.Kinds)))
+	seq := e.stock.newest[ssrc] + 10 - rtc.Seq(random.IntN(1<<random.IntN(9)))
+	e.sendRTCP(rtc.AppendNack(nil, rtc.VideoSSRC, ssrc, []rtc.Seq{seq}))
+}
+
+func TestREDCarriesNoAudioFromAMuteIntoTheUnmute(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, lossy, lossy)
+	listener, talker := guests[0], guests[1]
+	talker.silent = true
+	mixer := c.relays[primary].tap(trunk.Everything, c.now)
+	var earlier []rtc.REDBlock
+	muted, frame := map[uint32]bool{}, uint32(1<<20)
+	for turn := range 60 {
+		c.change([]room.Op{room.Mute, room.Unmute}[turn%2], talker.id)
+		for range 1 + c.random.IntN(20) {
+			frame++
+			muted[frame] = turn%2 == 0
+			payload, e := make([]byte, 160), talker.active
+			_, _ = binary.Encode(payload, binary.BigEndian, stamp{Parts: 1, Speaker: talker.id, Frame: frame, Captured: c.now})
+			h := rtc.Header{SSRC: rtc.AudioSSRC, Seq: e.seq[rtc.Audio], Time: uint32(rtc.PCMU.Ticks(c.now)), Type: rtc.StockFormats.RED}
+			e.send(e.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, payload, earlier...), 0))
+			e.seq[rtc.Audio]++
+			earlier = append([]rtc.REDBlock{{Payload: payload}}, earlier[:min(len(earlier), 3)]...)
+			for i := range earlier {
+				earlier[i].Age += 160
+			}
+			c.run(20 * ms)
+		}
+	}
+	heard := 0
+	for frame, muted := range muted {
+		if listener.whole[frameID{talker.id, false, frame}] == 0 {
+			continue
+		}
+		if heard++; muted {
+			t.Errorf("the listener got packet %d, which was captured while muted", frame)
+		}
+	}
+	for _, p := range mixer.got {
+		if !p.Video && muted[p.Frame] {
+			t.Errorf("the mixer got packet %d, which was captured while muted", p.Frame)
+		}
+	}
+	if heard < len(muted)/4 || len(mixer.got) == 0 {
+		t.Errorf("the listener got only %d packets of %d, and the mixer %d", heard, len(muted), len(mixer.got))
+	}
+}
