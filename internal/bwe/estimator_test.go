@@ -126,3 +126,26 @@ func TestALinkThatAudioAloneOverfillsRecovers(t *testing.T) {
 		}
 	})
 }
+
+// A listener who returns to a relay gets a burst of keyframes. Its packets overtake each other, and those that were
+// overtaken count as lost if the feedback that corrects that is lost.
+func TestTheTimeThatAListenerWasAwayIsNotPartOfARate(t *testing.T) {
+	eachSeed(t, map[string]shape{"good": {good, 0, 10 * ms}}, func(t *testing.T, s *sim) {
+		lose := func(packets int) {
+			for range packets {
+				s.seq++
+				s.e.Sent(s.now, s.seq, 1000)
+			}
+		}
+		s.run(10 * time.Second)
+		lose(200)
+		s.now = s.now.Add(8 * time.Second)
+		for range 25 {
+			s.send(1000)
+			lose(3)
+		}
+		if s.run(time.Second); s.e.Rate() < 3*layerRates[topLayer-1] {
+			t.Errorf("the estimate fell to %.0f bit/s", s.e.Rate())
+		}
+	})
+}

@@ -29,6 +29,7 @@ type lossDetector struct {
 	excess    float64    // packets
 	since     clock.Time // when the excess began
 	delivered int64      // bytes since then
+	latest    clock.Time // when the newest packet that was delivered had been sent
 }
 
 // RandomLoss returns the share of packets that the link loses whatever is sent.
@@ -48,17 +49,25 @@ func (l *lossDetector) tolerated() float64 {
 
 func (l *lossDetector) restart() { l.excess = 0 }
 
-// skip takes a packet whose feedback was lost, and assumes that it arrived.
-func (l *lossDetector) skip(size int64) { l.delivered += size }
+// advance moves on to the next packet, which was sent at a time. A Window in which nothing was delivered ends the excess:
+// the link was out or the listener was at another relay, and a rate that spanned that time would be far too low.
+func (l *lossDetector) advance(sent clock.Time) {
+	if l.excess == 0 || sent.Sub(l.latest) > Window {
+		l.excess, l.since, l.delivered = 0, sent, 0
+	}
+}
+
+// deliver counts a packet that has arrived, or is assumed to have because its feedback was lost.
+func (l *lossDetector) deliver(sent clock.Time, size int64) {
+	l.latest, l.delivered = sent, l.delivered+size
+}
 
 // observeFate takes a packet that is known to be lost or delivered, and whether it was the first of its burst.
 func (e *Estimator) observeFate(now clock.Time, p *sentPacket, size int64, first bool) {
 	l, lost := &e.transport.loss, 0.0
-	if l.excess == 0 {
-		l.since, l.delivered = p.at, 0
-	}
 	if p.status == received {
-		l.inARow, l.delivered = 0, l.delivered+size
+		l.inARow = 0
+		l.deliver(p.at, size)
 	} else {
 		l.inARow, lost = l.inARow+1, 1
 	}
@@ -75,6 +84,9 @@ func (e *Estimator) observeFate(now clock.Time, p *sentPacket, size int64, first
 	if first && !queued {
 		l.bursts = min(l.bursts+1, lossMemory)
 		l.random += (lost - l.random) / float64(l.bursts)
+	}
+	if e.transport.settled <= e.transport.inDoubt {
+		return
 	}
 	l.excess = max(0, l.excess+lost-l.tolerated()-lossMargin)
 	if span := p.at.Sub(l.since); l.excess > minExcess+excessPerLoss*l.tolerated() && span >= Window && !queued {

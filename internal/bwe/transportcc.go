@@ -15,6 +15,8 @@ type transportCC struct {
 	// and those up to settled are no longer expected to arrive out of order.
 	newest, reported, settled rtc.Seq
 	latestReceived            clock.Time // when the newest packet that has arrived was sent
+	// A message that was lost may have reported the late arrival of any unsettled packet up to inDoubt.
+	inDoubt rtc.Seq
 
 	queue queueDetector
 	loss  lossDetector
@@ -79,6 +81,7 @@ func (e *Estimator) Feedback(now clock.Time, f rtc.TransportFeedback) (cut bool)
 	}
 	if seq > t.reported+1 {
 		t.queue.restart() // Feedback was lost, so some delivered bytes can't be counted.
+		t.inDoubt = t.reported
 	}
 	overtaken := seq+rtc.Seq(f.Count) <= t.reported
 	for ; f.Count > 0 && seq <= t.newest; seq++ {
@@ -113,8 +116,8 @@ func (e *Estimator) settle(now clock.Time) {
 		if e.probeStart != 0 && p.at >= e.probeStart.Add(Window) {
 			e.finishProbe(now)
 		}
-		if p.status == unreported {
-			t.loss.skip(t.size(t.settled))
+		if t.loss.advance(p.at); p.status == unreported {
+			t.loss.deliver(p.at, t.size(t.settled))
 		} else if p.at > e.cutAt {
 			e.observeFate(now, p, t.size(t.settled), p.at != t.packet(t.settled-1).at)
 		}
