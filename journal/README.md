@@ -61,6 +61,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
+- [Mouth to ear](mouth-to-ear.md): a browser's audio does not wait for its video, and the relay bounds the video's buffer.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.

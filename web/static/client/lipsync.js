@@ -1,11 +1,11 @@
 // Keeps each slot's audio near its video.
 //
 // A browser's own lip sync would hold audio for as long as it fears video may be late, which after loss is 400 ms, so
-// relays answer with separate streams, which turns it off. Here audio waits only as far as a viewer would otherwise
-// notice, and never for so long that people talk over each other.
+// relays answer with separate streams, which turns it off. Here audio waits for part of the video's delay,
+// and never for so long that people talk over each other.
 
-// Viewers accept audio that is up to 90 ms ahead of the lips (ITU-R BT.1359). Video takes about 20 ms more than audio
-// outside its jitter buffer, which leaves this much between the two buffers.
+// How much less than video the audio may wait. Viewers accept a voice that is 90 ms ahead of the lips (ITU-R BT.1359).
+// Under heavy loss video is delayed before its jitter buffer too, and the voice then leads by about 125 ms.
 const LEAD_MS = 70;
 // A relay lets video wait for 180 ms at most, whatever the browser's own target is.
 const MAX_VIDEO_BUFFER_MS = 180;
