@@ -36,3 +36,7 @@ That path restarted a replay from its beginning, which was a defect for any outa
 ## The result
 
 `TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork` makes the browser report that it is offline, so it shows the defect on any machine.
+It fails without the one line, where the page freezes, and without the kept position, where a replay that had reached 5.1 s resumed at 0.
+
+The first test, unchanged and in the same kind of namespace, then passed seven runs of seven. Up to four other cells shared its 8 cores, at a load average of up to 51.
+Earlier attempts never reached the fault, because other cells had filled the disk and rooms were refused.
