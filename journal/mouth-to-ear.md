@@ -4,7 +4,7 @@
 playout-delay extension: at most 180 ms, and on a lossy hop at least what one retransmission takes. Our client lets the audio's buffer trail the video's by at most 70 ms.
 Lost audio is [repaired by RED](stock-repair.md). The code is `internal/relay/playout.go` and `web/static/client/lipsync.js`.
 
-On 5% links that keeps the promise, with **220 to 270 ms** at p99 and at most 0.5% concealed. Glass to glass [misses its target](#what-is-missed).
+On 5% links that keeps the promise, with **220 to 285 ms** at p99 in rooms of two and nine, and at most 0.5% concealed. Glass to glass [misses its target](#what-is-missed).
 
 ## The problem
 
@@ -102,7 +102,7 @@ against 11 took over 290 ms. That is within what the runs below differ by, and i
 
 ## The runs
 
-On virtual machines of 8 cores. Seeds 21 to 24 ran at `e32b00e`, and seeds from 41 at `62657cd`.
+On virtual machines of 8 cores. Seeds 21 to 24 ran at `e32b00e`, and the others at `62657cd`. Seed 1 is `scripts/bench browsers`.
 
 | `two` | steal | mouth to ear | concealed, % | glass to glass | frozen, s a minute |
 |---|---|---|---|---|---|
@@ -112,6 +112,7 @@ On virtual machines of 8 cores. Seeds 21 to 24 ran at `e32b00e`, and seeds from 
 | 41 | 0.6% | 225 / 230, 235 / 240 | 0.10, 0.24 | 336 / 503, 349 / 449 | 2.9, 0 |
 | 42 | 0.4% | 215 / 225, 225 / 265 | 0.12, 0.25 | 353 / 504, 363 / 500 | 1.4, 1.4 |
 | 43 | 1.0% | 225 / 225, 220 / 225 | 0.13, 0.24 | 338 / 454, 352 / 484 | 0.5, 1.1 |
+| 1 | 0.6% | 220 / 225, 235 / 260 | 0.22, 0.12 | 360 / 526, 351 / 502 | 1.5, 1.4 |
 
 All showed 720p at 26 to 28 frames/s. Three earlier runs were invalid, with 22 to 31% steal. Even there mouth to ear was at most 305 ms at p99.
 
@@ -122,10 +123,12 @@ All showed 720p at 26 to 28 frames/s. Three earlier runs were invalid, with 22 t
 | 23 | 1% | 290 / 355 | 0.46 | 13.2 | 6 s | 225, 230 |
 | 24 | 1% | 285 / 345 | 0.55 | 13.7 | 5 s | 240, 240 |
 | 41 | 1% | 285 / 355 | 0.52 | 13.6 | 5 s | 245, 240 |
+| 1 | 1% | 290 / 395 | 0.69 | 13.0 | 6 s | 230, 260 |
 | `cap300`, 21 | 4% | 265 / 385 | 0.93 | no video | 7 s | 235, 235 |
 | 22 | 4% | 270 / 385 | 0.84 | no video | 7 s | 235, 240 |
 | 23 | 2% | 260 / **never** | 1.15 | no video | 7 s | 225, 235 |
 | 41 | 0% | 265 / 380 | 1.06 | no video | 8 s | 255, 280 |
+| 1 | 4% | 245 / 370 | 1.20 | no video | 7 s | 225, 225 |
 
 The other listener's video kept its size, its frame rate and its bitrate in all of them.
 
@@ -135,6 +138,7 @@ The other listener's video kept its size, its frame rate and its bitrate in all 
 | 22 | 1.7% | 1,948 | 220 / 260 | 0.43 | 303 / 438 | 2.1 |
 | 23 | 0.2% | 2,121 | 240 / 270 | 0.50 | 313 / 479 | 1.5 |
 | 41 | 0.3% | 1,953 | 225 / 270 | 0.49 | 319 / 496 | 4.0 |
+| 1 | 1.3% | 2,038 | 255 / 270 | 0.49 | 311 / 492 | 2.9 |
 
 A first run of each at `ee9d810`, with seed 1, gave a p99 of 385 ms at 1 Mbit/s, 355 ms at 300 kbit/s, and 285 ms and 1,964 kbit/s in the room of nine.
 
@@ -143,7 +147,7 @@ The rooms of four and nine have cameras of 360p, since 8 cores cannot encode mor
 ## What is missed
 
 - **Glass to glass is 442 to 638 ms at p99**, where the target is 400, and video is frozen for 0 to 2.9 s a minute (the worst of eight pictures for up to 4), where it is 1. The cause and the designs are above.
-- **At 300 kbit/s, one run of four had no p99.** 1.02% of its speech was not heard, all of it at the moment of the cap, when the queue overflowed before feedback could reach the relay. The rest came within 390 ms at p95.
+- **At 300 kbit/s, one run of six had no p99.** 1.02% of its speech was not heard, all of it at the moment of the cap, when the queue overflowed before feedback could reach the relay. The rest came within 390 ms at p95.
 
 ## Wrong guesses
 
