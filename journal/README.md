@@ -64,6 +64,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
+- [Mouth to ear](mouth-to-ear.md): a browser's audio does not wait for its video, and the relay bounds the video's buffer.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
@@ -91,6 +92,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
 - [Outages](outages.md): the mixer keeps a backlog, the recording misses nothing, and viewers jump.
+- [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 
