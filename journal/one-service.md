@@ -1,9 +1,9 @@
 # How do several cells act as one service, with nothing that they all depend on?
 
 **The rule.** A room's id names its cell, and any control node forwards a request to that cell over HTTP/2. Every ledger holds its own copy of
-the directory of cells, and control nodes merge copies when a poll shows that they differ. A new room goes to the less full of two cells that are drawn by size. Its idempotency
-key hashes to one cell, which records the order in which every try must ask the cells. A cell that cannot be reached is passed over, and only then may a key
-open two rooms. [docs/cells.md](../docs/cells.md) has the details.
+the directory of cells, and control nodes merge copies when a poll shows that they differ. An idempotency key ranks the cells. Its room goes to the less full of two that are drawn
+by size from the first three, or elsewhere with a pointer, and each try looks only in the first five. The first records the order in which every try must ask the cells. A key may
+open two rooms only while a cell cannot be reached, or after several have been added or removed. [docs/cells.md](../docs/cells.md) has the details.
 
 ## The problem
 
@@ -37,7 +37,7 @@ We expected stale news to make "the least full" swing between cells. At this rat
 
 ## One key, one room
 
-Two tries of one key may reach nodes that choose different cells. These were weighed on paper, and the last was built.
+Two tries of one key may reach nodes that choose different cells. These were weighed on paper, and the last was built first. It [failed at 25 cells](#looking-in-every-cell-collapsed-at-25-cells).
 
 | | why not |
 |---|---|
@@ -45,7 +45,7 @@ Two tries of one key may reach nodes that choose different cells. These were wei
 | The key's cell records for good where the room went | The ledger would grow with every room, which the [catalog](catalog.md) was made to stop. |
 | Agree by a majority of cells | A service of two cells would stop with either, and each opening would write to most ledgers. |
 | Refuse a key while any cell is unreachable, since its room may be there | That is exact, but every cell becomes a single point of failure for openings. |
-| **The key's cell records a plan for a minute, and each try looks the key up in all cells** | It costs one more write, and a few reads in every cell. |
+| The key's cell records a plan for a minute, and each try looks the key up in all cells | It costs one more write, and a few reads in every cell. |
 
 The lookups grow with openings times cells. At 60 openings a second, their handler took 0.35 ms each, 2% of a cell's control CPU, not counting etcd's side and the transport. A service of dozens of cells would need to batch them.
 
@@ -64,6 +64,23 @@ Real processes on one 8-core machine, with admission off, 60 openings a second a
 
 The one extra room is the case that the rule allows.
 
+## Looking in every cell collapsed at 25 cells
+
+We ran `e2e/rehearsal` with 25 cells of 4,000 rooms on 25 machines of eight cores, at `cdc856b` or just before. Each cell opened 50 rooms a second, pinned with `?cell=.`. It collapsed
+in its ramp. In the seven cells whose output we read, 1,417 to 2,567 of the 4,000 rooms opened, with medians of 1.5 to 7 s. The errors were "cell c13, which arbitrates that idempotency key,
+has not answered" and "this node is overloaded". We took no profile. By the code, 1,250 openings a second made 31,000 lookups a second, and each opening waited for the slowest of 25 cells.
+We had written above that the lookups grow with openings times cells, and had taken that for a cost to trim later. Batching them would have left the wait.
+
+| | requests for one opening at 25 cells | |
+|---|---|---|
+| Look in every cell (`cdc856b`) | 26, also if it is pinned | It is exact after any number of additions. |
+| Look in every cell that was ever among the key's first, by the order of joining | grows with the logarithm of the cells | On paper only. The directory has no agreed order of joining. |
+| A lasting pointer for every room | 3 or so | On paper only. The ledger grows with every room, and a new cell still displaces the pointer's. |
+| **Open in the key's first three cells, look in its first five, and point to any other** | 6, or 8 with a pointer; 1 without a key; none if pinned to the cell that is asked | An old key may be lost after three or more additions. |
+
+`TestAnOpeningCostsTheSameInAServiceOfAnySize` counts the requests of openings that are not pinned, at 25 and at 100 cells. Drawing from three cells keeps the fill within the limits of
+`TestCellsFillEvenlyAndNoneGetsAHerd`. The rehearsal pins its openings, so it no longer exercises the lookups at all.
+
 ## What we got wrong
 
 - We tried 20,000 openings in 90 s on five cells on that one machine. Its 60 processes fell behind, and the run was stopped after over four minutes with no result. It did show
@@ -72,5 +89,6 @@ The one extra room is the case that the rule allows.
 
 ## Where it ends
 
-- A silent cell delays the openings everywhere by up to a second, until the polls give it up. One that answers just within a second goes on delaying them.
+- A silent cell delays the openings whose keys rank it among their first five, a fifth of them at 25 cells, by up to a second, until the polls give it up. One that answers just within a second goes on delaying them.
+- Pointers are never deleted. If most rooms name a site that few of many cells have, most rooms leave two ledger keys of about 70 bytes.
 - A copy of a cell's disks, started with the service's secret, has that cell's identity, and the two then overwrite each other's addresses in the directory.

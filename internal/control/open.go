@@ -32,13 +32,17 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 			return nil, reply(refusal)
 		}
 	}
-	if forwarded(ctx) || !s.cells.Several() {
+	if forwarded(ctx) || !s.cells.Several() || in.Cell != "" && only.ID == s.cells.Directory().Self {
 		return respond(s.openHere(ctx, key, ask))
 	}
 	request := federation.Request{Method: http.MethodPost, Path: "/v1/rooms", Header: s.asHolder(ctx)}
 	request.Header.Set(api.KeyHeader, key)
 	request.Body, _ = json.Marshal(ask) // It was JSON a moment ago.
-	created, err := s.cells.Open(ctx, federation.Opening{Key: key, Ask: *ask, Only: only.ID, Request: request})
+	if in.Cell != "" {                  // The cell gives each key one answer, so no other needs to be asked.
+		created, err := federation.Ask[api.CreatedRoom](ctx, s.cells, only, request)
+		return respond(created, api.AsRefusal(err))
+	}
+	created, err := s.cells.Open(ctx, federation.Opening{Key: in.Key, Ask: *ask, Request: request})
 	return respond(created, api.AsRefusal(err))
 }
 

@@ -22,24 +22,40 @@ func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
 // A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal.
 const plansPrefix = refusalsPrefix + "plans/"
 
-// Plan returns the cells that every try of one opening must ask. If there are none
-// yet and some are proposed, it records those. It may be called again after an error.
-func Plan(ctx context.Context, kv KV, opening string, propose []string, now clock.Time) ([]string, error) {
+// A key under pointersOf names another cell that may have an opening's room. It is kept for good.
+func pointersOf(opening string) string { return "pointers/" + opening + "/" }
+
+// PutPointer records that a cell may have an opening's room.
+func PutPointer(ctx context.Context, kv KV, opening, cell string) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{Put(pointersOf(opening)+cell, nil)}}); err != nil {
+		return fmt.Errorf("record the cell of an opening: %w", err)
+	}
+	return nil
+}
+
+// Plan returns the cells that every try of one opening must ask, and those that [PutPointer] has recorded for it.
+// If there is no plan yet and one is proposed, it records that. It may be called again after an error.
+func Plan(ctx context.Context, kv KV, opening string, propose []string, now clock.Time) (cells, pointers []string, _ error) {
 	type plan struct {
 		At    clock.Time `json:"at"` // as in an Answer
 		Cells []string   `json:"cells"`
 	}
-	key := plansPrefix + opening
-	t := Txn{Then: []Op{Get(key)}}
+	key, prefix := plansPrefix+opening, pointersOf(opening)
+	reads := []Op{GetRange(prefix, PrefixEnd(prefix), 0), Get(key)}
+	t := Txn{Then: reads}
 	if len(propose) > 0 {
-		t = Txn{If: []Compare{Absent(key)}, Then: []Op{PutJSON(key, plan{now, propose}), Get(key)}, Else: []Op{Get(key)}}
+		t = Txn{If: []Compare{Absent(key)}, Then: append([]Op{PutJSON(key, plan{now, propose})}, reads...), Else: reads}
 	}
 	res, err := kv.Do(ctx, t)
 	if err != nil {
-		return nil, fmt.Errorf("record the plan of an opening: %w", err)
+		return nil, nil, fmt.Errorf("record the plan of an opening: %w", err)
 	}
-	p, err := Decode[plan](res.Ops[len(res.Ops)-1].Entry())
-	return p.Cells, err
+	results := res.Ops[len(res.Ops)-len(reads):]
+	for _, e := range results[0].Entries {
+		pointers = append(pointers, e.Key[len(prefix):])
+	}
+	p, err := Decode[plan](results[1].Entry())
+	return p.Cells, pointers, err
 }
 
 // An Answer is how a change was decided, kept for whoever asks again.
