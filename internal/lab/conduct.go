@@ -38,7 +38,30 @@ func (b brief) logDir() string { return cmp.Or(b.Logs, filepath.Join(b.RunDir, "
 type outcome struct {
 	Failure string
 	Verdict *report.Report
-	Plots   report.Plots // which a report leaves out of its JSON
+	// A report leaves these out of its JSON.
+	Plots    report.Plots
+	Breaches map[string][]report.Example // all that are listed, by clause
+}
+
+// concluded returns the outcome that carries a verdict.
+func concluded(r *report.Report) outcome {
+	o := outcome{Verdict: r, Plots: r.Plots, Breaches: map[string][]report.Example{}}
+	for _, p := range r.Promises {
+		for _, b := range p.Breaches {
+			o.Breaches[b.Clause] = b.All
+		}
+	}
+	return o
+}
+
+// restore is the inverse of concluded.
+func (o outcome) restore() {
+	o.Verdict.Plots = o.Plots
+	for _, p := range o.Verdict.Promises {
+		for _, b := range p.Breaches {
+			b.All = o.Breaches[b.Clause]
+		}
+	}
 }
 
 func failed(err error) outcome { return outcome{Failure: err.Error()} }
@@ -77,7 +100,7 @@ func conduct(ctx context.Context, parent *line) error {
 	case err != nil:
 		return parent.send(failed(err))
 	}
-	return parent.send(outcome{Verdict: verdict, Plots: verdict.Plots})
+	return parent.send(concluded(verdict))
 }
 
 func (b brief) network() (*network.Network, error) {

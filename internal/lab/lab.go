@@ -111,7 +111,7 @@ func awaitVerdict(ctx context.Context, conductor *child) (*report.Report, error)
 	case err != nil:
 		return nil, fmt.Errorf("the lab's conductor is gone: %w", errors.Join(err, conductor.Wait()))
 	case o.Verdict != nil:
-		o.Verdict.Plots = o.Plots
+		o.restore()
 	}
 	return o.Verdict, o.err()
 }

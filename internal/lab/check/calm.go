@@ -97,6 +97,7 @@ func (j *judgment) signaling() {
 }
 
 // failoverSignaling charges to a failover all the requests, up to a time, of the speakers who were seated when it began.
+// If it is in another cell, it is charged only with the speakers whose control node it took.
 func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
 	first, displaced := faults[0], 0
 	for _, f := range faults {
@@ -104,12 +105,16 @@ func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
 		displaced += j.report.Faults[f.index].Displaced
 	}
 	window := record.Spans{{From: first.At, To: until}}
-	j.report.Faults[first.index].Signaling = j.requests(first.At, window)
+	own := slices.ContainsFunc(faults, func(f fault) bool { return len(ownFaults(j.run.Scenario, j.run.Cell, []record.Fault{f.Fault})) > 0 })
+	charged := func(s *speakerTally) bool {
+		return s.Seated.Has(first.At) && (own || slices.ContainsFunc(faults, func(f fault) bool { return f.on(s.Controls) }))
+	}
+	j.report.Faults[first.index].Signaling = j.requests(charged, window)
 	if displaced == 0 || j.outages.Has(first.At) {
 		return
 	}
 	j.checked(calmSignaling, 1)
-	if requests := j.requests(first.At, window.Without(j.outages...)); requests > maxSignaling*displaced {
+	if requests := j.requests(charged, window.Without(j.outages...)); requests > maxSignaling*displaced {
 		j.broken(calmSignaling, "", first.At, "%d requests for %d displaced speakers", requests, displaced)
 	}
 }
@@ -142,13 +147,14 @@ func (j *judgment) displaced(f fault) (count int) {
 	return count
 }
 
-// requests counts those made in spans by the speakers that were seated at a time. It leaves out the worse links,
+// requests counts those made in spans by the speakers that are charged. It leaves out the worse links,
 // whose own outages call for requests, and those that a join makes in any case.
-func (j *judgment) requests(seatedAt record.Time, spans record.Spans) (count int) {
+func (j *judgment) requests(charged func(*speakerTally) bool, spans record.Spans) (count int) {
 	for _, r := range j.Rooms {
-		for _, s := range r.Speakers {
+		for i := range r.Speakers {
+			s := &r.Speakers[i]
 			for _, at := range s.Requests[s.Joining:] {
-				if s.Seated.Has(seatedAt) && s.Class != scenario.Worse && spans.Has(at) {
+				if charged(s) && s.Class != scenario.Worse && spans.Has(at) {
 					count++
 				}
 			}

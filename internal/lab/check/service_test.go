@@ -43,7 +43,16 @@ func TestAFaultInAnotherCellExcusesOnlyItsNodesClients(t *testing.T) {
 		return func(s *sample) { s.refuse(outcome, sec(took)) }
 	}
 	slowOpening := func(s *sample) { s.quiet.Opening.Asked = s.quiet.Opening.Answered - sec(3) }
+	// asking has one speaker listen to a node of cell 1, and some speaker make six requests after the fault.
+	asking := func(speaker int) func(*sample) {
+		return func(s *sample) {
+			s.good[0].Controls = []record.Visit{{Node: "control-4"}}
+			s.good[speaker].Requests = append(s.good[speaker].Requests, slices.Repeat([]record.Time{sec(11)}, 6)...)
+		}
+	}
 	expect(t, []planting{
+		{"a lost cell, few requests of those it displaced", inService(asking(0), 10, scenario.Kill), calmSignaling},
+		{"and it is not charged with the others'", inService(asking(1), 10, scenario.Kill), nothing},
 		{"a lost cell, no hold", inService(heldAt("edge-0"), 10, scenario.Kill), holdNone},
 		{"but at its own edge", inService(heldAt("edge-2"), 10, scenario.Kill), nothing},
 		{"not the edge that another fetches from", inService(heldAt("edge-2"), 10, scenario.Kill, "edge-0"), holdNone},
