@@ -74,7 +74,7 @@ type Observer interface {
 	Played(f Frame, at time.Time)
 	// Discarded is called instead of Played once signaling has said that the
 	// frame's speaker is muted or gone.
-	Discarded(f Frame, at time.Time)
+	Discarded(f Frame, relay string, at time.Time)
 	// Told is called for every signal, in order.
 	Told(s api.Signal, at time.Time)
 	// Requested is called for every HTTP request to the control node at host.
@@ -121,7 +121,7 @@ type Unobserved struct{}
 
 func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
 func (Unobserved) Played(Frame, time.Time)             {}
-func (Unobserved) Discarded(Frame, time.Time)          {}
+func (Unobserved) Discarded(Frame, string, time.Time)  {}
 func (Unobserved) Told(api.Signal, time.Time)          {}
 func (Unobserved) Requested(string, time.Time)         {}
 func (Unobserved) Followed(string, time.Time)          {}

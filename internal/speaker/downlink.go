@@ -127,14 +127,14 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 	s := c.speaker
 	if t.kind == rtc.Audio {
 		if p.shot.Source != 0 {
-			s.play(t, p.shot.Stamp)
+			s.play(c, t, p.shot.Stamp)
 		}
 		return
 	}
 	if !p.shot.Key {
 		t.receiver.NoOpening(now, p.Seq)
 	}
-	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(t, shot.Stamp) })
+	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(c, t, shot.Stamp) })
 	if c == s.active && t.decoder.wantsKeyframe(now, s.client.stuckFor) {
 		s.loop.plain = rtc.AppendPLI(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
 		c.sendRTCP(s.loop.plain)
@@ -142,13 +142,13 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 }
 
 // play shows a frame, unless the other connection has brought it already.
-func (s *speaker) play(t *track, stamp synthetic.Stamp) {
+func (s *speaker) play(c *connection, t *track, stamp synthetic.Stamp) {
 	if !s.played[t.slot][t.kind].add(stamp) {
 		return
 	}
 	f := Frame{room.Speaker(stamp.Source - s.sources), t.kind, stamp.Index}
 	if s.dismissed(f.Speaker) {
-		s.observer.Discarded(f, s.loop.wall)
+		s.observer.Discarded(f, c.post.Node, s.loop.wall)
 	} else {
 		s.observer.Played(f, s.loop.wall)
 	}

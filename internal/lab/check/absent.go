@@ -35,6 +35,7 @@ type linger struct {
 	Ban      ban
 	Listener int
 	At       record.Time
+	Relays   []string // that forwarded the frames, if that is known of them all
 }
 
 // bans returns all of a room's, in order.
@@ -117,7 +118,13 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	if listener.Link.Class() == scenario.Good {
 		s.checked(absentPlayed, 1)
 		if last != record.Never {
-			s.room.Played = append(s.room.Played, linger{b, index, last})
+			s.room.Played = append(s.room.Played, linger{Ban: b, Listener: index, At: last})
+		}
+	}
+	var relays []string
+	for source, spans := range listener.IgnoredFrom {
+		if last == record.Never && source.Speaker == sender.ID && spans.Touches(banned) {
+			relays = append(relays, source.Relay)
 		}
 	}
 	for _, ignored := range listener.Ignored[sender.ID] {
@@ -132,7 +139,7 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	}
 	s.checked(absentRelayed, 1)
 	if last != record.Never && last-flight > b.From+stopWithin {
-		s.room.Relayed = append(s.room.Relayed, linger{b, index, last - flight})
+		s.room.Relayed = append(s.room.Relayed, linger{b, index, last - flight, relays})
 	}
 }
 
@@ -148,14 +155,15 @@ func (j *judgment) absent() {
 				listener.ID, l.Ban.Speaker, brief(took), l.Ban.Op)
 		}
 		for _, l := range r.Relayed {
-			listener := &r.Speakers[l.Listener]
-			if j.relayHadFault(listener.Relays, record.Span{From: l.Ban.From, To: l.At}) {
+			listener, span := &r.Speakers[l.Listener], record.Span{From: l.Ban.From, To: l.At}
+			sound := func(relay string) bool { return !j.relayHadFault([]record.Visit{{At: span.From, Node: relay}}, span) }
+			if j.relayHadFault(listener.Relays, span) || len(l.Relays) > 0 && !slices.ContainsFunc(l.Relays, sound) {
 				j.excused(absentRelayed, 1)
 				continue
 			}
 			j.broken(absentRelayed, r.Name, l.Ban.From,
-				"speaker %d was forwarded to speaker %d %s after the %s was acknowledged",
-				l.Ban.Speaker, listener.ID, brief(l.At-l.Ban.From), l.Ban.Op)
+				"speaker %d was forwarded to speaker %d %s after the %s was acknowledged, by %v",
+				l.Ban.Speaker, listener.ID, brief(l.At-l.Ban.From), l.Ban.Op, l.Relays)
 		}
 	}
 }

@@ -281,6 +281,18 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 			}
 		}
 	}
+	// strays has some relays forward to a listener who does not send to them. Only relay-8 has a fault.
+	strays := func(relays ...string) func(*sample) {
+		return func(s *sample) {
+			lingers(2, false)(s)
+			kick, host := s.change(room.Kick), s.busy.Speakers[0]
+			host.IgnoredFrom = map[record.Source]record.Spans{}
+			for _, relay := range relays {
+				host.IgnoredFrom[record.Source{Speaker: kick.Speaker, Relay: relay}] = host.Ignored[kick.Speaker]
+			}
+			s.fault(kick.Answered.Seconds()-1, scenario.Degrade, "relay-8")
+		}
+	}
 	down := func(plant func(*sample), undone float64) func(*sample) {
 		return func(s *sample) { plant(s); s.fault(5, scenario.Drain, "edge-1").Undone = sec(undone) }
 	}
@@ -313,6 +325,8 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 		{"no longer", lingering(5.1, true, true, true), absentPlayed},
 		{"playing, not for a relay", lingering(2, true, false, true), absentPlayed},
 		{"forwarding, for a relay", lingering(2, false, false, true), nothing},
+		{"forwarding, by a faulty relay that the listener has left", strays("relay-8"), nothing},
+		{"not by a sound one as well", strays("relay-8", "relay-9"), absentRelayed},
 		{"forwarding, not for a control node", lingering(2, false, true, false), absentRelayed},
 
 		{"a room refused 10 s after a node is back", down(refused(record.NoCapacity, 5, false), 10), nothing},

@@ -22,7 +22,9 @@ type Speaker struct {
 	Captured Tracks                   // each frame that it sent
 	Heard    map[room.Speaker]*Tracks // each frame of another that it played
 	Ignored  map[room.Speaker]Spans   // when frames came of a seat that it had discarded
-	Signals  []Signal
+	// IgnoredFrom is the same for each relay. A speaker also receives from one that it no longer sends to.
+	IgnoredFrom map[Source]Spans
+	Signals     []Signal
 
 	Requests  []Time  // of signaling
 	Controls  []Visit // the control nodes that it listened to
@@ -63,7 +65,7 @@ var _ speaker.Observer = (*Speaker)(nil)
 func (r *Room) Speaker(clock Clock, id room.Speaker, settings scenario.Link) *Speaker {
 	s := &Speaker{
 		ID: id, Link: settings, FirstOutage: Never, room: r, clock: clock,
-		Heard: map[room.Speaker]*Tracks{}, Ignored: map[room.Speaker]Spans{},
+		Heard: map[room.Speaker]*Tracks{}, Ignored: map[room.Speaker]Spans{}, IgnoredFrom: map[Source]Spans{},
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -108,13 +110,23 @@ func (s *Speaker) file() {
 const ignoredGap = 250 * time.Millisecond
 
 // Discarded records that a relay forwarded a frame of a speaker who is muted or gone.
-func (s *Speaker) Discarded(f speaker.Frame, at time.Time) {
-	t, spans := s.clock.Of(at), s.Ignored[f.Speaker]
+func (s *Speaker) Discarded(f speaker.Frame, relay string, at time.Time) {
+	t, source := s.clock.Of(at), Source{f.Speaker, relay}
+	s.Ignored[f.Speaker], s.IgnoredFrom[source] = extend(s.Ignored[f.Speaker], t), extend(s.IgnoredFrom[source], t)
+}
+
+// A Source is a speaker's frames as one relay forwards them.
+type Source struct {
+	Speaker room.Speaker
+	Relay   string
+}
+
+func extend(spans Spans, t Time) Spans {
 	if last := len(spans) - 1; last >= 0 && t-spans[last].To <= ignoredGap {
 		spans[last].To = t
-		return
+		return spans
 	}
-	s.Ignored[f.Speaker] = append(spans, Span{t, t})
+	return append(spans, Span{t, t})
 }
 
 // Told records a signal.
