@@ -27,6 +27,7 @@ type stage struct {
 
 	outages Outages                // that the viewers are told of
 	pause   record.Span            // in which nothing is announced; what was captured meanwhile follows at its end
+	hole    record.Span            // of whole seconds, which is left out of the feed
 	silent  map[string]record.Span // in which an edge takes requests and never answers
 	window  int                    // the segments in the live playlist
 	falsify func(edge, file string) bool
@@ -40,8 +41,16 @@ func newStage() *stage {
 	}
 }
 
+func (s *stage) captures(part int) record.Time {
+	at := time.Duration(part) * partTime
+	if at >= s.hole.From {
+		at += s.hole.Length()
+	}
+	return at
+}
+
 func (s *stage) announces(part int) record.Time {
-	at := time.Duration(part+1)*partTime + pipeline
+	at := s.captures(part) + partTime + pipeline
 	if s.pause.Has(at) {
 		return s.pause.To
 	}
@@ -57,8 +66,11 @@ func (s *stage) playlist(window int) string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=2\n"+
 		"#EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-MAP:URI=\"init.mp4\"\n#EXT-X-PROGRAM-DATE-TIME:%s\n",
-		first, s.clock.Zero.Add(time.Duration(first)*time.Second).Format(time.RFC3339Nano))
+		first, s.clock.Zero.Add(s.captures(2*first)).Format(time.RFC3339Nano))
 	for part := 2 * first; part < parts; part++ {
+		if part > 2*first && s.captures(part) == s.hole.To {
+			fmt.Fprintf(&b, "#EXT-X-PROGRAM-DATE-TIME:%s\n", s.clock.Zero.Add(s.hole.To).Format(time.RFC3339Nano))
+		}
 		if part/2 >= parts/2-3 {
 			fmt.Fprintf(&b, "#EXT-X-PART:DURATION=0.5,URI=\"%d.%d.m4s\"\n", part/2, part%2)
 		}

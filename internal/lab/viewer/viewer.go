@@ -170,6 +170,11 @@ func (v *viewer) proceed(ctx context.Context) {
 			body, p.captured.From = body[min(v.gotSize, len(body)):], v.got
 		}
 		v.catchUp()
+		// Only the probe downloads past a hole in the feed while there is no live end to jump to. If it played on from
+		// there, it would be at the very end, with no buffer, for good. So it waits to be placed, as other viewers do.
+		if v.probe != nil && v.mayJump() && p.captured.From-v.got > record.MaxBehind {
+			v.player.state = adrift
+		}
 		v.player.add(p.captured, length(rest[1:]))
 		v.probe.read(v.want, p.captured, body, v.player.now)
 		v.gotSize += len(body)

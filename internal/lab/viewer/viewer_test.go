@@ -267,3 +267,18 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestTheProbeHasItsHoldBackAgainAfterAHoleInTheFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage()
+		s.hole = record.Span{From: 10 * time.Second, To: 25 * time.Second}
+		s.outages.Set(record.Spans{{From: s.hole.From, To: s.hole.To + 10*time.Second}})
+		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+		defer cancel()
+		a := s.audience(t, "edge")
+		a.Probe(ctx)
+		if behind := a.Record().Behind.Max(record.Span{From: 38 * time.Second, To: 42 * time.Second}); behind < 2*time.Second || behind > record.MaxBehind {
+			t.Errorf("the probe ends %v behind capture, and the hold-back is 2 s", behind)
+		}
+	})
+}
