@@ -91,6 +91,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
+- [Another cell's feed](another-cells-feed.md) is fetched from that cell's edges, as a CDN would.
 - [Outages](outages.md): the mixer keeps a backlog, the recording misses nothing, and viewers jump.
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
