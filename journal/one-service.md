@@ -81,6 +81,10 @@ We had written above that the lookups grow with openings times cells, and had ta
 `TestAnOpeningCostsTheSameInAServiceOfAnySize` counts the requests of openings that are not pinned, at 25 and at 100 cells. Drawing from three cells keeps the fill within the limits of
 `TestCellsFillEvenlyAndNoneGetsAHerd`. The rehearsal pins its openings, so it no longer exercises the lookups at all.
 
+The polls grow with the square of the control nodes, and not with rooms: at 25 cells of three, each node sends 150 a second and answers as many. We measured about a third of that, on one machine:
+the rehearsal's cell of 4,000 rooms, and 24 empty cells of one control node each. All rooms opened, at a median of 55 ms and a p99 of 415 ms. Answering 54 polls a second took the leader 0.01 cores
+in the handler. An empty cell's node used 6 s of CPU in 69 s for everything, its start and its etcd included. Three times that, a quarter of a core, is our upper estimate for the full 25 cells.
+
 ## What we got wrong
 
 - We tried 20,000 openings in 90 s on five cells on that one machine. Its 60 processes fell behind, and the run was stopped after over four minutes with no result. It did show
