@@ -11,7 +11,7 @@
 // service has -service-rooms rooms, and so measure, and lose their leaders, at the same time.
 //
 //	go test -c -o bin/rehearsal ./e2e/rehearsal
-//	bin/rehearsal -test.bench . -test.benchtime 1x -kiteline bin/kiteline -rooms 4000 -service-rooms 100000 \
+//	bin/rehearsal -test.bench . -test.benchtime 1x -kiteline bin/kiteline -rooms 4000 -open-rate 50 -service-rooms 100000 \
 //		-cell c7 -host THIS_HOST -port 7000 -peer FIRST_HOST:7000 -secret-file secret
 package rehearsal
 
@@ -32,6 +32,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,7 @@ import (
 
 var (
 	rooms    = flag.Int("rooms", 2000, "how many rooms to open; the other nodes grow in proportion")
+	openRate = flag.Int("open-rate", peakRooms/90, "how many rooms this cell opens in a second")
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
 	profile  = flag.String("profile", "", "a file for a CPU profile of the leader")
 	relays   = flag.Int("relays", 0, "how many relays there are, if not in proportion to the rooms")
@@ -66,7 +68,6 @@ var (
 const (
 	peakRooms      = 20_000
 	speakers       = 6
-	openedASecond  = peakRooms / 90
 	changesAMinute = 3.4 // in each room
 )
 
@@ -83,6 +84,7 @@ type stage struct {
 	keys     heartbeat.Keys
 	addrs    []string // of the control nodes
 	figures  []string
+	refusal  atomic.Pointer[error] // the last failure to open a room
 
 	openings, changes, commits samples
 	// reach is the time from the request for a seat change until the primary relay's mirror shows it.
@@ -106,7 +108,7 @@ func BenchmarkControl(b *testing.B) {
 	s.report("ramp-change", s.changes.take())
 	s.report("ramp-commit", s.commits.take())
 	if len(shows) < *rooms {
-		b.Errorf("only %d of %d rooms opened", len(shows), *rooms)
+		b.Fatalf("only %d of %d rooms opened: %v; so far: %v", len(shows), *rooms, *s.refusal.Load(), s.figures)
 	}
 
 	go s.changeSeats(shows)
@@ -164,9 +166,10 @@ func newStage(b *testing.B) *stage {
 }
 
 func (s *stage) await(what string, holds func() bool) {
-	for deadline := time.Now().Add(5 * time.Minute); !holds(); time.Sleep(250 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); !holds(); time.Sleep(250 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			s.Fatalf("gave up waiting until %s; so far: %v", what, s.figures)
+			s.Errorf("gave up waiting until %s", what)
+			return
 		}
 	}
 }
@@ -204,7 +207,7 @@ func (s *stage) openRooms() []show {
 	var opening sync.WaitGroup
 	start := time.Now()
 	for i := range shows {
-		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / openedASecond)))
+		time.Sleep(time.Until(start.Add(time.Duration(i) * time.Second / time.Duration(*openRate))))
 		opening.Go(func() { shows[i] = s.openRoom(i) })
 	}
 	opening.Wait()
@@ -215,6 +218,7 @@ func (s *stage) openRoom(i int) show {
 	ctx, start := s.Context(), time.Now()
 	created, err := s.operator.Via(i%3).CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: speakers})
 	if s.openings.add(start, err); err != nil {
+		s.refusal.Store(&err)
 		return show{}
 	}
 	sh := show{created.ID, s.operator.Via(i % 3).As(created.HostToken)}
