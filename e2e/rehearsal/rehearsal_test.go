@@ -139,7 +139,7 @@ func newStage(b *testing.B) *stage {
 		name := fmt.Sprint("control-", i)
 		cmd := exec.CommandContext(b.Context(), *kiteline, "control", "--name", name, "--dir", filepath.Join(dir, name),
 			"--port", strconv.Itoa(port+10*i), "--join", strings.Join(join, ","), "--secret-file", secretFile,
-			"--debug-addr", s.debug[i], "--node-rooms", "2500", "--log-level", "warn", "--listen", *host, "--cell", *cellName)
+			"--debug-addr", s.debug[i], "--node-rooms", "3000", "--log-level", "warn", "--listen", *host, "--cell", *cellName)
 		if *records {
 			cmd.Env = append(os.Environ(), "KITELINE_MIXER_EXITS=1")
 		}
