@@ -263,8 +263,8 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 			c.receiveNACK(now, m.SSRC, m.Seq)
 		case rtc.TransportCC:
 			if hasFeedback {
-				// A loop that is behind sends packets well after it has timed them, which would look like the link's queue.
-				if !c.core().shedder.behind() && c.downlink.bandwidth.Feedback(now, feedback) {
+				// A late loop sends packets well after it has timed them, which would look like the link's queue.
+				if !c.core().shedder.wasLate(now) && c.downlink.bandwidth.Feedback(now, feedback) {
 					c.reactToCongestion(now)
 				}
 				c.receiveAcks(now, feedback)

@@ -287,7 +287,9 @@ func (c *core) step(now clock.Time) {
 			s.serve(now, late)
 		}
 	}
-	c.outbox.flush()
+	if c.outbox.flush(); late {
+		c.shedder.lateAt = now
+	}
 	for _, s := range c.subscribers {
 		c.export(now, s)
 	}

@@ -34,6 +34,7 @@ type shedder struct {
 	level   int
 	backlog time.Duration // at the last step
 	settled clock.Time    // when the level last fell, or the loop last had a backlog
+	lateAt  clock.Time    // when a step last served a room late
 }
 
 // dropped returns how many of the [rtc.Lots] lots of speakers have their video dropped.
@@ -56,6 +57,9 @@ func (s *shedder) observe(now clock.Time, backlog time.Duration) {
 
 // behind reports whether the step that is under way began with more to read than it had time for, or is spared some.
 func (s *shedder) behind() bool { return s.backlog > 0 || s.dropped() > 0 }
+
+// wasLate reports whether the loop was late so recently that feedback may still be about the packets that it sent then.
+func (s *shedder) wasLate(now clock.Time) bool { return now.Sub(s.lateAt) < rtc.Patience }
 
 // serve ticks a room that is due, without video if the loop is late. A room whose video was withheld
 // is ticked as soon as there is time, due or not.

@@ -157,3 +157,15 @@ func TestIncomingVideoIsDroppedOnlyWhileTheLoopCannotReadIt(t *testing.T) {
 		t.Errorf("3 s after its CPU came back, the loop still drops %d lots", q.dropped())
 	}
 }
+
+func TestALateLoopTakesItsOwnDelayForNoListenersQueue(t *testing.T) {
+	c, guests := startStock(t, rtc.StockFormats, clean, clean)
+	r, listener := c.relays[primary], guests[0]
+	// The loop reads all that comes, but its packets leave long after the step that timed them began.
+	r.punctual, listener.down.delay = 0, clean.delay+100*ms
+	c.run(3 * time.Second)
+	r.punctual, listener.down.delay = -1, clean.delay
+	if c.run(2 * time.Second); r.core.counts[countCongestions] > 0 {
+		t.Error("the listener's bandwidth estimate was lowered")
+	}
+}
