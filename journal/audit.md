@@ -255,6 +255,37 @@ and the relay's without either half.
 
 Keeping the last report of each of two sources until the first sound should end 37 for any sender that reports on both. We did not try it.
 
+### Overload and stock clients
+
+An independent reading of b9da481 to 89ea09e took the changed tests first, and then ran faults on one virtual machine of 8 cores.
+
+| changed test | as strict? |
+|---|---|
+| The studio's `loudness` | In effect. A Chromium that ignored 45 mutes and 3 kicks, half of them during a kill or a pause, was in none of 4,638 windows of the feed, at 0, 5 and 10% loss. The old measure fired on 4, all under loss, and each spectrum falls steadily from the host's 300 Hz, with no peak at 700. Only in such a window can a click now hide a quiet leak. |
+| A second keyframe request after a swap | **No**: 1.7 s for 1 s. The [argument](keyframe-requests.md) that no local limit can do better holds, and a lost request is still held to 1 s. |
+| The pace of new standbys | Yes. It has the counts and times of 108a10a again. |
+| Admission: 65 rooms for 52 | **No.** It follows a policy that leaves less slack: see 41. |
+| "Times 2 s ahead" (089cdd7) | The total of lost and misplaced packets is the same, 200. Of those, 123 are now left out, where 99 were. |
+| 2d67f28, ffbec84, the rest of 089cdd7, the cuts in `stale-seats.yaml` | Stricter, or only additions. |
+| `client: stock` | By reading, it does nothing that its definition rules out. |
+
+| | the documents said | the cell did |
+|---|---|---|
+| 39 | An undoing excuses nothing, and random loss is not congestion. | A listener who returned to a relay got no video for 9.5 s (`stock-returns.yaml`). In virtual time 3 of 108 returns lowered the estimate. Overtaken packets counted as lost when the next feedback was lost, and the rate was taken over the time away. **Fixed** in 89ea09e: none of 360, and the file passes. Our first fix counted those packets as delivered, and slowed a recovery past its test's 15 s. |
+| 40 | When the fault is gone, so is the trouble. | Relays that were starved for 8 s took their own delay for 110 congestions, and video was missing for 22 s (`stock-starved.yaml`). Ignoring feedback only during a backlog (b701e72) was not enough. **Fixed**: it is ignored for 1 s after any late step. The gaps were then 8.1 and 9.0 s. The price is that a loop that is late in every second finds no narrow link. |
+| 41 | Admission leaves slack for a relay's death and a starve of a quarter. | With 70 stock rooms admitted, the surviving relay used 0.84 cores, and under the quarter 91.5% of the newer rooms' video was in time. 28 guests of earlier rooms were refused. The host's steal reached 24%. [Open](../docs/known-issues.md#stock-clients-can-use-up-admissions-slack). |
+
+After the fix of 40, seed 19022 passed. Seed 19012 still failed: one speaker got 94.8% of 308 audio packets through, on a host whose steal reached 31%, and we did not find why.
+In the first run of that seed, one starved relay shed video and was never degraded, which also cost an app listener 10% of theirs. In the three later runs its speakers moved.
+
+These held:
+
+- The audit at seeds 1901 (pauses) and 1902 (cuts), both before the two fixes.
+- 38 rooms, 30 of them stock, through kills, cuts and a degraded relay, and through starved control. A cold failover of 80 thin stock rooms; with 150 the lab lagged, and the run was invalid.
+- A speaker's own microphone and camera stayed off through a relay's pause and a mixer's death. A WHIP encoder that was muted or kicked was in no later segment.
+- A still tab that Chromium shared stayed in the feed through failovers, and came back at an unmute. A canvas that is never redrawn makes no keyframe, and did neither.
+- No SRTP nonce is used for two packets, and RED carries nothing out of a mute (`internal/relay/nonce_test.go`, which fails with each of four guards removed).
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.
