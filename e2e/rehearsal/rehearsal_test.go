@@ -115,10 +115,8 @@ func BenchmarkControl(b *testing.B) {
 	s.awaitService()
 	time.Sleep(3 * time.Second)
 	s.measureSteadyState()
-	if !*records {
-		s.measureTakeover()
-		s.measureLeaderLoss(shows)
-	}
+	s.measureTakeover()
+	s.measureLeaderLoss(shows)
 	b.ReportMetric(0, "ns/op")
 	if b.Failed() {
 		b.Log(s.figures) // A benchmark that fails prints none.
@@ -140,9 +138,6 @@ func newStage(b *testing.B) *stage {
 		cmd := exec.CommandContext(b.Context(), *kiteline, "control", "--name", name, "--dir", filepath.Join(dir, name),
 			"--port", strconv.Itoa(port+10*i), "--join", strings.Join(join, ","), "--secret-file", secretFile,
 			"--debug-addr", s.debug[i], "--node-rooms", "3000", "--log-level", "warn", "--listen", *host, "--cell", *cellName)
-		if *records {
-			cmd.Env = append(os.Environ(), "KITELINE_MIXER_EXITS=1")
-		}
 		if *peer != "" {
 			cmd.Args = append(cmd.Args, "--peer", *peer)
 		}
@@ -271,8 +266,6 @@ func (s *stage) measureSteadyState() {
 		rates[i].before = s.metric(r.node, r.metric)
 	}
 	cpuBefore := ownCPU()
-	recordTries.Store(0)
-	recordRefusals.Store(0)
 	if *profile != "" {
 		_ = os.WriteFile(*profile, s.get(leader, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds()))), 0o644)
 	} else {
@@ -281,9 +274,6 @@ func (s *stage) measureSteadyState() {
 	commits := s.commits.take()
 	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
 	s.report("commit", commits)
-	if *records {
-		s.ReportMetric(100*float64(recordRefusals.Load())/float64(recordTries.Load()), "refused-%")
-	}
 	s.report("change", s.changes.take())
 	s.report("reach", s.reach.take())
 	s.ReportMetric((ownCPU()-cpuBefore).Seconds()/duration.Seconds(), "understudy-cores")

@@ -51,11 +51,7 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	case ledger.Store:
 		go u.settle(ctx)
 	case ledger.Edge:
-		if *records {
-			go u.watchRecords(ctx)
-		} else {
-			go u.readHeads(ctx)
-		}
+		go u.readHeads(ctx)
 	}
 	return u
 }
@@ -149,11 +145,7 @@ var cursors = make([]byte, 240)
 func (u *understudy) mix(ctx context.Context) {
 	mirror, posts := u.follow(ctx), map[room.ID]*post{}
 	changes := mirror.Subscribe()
-	var kv ledger.KV = u.client
-	if *records {
-		kv = newRecorder(ctx, u.client, u.Name)
-	}
-	publisher := publish.NewService(kv, nowhere{}, clock.New(), prometheus.NewRegistry())
+	publisher := publish.NewService(u.client, nowhere{}, clock.New(), prometheus.NewRegistry())
 	go publisher.Run(ctx, func(outcomes []publish.Outcome) {
 		u.mu.Lock()
 		defer u.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 
 	"kiteline.dev/kiteline/internal/room"
@@ -127,33 +126,11 @@ func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) 
 	if admits {
 		txns = append(txns, fence)
 	}
-	if mixerExits {
-		txns = append(txns, tellMixers(amendments))
-	}
 	written, _, err := DoEach(ctx, kv, txns)
 	if err != nil {
 		return nil, fmt.Errorf("change %d rooms: %w", len(amendments), err)
 	}
 	return written[:len(amendments)], nil
-}
-
-// mixerExits turns on control's part of an experiment: see e2e/rehearsal's -records.
-var mixerExits = os.Getenv("KITELINE_MIXER_EXITS") != ""
-
-// MixerExitsKey is written at each exit from any of a mixer's rooms, with those rooms' ids.
-func MixerExitsKey(mixer string) string { return "mixer-exits/" + mixer + "/" }
-
-func tellMixers(amendments []Amendment) (t Txn) {
-	rooms := map[string]string{}
-	for _, a := range amendments {
-		if a.Exits {
-			rooms[a.Placement.Mixer.Node] += string(a.ID) + " "
-		}
-	}
-	for mixer, ids := range rooms {
-		t.Then = append(t.Then, Put(MixerExitsKey(mixer), []byte(ids)))
-	}
-	return t
 }
 
 func (a *Amendment) txn() Txn {
