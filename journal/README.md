@@ -28,11 +28,13 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 6 [Admission](admission.md), provisionally | a benchmark and a brake: no state to go wrong, but about 520 rooms of `main.yaml` on an EPYC, and too many on a Xeon | a price corrected by measured CPU: 640 rooms, with no slack planned | `0b07b85` |
 | 7 [Failover with no warm standby](cold-failover.md) | handshakes in turns: a hold of 0.8 s after 3 s of warning, and 2.0 s with none | resumption, which Chromium can do: 1.6 and 1.8 s, and no forward secrecy | `3e60dd2` |
 | 8 [Repair for stock clients](stock-repair.md) | retransmissions led by transport-cc, and FEC for late frames: p99 342 ms for 29% more bytes | FEC for every frame: 326 ms for 61%. Answering NACKs alone: 412 ms for 41% | `92874fd`, `a0591f1` |
+| 9 [The ledger at 20,000 rooms](cells-or-records.md) | cells of 4,000 rooms, with a key per room: 24% of the apply thread | one record and one compare for each pack: 9%, but it still grows with the rooms, and at 8,000 a third of the packs were sent again | `65e9957` |
 | 10 [Codec libraries](codec-libraries.md) | FFmpeg's, with x264: 0.08 cores to decode 720p High | OpenH264 and libvpx: 0.2 cores, and not the frame asked for. The encoders tie | `adb7988` |
 
 ## Order and ownership
 
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
+- [Shares](shares.md): a relay or a mixer follows only its own rooms.
 - [Wrong control disks](wrong-control-disks.md): a log wins a cold start only if it holds what a majority of the disks have seen.
 - [Changing the members](changing-the-members.md): only listed members vote, and a cold start waits for the list in the winning log.
 - [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.

@@ -52,4 +52,4 @@ For that it would cost us three things.
   keys. With records it is a read plus a wait for a watch, and takeover and recordings need the same replay.
 
 If etcd becomes the limit, the compares are what to remove, for example by one seat version for each mixer. That gives up
-rooms failing alone, and we have not tried it.
+rooms failing alone. We [tried it later](cells-or-records.md), and chose smaller cells.

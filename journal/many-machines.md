@@ -101,7 +101,7 @@ What grew is the number of machines, and not the cost of a room: on the same 55 
 a core for each new room. A relay with little to do ticks more often, and every mixer keeps a trunk to every relay.
 
 One thing is quadratic by design: every relay and mixer mirrors every room's seats, so the leader sends rooms times nodes events. With 71 mirrors
-and 8,000 rooms, writing to all of its clients took 8% of the leader's CPU, so we left it.
+and 8,000 rooms, writing to all of its clients took 8% of the leader's CPU, so we left it then. Now each follows [only its share](shares.md).
 
 ## One etcd is not enough
 
