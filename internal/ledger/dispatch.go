@@ -29,6 +29,8 @@ type Dispatcher struct {
 	rev       int64
 	entries   map[string]Entry                  // the nodes' records, the seats and the placements, by key
 	followers map[room.ID]map[string]clock.Time // for each room, the nodes that hear of it, and until when
+	rooms     map[string]map[room.ID]struct{}   // for each node, the rooms that it hears of
+	nodes     map[string]struct{}               // the keys of the nodes' records
 	losses    []loss                            // oldest first
 	shares    map[string][]*Share               // by node
 	ahead     []*Share                          // those whose node has seen more than the dispatcher
@@ -43,7 +45,10 @@ type loss struct {
 
 // NewDispatcher returns a dispatcher that has seen nothing.
 func NewDispatcher() *Dispatcher {
-	return &Dispatcher{entries: map[string]Entry{}, followers: map[room.ID]map[string]clock.Time{}, shares: map[string][]*Share{}}
+	return &Dispatcher{
+		entries: map[string]Entry{}, followers: map[room.ID]map[string]clock.Time{},
+		rooms: map[string]map[room.ID]struct{}{}, nodes: map[string]struct{}{}, shares: map[string][]*Share{},
+	}
 }
 
 // Apply advances the dispatcher by one update of a watch on [StatePrefix]. now is monotonic.
@@ -73,6 +78,9 @@ func (d *Dispatcher) Apply(now clock.Time, u Update) {
 			if delete(d.followers[l.room], l.node); len(d.followers[l.room]) == 0 {
 				delete(d.followers, l.room)
 			}
+			if delete(d.rooms[l.node], l.room); len(d.rooms[l.node]) == 0 {
+				delete(d.rooms, l.node)
+			}
 		}
 	}
 	for _, s := range d.ahead {
@@ -91,6 +99,9 @@ func (d *Dispatcher) set(now clock.Time, e Event) {
 		delete(d.entries, e.Key)
 	}
 	if !ofRoom {
+		if d.nodes[e.Key] = struct{}{}; e.Deleted {
+			delete(d.nodes, e.Key)
+		}
 		for node := range d.shares {
 			d.mark(node, e.Key)
 		}
@@ -121,7 +132,10 @@ func (d *Dispatcher) place(now clock.Time, id room.ID) {
 		if d.followers[id] == nil {
 			d.followers[id] = map[string]clock.Time{}
 		}
-		d.followers[id][node] = whileHeld
+		if d.rooms[node] == nil {
+			d.rooms[node] = map[room.ID]struct{}{}
+		}
+		d.followers[id][node], d.rooms[node][id] = whileHeld, struct{}{}
 	}
 }
 
@@ -191,14 +205,12 @@ func (d *Dispatcher) Open(node string, held Holdings) *Share {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	wake := make(chan struct{}, 1)
-	s := &Share{C: wake, dispatcher: d, node: node, wake: wake, held: held, stale: map[string]struct{}{}}
+	s := &Share{C: wake, dispatcher: d, node: node, wake: wake, held: held, stale: maps.Clone(d.nodes)}
 	for key := range held.Keys {
 		s.stale[key] = struct{}{}
 	}
-	for key := range d.entries {
-		if d.entryFor(node, key).Rev != 0 {
-			s.stale[key] = struct{}{}
-		}
+	for id := range d.rooms[node] {
+		s.stale[SeatsKey(id)], s.stale[PlaceKey(id)] = struct{}{}, struct{}{}
 	}
 	d.shares[node] = append(d.shares[node], s)
 	signal(wake)
