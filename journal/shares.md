@@ -39,9 +39,13 @@ We built only the last.
 |---|---|---|---|---|---|---|---|
 | 100 | every room | 380 | 1.73 | 1.66, 0.93 | 708 | 24 / 221 | 581 |
 | 100 | shares, with 15 s of steal | 61 | 1.23 | 1.57, 0.98 | 712 | 24 / 248 | 665 |
+| 100 | shares, with the index below | 62 | 1.32 | 1.69, 1.05 | 703 | 23 / 229 | 753 |
 | 222 | every room: **only 3,311 rooms opened** | 329 | 1.81 | 1.80, 1.00 | 686 | 31 / 110 | 665 |
 | 222 | shares | 74 | 1.41 | 1.88, 1.12 | 759 | 32 / 91 | 969 |
 
 Each mirror saves about 5.5 MB and a hundredth of a core at this size. We had expected the leader to gain more: its change is within the noise.
-The worst times at a leader's death were longer with shares in both pairs, and in both the commits were as late. They count from the request, so they include the
-election, whereas the promise of 1 s counts from the answer. We did not measure that part alone under load. The member's tests check it on an idle ledger.
+
+The worst times at a leader's death were longer with shares in both pairs. We suspected that opening a share scanned every key of the cell, which was itself
+rooms times nodes, and added an index by node. The next run's worst was no better, at 753 ms, but the slowest answer to a seat change in it took 757 ms
+(584 with whole mirrors). So the time seems to go before the answer, and the promise of 1 s counts from the answer. With one run of each, we cannot say whether shares
+slow a failover. We did not measure from answer to relay under load. The member's tests check that on an idle ledger.
