@@ -157,7 +157,8 @@ func (c *Cell) setNodes(records []ledger.Node) {
 			c.nodes[record.Name] = n
 		}
 		n.Node = record
-		n.Rooms, n.Standbys, n.Load, n.Pending, n.Inherits = 0, 0, 0, 0, map[string]int64{}
+		n.Rooms, n.Standbys, n.Load, n.Pending = 0, 0, 0, 0
+		n.Inherits, n.InheritsZone = map[string]int64{}, map[string]int64{}
 		c.byRole[n.Role] = append(c.byRole[n.Role], n)
 	}
 	// A node that has restarted holds none of its last incarnation's assignments.
@@ -212,6 +213,9 @@ func (c *Cell) countOnNodes(r *Room, sign int) {
 		standby.Standbys += sign
 		weight := times * c.Capacity.Weight(r, ledger.Relay)
 		standby.Inherits[p.Relay.Node] += weight
+		if primary := c.Node(p.Relay.Node); primary != nil {
+			standby.InheritsZone[primary.Zone] += weight
+		}
 		if relay := c.Assignee(p.Relay); relay != nil && p.HandingOver() {
 			standby.Pending += weight
 			relay.Pending -= weight

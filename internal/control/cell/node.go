@@ -25,8 +25,8 @@ type Node struct {
 	Load int64
 	// Pending is what the handovers that are under way will add to a relay's Load. It is negative if they take more away.
 	Pending int64
-	// Inherits is the load that it takes over if the relay of that name dies.
-	Inherits map[string]int64
+	// Inherits is the load that it takes over if the relay of that name dies, and InheritsZone if all of that zone do.
+	Inherits, InheritsZone map[string]int64
 	// Size is the load up to which it is given new rooms. Admission sets it.
 	Size float64
 	// MaxFill is the highest fill at which admission expects it to be on time. It is a little over 1.

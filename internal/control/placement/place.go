@@ -77,12 +77,30 @@ func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 // rooms over all the others, so that the reserve is where it will be needed.
 func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 	primary, weight := c.Node(t.Placement.Relay.Node), c.Capacity.Weight(t, ledger.Relay)
+	crowded := crowdedBy(c, primary)
 	return best(c, ledger.Relay, func(m *cell.Node) float64 {
 		if m == primary {
 			return math.Inf(1)
 		}
-		return sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Pending+m.Inherits[primary.Name]+weight)
+		score := sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Pending+m.Inherits[primary.Name]+weight)
+		if crowded(m) {
+			score += sameZonePenalty / 2
+		}
+		return score
 	})
+}
+
+// crowdedBy returns a test for the relays that stand by for over twice their share of the other rooms in a primary's zone.
+// Every relay of a zone finds the same standby emptiest, and the loss of the zone would then swamp that one.
+func crowdedBy(c *cell.Cell, primary *cell.Node) func(*cell.Node) bool {
+	others := func(m *cell.Node) float64 { return float64(m.InheritsZone[primary.Zone] - m.Inherits[primary.Name]) }
+	var load, size float64
+	for _, m := range c.Available(ledger.Relay) {
+		if m.Zone != primary.Zone {
+			load, size = load+others(m), size+m.Size
+		}
+	}
+	return func(m *cell.Node) bool { return others(m)*size > 2*load*m.Size }
 }
 
 // Assign fills a new room's assignments, or returns the role that has no node for it.

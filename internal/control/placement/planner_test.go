@@ -414,3 +414,31 @@ func BenchmarkTheTarget(b *testing.B) {
 		}
 	})
 }
+
+// Each relay of the zone has so few rooms that, taken alone, they would all fit best on the one relay that is a little emptier.
+func TestTheStandbysOfAZoneAreSpreadOverTheOtherRelays(t *testing.T) {
+	const large, small, each = 4, 12, 3
+	w := NewWorld(t, Config{}, large, 4)
+	pairsOn := func(relay int) api.NewRoom {
+		ask := Pairs
+		ask.Relay = fmt.Sprint("relay-", relay)
+		return ask
+	}
+	for i := range large - 1 {
+		w.Open(4*each, pairsOn(i))
+	}
+	for i := large; i < large+small; i++ {
+		w.Start(ledger.Relay, i, "small")
+	}
+	w.Pass(time.Second)
+	standbys := Counts{}
+	for i := large; i < large+small; i++ {
+		for _, id := range w.Open(each, pairsOn(i)) {
+			r, _ := w.Mirror.Room(id)
+			standbys[r.Placement.Standby.Node]++
+		}
+	}
+	if most := standbys[fmt.Sprint("relay-", large-1)]; len(standbys) < large || most > small*each/2+each {
+		t.Errorf("the zone's standbys are on %v", standbys)
+	}
+}
