@@ -28,7 +28,7 @@ const (
 
 	// maxRoomsPerCore is the best result that counts. A virtual core that carries 260 rooms on a quiet host carries 150
 	// when the host is busy, and no steal shows that. The cores that we have seen measure less than this varied little.
-	maxRoomsPerCore = 197
+	maxRoomsPerCore = 210
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.

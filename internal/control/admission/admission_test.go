@@ -76,16 +76,16 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"cores that the nodes share", Config{}, 2, func(w *World) {
 			w.Equip(on("m", 0), "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
 		}, 1 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
-		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 65},
+		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 61},
 		{"stock clients in half of the rooms", Config{}, 2, func(w *World) {
 			w.Node("relay-0").Report.Listeners, w.Node("relay-0").Report.StockListeners = 60, 60
 			w.Node("relay-1").Report.Listeners = 60
-		}, sixesPerCore / 1.25},
-		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 65},
+		}, sixesPerCore / 1.2},
+		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 61},
 		{"the best benchmark on a machine", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
-		}, 65},
+		}, 61},
 		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2") }, 54},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")

@@ -21,7 +21,7 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 var (
 	cpuBand = map[ledger.Role]band{
 		// A relay must stay on time with a quarter of its CPU taken away.
-		ledger.Relay: {0.65, 0.74},
+		ledger.Relay: {0.61, 0.69},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
 		ledger.Mixer: {0.9, 0.94},
 		ledger.Store: {0.85, 0.85},

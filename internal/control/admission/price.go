@@ -36,7 +36,7 @@ const (
 
 // stockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
 // downlink FEC and transport-cc. journal/admission.md has the measurement.
-const stockSurcharge = 0.5
+const stockSurcharge = 0.4
 
 // copies is how many stores keep each pack.
 const copies = 3
