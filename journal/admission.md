@@ -3,8 +3,8 @@
 ## The rule in force
 
 Each relay and mixer benchmarks its own hot path once, and registers the result in the ledger with its CPUs, quota, machine and link. A room has a fixed price
-in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 65% busy.
-A relay's benchmark counts for at most 197 rooms a core, and synthetic rooms cost up to half more where the relays report stock clients.
+in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most 61% busy.
+A relay's benchmark counts for at most 210 rooms a core, and synthetic rooms cost up to two fifths more where the relays report stock clients.
 No room opens while most relays or most mixers report that they are late. Nothing is learned while the cell runs.
 [docs/control.md](../docs/control.md#admission) has every limit. The loser, a price corrected by measured CPU, is last whole in **0b07b85**; 54b8cc6 removed it.
 
@@ -82,9 +82,17 @@ by a factor of 1.7 from one hour to the next, with no steal to show for it. Our 
 |---|---|---|---|
 | 52% of the benchmark | 101 rooms a core: refuses `main.yaml` with 640 | 135, at 0.55 cores | 0.9 cores |
 | 65% of the benchmark (calculated) | 126, at 0.68 | 169, at 0.69 | 1.1: a collapse |
-| **65%, and no benchmark counts for more than 197** | 126, at 0.68 (calculated) | 128, at 0.45 to 0.5 | 0.85 (calculated) |
+| 65%, and no benchmark counts for more than 197 | 126, at 0.68 | 128, at 0.45 to 0.5 | 0.85 (calculated) |
+| **61%, and at most 210** | 118 (calculated): refuses `main.yaml` with 640 | 128 | 0.85 (calculated) |
 
 A fast result is the kind that can vanish, so we cap it. On a machine of one's own that wastes a quarter of a fast core, and `--rooms-per-core` gives it back.
+
+We ran 65% first, alternately with side A (7da4592), three times each on the EPYC. Both passed `overload.yaml` every time, side A with 1,353 to 1,380 speakers on average and side B with 1,294 to 1,313.
+With 640 rooms of `main.yaml`, side A passed three times. Side B passed twice, and once stopped at 608 rooms.
+
+Then `squeeze.yaml` failed on the Xeon, in an hour in which its benchmark said 194. The relays needed 0.73 of a core, and the starve left them 0.75, so six speakers had under 95% of their video in time.
+The benchmark had seen the slow host, and 65% of it was simply too much. So it is 61% now, **and the target of 640 rooms is missed wherever the benchmark is under about 202**. The cause is the relay's cost, whose profile is flat:
+41% system calls, 20% AES-GCM, and nothing else over 4%. 640 rooms need 0.67 of each surviving core on the EPYC, and no rule of admission can make that leave a quarter and a margin. Side A admits them there, and has not been run under a starve.
 
 We also worked through a brake on measured CPU, and did not build it. A flood is in before any measurement, so the brake must stop guests too. But a relay's load is
 elastic and peaks in a failover, which is just when guests may not be refused. Each answer to that was one of side A's six rules.
@@ -95,8 +103,8 @@ With admission off, the cell of `overload.yaml` broke four promises with 330 roo
 ## Stock clients
 
 `stock.yaml` took 3.6 relay cores for 400 rooms, and `main.yaml` 3.1 for 640. A room with a stock client has a tick of at most 20 ms, FEC and transport-cc, and a full core carries about
-128 such rooms, against 197. Control can't know the clients when a room opens. So each relay reports how many of its listeners are in such rooms, and the synthetic rooms' price rises by half
-of that share. It is a count, so starvation and handshakes can't bend it as they did side A's CPU. In `extra/squeeze-stock.yaml` a flood of stock clients stopped at 1,252 speakers, and kept every promise at 0.55 to 0.6 cores.
+128 such rooms, against 197. Control can't know the clients when a room opens. So each relay reports how many of its listeners are in such rooms, and the synthetic rooms' price rises by two fifths
+of that share (a half, when the limit was 65%). It is a count, so starvation and handshakes can't bend it as they did side A's CPU. In `extra/squeeze-stock.yaml` a flood of stock clients stopped at 1,252 speakers, and kept every promise at 0.55 to 0.6 cores.
 
 ## How accurate the benchmark is
 
@@ -140,7 +148,7 @@ three that each have a relay and a mixer. A veth reports 10 Gbit/s whatever it c
 ## Guests, and a flood
 
 A flood's guests press against whatever ceiling they have, so the guests of earlier rooms need a higher one. Ranking rooms by how full the cell was when they opened does not work: the flood's
-first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 66% of a relay's cores to 74%. A flood that starts the moment the others have opened,
+first room opens at the same fill as the last room before it. So the ceiling goes by how long before the newest room a room opened, from 62% of a relay's cores to 69%. A flood that starts the moment the others have opened,
 or trickles in for a minute, is told apart only weakly.
 
 The limit on how fast rooms open stays. It now counts the spare CPU of all relays, since handshakes pass and need no reserve. In `squeeze.yaml`'s flood 260 rooms opened in 3 s, and a join took 1.2 s at p99.

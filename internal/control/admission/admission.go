@@ -25,7 +25,7 @@ const (
 
 // AdmitRoom decides whether a room that has been given its nodes may open, and if so assumes that it has.
 func (c *Controller) AdmitRoom(now clock.Time, r *cell.Room) *api.Error {
-	if l, fill := fullest(c.limits(), c.usage().plus(booked(r), 1)); fill > 1 && c.Enforced() {
+	if l, fill := fullest(c.limits(), c.usage().plus(c.surcharged(booked(r)), 1)); fill > 1 && c.Enforced() {
 		return atCapacity("the cell is at capacity (%s): %s", l.name, l.shortage)
 	}
 	if role, why := c.brake(); why != "" && c.forecasts() {

@@ -69,7 +69,7 @@ func (c *Controller) Count(r *cell.Room, sign int) {
 }
 
 // usage returns the cell's whole usage: what is booked, and what is only measured.
-func (c *Controller) usage() usage { return c.booked.plus(c.measured(), 1) }
+func (c *Controller) usage() usage { return c.surcharged(c.booked).plus(c.measured(), 1) }
 
 func atCapacity(format string, args ...any) *api.Error {
 	return api.Refusal(api.AtCapacity, format, args...)

@@ -157,14 +157,19 @@ func (c *Controller) syncLimit() []limit {
 	return []limit{l}
 }
 
-// measured returns the usage that no room books, from the latest heartbeats: the stock clients', the viewers' and control's.
-func (c *Controller) measured() (u usage) {
-	// A seat is booked before its client is known, so the speakers who are still to come are taken to be like those who listen.
+// surcharged returns a price with what stock clients add to it. A seat is booked before its client is
+// known, so every synthetic room is taken to be like those that the relays send to now.
+func (c *Controller) surcharged(u usage) usage {
 	var listeners, stock int
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] = int64(stockSurcharge * float64(c.booked[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(stockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	return u
+}
+
+// measured returns the usage that no room books, from the latest heartbeats: the viewers' and control's.
+func (c *Controller) measured() (u usage) {
 	for _, n := range c.cell.Available(ledger.Edge) {
 		u[edgeCPU] += int64(1e6 * n.Report.Busy)
 		u[edgeBytes] += n.Report.Egress

@@ -15,8 +15,8 @@ import (
 func (c *Controller) Capacity() api.Capacity {
 	c.cell.Open()
 	defer c.cell.Close()
-	now, usual := c.usage(), price(&room.Placement{}, UsualSpeakers)
-	sample := c.booked // Further rooms are assumed to be like the live ones.
+	now, usual := c.usage(), c.surcharged(price(&room.Placement{}, UsualSpeakers))
+	sample := c.surcharged(c.booked) // Further rooms are assumed to be like the live ones.
 	if sample[roomCount] == 0 {
 		sample = usual
 	}
