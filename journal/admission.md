@@ -35,7 +35,7 @@ Its relay limit went from 90% to 70% in steps, and `overload.yaml` then passed o
 ## Side B: a benchmark, and a brake
 
 The relay forwards two rooms of six through a real core, real SRTP and real loopback sockets, for 20 s of virtual time. The mixer mixes one room for 25 s. Each takes about 0.1 s
-(0.25 s on the Zen 5). Three things keep noise out. The clock is the thread's CPU time. The figure is the fastest of 24 equal rounds. And nodes of one role on one machine all count with the best figure among them.
+(0.25 s on the Zen 5). Three things keep noise out. The clock is the thread's CPU time. The figure is the fastest of 24 equal rounds. And nodes of one role on one machine all count with the median of their figures.
 The node's folder keeps the figure, so a restart measures nothing and cannot shrink a full cell.
 
 The brake uses the lateness limits that health already has, and keeps no state.
@@ -118,7 +118,7 @@ admitted half of what the Zen 5 carries. More rooms in the benchmark changed not
 so the benchmark's small size is not the cause. The Xeon loses its lead only with other processes at the far end of the sockets. We take that to be cache misses between cores, and have not shown that.
 So a room is priced at twice the benchmark plus 1.5 ms. That is a fit to two machines. It errs towards refusing on one with fast memory, and in most runs it was within a quarter. In the last two of `overload.yaml` it promised 1.7 times what the relays carried.
 
-The same fastest round was up to a third slower from one second to the next on the Xeon, as if the core's other hardware thread came and went. That is why a machine's best figure counts.
+The same fastest round was up to a third slower from one second to the next on the Xeon, as if the core's other hardware thread came and went. So at first a machine's best figure counted. But `squeeze.yaml` then failed with relays that had measured 187, 187 and 210, and it is the median now.
 
 ## Why B
 

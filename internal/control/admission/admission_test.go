@@ -86,6 +86,11 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
 		}, 61},
+		{"the median of three on a machine", Config{}, 3, func(w *World) {
+			for i, rooms := range []float64{51, 40, 90} {
+				w.Equip(machine.Resources{Machine: "m", RoomsPerCore: rooms}, fmt.Sprint("relay-", i))
+			}
+		}, 62},
 		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2") }, 54},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")

@@ -45,14 +45,14 @@ type pool struct {
 // speeds gives the benchmark that counts for each relay and mixer, in rooms of six for each core.
 type speeds map[*cell.Node]float64
 
-// speedsOf gives all nodes of one role on one machine the best of their benchmarks. They measured the same
-// hardware, and noise only ever makes a benchmark slower.
+// speedsOf gives all nodes of one role on one machine the median of their benchmarks, or the better of two. They
+// measured the same hardware, but a virtual machine's cores differ from minute to minute, so the best would promise too much.
 func speedsOf(nodes []*cell.Node) speeds {
 	s := speeds{}
 	for _, alike := range groupBy(nodes, func(n *cell.Node) string { return n.Machine() + "/" + string(n.Role) }) {
-		best := slices.MaxFunc(alike, func(a, b *cell.Node) int { return cmp.Compare(a.Resources.RoomsPerCore, b.Resources.RoomsPerCore) })
+		slices.SortFunc(alike, func(a, b *cell.Node) int { return cmp.Compare(a.Resources.RoomsPerCore, b.Resources.RoomsPerCore) })
 		for _, n := range alike {
-			s[n] = best.Resources.RoomsPerCore
+			s[n] = alike[len(alike)/2].Resources.RoomsPerCore
 		}
 	}
 	return s
