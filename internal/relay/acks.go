@@ -22,6 +22,8 @@ const (
 	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
 	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
 	marginGrowth, marginDecay = 16, 32
+	// The margin starts at an RTT over firstMargin. Without one, much of the burst with which the slots open would count as lost.
+	firstMargin = 4
 )
 
 // A sendLog numbers the packets to one listener, and finds from transport-cc feedback which of them were lost.
@@ -70,7 +72,7 @@ func (l *sendLog) holds(seq rtc.Seq) bool { return seq > 0 && seq < l.next && se
 func (c *conn) number(now clock.Time, p outgoing) uint16 {
 	l := c.downlink.repair.log
 	if l == nil {
-		l = &sendLog{next: 1, judged: 1, heard: now.Add(c.path.rtt())}
+		l = &sendLog{next: 1, judged: 1, heard: now.Add(c.path.rtt()), margin: c.path.rtt() / firstMargin}
 		c.downlink.repair.log = l
 	}
 	seq, e := l.next, logEntry{sentAt: shorten(now), firstSentAt: shorten(now), slot: -1}

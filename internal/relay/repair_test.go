@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -47,6 +49,19 @@ func TestStockClientsGetVideoInTimeFromABusyRelay(t *testing.T) {
 	for _, g := range guests {
 		if overhead := g.overhead(rtxType, fecType); overhead > 0.3 {
 			t.Errorf("speaker %d got %.2f bytes of repair for each of video", g.id, overhead)
+		}
+	}
+}
+
+// Eight slots open at once, each with a held keyframe and the frames since. If their repair spends the budget, lost
+// packets are retransmitted late or only once, and the live frames behind them miss their deadline.
+func TestOpeningSlotsLeaveBudgetForRetransmissions(t *testing.T) {
+	c, _ := startStock(t, rtc.StockFormats, slices.Repeat([]wire{lossy}, room.Slots)...)
+	listener := c.join(lossy)
+	budget := &c.relays[primary].core.byUfrag[listener.ends[primary].credentials.Ufrag].downlink.repair.budget
+	for since := c.now; c.now.Sub(since) < 2*time.Second; c.run(ms) {
+		if !budget.allows(secondCopyShare) {
+			t.Fatalf("%v after the join, repair had added %.2f to the media, and second copies were withheld", c.now.Sub(since), budget.overhead())
 		}
 	}
 }
