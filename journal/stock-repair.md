@@ -1,7 +1,7 @@
 # How do we repair a browser's downlink: by FEC, or by quicker retransmissions? (trade-off 8)
 
 **The rule.** The relay retransmits a video packet, twice, when transport-cc feedback shows that it was lost, and leaves a browser's first NACK
-to that feedback. A frame that has no time left for a retransmission gets `flexfec-03` too. Audio has RED, as deep as the listener's loss calls for.
+to that feedback. A frame that has no time left for a retransmission gets `flexfec-03` too, unless it was overdue when its slot opened. Audio has RED, as deep as the listener's loss calls for.
 A room with a browser in it has a tick of at most 20 ms. The code is `acks.go`, `fec.go`, `audio.go` and `budget.go` in `internal/relay`.
 
 ## The problem
@@ -81,6 +81,25 @@ between 1.5% faster and 3.6% slower.
 | seed 16, at `bbcaa08` | passed | 158 / 345 | 0.31 | 2.8 s | 3.4, 6.7 |
 | seed 17, at `a0591f1` | passed | 158 / 348 | 0.30 | 1.2 s | 4.1, 7.9 |
 | seed 18, 640 rooms, at `a0591f1`, before admission priced stock rooms higher | invalid: the lab had 12 cores and lagged 59 ms. The relays were full too, and a quarter of the video was late or missing | 418 / never | 0.46 | 55 s | 6.2, 11.2 |
+
+## A new listener's first second
+
+One run of `stock.yaml` in five broke `speaker_delay` for a listener who joined a room of nine 2 s before the end: 13 of their 204 frames were late. We measured 200 such joins in virtual time,
+at 5% loss. The cause was the budget: lifting it removed most of the late frames. Two things spent it within about 100 ms of the join, so real losses were retransmitted once or late, and held up the frames behind them.
+Every old frame behind the eight held keyframes counted as late, and got FEC. And the margin for reordering started at zero, so packets that jitter had delayed counted as lost.
+
+| | late frames in %, by capture in each 250 ms after the join | joins under 95% in their first 2 s | overhead | first picture in ms, mean / worst |
+|---|---|---|---|---|
+| before | 4.9, 2.5, 1.7, 0.9, 0.5, 0.3 | 2 | 0.32 | 185 / 1,276 |
+| the margin starts at a quarter of the RTT | 3.0, 1.2, 0.7, 0.4, 0.4, 0.3 | 3 | 0.30 | 188 / 613 |
+| no FEC for any overdue frame | 4.3, 1.2, 0.8, 0.7, 0.5, 0.3 | 2 | 0.23 | 199 / 1,047 |
+| both | 1.9, 0.2, 0.1, 0.3, 0.2, 0.2 | 0 | 0.19 | 205 / 468 |
+| **the margin, and no FEC for frames overdue when their slot opened** | **1.2, 0.2, 0.1, 0.3, 0.2, 0.3** | **0** | **0.20** | 208 / 444 |
+
+Assuming loss until it has been measured changed nothing. The fourth row (the commit before the last row's) also takes FEC from live frames that the uplink has delayed. With it `repair-stock.yaml` missed 0.34% of the video,
+against 0.26% before and 0.28% with the last row, and `joins.yaml` with `client: stock` broke `speaker_delay` for two senders. With the last row both scenarios pass. In the second, missed video fell from 0.38% to 0.19%,
+overhead from 0.28 to 0.25, and a join's p99 from 1,350 to 1,299 ms. Each is one run, and the host took up to 10% of a core in the runs before the change. Admission refused some rooms of
+`repair-stock.yaml` before the change and with the fourth row. A listener who is judged on 200 frames can still fall under 95% by chance.
 
 ## Wrong guesses
 

@@ -46,13 +46,15 @@ func (c *conn) queueVideo(slot int, h rtc.Header, p *trunk.Packet, sent *sentPac
 // waited for one on the speaker's uplink, or if the listener's RTT is long. FEC for every frame would add up to half
 // to the bytes, where retransmissions add a seventh. journal/stock-repair.md has the measurements.
 //
-// A frame that is past its deadline already gets none. Slots open with up to 2 s of such frames, and FEC for those would
+// A frame that was past its deadline when its slot opened gets none. Slots open with up to 2 s of those, and their FEC would
 // spend the budget just when their losses, which hold up every later frame, need it for retransmissions.
 func (c *conn) needsFEC(now clock.Time, f queuedFrame) bool {
-	left := repairDeadline - now.Sub(f.capture)
-	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.
-	late := 0 <= left && left < 2*c.path.rtt()
 	d := c.downlink
+	if d.videos[f.slot].opened.Sub(f.capture) > repairDeadline {
+		return false
+	}
+	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.
+	late := now.Sub(f.capture)+2*c.path.rtt() > repairDeadline
 	return late && d.repair.budget.allows(fecShare) && d.bandwidth.RandomLoss() > residualLoss && !d.bandwidth.Congested()
 }
 

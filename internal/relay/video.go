@@ -36,6 +36,7 @@ type videoSlot struct {
 	from      *layer     // nil while the slot waits for a keyframe, or has no source
 	next, end int64      // the packets of from that are to be sent
 	notBefore clock.Time // no keyframe older than this will do for a start
+	opened    clock.Time // when from was last nil
 	rewound   clock.Time
 
 	midFrame bool
@@ -70,6 +71,9 @@ func (s *videoSlot) follow(now clock.Time, source *stream) bool {
 	}
 	if source == nil {
 		return false
+	}
+	if s.from == nil {
+		s.opened = now
 	}
 	want := source.layerFor(s.target)
 	if s.from != want {
