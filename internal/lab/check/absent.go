@@ -157,7 +157,12 @@ func (j *judgment) absent() {
 		for _, l := range r.Relayed {
 			listener, span := &r.Speakers[l.Listener], record.Span{From: l.Ban.From, To: l.At}
 			sound := func(relay string) bool { return !j.relayHadFault([]record.Visit{{At: span.From, Node: relay}}, span) }
-			if j.relayHadFault(listener.Relays, span) || len(l.Relays) > 0 && !slices.ContainsFunc(l.Relays, sound) {
+			// One relay's fault does not excuse what another forwarded. If the forwarders are unknown, they are the listener's relays.
+			excused := !slices.ContainsFunc(l.Relays, sound)
+			if len(l.Relays) == 0 {
+				excused = j.relayHadFault(listener.Relays, span)
+			}
+			if excused {
 				j.excused(absentRelayed, 1)
 				continue
 			}

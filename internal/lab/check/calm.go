@@ -1,11 +1,13 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
@@ -97,7 +99,8 @@ func (j *judgment) signaling() {
 }
 
 // failoverSignaling charges to a failover all the requests, up to a time, of the speakers who were seated when it began.
-// If it is in another cell, it is charged only with the speakers whose control node it took.
+// If it is in another cell, it is charged only with the speakers whose control node it took, and
+// the other speakers' requests are left to [serviceSignaling].
 func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
 	first, displaced := faults[0], 0
 	for _, f := range faults {
@@ -110,6 +113,7 @@ func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
 		return s.Seated.Has(first.At) && (own || slices.ContainsFunc(faults, func(f fault) bool { return f.on(s.Controls) }))
 	}
 	j.report.Faults[first.index].Signaling = j.requests(charged, window)
+	j.noteFailover(faults, displaced, window)
 	if displaced == 0 || j.outages.Has(first.At) {
 		return
 	}
@@ -117,6 +121,39 @@ func (j *judgment) failoverSignaling(faults []fault, until record.Time) {
 	if requests := j.requests(charged, window.Without(j.outages...)); requests > maxSignaling*displaced {
 		j.broken(calmSignaling, "", first.At, "%d requests for %d displaced speakers", requests, displaced)
 	}
+}
+
+// noteFailover reports the cell's part in a failover, for [serviceSignaling].
+func (j *judgment) noteFailover(faults []fault, displaced int, window record.Spans) {
+	part := report.Failover{At: faults[0].At, Displaced: displaced}
+	if !j.outages.Has(part.At) {
+		lasts := window.And(record.Spans{{From: part.At, To: faults[len(faults)-1].failover().To}})
+		part.Requests = j.requests(func(s *speakerTally) bool { return s.Seated.Has(part.At) }, lasts.Without(j.outages...))
+	}
+	j.report.Failovers = append(j.report.Failovers, part)
+}
+
+// serviceSignaling holds each failover to its limit over all cells together. A fault in one cell may cause requests in
+// another, from speakers whom it did not displace, and those are part of its cost.
+func serviceSignaling(cells []*report.Report) verdicts {
+	displaced, requests := map[record.Time]int{}, map[record.Time]int{}
+	for _, r := range cells {
+		for _, f := range r.Failovers {
+			displaced[f.At] += f.Displaced
+			requests[f.At] += f.Requests
+		}
+	}
+	v := verdicts{}
+	for _, at := range slices.Sorted(maps.Keys(displaced)) {
+		if displaced[at] == 0 {
+			continue
+		}
+		v.checked(calmSignaling, 1)
+		if requests[at] > maxSignaling*displaced[at] {
+			v.broken(calmSignaling, "", at, "%d requests in all cells for %d displaced speakers", requests[at], displaced[at])
+		}
+	}
+	return v
 }
 
 // busiestSecond returns the most signaling requests that all speakers made in one second.

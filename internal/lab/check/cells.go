@@ -70,8 +70,10 @@ func Together(cells []*report.Report) *report.Report {
 		addCounts(all, r)
 		keepWorst(all, r)
 	}
+	verdicts(all.Promises).merge(serviceSignaling(cells))
 	for _, p := range all.Promises {
 		p.OK = p.Broken == 0
+		all.OK = all.OK && p.OK
 	}
 	return all
 }

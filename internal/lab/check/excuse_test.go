@@ -327,6 +327,10 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 		{"forwarding, for a relay", lingering(2, false, false, true), nothing},
 		{"forwarding, by a faulty relay that the listener has left", strays("relay-8"), nothing},
 		{"not by a sound one as well", strays("relay-8", "relay-9"), absentRelayed},
+		{"nor by a sound one while the listener's own has a fault", func(s *sample) {
+			strays("relay-9")(s)
+			s.fault(s.change(room.Kick).Answered.Seconds()-1, scenario.Cut, s.busy.Speakers[0].Relays[0].Node)
+		}, absentRelayed},
 		{"forwarding, not for a control node", lingering(2, false, true, false), absentRelayed},
 
 		{"a room refused 10 s after a node is back", down(refused(record.NoCapacity, 5, false), 10), nothing},

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -86,6 +87,25 @@ func TestEachCellHasItsOwnOutages(t *testing.T) {
 		outages := CellOutages(s, []record.Fault{test.fault})
 		if got := []bool{outages[0].Has(sec(1)), outages[1].Has(sec(1))}; !slices.Equal(got, test.out) {
 			t.Errorf("%+v puts the cells in an outage: %v, want %v", test.fault, got, test.out)
+		}
+	}
+}
+
+func TestAFailoverIsChargedWithTheRequestsOfEveryCell(t *testing.T) {
+	for _, test := range []struct {
+		requests int
+		at       float64
+		ok       bool
+	}{{10, 11, true}, {11, 11, false}, {11, 18.1, true}} {
+		// The fault displaces two speakers of cell 1. The requests come from a speaker of cell 0.
+		s := loadSample(t)
+		inService(func(s *sample) {
+			s.good[1].Requests = append(s.good[1].Requests, slices.Repeat([]record.Time{sec(test.at)}, test.requests)...)
+		}, 10, scenario.Kill, "control-4")(s)
+		struck := loadSample(t).judge(t)
+		struck.Failovers = []report.Failover{{At: sec(10), Displaced: 2}}
+		if all := Together([]*report.Report{s.judge(t), struck}); all.OK != test.ok || all.Promises["calm"].OK != test.ok {
+			t.Errorf("with %d requests at %v s, the run is ok: %v, and calm is %+v", test.requests, test.at, all.OK, all.Promises["calm"])
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 )
 
 // Promises lists the keys of the promises, in the order of docs/scenarios.md.
@@ -74,6 +75,15 @@ type Report struct {
 	Outages []Outage             `json:"outages"`
 	Gauges  map[string][]float64 `json:"gauges,omitempty"`
 	Plots   Plots                `json:"-"`
+
+	Failovers []Failover `json:"-"`
+}
+
+// A Failover is one cell's part in the signaling that followed a fault in any cell.
+type Failover struct {
+	At        time.Duration
+	Displaced int
+	Requests  int // of all the cell's speakers, displaced or not, while the failover lasted
 }
 
 // A Promise is the verdict on one promise. It counts judgments, such as one for each part or each speaker's floor.
