@@ -286,6 +286,21 @@ These held:
 - A still tab that Chromium shared stayed in the feed through failovers, and came back at an unmute. A canvas that is never redrawn makes no keyframe, and did neither.
 - No SRTP nonce is used for two packets, and RED carries nothing out of a mute (`internal/relay/nonce_test.go`, which fails with each of four guards removed).
 
+### One service of many cells
+
+An independent reading ran the audit on 194e589, on virtual machines of 8 cores. The audit starts one cell, so it says nothing of forwarding or placement between cells.
+
+| seed | result |
+|---|---|
+| 2001, with cuts | **Failed** 2 of 377 `claims`: finding 42. The other 22 checks held. The furthest behind was 3.77 s, and its own lag 11.2 ms. |
+| 2002, with pauses | Stopped before its first fault: the machine's disk was nearly full, and control refused rooms for that reason. |
+| 2002 again, with the disks in memory | **Failed** 1 of 392 `claims`, in the same way: the room ended 25 s before a series of such restarts. The other 22 checks held. The furthest behind was 3.83 s, and its own lag 10.2 ms. |
+
+**Finding 42.** After the last restart, the keys of 2 of 32 deleted rooms were not refused with `key_reused`. Only the first control node retires ended rooms, and its 30 s begin again when it restarts. It restarted five times
+in 83 s, so the logs show no room retired in the last two minutes. Until a room is retired, its key gets the first answer again. By hand, an ended and deleted room's key got 201 with the same id, and the room stayed ended.
+So we think that no second room opened, which is all that the documents promise, but the audit records only the code of that answer. Neither rule changed with the cells. We changed neither the check nor the cell, and it is
+[open](../docs/known-issues.md#restarts-of-the-first-control-node-keep-ended-rooms-in-the-ledger).
+
 ## Where the audit was wrong
 
 Both corrections turned a failure into a pass.

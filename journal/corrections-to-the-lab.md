@@ -406,6 +406,25 @@ A reader who wrote none of these held each changed test to its old form.
 | A feed with no relay waits 600 ms | The design changed. Both bounds moved with it, and are as close together. |
 | `starve` in the lab's excuses | As `docs/scenarios.md` has it. The existing scenario files changed only in their comments. |
 
+## One service of many cells: an independent reading
+
+Four changes to the lab followed failed runs. Each was held to the words of `docs/scenarios.md` as they stood before it.
+
+| what changed | independent reading |
+|---|---|
+| cdc856b: a freeze that the probe jumped over ends when the probe was past it | **Stands.** In an outage a viewer "may jump forward", and the old judge had them sit through what they skipped. The freeze keeps its length, and only one of about 5 s or more can be moved. What then lies outside the outage is judged as before. All viewers' freezes are still dated by the probe's. |
+| 1223f95: after a hole the probe waits to be placed | **Stands.** A viewer starts `PART-HOLD-BACK` behind the end, and the old probe played on with no buffer. It waits only in an outage, when over 4 s behind. The wait is recorded as a stall, a jump outside the outage still breaks `hold`, and every part is still read. |
+| 1a0b1a9: a banned speaker's frames count against the relay that forwarded them | **Right, but incomplete; tightened.** The promise binds "a relay that has no fault", and the old judge blamed a sound relay for a faulty one's frames. The clauses on the feed and on playing are untouched. But it kept the old excuse beside the new, so a fault of the listener's relay still excused a sound relay's forwarding. Now only the forwarders' faults count. |
+| a37f9af: a fault in another cell is charged only with the speakers it displaced | **Too lax; tightened.** The old judge was wrong to set all of one cell's requests against that cell's few displaced speakers. But the limit is on what a failover costs, and the new one allowed any number of requests from the rest of the other cells' speakers. Now all cells' requests in the failover's 8 s are also held to 5 for each speaker displaced in any cell. Their later requests are still charged to nobody. |
+| `TestShardsShare…` lost its `room show` with two cluster files | **Stands.** The command takes one file now. `TestAnyCellAnswersForAnyRoomAndOutlivesAnother` checks that it names a room's cell. |
+| `guard_test.go` | **Stands.** It adds five routes. Two of them count a refusal from behind the guard as passing it, which still fails the test for any credential but the operator's. |
+| `pace_test.go`: 12 for twice `rebalanceCost` | **The same bound.** The deleted constant was 6. |
+| The rehearsal's `--node-rooms`: 3,000 for 2,500 | **Stands.** It is a benchmark that judges no promise, and three mixers of 2,500 cannot admit 8,000 rooms. Its nodes are stand-ins, so it does not show that a real mixer carries as many. |
+| `TestSpeakersOfferInTurnsWithTheMutedLast`: turns of 450 ms for 900 (2e6c8ce) | **Stands.** It follows a documented change in both clients. The order is the same, and each speaker's window is half as wide. |
+
+Each tightening has a planted violation that passed before it. `small-cells.yaml` and `small-zombies.yaml` pass with both. One run of `cells-failover.yaml` on 8 cores was invalid, with the lab 189 ms late at p99,
+and missed time limits. `calm` and `absent` held in it, but the sum over cells is untried on a valid run of that size. Nobody else has read the two tightenings.
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a
