@@ -14,7 +14,7 @@ import (
 // headers, which SRTP leaves in the clear. Once it has damaged enough frames it lets no more video through.
 type fecTrap struct {
 	mu               sync.Mutex
-	frames           map[frameKey]*trappedFrame
+	frames           map[frameKey]*trappedFrame // nil until the trap is set
 	protected, whole int // how many frames had FEC, and how many were sent whole
 }
 
@@ -54,7 +54,7 @@ func (f *fecTrap) enter(datagram []byte) (arrives func() bool) {
 	switch {
 	case kind == rtc.Audio && datagram[3]%8 == 0: // The relay sends FEC only on a link that shows loss.
 		return never
-	case kind == rtc.Audio:
+	case kind == rtc.Audio || f.frames == nil:
 		return always
 	case f.done():
 		return never
@@ -76,10 +76,17 @@ func (f *fecTrap) enter(datagram []byte) (arrives func() bool) {
 // The RTT is too long for retransmissions, so the relay sends FEC.
 func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 	t.Parallel()
-	c, trap := startCell(t), &fecTrap{frames: map[frameKey]*trappedFrame{}}
+	c, trap := startCell(t), new(fecTrap)
 	link := c.newNetwork(scenario.Link{Delay: 100 * time.Millisecond}, 1)
 	link.downlink = trap.enter
 	b := c.joinWith(c.through(link, false), must(c.operator.Invite(t.Context(), c.demo)).Token)
+	// A slot's opening GOP may reach the browser before it is ready, and is then sent again. That must not count.
+	b.until(`(await inbound("video")).filter((s) => s.keyFramesDecoded >= 3).length == 4`)
+	trap.mu.Lock()
+	trap.frames = map[frameKey]*trappedFrame{}
+	trap.mu.Unlock()
+	const received = `(await inbound("video")).reduce((sum, s) => sum + s.framesReceived, 0)`
+	before := eval[int](b, "return "+received)
 	var sent int
 	eventually(t, "enough frames with FEC", func() bool {
 		trap.mu.Lock()
@@ -88,5 +95,5 @@ func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 		return trap.done()
 	})
 	// A frame that is not recovered takes with it all those up to the next keyframe, which are 15 on average.
-	b.until(`(await inbound("video")).reduce((sum, s) => sum + s.framesReceived, 0) > %d`, sent-2*trapFrames)
+	b.until(received+" > %d", before+sent-trapFrames*3/2)
 }
