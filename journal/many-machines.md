@@ -1,9 +1,54 @@
 # How far does it go on separate machines?
 
-The target is 20,000 rooms. **4,000 passed, in a shortened run. 8,000 ran and broke promises. 20,000 have not been run.**
-The whole of `peak.yaml`, at a tenth of its size, [failed by one hold](#the-whole-scenario-at-a-tenth-of-its-size).
+The target is 20,000 rooms. **The largest valid pass of the whole of `peak.yaml` is 4,000 rooms. Three runs of 8,000, in two cells, were invalid. This code has not run 20,000.**
+`saved`, `numbers` and `content` held in every run. The sections from [the first runs](#the-first-runs) on are about older code.
 
-## The runs
+## One service, on machines of 8 cores
+
+Each run is `peak.yaml` at full length, with five viewers a room, [laid out by `kitelab plan`](one-command-a-machine.md). A front machine has a large relay, a small one, an edge and a shard of the lab.
+So speakers' media crossed the network only after a failover, and viewers' requests only after an edge failed them. Standby connections, signaling, trunks, packs and etcd always did. The machines are virtual, and shared their hosts.
+
+| rooms | commit | machines; rooms on a front one | verdict | video p99 | most steal | etcd's apply thread | millicores a room: control, relay, mixer, store, edge |
+|---|---|---|---|---|---|---|---|
+| [2,000](runs/peak-2000.json) | 60652a6 | 16; 286 | **passed** | 319 ms | 45% | 17% | 1.35, 3.91, 1.79, 0.62, 1.21 |
+| [8,000](runs/peak-8000-invalid-a.json) | dacb141 | 44; 308 | invalid: 4 shards lagged | 396 ms | 44% | 41 and 56% | 1.19, 4.16, 1.66, 0.44, 1.30 |
+| [8,000](runs/peak-8000-invalid-b.json) | cdc856b | 50; 250 | invalid: 5 shards lagged | over 10 s | 58% | 44 and 36% | 1.13, 4.63, 1.75, 0.49, 1.48 |
+| [8,000](runs/peak-8000-invalid-c.json) | cdc856b | 68; 160 | invalid: 4 shards lagged; one cell kept every promise | 325 ms | 62% | 46 and 42% | 1.22, 5.87, 1.78, 0.48, 1.73 |
+| [4,000](runs/peak-4000-full.json) | f0af0dc | 34; 160 | **passed** | 316 ms | 33% | 51% | 1.29, 5.56, 1.77, 0.49, 1.52 |
+
+From the third row on, every relay was given `--rooms-per-core=150`, since a machine's network, not its cores, is its limit here. For the last two rows we put the shards on the machines that had lost least to their hosts before.
+
+What broke at 8,000:
+
+- **A zone's standbys gathered on one relay. That was ours.** After the small relays died, one machine received 119,000 packets a second in the first run, and one 128,000 in the third, where most had under 30,000. Its network then queued for seconds.
+  Each small relay has so few rooms that all their standbys fit best on whichever relay is a little emptier, and every one of them chose the same. In a test, 36 of 36 went to one relay. Now no relay stands by for over twice
+  its share of a zone. In the run of 4,000 that followed, no front machine passed 28,000. 8,000 have not been run since. We first blamed the pace of rebalancing, and then the benchmarks' spread.
+- **Hosts took a third to a half of some machines**, for minutes. In the second run nearly all breaches were on the one machine that lost 37% on average. Control moved half of its rooms away, so their packets crossed its network.
+- **The lab lags on a front machine that is over 60% busy**, or whose host takes a third. One such shard makes a run invalid.
+- **Under those queues two never-excused or exact limits broke.** Kicked speakers' packets reached a listener up to 3.8 s after the answer, which we put down to the queue and have not shown. Some speakers got four keyframe requests in 3 s.
+  No feed held a kicked speaker.
+
+We did not go on to 20,000. On 125 machines a front one would carry 250 rooms, at which one shard in six had lagged, so the run would have been invalid. It needs cheaper relays and a cheaper lab, or hosts that take less.
+
+**The targets.** At equal density the CPU of a room does not grow from 2,000 rooms to 8,000, nor from 4,000 to 8,000, by more than 14% in any role. A relay that has few rooms costs more for each, since it spends its spare time on a shorter tick.
+The apply thread of a cell of 4,000 is 36 to 56% busy, where the target is a third. [Commits by the pack](cells-or-records.md) would take a third of that.
+
+### Two of the three measurements
+
+| | verdict | |
+|---|---|---|
+| [2,000 rooms, every speaker on another machine than its relay](runs/peak-2000-speakers-apart-invalid.json), 63 machines | invalid, by steal | Video p99 was 326 ms, and a room cost a relay 9.3 millicores. 18 speakers were under their floor, 17 of them on one machine that lost 27%. All else held. |
+STAR
+
+`main.yaml` with packets of 1,500 bytes across two sites has not been run.
+
+### 100,000 rooms without media
+
+`e2e/rehearsal` ran 25 cells of 4,000 rooms as one service, each on one machine. The first run collapsed in its ramp, because [every opening asked every cell](one-service.md) about its key.
+In the second, all 25 opened their rooms, changed seats, and committed in every room again after their leaders froze. A commit's p99 was 83 to 431 ms, and the latest part at a leader's death was 337 to 1,075 ms late.
+One slow cell counted only its own rooms in the end, and took 9.5 s for an opening at p99; the other 24 counted 100,000. Each cell's openings were pinned to it, so the choice between cells had no part in this.
+
+## The first runs
 
 Each node had a virtual machine of its own, with 2 to 8 cores, and the load had others. The rooms are the group `talk` of
 `peak.yaml`, with its links, seat changes and 2.5 viewers a room. Three things differ from that file. The room with 50,000 viewers
