@@ -51,7 +51,7 @@ The lab was too late there for a valid run.
 | **the final rule**, which also waits for a stream's first late ping | 3,549, 2,607, 3,208, 1,782 |
 
 The last row was also the only one with 20,000 revisions to a flush. The rows overlap, so **this gain is not shown**, and the rule rests on the arithmetic. With three control nodes and 260 rooms,
-that machine's noise was larger still. The final code had not run at full size when this was written, so these figures do not show that the target is met.
+that machine's noise was larger still. At full size the final rule then gave 2.1 to 2.9 s in three runs, and 3.9 to 5.9 s in three [later ones](runs/README.md). So the target is not reliably met.
 
 ## What it costs
 

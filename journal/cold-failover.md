@@ -105,7 +105,7 @@ last rooms were named 0.75 s after the first, and six turns followed.
 | none | 4,206 | 1,652 | **failed** |
 | empty relays give two thirds of their cores, not 60%, and every promotion shortens the turns | 3,260, 3,239, 3,004 | 1,662, 1,913, 1,543 | 3 passed |
 | a replay does not wait for a relay that is already silent | 3,240, 3,124, 3,856 | 1,170, 1,267, 1,477 | 2 passed, 1 **failed** by one speaker |
-| a speaker with no relay cuts its turns to 450 ms at once, not to 900 | [the last runs](runs/README.md) | | |
+| a speaker with no relay cuts its turns to 450 ms at once, not to 900 | 3,429, 2,746, 2,931 | 2,621, 2,010, 1,906 | 3 passed, on a host that was a fifth slower |
 
 The gap between announcements was a sum of timers. The mixer takes 300 ms to give the primary up, and asks the standby for everything. The standby then waited another 200 ms for the dead relay's share,
 although it had not heard that relay for as long as the mixer had not.
