@@ -80,7 +80,7 @@ func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 	link := c.newNetwork(scenario.Link{Delay: 100 * time.Millisecond}, 1)
 	link.downlink = trap.enter
 	b := c.joinWith(c.through(link, false), must(c.operator.Invite(t.Context(), c.demo)).Token)
-	// A slot's opening GOP may reach the browser before it is ready, and is then sent again. That must not count.
+	// Chromium sometimes misses a slot's opening GOP (docs/known-issues.md), which says nothing about FEC.
 	b.until(`(await inbound("video")).filter((s) => s.keyFramesDecoded >= 3).length == 4`)
 	trap.mu.Lock()
 	trap.frames = map[frameKey]*trappedFrame{}

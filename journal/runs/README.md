@@ -3,6 +3,30 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+## With browsers and several cells
+
+Unless a row says otherwise, these ran on 28 or 30 cores of a Xeon of 32, while builds ran on the rest. Its host took at most 1%, but its speed changed by up to two fifths from one hour to the next.
+The commits are in order: e32b00e has the browsers' work, b701e72 quicker turns in a cold failover, dacb141 several cells, and 5913dbf admission's last setting.
+
+| scenario | commit | verdicts | figures |
+|---|---|---|---|
+| cold | e32b00e | **failed**, by one speaker | [which led to the quicker turns](../cold-failover.md#the-last-half-second); that entry has seven earlier runs |
+| | b701e72 | 3 passed | announcements 2,621, 2,010 and 1,906 apart; stalls of 790, 0 and 0 |
+| storm | e32b00e, then b701e72 twice | 3 passed, as did two earlier runs | speaker gaps of 1,326, 1,615 and 1,681; stalls of 1, 0 and 804 |
+| sluggish | e32b00e | 1 passed, **1 failed** `speaker_delay` | Announcements 2,333 and 2,856 apart. The failure was a stall of 400 ms before any fault. No relay's loop had stalled, and the lab had 6 cores where the file leaves it 10. |
+| | b701e72 | **failed** `hold` and `live` | 2,114 apart in the fault. It failed 30 s after it, in two mixers whose only cores we had given to builds by mistake. |
+| | dacb141 | 3 passed | 4,239, 3,850 and 5,854 apart, against a target of 3,000 |
+| squeeze | relays booked to 65% | 1 passed, then **2 failed** `speaker_delay` under the starve of a quarter | relays at 0.45 cores in the pass, and at 0.64 to 0.73 in the failures |
+| | the same, b701e72, on an EPYC | 2 passed, 1 invalid (42% steal) | 99.4 and 99.6% of the audio within 1 s in the last fault |
+| | 61% of a machine's best benchmark | **1 failed**, 1 passed | |
+| | 5913dbf: 61% of the median | 3 passed | 92, 82 and 95% of the audio within 1 s in the last fault, against a target of 90 |
+| overload | b701e72, on an EPYC | 3 passed, as did one earlier run on the Xeon | 1,294 to 1,313 speakers on average; video p99 308 to 313 |
+| main, 640 rooms | at 65% | 2 passed on the Xeon; 2 passed and **1 failed** `capacity` on the EPYC | It has not been run at 61%, which [refuses it on slower cores](../admission.md#one-setting-for-both-machines). |
+| stock | up to ccdb4d1 | 4 passed, **1 failed** by one listener who had just joined | [which led to a fix](../stock-repair.md) |
+STOCK
+| lossy, forward, crowd, outage, zombies | dacb141 | each passed once | lossy: p99 254 / 262; crowd: no hold |
+| steady, failover, disks | b701e72, on 8 cores | each passed once, with 8 to 20% steal | `lossy` and `zombies` were invalid on those machines, where the lab lagged 74 and 35 ms |
+
 ## At b400bbc
 
 Only documents and one scenario of our own came after.
