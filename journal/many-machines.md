@@ -38,7 +38,7 @@ The apply thread of a cell of 4,000 is 36 to 56% busy, where the target is a thi
 | | verdict | |
 |---|---|---|
 | [2,000 rooms, every speaker on another machine than its relay](runs/peak-2000-speakers-apart-invalid.json), 63 machines | invalid, by steal | Video p99 was 326 ms, and a room cost a relay 9.3 millicores. 18 speakers were under their floor, 17 of them on one machine that lost 27%. All else held. |
-STAR
+| [`crowd.yaml`'s 50,000 viewers, all on other machines than the 21 edges](runs/peak-star-apart.json), 54 machines | **passed** | No hold, through the death of an edge and of mixers. Each edge sent about 355 Mbit/s, on half a core. A first start came too late for its own ramp, and was abandoned. |
 
 `main.yaml` with packets of 1,500 bytes across two sites has not been run.
 

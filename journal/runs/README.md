@@ -23,7 +23,8 @@ The commits are in order: e32b00e has the browsers' work, b701e72 quicker turns 
 | overload | b701e72, on an EPYC | 3 passed, as did one earlier run on the Xeon | 1,294 to 1,313 speakers on average; video p99 308 to 313 |
 | main, 640 rooms | at 65% | 2 passed on the Xeon; 2 passed and **1 failed** `capacity` on the EPYC | It has not been run at 61%, which [refuses it on slower cores](../admission.md#one-setting-for-both-machines). |
 | stock | up to ccdb4d1 | 4 passed, **1 failed** by one listener who had just joined | [which led to a fix](../stock-repair.md) |
-STOCK
+| | e287cd9 | **1 failed** by one listener, 1 passed | [A false congestion](../../docs/known-issues.md#stockyaml-does-not-pass-every-time), most likely |
+| main, 400 rooms | e287cd9 | passed, with no hold | p99 271 / 280 |
 | lossy, forward, crowd, outage, zombies | dacb141 | each passed once | lossy: p99 254 / 262; crowd: no hold |
 | steady, failover, disks | b701e72, on 8 cores | each passed once, with 8 to 20% steal | `lossy` and `zombies` were invalid on those machines, where the lab lagged 74 and 35 ms |
 
