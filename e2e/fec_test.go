@@ -15,7 +15,7 @@ import (
 type fecTrap struct {
 	mu               sync.Mutex
 	frames           map[frameKey]*trappedFrame // nil until the trap is set
-	protected, whole int // how many frames had FEC, and how many were sent whole
+	protected, whole int                        // how many frames had FEC, and how many were sent whole
 }
 
 type frameKey struct {

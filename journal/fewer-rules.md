@@ -4,7 +4,7 @@
 `connlimit` for a port, `ledger.MaxElection` for an election, `fetch.PeerTimeout` for a question to a peer, `room.MoveTime` for speakers
 who follow a move, and `retry` for trying again. A rule stays only if we can say what breaks without it.
 
-**The target was missed.** The servers had 252 named durations, and have 216, where we wanted fewer than 190. `go run ./scripts/durations -v` lists them.
+**The target was missed.** The servers had 252 named durations, and have 216, where we wanted fewer than 190. The work on browsers and on several cells has since made it 224. `go run ./scripts/durations -v` lists them.
 
 ## The problem
 
