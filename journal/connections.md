@@ -50,3 +50,8 @@ same rule bounds memory. Each `HEAD` or range also read the recording's whole in
 
 The last column is from a test in virtual time, with 8,000 connections. The first bound protected the ledger by making an honest viewer
 queue behind the flood, which is the very fault that it was meant to cure. A flood that reconnects for each id still causes that queue.
+
+## A flood that is fresher than a speaker
+
+The floods' test later failed in three of twelve runs, six at a time: a signaling stream was closed. By our reading, a flood on loopback can turn a small pool over in milliseconds, so that its
+connections' weighted silence is less than the second between a stream's pings. Now an authenticated client that has made progress in the last 10 s is evicted only after all others. The same twelve runs then passed.

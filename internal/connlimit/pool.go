@@ -145,6 +145,10 @@ func (p *Pool) rank() {
 	for s := range p.slots {
 		progress := s.progress.Load()
 		weight := int(s.trust.Load()) * bits.Len(uint(p.bySource[s.source]))
+		// A flood can turn the whole pool over between two pings of a signaling stream, and so look fresher than it.
+		if Trust(s.trust.Load()) == Authenticated && time.Duration(now-progress) < HandshakeTimeout {
+			weight = 0
+		}
 		all = append(all, candidate{s, progress, float64(now-progress) * float64(weight)})
 	}
 	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
