@@ -12,6 +12,7 @@ The commits are in order: e32b00e has the browsers' work, b701e72 quicker turns 
 |---|---|---|---|
 | cold | e32b00e | **failed**, by one speaker | [which led to the quicker turns](../cold-failover.md#the-last-half-second); that entry has seven earlier runs |
 | | b701e72 | 3 passed | announcements 2,621, 2,010 and 1,906 apart; stalls of 790, 0 and 0 |
+| | the last | passed | 2,241 apart; a stall of 495 |
 | storm | e32b00e, then b701e72 twice | 3 passed, as did two earlier runs | speaker gaps of 1,326, 1,615 and 1,681; stalls of 1, 0 and 804 |
 | sluggish | e32b00e | 1 passed, **1 failed** `speaker_delay` | Announcements 2,333 and 2,856 apart. The failure was a stall of 400 ms before any fault. No relay's loop had stalled, and the lab had 6 cores where the file leaves it 10. |
 | | b701e72 | **failed** `hold` and `live` | 2,114 apart in the fault. It failed 30 s after it, in two mixers whose only cores we had given to builds by mistake. |
