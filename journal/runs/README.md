@@ -22,6 +22,7 @@ The commits are in order: e32b00e has the browsers' work, b701e72 quicker turns 
 | | 61% of a machine's best benchmark | **1 failed**, 1 passed | |
 | | 5913dbf: 61% of the median | 3 passed | 92, 82 and 95% of the audio within 1 s in the last fault, against a target of 90 |
 | overload | b701e72, on an EPYC | 3 passed, as did one earlier run on the Xeon | 1,294 to 1,313 speakers on average; video p99 308 to 313 |
+| | the last, on all 32 cores | passed | 1,258 speakers on average; video p99 311 |
 | main, 640 rooms | at 65% | 2 passed on the Xeon; 2 passed and **1 failed** `capacity` on the EPYC | It has not been run at 61%, which [refuses it on slower cores](../admission.md#one-setting-for-both-machines). |
 | stock | up to ccdb4d1 | 4 passed, **1 failed** by one listener who had just joined | [which led to a fix](../stock-repair.md) |
 | | e287cd9 | **1 failed** by one listener, 1 passed | [A false congestion](../../docs/known-issues.md#stockyaml-does-not-pass-every-time), most likely |
