@@ -1,0 +1,49 @@
+// Package knownbug marks a test as expected to fail.
+//
+// Such a test runs the real case, and reports the broken promise to its Bug in
+// place of its testing.T. Any other failure still fails the test.
+package knownbug
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+)
+
+// A Bug is an open bug, as one test shows it.
+type Bug struct {
+	t     testing.TB
+	title string
+	shown atomic.Bool
+}
+
+// Expect marks t as showing the bug with this title in the README's known issues.
+// The test fails if the bug does not show, so that a fix must take the mark away.
+func Expect(t testing.TB, title string) *Bug {
+	b := &Bug{t: t, title: title}
+	t.Cleanup(func() {
+		if !b.shown.Load() && !t.Failed() && !t.Skipped() {
+			t.Errorf("the known bug %q did not show; if it is fixed, take it out of this test and the known issues", title)
+		}
+	})
+	return b
+}
+
+// ExpectByChance is Expect for a bug that shows only in some runs, or on some machines.
+// The test says whether it showed, and passes either way.
+func ExpectByChance(t testing.TB, title string) *Bug {
+	b := &Bug{t: t, title: title}
+	t.Cleanup(func() {
+		if !b.shown.Load() {
+			t.Logf("known bug %q did not show this time", title)
+		}
+	})
+	return b
+}
+
+// Errorf reports the broken promise. The test goes on.
+func (b *Bug) Errorf(format string, args ...any) {
+	b.t.Helper()
+	b.shown.Store(true)
+	b.t.Logf("known bug %q shows: %s", b.title, fmt.Sprintf(format, args...))
+}
