@@ -13,10 +13,14 @@ import "fmt"
 //	1  Builds before disks were stamped. Their disks and ledgers are adopted as they are.
 //	2  Stamps and marks. Packs carry committed heads and records of deletion. Heartbeats
 //	   are datagrams, and trunks carry the bounds of each capture time.
-const Version = 2
+//	3  The first control node to start marks an older ledger with this format, and each
+//	   node then marks its own disk. What format 2 stored is read as it is. New are:
+//	   - the third protocol of trunks, and the events of a speaker's own switches.
+const Version = 3
 
-// OldestPeer is the oldest format of a node that this binary works with.
-const OldestPeer = 2
+// OldestPeer is the oldest format of a node that this binary works with. The older nodes
+// refuse a newer one in any case, so all nodes stop to cross a format.
+const OldestPeer = 3
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {

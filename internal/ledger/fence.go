@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+
+	"kiteline.dev/kiteline/internal/format"
 )
 
-// errNoIdentity says that a node other than control has reached a new ledger first.
-var errNoIdentity = errors.New("no control node has started the cell yet")
+// errNoIdentity says that a node other than control has reached a new or an older ledger first.
+var errNoIdentity = errors.New("no control node of this format has started the cell yet")
 
 // errFenced says that a member's ledger is not the one that the client is bound to.
 // The transaction was not run.
@@ -40,6 +42,7 @@ func (f *fence) state() (stamp Stamp, identity *Compare) {
 }
 
 // bind checks the stamp against a ledger, and writes this process's first mark there.
+// A control node first gives a new ledger its identity, and an older one this binary's format.
 func (f *fence) bind(ctx context.Context, kv KV) error {
 	for {
 		stamp, _ := f.state()
@@ -48,12 +51,14 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			return err
 		}
 		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
-		write := Put(key, []byte(f.name))
-		if starting {
+		write, older := Put(key, []byte(f.name)), found.identity.Format < format.Version
+		if older {
 			if stamp.Role != Control {
 				return errNoIdentity
 			}
-			found.identity = NewIdentity()
+			if found.identity.Format = format.Version; starting {
+				found.identity = NewIdentity()
+			}
 			write = PutIdentity(found.identity)
 		}
 		res, err := kv.Do(ctx, Txn{If: found.unchanged, Then: []Op{write}})
@@ -63,6 +68,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		case res.OK && starting:
 			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, restart the control nodes on their real disks, and nothing is lost",
 				"cell", found.identity.Cell)
+		case res.OK && older:
+			slog.Info("the ledger has this binary's format now, and older ones will refuse it", "format", format.Version)
 		case res.OK:
 			f.mu.Lock()
 			defer f.mu.Unlock()

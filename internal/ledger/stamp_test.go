@@ -93,3 +93,23 @@ func TestABoundClientNeitherReadsNorWritesALedgerThatLacksItsMark(t *testing.T) 
 	}
 	<-node.Replaced()
 }
+
+func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator, old := dial(t, cfg), ledger.Identity{Format: format.Version - 1, Cell: "ours", Lineage: 2}
+	cfg.Stamp = ledger.Stamp{Identity: old, Role: ledger.Store}
+	cfg.Stamp.Mark = ledger.Mark{Key: "marks/a", Rev: write(t, operator, ledger.Put("marks/a", nil), ledger.PutIdentity(old))}
+	store := dial(t, cfg)
+	if store.Bind(t.Context()) == nil {
+		t.Error("a store obeys a ledger that older control nodes may be writing")
+	}
+	cfg.Stamp.Role = ledger.Control
+	want := ledger.Identity{Format: format.Version, Cell: old.Cell, Lineage: old.Lineage}
+	for _, node := range []*ledger.Client{dial(t, cfg), store} {
+		must(t, node.Bind(t.Context()))
+		if got, err := ledger.ReadIdentity(t.Context(), node); err != nil || got != want || node.Stamp().Identity != want {
+			t.Errorf("the ledger has %+v (%v) and the stamp %+v, want %+v", got, err, node.Stamp().Identity, want)
+		}
+	}
+}

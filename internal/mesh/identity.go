@@ -131,7 +131,7 @@ func CheckPeerFormat(state tls.ConnectionState) error {
 	}
 	err := format.Check("the peer "+peer.CommonName, version)
 	if version < format.OldestPeer {
-		err = fmt.Errorf("the peer %s has format %d, which is too old for this cell; run a newer kiteline there", peer.CommonName, version)
+		err = fmt.Errorf("the peer %s has format %d, which is too old for this cell; stop all nodes, and start them on the newer kiteline", peer.CommonName, version)
 	}
 	if err != nil {
 		formatWarnings.Do(func() { slog.Error("refusing a peer", "err", err) })
