@@ -21,6 +21,7 @@ build: $(HLS) ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: lint unit e2e ## Run everything below
+	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show the README's known issues, and are expected to fail."
 
 lint: $(LINT) $(HLS) ## Check format and style
 	go mod tidy -diff
@@ -32,7 +33,8 @@ unit: tools ## Test the packages, under the race detector
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools ## Test real cells, with real clients and faults
-	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m ./e2e/...
+	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m -skip "$$(go run ./scripts/e2e -pattern)" ./e2e/...
+	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about eight minutes
 	go run ./mutants
@@ -41,7 +43,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr $(GSTREAMER)
+	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables $(GSTREAMER)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor
