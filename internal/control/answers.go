@@ -1,7 +1,7 @@
 package control
 
 import (
-	"slices"
+	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -17,8 +17,11 @@ type Caller struct {
 	ID uint64
 }
 
-// A room remembers each answer for [room.AnswerLife], since forgetting one early could make a
-// change happen twice. To bound that record, callers have budgets, and are told to wait beyond them.
+func (r *Request) question() ledger.Question {
+	return ledger.Question{Room: r.Room, Caller: ledger.Caller{By: r.Change.By, ID: r.Caller.ID}, Key: xxhash.Sum64String(r.Key)}
+}
+
+// Each answer is a write to the ledger, so callers have budgets, and are told to wait beyond them.
 // No budget is shared between classes, so nobody can use up that of someone more trusted.
 const (
 	operatorClass  = "operator"
@@ -30,15 +33,18 @@ const (
 	anonymousClass = "anonymous"
 )
 
-// budgets are in answers per AnswerLife, for each caller and for a class together.
-var budgets = map[string]struct{ each, together int }{
-	operatorClass:  {384, 384},
-	hostClass:      {384, 384},
-	seatedClass:    {64, 64 * room.Slots},
-	invitedClass:   {64, 384},
-	askerClass:     {8, 8 * room.MaxAsking},
-	viewerClass:    {8, 256},
-	anonymousClass: {32, 256},
+// budgets are in answers per minute, for each caller and for a class together.
+var budgets = map[string]struct {
+	each, together int
+	side           ledger.Side
+}{
+	operatorClass:  {384, 384, ledger.Hosts},
+	hostClass:      {384, 384, ledger.Hosts},
+	seatedClass:    {64, 64 * room.Slots, ledger.Guests},
+	invitedClass:   {64, 384, ledger.Guests},
+	askerClass:     {8, 8 * room.MaxAsking, ledger.Viewers},
+	viewerClass:    {8, 256, ledger.Viewers},
+	anonymousClass: {32, 256, ledger.Viewers},
 }
 
 func (u *update) classOf(r *Request) string {
@@ -59,19 +65,21 @@ func (u *update) classOf(r *Request) string {
 	return anonymousClass
 }
 
-// withinBudget forgets the answers that are old, and reports whether a can be remembered too.
-func (u *update) withinBudget(a ledger.Answer) bool {
-	u.Answers = slices.DeleteFunc(u.Answers, func(old ledger.Answer) bool { return old.Old(u.now) })
-	var own, together int
-	for _, earlier := range u.Answers {
-		if earlier.Class == a.Class {
-			together++
-		}
-		if earlier.SameCaller(a) {
-			own++
-		}
+// withinBudget reports whether a caller of that class may have one more answer.
+func (u *update) withinBudget(c ledger.Caller, class string) bool {
+	return u.Accounts[c].With(u.now).Count <= budgets[class].each && u.Tally.Classes[class].With(u.now).Count <= budgets[class].together
+}
+
+// record adds an answer to what will be written, and charges it to the budgets.
+func (u *update) record(q ledger.Question, class string, a ledger.Answer) {
+	if u.Tally.Classes == nil {
+		u.Tally.Classes = map[string]ledger.Rate{}
 	}
-	return own < budgets[a.Class].each && together < budgets[a.Class].together
+	account := u.Accounts[q.Caller]
+	account.Rate = account.With(u.now)
+	u.Accounts[q.Caller], u.Tally.Classes[class], u.Tally.At = account, u.Tally.Classes[class].With(u.now), u.now
+	a.Event.Name = ""
+	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: budgets[class].side}), true
 }
 
 // withdraws reports whether a change that leads to next takes someone off the air or out
@@ -80,27 +88,15 @@ func (u *update) withdraws(op room.Op, next *room.Seats) bool {
 	return op == room.End || op == room.Kick || op == room.Leave || next.Silences(&u.Seats)
 }
 
-// replay answers a request whose caller has used its key before.
-func replay(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
-	namesGuest := c.Op == room.Invite || c.Op == room.Ask
-	if a.Event.Op != c.Op || a.Event.Name != nameIn(c) || !namesGuest && a.Event.Speaker != c.Speaker {
+// outcome returns what a try of c is told, given the answer to its key.
+func outcome(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
+	switch {
+	case a.Asked != c.Digest():
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
-	}
-	return outcome(a)
-}
-
-// nameIn returns the name that a change gives someone. Only a join and an ask do.
-func nameIn(c room.Change) string {
-	if c.Op == room.Join || c.Op == room.Ask {
-		return c.Name
-	}
-	return ""
-}
-
-func outcome(a ledger.Answer) (room.Event, *api.Error) {
-	if a.Code != "" {
+	case a.Code != "":
 		return room.Event{}, refusalIn(a)
 	}
+	a.Event.Name = c.GivenName()
 	return a.Event, nil
 }
 

@@ -3,6 +3,10 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,8 +20,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// roundAnswers keeps a round of busy rooms within the size of a request to etcd.
-const roundAnswers = 4000
+// roundBytes is where a round stops taking more rooms. The last room adds under a tenth of that.
+const roundBytes = ledger.MaxBytes / 2
 
 // A Request is a change to a room, or its opening, on its way through a batcher.
 type Request struct {
@@ -31,6 +35,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
+	// Abandoned, if set, reports whether the request is past its deadline, or its client has gone.
+	Abandoned func() bool
 
 	// Answered says that the fields below are final.
 	Answered  bool
@@ -55,6 +61,8 @@ func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher { return &Batche
 
 // Decide tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
 // unanswered, with or without an error, may yet take effect; another round finds out.
+//
+// If the ledger refuses a round as invalid, Decide halves it, so that only the room at fault fails.
 func (b *Batcher) Decide(ctx context.Context, kv ledger.KV, now clock.Time, requests []*Request) error {
 	var ids []room.ID
 	byRoom := map[room.ID][]*Request{}
@@ -64,9 +72,45 @@ func (b *Batcher) Decide(ctx context.Context, kv ledger.KV, now clock.Time, requ
 		}
 		byRoom[r.Room] = append(byRoom[r.Room], r)
 	}
-	files, err := ledger.ReadFiles(ctx, kv, ids)
+	err := b.round(ctx, kv, now, ids, byRoom)
+	if !errors.Is(err, ledger.ErrInvalid) {
+		return err
+	}
+	if len(ids) == 1 {
+		slog.Warn("cannot change a room", "room", ids[0], "err", err)
+		for _, r := range requests {
+			r.Answered, r.Refusal = true, refusalOf(r.Room, err)
+		}
+		return nil
+	}
+	for half := range slices.Chunk(ids, (len(ids)+1)/2) {
+		open := slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Answered || !slices.Contains(half, r.Room) })
+		if len(open) == 0 {
+			continue
+		}
+		if err := b.Decide(ctx, kv, now, open); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids []room.ID, byRoom map[room.ID][]*Request) error {
+	var questions []ledger.Question
+	for _, id := range ids {
+		for _, r := range byRoom[id] {
+			if r.Open == nil {
+				questions = append(questions, r.question())
+			}
+		}
+	}
+	files, err := ledger.ReadFiles(ctx, kv, ids, questions...)
 	if err != nil {
 		return err
+	}
+	// This comes after the read. If the node is paused later, the write fails unless its room has stood still.
+	for _, id := range ids {
+		byRoom[id] = slices.DeleteFunc(byRoom[id], func(r *Request) bool { return r.Abandoned != nil && r.Abandoned() })
 	}
 	amendments, warrant := b.decide(now, files, byRoom)
 	if len(amendments) == 0 {
@@ -92,9 +136,9 @@ func answer(requests []*Request) {
 func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, _ ledger.Warrant) {
 	b.cell.Open()
 	defer b.cell.Close()
-	before, wishes, remembered := b.admission.Mark(), false, 0
-	for i, file := range files {
-		if remembered += len(file.Answers); remembered > roundAnswers && i > 0 {
+	before, wishes, size := b.admission.Mark(), false, 0
+	for _, file := range files {
+		if size > roundBytes {
 			break // The rest wait for the next round.
 		}
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
@@ -106,7 +150,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			}
 		}
 		if u.altered {
-			amendments = append(amendments, u.Amendment)
+			amendments, size = append(amendments, u.Amendment), size+u.Size()
 			wishes = wishes || u.Admits && b.admission.Contended(&u.Placement)
 		} else {
 			answer(byRoom[file.ID])
@@ -133,7 +177,8 @@ func usedUp(id room.ID) *api.Error {
 }
 
 func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement, *api.Error) {
-	if u.Retired {
+	// Only a try that is still in time is given the tokens of a room that has ended.
+	if u.Retired || u.Deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
 	}
 	if p := u.Placement; p.Version > 0 {
@@ -144,8 +189,13 @@ func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement
 		}
 		return p, nil
 	}
-	if u.Refusal != nil {
-		return room.Placement{}, refusalIn(*u.Refusal)
+	digest := xxhash.Sum64(fmt.Append(nil, terms(ask)))
+	switch {
+	case u.Refusal == nil:
+	case u.Refusal.Asked != digest && u.Refusal.Asked != 0:
+		return room.Placement{}, refuse(api.KeyReused, "that idempotency key was refused a room on other terms; use a new one")
+	default:
+		return room.Placement{}, refusalIn(u.Refusal.Answer)
 	}
 	if *searched != u.Catalog {
 		*searched = u.Catalog
@@ -155,21 +205,15 @@ func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement
 	if refusal == nil {
 		u.Placement, u.Admits, u.altered = p, true, true
 	} else {
-		u.Refusal, u.altered = &ledger.Answer{At: u.now, Code: string(refusal.Code), Reason: refusal.Reason}, true
+		u.Refusal, u.altered = &ledger.Refusal{At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason}}, true
 	}
 	return p, refusal
 }
 
 func (u *update) change(r *Request) (room.Event, *api.Error) {
-	c := r.Change
-	a := ledger.Answer{
-		Key: xxhash.Sum64String(r.Key), Caller: r.Caller.ID, Class: u.classOf(r), At: u.now,
-		Event: room.Event{Op: c.Op, Speaker: c.Speaker, By: c.By, Name: nameIn(c)},
-	}
-	for _, earlier := range u.Answers {
-		if earlier.Key == a.Key && earlier.SameCaller(a) {
-			return replay(earlier, c)
-		}
+	c, q, class := r.Change, r.question(), u.classOf(r)
+	if earlier, ok := u.Answers[q]; ok {
+		return outcome(earlier, c)
 	}
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
@@ -180,7 +224,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
-	if !u.withinBudget(a) && (err != nil || !u.withdraws(c.Op, &next)) {
+	if !u.withinBudget(q.Caller, class) && (err != nil || !u.withdraws(c.Op, &next)) {
 		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", u.ID)
 	}
 	if refusal == nil {
@@ -188,14 +232,15 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		takes, refusal = u.admission.AdmitGuest(u.Room, next)
 		u.Admits = u.Admits || takes
 	}
+	a := ledger.Answer{Asked: c.Digest()}
 	if refusal == nil {
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Reseated, a.Event = next, true, event
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
-	u.Answers, u.altered = append(u.Answers, a), true
-	return outcome(a)
+	u.record(q, class, a)
+	return outcome(a, c)
 }
 
 // apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.

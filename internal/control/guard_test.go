@@ -14,40 +14,42 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
+// credentialTable has a good body for each route, and who may use it.
+var credentialTable = map[string]struct{ body, allowed string }{
+	"POST /v1/rooms":                    {synthetic, "operator"},
+	"GET /v1/rooms":                     {"", "operator"},
+	"DELETE /v1/rooms/{room}/recording": {"", "operator"},
+	"GET /v1/recordings":                {"", "operator"},
+	"GET /v1/nodes":                     {"", "operator"},
+	"GET /v1/capacity":                  {"", "operator"},
+	"POST /v1/nodes/{node}/drain":       {"", "operator"},
+	"DELETE /v1/nodes/{node}":           {"", "operator"},
+	"GET /v1/members":                   {"", "operator"},
+	"POST /v1/members":                  {`{"add":"control-1"}`, "operator"},
+	"GET /v1/cells":                     {"", "operator"},
+	"POST /v1/cells":                    {`{"peer":"nowhere"}`, "operator"},
+	"POST /v1/cells/{name}/drain":       {"", "operator"},
+	"POST /v1/cells/{name}/undrain":     {"", "operator"},
+	"DELETE /v1/cells/{name}":           {"", "operator"},
+	"DELETE /v1/rooms/{room}":           {"", "operator host"},
+	"POST /v1/rooms/{room}/invitations": {"", "operator host"},
+	"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
+	"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
+	"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
+	"POST /v1/rooms/{room}/whip":        {"v=0", "operator host guest"},
+	"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
+	"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker"},
+	"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
+	"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
+	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},
+	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience"},
+}
+
 // The routes are read from the API's own description, so a new one fails this
-// test until it has a line here.
+// test until it has a line in credentialTable.
 func TestEveryRouteAgainstEveryCredential(t *testing.T) {
-	table := map[string]struct{ body, allowed string }{
-		"POST /v1/rooms":                    {synthetic, "operator"},
-		"GET /v1/rooms":                     {"", "operator"},
-		"DELETE /v1/rooms/{room}/recording": {"", "operator"},
-		"GET /v1/recordings":                {"", "operator"},
-		"GET /v1/nodes":                     {"", "operator"},
-		"GET /v1/capacity":                  {"", "operator"},
-		"POST /v1/nodes/{node}/drain":       {"", "operator"},
-		"DELETE /v1/nodes/{node}":           {"", "operator"},
-		"GET /v1/members":                   {"", "operator"},
-		"POST /v1/members":                  {`{"add":"control-1"}`, "operator"},
-		"GET /v1/cells":                     {"", "operator"},
-		"POST /v1/cells":                    {`{"peer":"nowhere"}`, "operator"},
-		"POST /v1/cells/{name}/drain":       {"", "operator"},
-		"POST /v1/cells/{name}/undrain":     {"", "operator"},
-		"DELETE /v1/cells/{name}":           {"", "operator"},
-		"DELETE /v1/rooms/{room}":           {"", "operator host"},
-		"POST /v1/rooms/{room}/invitations": {"", "operator host"},
-		"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
-		"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
-		"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
-		"POST /v1/rooms/{room}/whip":        {"v=0", "operator host guest"},
-		"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
-		"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker"},
-		"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
-		"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
-		"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},
-		"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience"},
-	}
 	for _, route := range newFront(t, Config{}).described() {
-		row, listed := table[route]
+		row, listed := credentialTable[route]
 		if !listed {
 			t.Errorf("%s is not in the table", route)
 			continue

@@ -25,7 +25,7 @@ type InRoom struct {
 
 // Keyed is the part of a request that makes it safe to repeat.
 type Keyed struct {
-	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Unguessable text that is new to this change, such as a UUID. Each caller has keys of their own. It is remembered for a minute, and for a room's opening for good, unless a service of over five cells gains more than two."`
+	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Unguessable text that is new to this change, such as a UUID. Each caller has keys of their own. It is remembered until a minute after the room ends, or the host, the guests or the viewers have used 4,096 more among them, and for a room's opening for good, unless a service of over five cells gains more than two."`
 }
 
 func (k Keyed) key() string {
@@ -83,12 +83,12 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 	if r, ok := s.mirror.Room(id); ok && !r.Seats.Ended && r.Seats.Knows(who) && enough(&r) {
 		return r, nil
 	}
-	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{id})
+	file, err := ledger.ReadRoom(ctx, s.ledger, id)
 	if err != nil {
 		return ledger.Room{}, refusalOf(id, err)
 	}
-	r := files[0].Room
-	switch refusal := missing(files[0]); {
+	r := file.Room
+	switch refusal := missing(file); {
 	case refusal != nil:
 		return r, s.recall(ctx, id, refusal)
 	case r.Seats.Ended:

@@ -46,6 +46,7 @@ func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength),
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	defer prometheus.NewTimer(q.metrics.waits).ObserveDuration()
 	t := ticket{r, ctx, make(chan struct{})}
+	r.Abandoned = t.abandoned
 	select {
 	case q.tickets <- t:
 	default:
@@ -125,7 +126,8 @@ func (q *queue) fill(ctx context.Context, batch []ticket, lastRound time.Duratio
 	return batch
 }
 
-func (t ticket) abandoned() bool { return t.ctx.Err() != nil }
+// abandoned reads the clock too: after a pause, the timer of the ticket's context may be the last to run.
+func (t ticket) abandoned() bool { return t.ctx.Err() != nil || t.expiresWithin(0) }
 
 // expiresWithin reports whether the ticket's deadline is nearer than d.
 func (t ticket) expiresWithin(d time.Duration) bool {

@@ -16,6 +16,7 @@ import "fmt"
 //	3  The first control node to start marks an older ledger with this format, and each
 //	   node then marks its own disk. What format 2 stored is read as it is. New are:
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
+//	   - a ledger key for each answer to a change, and a tally for each room.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -9,91 +8,212 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// answersKey lies outside the state, so that recording a refusal wakes no mirror. It
-// outlasts the state, and goes when the head moves to the catalog.
-func answersKey(id room.ID) string { return "answers/" + string(id) }
+// A room keeps the answer to each change under a key of its own, so that a change reads and writes
+// the same few hundred bytes however much the room remembers. No clock forgets an answer: a copy of
+// its request may wait in a paused node or a socket for any length of time, and must then find it.
+//
+// What bounds them is their number. Each [Side] of a room fills one of two generations. When that
+// has AnswersKept, the other is emptied and takes the next.
+//
+// These keys lie outside the state, so that recording a refusal wakes no mirror. They
+// outlast the state, and go when the head moves to the catalog.
+const answersPrefix = "answers/"
 
-// A room that was refused has only a key under refusalsPrefix, which keeps another try
-// from opening it when its owner has given up.
-const refusalsPrefix = "refusals/"
+// AnswersKept is how many of each side's latest answers a room remembers at least. It may have twice as many.
+const AnswersKept = 4096
 
-func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
+func answersOf(id room.ID) string { return answersPrefix + string(id) + "/" }
 
-// A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal.
-const plansPrefix = refusalsPrefix + "plans/"
+func tallyKey(id room.ID) string { return answersOf(id) + "tally" }
 
-// A key under pointersOf names another cell that may have an opening's room. It is kept for good.
-func pointersOf(opening string) string { return "pointers/" + opening + "/" }
-
-// PutPointer records that a cell may have an opening's room.
-func PutPointer(ctx context.Context, kv KV, opening, cell string) error {
-	if _, err := kv.Do(ctx, Txn{Then: []Op{Put(pointersOf(opening)+cell, nil)}}); err != nil {
-		return fmt.Errorf("record the cell of an opening: %w", err)
-	}
-	return nil
+func generationOf(id room.ID, side Side, generation int) string {
+	return fmt.Sprintf("%s%d.%d/", answersOf(id), side, generation%2)
 }
 
-// Plan returns the cells that every try of one opening must ask, and those that [PutPointer] has recorded for it.
-// If there is no plan yet and one is proposed, it records that. It may be called again after an error.
-func Plan(ctx context.Context, kv KV, opening string, propose []string, now clock.Time) (cells, pointers []string, _ error) {
-	type plan struct {
-		At    clock.Time `json:"at"` // as in an Answer
-		Cells []string   `json:"cells"`
-	}
-	key, prefix := plansPrefix+opening, pointersOf(opening)
-	reads := []Op{GetRange(prefix, PrefixEnd(prefix), 0), Get(key)}
-	t := Txn{Then: reads}
-	if len(propose) > 0 {
-		t = Txn{If: []Compare{Absent(key)}, Then: append([]Op{PutJSON(key, plan{now, propose})}, reads...), Else: reads}
-	}
-	res, err := kv.Do(ctx, t)
-	if err != nil {
-		return nil, nil, fmt.Errorf("record the plan of an opening: %w", err)
-	}
-	results := res.Ops[len(res.Ops)-len(reads):]
-	for _, e := range results[0].Entries {
-		pointers = append(pointers, e.Key[len(prefix):])
-	}
-	p, err := Decode[plan](results[1].Entry())
-	return p.Cells, pointers, err
+// accountsOf is emptied with every generation, which bounds the accounts too.
+func accountsOf(id room.ID) string { return answersOf(id) + "accounts/" }
+
+// listKey holds all the answers that format 2 gave in a room, as one list. It is no longer written.
+func listKey(id room.ID) string { return answersPrefix + string(id) }
+
+// A Side is those callers whose answers are counted together. Nobody's answer is pushed out by someone less trusted.
+type Side int
+
+// The sides.
+const (
+	Hosts   Side = iota // with the operator
+	Guests              // once they are invited
+	Viewers             // with those who wait for a seat
+	sides
+)
+
+// A Caller is someone who has idempotency keys of their own in a room.
+type Caller struct {
+	By room.Speaker
+	// ID tells apart those who act as the same speaker.
+	ID uint64
 }
 
-// An Answer is how a change was decided, kept for whoever asks again.
+func (c Caller) name() string { return fmt.Sprintf("%d.%x", c.By, c.ID) }
+
+// sides returns those on which the caller may have been.
+func (c Caller) sides() []Side {
+	switch c.By {
+	case room.Host:
+		return []Side{Hosts}
+	case room.Nobody:
+		return []Side{Hosts, Viewers} // The host may ask for a seat on a viewer's behalf.
+	}
+	return []Side{Guests, Viewers}
+}
+
+// A Question is what all tries of one change have in common.
+type Question struct {
+	Room   room.ID
+	Caller Caller
+	Key    uint64 // a hash of the idempotency key
+}
+
+func (q Question) keyIn(side Side, generation int) string {
+	return fmt.Sprintf("%s%s.%x", generationOf(q.Room, side, generation), q.Caller.name(), q.Key)
+}
+
+func (q Question) accountKey() string { return accountsOf(q.Room) + q.Caller.name() }
+
+// reads returns the reads of the caller's account, and then of each key that may hold the answer.
+func (q Question) reads() []Op {
+	reads := []Op{Get(q.accountKey())}
+	for _, side := range q.Caller.sides() {
+		reads = append(reads, Get(q.keyIn(side, 0)), Get(q.keyIn(side, 1)))
+	}
+	return reads
+}
+
+// An Answer is how a change or an opening was decided, kept for whoever asks again.
 type Answer struct {
-	Key uint64     `json:"key"` // a hash of the idempotency key
-	At  clock.Time `json:"at"`
-	// Caller tells apart those who share an Event.By. Class names the budget that the answer counts against.
-	Caller uint64 `json:"caller,omitempty"`
-	Class  string `json:"class,omitempty"`
-	// Event is the change as it happened, or as it was asked for if it was refused.
-	Event  room.Event `json:"event"`
+	// Asked is a hash of what was asked for. Format 2 kept none for an opening.
+	Asked uint64 `json:"asked,omitempty"`
+	// Event is the change as it happened, but for its name, which every try brings.
+	Event  room.Event `json:"event,omitzero"`
 	Code   string     `json:"code,omitempty"` // of a refusal
 	Reason string     `json:"reason,omitempty"`
 }
 
-// SameCaller reports whether two answers are for the same client.
-func (a Answer) SameCaller(b Answer) bool { return a.Event.By == b.Event.By && a.Caller == b.Caller }
+// A Decision is an answer that is yet to be written.
+type Decision struct {
+	Question
+	Answer
+	Side Side
+}
 
-// Old reports whether the answer may be forgotten.
-func (a Answer) Old(now clock.Time) bool { return now.Sub(a.At) > room.AnswerLife }
+// A Rate counts the answers of one minute, which began with the first of them.
+type Rate struct {
+	Since clock.Time `json:"since"`
+	Count int        `json:"count"`
+}
 
-// ForgetRefusals forgets the openings whose refusal or plan is old.
-func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {
-	var old []Txn
-	err := scan(ctx, kv, refusalsPrefix, func(e Entry) error {
-		refusal, err := Decode[Answer](e)
-		if err == nil && refusal.Old(now) {
-			old = append(old, Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{Delete(e.Key)}})
-		}
-		return err
-	})
-	for batch := range slices.Chunk(old, RoomsPerTxn) {
-		if err == nil {
-			_, _, err = DoEach(ctx, kv, batch)
+// With returns the rate after one more answer.
+func (r Rate) With(now clock.Time) Rate {
+	if now.Sub(r.Since).Abs() > room.AnswerLife {
+		return Rate{now, 1}
+	}
+	return Rate{r.Since, r.Count + 1}
+}
+
+// An Account is what a room knows of one caller's recent changes.
+type Account struct {
+	Rate
+}
+
+// A Tally sums up a room's answers. It is written with each, so its revision fences them all.
+type Tally struct {
+	// At is when the latest was given.
+	At    clock.Time        `json:"at"`
+	Sides [sides]Generation `json:"sides"`
+	// Classes has the rate of each class of callers.
+	Classes map[string]Rate `json:"classes,omitempty"`
+}
+
+// A Generation is the one that a side is filling.
+type Generation struct {
+	Number int `json:"number,omitempty"`
+	Count  int `json:"count,omitempty"`
+}
+
+// Kept returns about how many answers the room has.
+func (t Tally) Kept() (n int) {
+	for _, g := range t.Sides {
+		n += g.Count + min(g.Number, 1)*AnswersKept
+	}
+	return n
+}
+
+// Old reports whether the answers of a room that has been retired may be forgotten.
+func (t Tally) Old(now clock.Time) bool { return now.Sub(t.At) > room.AnswerLife }
+
+// learn takes in the results of q's reads.
+func (f *File) learn(q Question, found []Result) (err error) {
+	f.Accounts[q.Caller], err = Decode[Account](found[0].Entry())
+	for _, got := range found[1:] {
+		if e := got.Entry(); e.Rev != 0 && err == nil {
+			f.Answers[q], err = Decode[Answer](e)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("forget old refusals: %w", err)
+	return err
+}
+
+// learnList takes in the value of the room's listKey.
+func (f *File) learnList(e Entry) error {
+	list, err := Decode[[]struct {
+		Answer
+		Key    uint64     `json:"key"`
+		Caller uint64     `json:"caller"`
+		At     clock.Time `json:"at"`
+	}](e)
+	for _, a := range list {
+		a.Asked = a.Event.Change().Digest() // The event of a refusal was the change that was asked for.
+		f.Answers[Question{f.ID, Caller{a.Event.By, a.Caller}, a.Key}], f.Tally.At = a.Answer, max(f.Tally.At, a.At)
 	}
-	return nil
+	return err
+}
+
+// remember returns the steps that write the decisions, the accounts and the tally.
+func (a *Amendment) remember() []Op {
+	var steps, emptied []Op
+	tally := a.Tally
+	for _, d := range a.Decisions {
+		steps = append(steps, PutJSON(d.keyIn(d.Side, tally.Sides[d.Side].Number), d.Answer))
+		tally.Sides[d.Side].Count++
+	}
+	for side, g := range tally.Sides {
+		if g.Count >= AnswersKept {
+			tally.Sides[side] = Generation{Number: g.Number + 1}
+			emptied = append(emptied, deletePrefix(generationOf(a.ID, Side(side), g.Number+1)))
+		}
+	}
+	if len(emptied) > 0 {
+		steps = append(append(steps, emptied...), deletePrefix(accountsOf(a.ID)))
+	} else {
+		for i, d := range a.Decisions {
+			if !slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool { return earlier.Caller == d.Caller }) {
+				steps = append(steps, PutJSON(d.accountKey(), a.Accounts[d.Caller]))
+			}
+		}
+	}
+	return append(bundle(steps), PutJSON(tallyKey(a.ID), tally))
+}
+
+// forgetAnswers is the step that deletes all of a room's answers.
+func forgetAnswers(id room.ID) Op {
+	return Nest(Txn{Then: []Op{Delete(listKey(id)), deletePrefix(answersOf(id))}})
+}
+
+func deletePrefix(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }
+
+// bundle nests steps in short lists. Then [RoomsPerTxn] requests stay within [MaxOps], however they are shared among rooms.
+func bundle(steps []Op) (bundles []Op) {
+	for few := range slices.Chunk(steps, 8) {
+		bundles = append(bundles, Nest(Txn{Then: few}))
+	}
+	return bundles
 }

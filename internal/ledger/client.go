@@ -114,10 +114,13 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 		if err == nil {
 			return res, nil
 		}
+		if status.Code(err) == codes.InvalidArgument {
+			return Result{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		}
 		c.router.probeAll()
 		clock.Sleep(ctx, fastProbeInterval)
 		mayHaveApplied := t.Writes() && !errors.Is(err, errFenced)
-		if mayHaveApplied || trying.Err() != nil || status.Code(err) == codes.InvalidArgument {
+		if mayHaveApplied || trying.Err() != nil {
 			return Result{}, fmt.Errorf("ledger transaction at %s: %w", via.endpoint.addr, err)
 		}
 	}

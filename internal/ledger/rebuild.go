@@ -11,7 +11,7 @@ import (
 )
 
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
-var roomPrefixes = []string{SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, answersKey(""), refusalsPrefix, toldKey("")}
+var roomPrefixes = []string{SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, answersPrefix, refusalsPrefix, toldKey("")}
 
 // Remains is what a ledger knows before it is rebuilt: nothing if it is new, and old
 // facts if it was restored from a backup.

@@ -89,7 +89,7 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil), enrol(pack.Writer)},
 	}
 	for _, f := range feeds {
-		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)), Delete(answersKey(f.Room)))
+		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)), forgetAnswers(f.Room))
 	}
 	if _, err := kv.Do(ctx, t); err != nil {
 		return fmt.Errorf("move %d heads to the catalog: %w", len(feeds), err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"kiteline.dev/kiteline/internal/room"
@@ -44,53 +45,92 @@ func (w Warrant) txn() (t Txn) {
 // A File is all that a change to a room is decided from.
 type File struct {
 	Room
-	Answers    []Answer
-	AnswersRev int64
+	Tally    Tally
+	TallyRev int64
+	// Answers has those that the file's questions have had, and Accounts those of their callers.
+	Answers  map[Question]Answer
+	Accounts map[Caller]Account
+	// Deleted says that the room's recording has been.
+	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
 	Retired bool
 	// Refusal is the answer to its opening, if that was lately refused.
-	Refusal *Answer
+	Refusal *Refusal
 	// CellClosed says, for a room that is not open, that the cell is draining or has left its service.
 	CellClosed bool
 	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
 	Catalog Catalog
 }
 
-// ReadFiles returns the files of up to [RoomsPerTxn] rooms, in the order of ids,
-// with every change that was acknowledged before the call.
-func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
-	ops := make([]Op, len(ids))
-	for i, id := range ids {
-		ops[i] = Nest(Txn{
-			If:   []Compare{Present(SeatsKey(id))},
-			Then: []Op{Get(answersKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id))},
-			Else: []Op{Get(answersKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey)},
-		})
+// ReadRoom returns a room's state, with every change that was acknowledged before the call.
+// Of the rest of its file, only Retired is set.
+func ReadRoom(ctx context.Context, kv KV, id room.ID) (f File, _ error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(SeatsKey(id)), Get(PlaceKey(id)), Get(HeadKey(id))}})
+	if err != nil {
+		return File{}, fmt.Errorf("read room %s: %w", id, err)
 	}
-	res, err := kv.Do(ctx, Txn{Then: ops})
+	f.Room, err = decodeRoom(id, res.Ops)
+	f.Retired = f.SeatsRev == 0 && res.Ops[2].Entry().Rev != 0
+	return f, err
+}
+
+func decodeRoom(id room.ID, found []Result) (Room, error) {
+	r := Room{ID: id}
+	var errs [2]error
+	r.Seats, r.SeatsRev, errs[0] = decodeWithRev[room.Seats](found[0].Entry())
+	r.Placement, r.PlacementRev, errs[1] = decodeWithRev[room.Placement](found[1].Entry())
+	return r, errors.Join(errs[:]...)
+}
+
+// ReadFiles returns the files of up to [RoomsPerTxn] rooms, in the order of ids, with every change that
+// was acknowledged before the call. They have the answers to as many questions about those rooms.
+func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question) ([]File, error) {
+	var rooms, answers []Op
+	for _, id := range ids {
+		always := []Op{Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id))}
+		rooms = append(rooms, Nest(Txn{
+			If:   []Compare{Present(SeatsKey(id))},
+			Then: slices.Concat(always, []Op{Get(SeatsKey(id)), Get(PlaceKey(id))}),
+			Else: slices.Concat(always, []Op{Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey)}),
+		}))
+	}
+	for _, q := range questions {
+		answers = append(answers, Nest(Txn{Then: q.reads()}))
+	}
+	res, err := kv.Do(ctx, Txn{Then: []Op{Nest(Txn{Then: rooms}), Nest(Txn{Then: answers})}})
 	if err != nil {
 		return nil, fmt.Errorf("read %d rooms: %w", len(ids), err)
 	}
 	files := make([]File, len(ids))
-	for i, got := range res.Ops {
-		f := &files[i]
-		f.ID = ids[i]
-		var errs [3]error
-		f.Answers, f.AnswersRev, errs[0] = decodeWithRev[[]Answer](got.Ops[0].Entry())
-		if got.OK {
-			f.Seats, f.SeatsRev, errs[1] = decodeWithRev[room.Seats](got.Ops[1].Entry())
-			f.Placement, f.PlacementRev, errs[2] = decodeWithRev[room.Placement](got.Ops[2].Entry())
-		} else {
-			f.CellClosed = got.Ops[4].Entry().Rev != 0
-			f.Retired = got.Ops[1].Entry().Rev != 0
-			f.Catalog, errs[1] = decodeCatalog(got.Ops[2].Entry())
-			f.Refusal, errs[2] = Decode[*Answer](got.Ops[3].Entry())
+	for i, got := range res.Ops[0].Ops {
+		files[i], err = decodeFile(ids[i], got)
+		for k, q := range questions {
+			if q.Room == ids[i] && err == nil {
+				err = files[i].learn(q, res.Ops[1].Ops[k].Ops)
+			}
 		}
-		if err := errors.Join(errs[:]...); err != nil {
-			return nil, err
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
 	return files, nil
+}
+
+func decodeFile(id room.ID, got Result) (File, error) {
+	f := File{Room: Room{ID: id}, Answers: map[Question]Answer{}, Accounts: map[Caller]Account{}}
+	var errs [4]error
+	f.Tally, f.TallyRev, errs[0] = decodeWithRev[Tally](got.Ops[0].Entry())
+	errs[1] = f.learnList(got.Ops[1].Entry())
+	head, rest := got.Ops[2].Entry(), got.Ops[3:]
+	f.Deleted = head.Rev != 0 && len(head.Value) == 0
+	if got.OK {
+		f.Room, errs[2] = decodeRoom(id, rest)
+	} else {
+		f.Retired, f.CellClosed = head.Rev != 0, rest[2].Entry().Rev != 0
+		f.Catalog, errs[2] = decodeCatalog(rest[0].Entry())
+		f.Refusal, errs[3] = Decode[*Refusal](rest[1].Entry())
+	}
+	return f, errors.Join(errs[:]...)
 }
 
 // An Amendment is a file with new contents, and the revisions at which it was
@@ -98,6 +138,8 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 // records its Refusal.
 type Amendment struct {
 	File
+	// Decisions are the new answers.
+	Decisions []Decision
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
 	// Exits says that someone has gone off the air, or that the room has ended.
@@ -133,6 +175,9 @@ func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) 
 	return written[:len(amendments)], nil
 }
 
+// Size returns about how many bytes the amendment adds to a transaction.
+func (a *Amendment) Size() int { return a.txn().Size() }
+
 func (a *Amendment) txn() Txn {
 	if a.SeatsRev == 0 {
 		// The head outlives the state, here or in the catalog, so a room's id is never used again.
@@ -146,8 +191,8 @@ func (a *Amendment) txn() Txn {
 		}
 	}
 	t := Txn{
-		If:   []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(answersKey(a.ID), a.AnswersRev)},
-		Then: []Op{PutJSON(answersKey(a.ID), a.Answers)},
+		If:   []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(tallyKey(a.ID), a.TallyRev)},
+		Then: a.remember(),
 	}
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))

@@ -8,7 +8,11 @@
 // simulation.
 package ledger
 
-import "context"
+import (
+	"context"
+	"errors"
+	"slices"
+)
 
 // KV runs transactions, strictly serializably.
 type KV interface {
@@ -21,6 +25,13 @@ type KV interface {
 // MaxOps bounds a transaction as etcd's default settings do: its longest list
 // and the longest list of a transaction nested in it may hold this many in all.
 const MaxOps = 128
+
+// MaxBytes bounds the [Txn.Size] of a transaction that writes, as etcd's default settings do.
+const MaxBytes = 1536 << 10
+
+// ErrInvalid says that a transaction is too large or malformed, or has read a value that cannot
+// be decoded. It has changed nothing, and would fail in the same way again.
+var ErrInvalid = errors.New("the ledger cannot serve this transaction")
 
 // fenceOps is how many of MaxOps a bound [Client] takes for its fence.
 const fenceOps = 2
@@ -46,6 +57,20 @@ func (t Txn) Writes() bool {
 		}
 	}
 	return false
+}
+
+// Size returns about how many bytes t takes on its way to etcd.
+func (t Txn) Size() (n int) {
+	const framing = 16
+	for _, c := range t.If {
+		n += framing + len(c.Key) + len(c.Value)
+	}
+	for _, op := range slices.Concat(t.Then, t.Else) {
+		if n += framing + len(op.Key) + len(op.End) + len(op.Value); op.Txn != nil {
+			n += op.Txn.Size()
+		}
+	}
+	return n
 }
 
 // Compare is a condition on one key. It tests the key's value if Value is not

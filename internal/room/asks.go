@@ -6,8 +6,8 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// AnswerLife is how long the answer to a change is remembered under its idempotency key.
-// A client that tries again must do so within this time.
+// AnswerLife is how long an answer is remembered under its idempotency key if its room has ended, or
+// was refused. A client that tries again should do so within this time.
 const AnswerLife = time.Minute
 
 const (

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Op is a kind of change.
@@ -51,6 +53,22 @@ type Change struct {
 	Name string
 	// Timeout is set if the cell itself makes the change. By is then Nobody.
 	Timeout Reason
+}
+
+// Digest returns a hash of what c asks for, without the fields that its op ignores.
+func (c Change) Digest() uint64 {
+	if c.Op == Invite || c.Op == Ask {
+		c.Speaker = Nobody
+	}
+	return xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", c.Op, c.Speaker, c.GivenName()))
+}
+
+// GivenName returns the name that c gives someone. Only a join and an ask do.
+func (c Change) GivenName() string {
+	if c.Op == Join || c.Op == Ask {
+		return c.Name
+	}
+	return ""
 }
 
 // An Event is a change that happened, at its place in the room's order.

@@ -19,6 +19,9 @@ import (
 // reading of every head in the ledger.
 const archiveEvery = 30 * time.Second
 
+// answersPerMove is about how many answers one move may delete. The ledger does nothing else meanwhile.
+const answersPerMove = 2 * ledger.AnswersKept
+
 // An archivist moves the heads of retired rooms from the ledger to the catalog. It
 // writes packs as a mixer does, and they are settled, copied and repaired as a mixer's are.
 type archivist struct {
@@ -65,16 +68,17 @@ func (a *archivist) archive(ctx context.Context) error {
 }
 
 // retired leaves out the feeds whose rooms control has yet to retire, for which it needs
-// their heads, and those whose answers may still be asked for.
+// their heads, those whose answers may still be asked for, and those beyond answersPerMove.
 func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired []ledger.Feed, err error) {
 	ids := make([]room.ID, len(feeds))
 	for i, f := range feeds {
 		ids[i] = f.Room
 	}
 	files, err := ledger.ReadFiles(ctx, a.kv, ids)
+	answers := 0
 	for i, file := range files {
-		if file.Retired && !slices.ContainsFunc(file.Answers, func(r ledger.Answer) bool { return !r.Old(a.now()) }) {
-			retired = append(retired, feeds[i])
+		if file.Retired && file.Tally.Old(a.now()) && answers < answersPerMove {
+			retired, answers = append(retired, feeds[i]), answers+file.Tally.Kept()
 		}
 	}
 	return retired, err

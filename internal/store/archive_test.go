@@ -154,13 +154,17 @@ func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
 	a := c.archivist(c.kv)
 	a.now = func() clock.Time { return now }
 	c.end("ended", 1)
-	answers := []ledger.Op{ledger.PutJSON("answers/ended", []ledger.Answer{{At: now}}), ledger.PutJSON("refusals/refused", ledger.Answer{At: now})}
+	q := ledger.Question{Room: "ended", Caller: ledger.Caller{By: room.Host}}
+	answers := []ledger.Op{
+		ledger.PutJSON("answers/ended/tally", ledger.Tally{At: now}), ledger.PutJSON("answers/ended/0.0/1.0.0", ledger.Answer{}),
+		ledger.PutJSON("refusals/refused", ledger.Refusal{At: now}),
+	}
 	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: answers})
 	c.must(err)
 	for _, remembered := range []bool{true, false} {
 		now = now.Add(room.AnswerLife)
 		c.must(a.archive(t.Context()))
-		files, err := ledger.ReadFiles(t.Context(), c.kv, []room.ID{"ended", "refused"})
+		files, err := ledger.ReadFiles(t.Context(), c.kv, []room.ID{"ended", "refused"}, q)
 		if c.must(err); len(files[0].Answers) > 0 != remembered || files[1].Refusal != nil != remembered {
 			t.Errorf("at %v, the files are %+v", now, files)
 		}

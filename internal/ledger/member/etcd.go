@@ -137,7 +137,7 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 
 		// The rest are etcd's defaults.
 		BackendFreelistType:  bolt.FreelistMapType,
-		MaxRequestBytes:      1536 << 10,
+		MaxRequestBytes:      ledger.MaxBytes,
 		MaxConcurrentStreams: math.MaxUint32,
 		BcryptCost:           10,
 		ServerFeatureGate:    features.NewDefaultServerFeatureGate("ledger", log),

@@ -34,7 +34,10 @@ func (l *Ledger) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 		return ledger.Result{}, err
 	}
 	if _, err := check(t, ledger.MaxOps); err != nil {
-		return ledger.Result{}, fmt.Errorf("ledger transaction: %w", err)
+		return ledger.Result{}, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+	}
+	if size := t.Size(); size > ledger.MaxBytes {
+		return ledger.Result{}, fmt.Errorf("%w: it has %d bytes", ledger.ErrInvalid, size)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,0 +1,229 @@
+package control_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control"
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+type kvFunc func(context.Context, ledger.Txn) (ledger.Result, error)
+
+func (f kvFunc) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) { return f(ctx, t) }
+
+// longestName takes the most bytes, since JSON spells each of its characters in six.
+var longestName = strings.Repeat("<", 40)
+
+// crowdAsks has n viewers ask for a seat, each from an address of their own, at a pace that the budgets allow.
+func crowdAsks(w *World, id room.ID, n int) {
+	var asks []*control.Request
+	for i := range n {
+		origin := room.Origin{Viewer: uint64(w.Now) + uint64(i), At: w.Now}
+		asks = append(asks, &control.Request{
+			Room: id, Key: "ask", Caller: control.Caller{Role: token.Audience, ID: origin.Viewer},
+			Change: room.Change{Op: room.Ask, Name: longestName, Origin: origin},
+		})
+		if len(asks) == 200 || i == n-1 {
+			w.Ask(asks...)
+			asks, w.Now = nil, w.Now.Add(3*time.Minute)
+		}
+	}
+}
+
+func keysUnder(w *World, prefix string) int {
+	return len(w.Do(ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(prefix)}}).Ops[0].Entries)
+}
+
+func TestACopyOfARequestChangesNothingHoweverLateItComes(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	unmute := w.Changing(id, room.Unmute, 2)
+	held := *unmute
+	w.Ask(unmute)
+	w.Now = w.Now.Add(24 * time.Hour)
+	crowdAsks(w, id, 3*ledger.AnswersKept)
+	for range ledger.AnswersKept - 1 {
+		w.Now = w.Now.Add(time.Second)
+		w.Ask(w.Changing(id, room.Mute, 2))
+	}
+	w.Ask(&held)
+	if r, _ := w.Mirror.Room(id); r.Seats.Seat[1].Live() || held.Event != unmute.Event {
+		t.Errorf("the unmute was %+v, its copy was %+v, and the seat is %+v", unmute.Event, held.Event, r.Seats.Seat[1])
+	}
+}
+
+func TestARoomsAnswersAreBoundedAndLeaveWithIt(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	crowdAsks(w, id, 5*ledger.AnswersKept-500)
+	if n := keysUnder(w, "answers/"); n > 3*ledger.AnswersKept { // two generations, and the accounts of one
+		t.Errorf("the room has %d keys", n)
+	}
+	w.Do(ledger.Retire(id))
+	feeds, err := ledger.Feeds(t.Context(), w.KV)
+	if err == nil {
+		err = ledger.MoveToCatalog(t.Context(), w.KV, feeds, ledger.Catalog{}, feed.Ref{}, feed.PackID{})
+	}
+	if n := keysUnder(w, "answers/"); err != nil || n > 0 {
+		t.Errorf("after its move to the catalog, the room has %d keys (%v)", n, err)
+	}
+}
+
+func TestARefusalWritesAFewHundredBytesWhateverItsRoomRemembers(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	crowdAsks(w, id, 1000)
+	join, written := w.Changing(id, room.Join, 4_000_000_000), 0
+	join.Change.Name = strings.Repeat(longestName, 100)
+	kv := kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+		if txn.Writes() {
+			written += txn.Size()
+		}
+		return w.KV.Do(ctx, txn)
+	})
+	if err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{join}); err != nil || CodeOf(join) != api.BadRequest || written > 1000 {
+		t.Errorf("the join got %v (%v), and wrote %d bytes", join.Refusal, err, written)
+	}
+}
+
+func TestARoundOfTheLargestRoomsFitsInATransaction(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 1, 1)
+	var round []*control.Request
+	for _, id := range w.Open(ledger.RoomsPerTxn, Pairs) {
+		w.Do(ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), largestSeats())}})
+		round = append(round, w.Changing(id, room.Kick, 2))
+	}
+	kv := kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+		if txn.Size() > ledger.MaxBytes {
+			t.Errorf("a transaction has %d bytes", txn.Size())
+		}
+		return w.KV.Do(ctx, txn)
+	})
+	if err := w.Batcher.Decide(t.Context(), kv, w.Now, round); err != nil || !round[0].Answered || round[0].Refusal != nil {
+		t.Errorf("the first kick is %+v (%v)", round[0], err)
+	}
+}
+
+// largestSeats has the longest names in all seats, asks and events.
+func largestSeats() (s room.Seats) {
+	apply := func(c room.Change) { s, _, _ = s.Apply(c) }
+	for who := room.Host; who <= room.MaxSeats; who++ {
+		apply(room.Change{Op: room.Invite, By: room.Host})
+		apply(room.Change{Op: room.Join, Speaker: who, By: who, Name: longestName})
+	}
+	for range room.Remembered {
+		s.Asking = nil
+		apply(room.Change{Op: room.Ask, Name: strings.Repeat("😀", 40)})
+	}
+	for len(s.Asking) < room.MaxAsking {
+		s.Asking = append(s.Asking, room.Asker{Speaker: 1000, Name: longestName})
+	}
+	return s
+}
+
+func TestARoundMayBeSharedAmongRoomsInAnyWay(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 1, 1)
+	ids := w.Open(ledger.RoomsPerTxn, Pairs)
+	for _, rooms := range []int{1, 50, 90, ledger.RoomsPerTxn} {
+		var round []*control.Request
+		for i := range ledger.RoomsPerTxn {
+			r := w.Changing(ids[max(0, rooms-1-i)], room.Invite, 0)
+			r.Caller.ID = uint64(i)
+			round = append(round, r)
+		}
+		rev := w.Do(ledger.Txn{}).Rev
+		if w.Ask(round...); w.Do(ledger.Txn{}).Rev != rev+1 {
+			t.Errorf("the requests of %d rooms took more than one write", rooms)
+		}
+		w.Now = w.Now.Add(2 * room.AnswerLife)
+	}
+}
+
+func TestOnlyTheRoomAtFaultFailsInARoundThatTheLedgerRefuses(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 1, 1)
+	ids := w.Open(9, Pairs)
+	unreadable, unwritable := ids[2], ids[7]
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put("answers/"+string(unreadable), []byte("not JSON"))}})
+	huge := fmt.Appendf(nil, `{"seats":[{"speaker":1,"name":%q}]}`, strings.Repeat("<", ledger.MaxBytes/5)) // It grows when it is written again.
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(unwritable), huge)}})
+	var round []*control.Request
+	for _, id := range ids {
+		round = append(round, w.Changing(id, room.Invite, 0))
+	}
+	w.Ask(round...)
+	for _, r := range round {
+		if atFault := r.Room == unreadable || r.Room == unwritable; atFault && CodeOf(r) != api.Unavailable || !atFault && r.Refusal != nil {
+			t.Errorf("%s got %v", r.Room, r.Refusal)
+		}
+	}
+}
+
+func TestARequestThatWasAbandonedDuringTheReadIsNotWritten(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id, read := w.Open(1, Pairs)[0], false
+	late, timely := w.Changing(id, room.Invite, 0), w.Changing(id, room.Mute, 2)
+	late.Abandoned = func() bool { return read }
+	before, _ := w.Mirror.Room(id)
+	kv := kvFunc(func(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+		read = true
+		return w.KV.Do(ctx, txn)
+	})
+	err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{late, timely})
+	if err != nil || late.Answered || timely.Event.Version != before.Seats.Version+1 {
+		t.Errorf("the late request is %+v, and the other %+v (%v)", late, timely, err)
+	}
+}
+
+func TestTheAnswersOfFormat2AreStillGiven(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	join, kick, other := w.Changing(id, room.Join, 9), w.Changing(id, room.Kick, 8), w.Changing(id, room.Mute, 2)
+	join.Change.Name, other.Key = "Ann", kick.Key
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put("answers/"+string(id), fmt.Appendf(nil, `[
+		{"key":%d,"at":1,"class":"host","event":{"version":7,"op":"join","speaker":9,"by":1,"seat":3,"name":"Ann"}},
+		{"key":%d,"at":1,"class":"host","event":{"version":0,"op":"kick","speaker":8,"by":1,"seat":0},"code":"full","reason":"why"}]`,
+		xxhash.Sum64String(join.Key), xxhash.Sum64String(kick.Key)))}})
+	w.Ask(join, kick, other)
+	if want := (room.Event{Version: 7, Op: room.Join, Speaker: 9, By: 1, Seat: 3, Name: "Ann"}); join.Event != want || CodeOf(kick) != api.Full || CodeOf(other) != api.KeyReused {
+		t.Errorf("the join got %+v, the kick %v, and another change under its key %v", join.Event, kick.Refusal, other.Refusal)
+	}
+}
+
+func TestARefusedOpeningsKeyDoesNotAnswerForOtherTerms(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	refused := w.Opening(api.NewRoom{Engine: room.Synthetic, Relay: "nobody"})
+	same, other := *refused, *refused
+	other.Open = &Pairs
+	w.Ask(refused)
+	if w.Ask(&same, &other); CodeOf(&same) != api.BadRequest || CodeOf(&other) != api.KeyReused {
+		t.Errorf("the same terms got %v, and others %v", same.Refusal, other.Refusal)
+	}
+}
+
+func TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt(t *testing.T) {
+	for name, then := range map[string]func(*World, room.ID){
+		"its recording is deleted": func(w *World, id room.ID) { w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), nil)}}) },
+		"a minute passes":          func(w *World, _ room.ID) { w.Now = w.Now.Add(room.AnswerLife + time.Second) },
+	} {
+		w := NewWorld(t, Config{}, 1, 1)
+		first := w.Opening(Pairs)
+		timely, late := *first, *first
+		w.Ask(first)
+		w.Ask(w.Changing(first.Room, room.End, 0), &timely)
+		then(w, first.Room)
+		if w.Ask(&late); timely.Refusal != nil || CodeOf(&late) != api.KeyReused {
+			t.Errorf("the key gets %v, and after %s %v", timely.Refusal, name, late.Refusal)
+		}
+	}
+}
