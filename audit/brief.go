@@ -62,7 +62,7 @@ func (s *season) press(ctx context.Context) {
 // show asks for a room, and if it gets one, watches a part of it and ends it.
 func (s *season) show() {
 	l := &life{}
-	b := &brief{life: l, open: request{"POST", "/rooms", s.admin, crand.Text(), `{"engine":"synthetic","profile":"thin","speakers":1}`}}
+	b := &brief{life: l, open: request{"POST", "/rooms", s.admin, crand.Text(), thinRoom}}
 	note(&s.rec.Lives, l)
 	heard := func(resp response) { note(&l.Answers, gist(resp)) }
 	opened := s.ask(b.open, rand.IntN(4) == 0, heard)
@@ -76,9 +76,8 @@ func (s *season) show() {
 	}
 	b.room = s.roomOf(opened)
 	l.ID, l.Opened = b.log.ID, now()
-	if resp, err := b.fetch(rand.IntN(3), partName(2)); err != nil {
-		s.claim("an admitted room has a feed", nil, err)
-	} else {
+	resp, err := b.fetch(rand.IntN(3), partName(2))
+	if s.claim("starts", "an admitted room has a feed", nil, err); err == nil {
 		l.Part = sumOf(resp)
 	}
 	time.Sleep(l.Opened + briefLength - now())
@@ -159,12 +158,12 @@ func (s *season) awaitCatalog(ctx context.Context) error {
 func (s *season) readBack() {
 	for _, b := range s.briefs {
 		if b.life.Erased {
-			s.claim("a recording that was deleted from the catalog stays deleted", 0, b.served())
-			s.claim("the key of an opening is remembered for good", "key_reused", decode[refusal](s.insist(b.open)).Code)
+			s.claim("stays_deleted", "a recording that was deleted from the catalog stays deleted", 0, b.served())
+			s.claim("spent_key", "the key of an opening is remembered for good", "key_reused", decode[refusal](s.insist(b.open)).Code)
 			continue
 		}
 		resp, err := b.fetch(rand.IntN(3), partName(2))
-		s.claim("a recording in the catalog outlasts a restart", fmt.Sprint(b.life.Part, nil), fmt.Sprint(sumOf(resp), err))
+		s.claim("outlasts", "a recording in the catalog outlasts a restart", fmt.Sprint(b.life.Part, nil), fmt.Sprint(sumOf(resp), err))
 		b.look(true)
 	}
 }

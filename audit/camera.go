@@ -1,7 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 )
@@ -10,30 +15,80 @@ const (
 	pictureLength = 3 * packetLength
 	pictureSize   = 1100
 	keyEvery      = 2 * time.Second
-	stampSize     = 9
+	stampSize     = 16 // hexadecimal digits, as zero bytes would look like a start code
 )
 
-// A camera makes pictures of one packet each. They are H.264 as far as a relay looks, and no mixer can decode them.
+// A camera makes H.264 frames of one packet each: a single macroblock in its speaker's color.
 type camera struct {
-	wanted  atomic.Bool // the next picture is to be a keyframe
+	wanted  atomic.Bool // the next frame is to be a keyframe
 	lastKey moment
+	number  int // frame_num, from the last keyframe
 }
 
-// film returns the picture that is captured at a moment. It ends in the speaker's tone and that moment.
+// film returns the frame that is captured at a moment. It ends in filler data that names the speaker's tone and that moment.
 func (c *camera) film(tone int, at moment) []byte {
-	const slice, idr, sps, pps, aggregate = 0x41, 0x65, 0x67, 0x68, 0x78
-	payload := make([]byte, pictureSize)
-	payload[0] = slice
-	if c.wanted.Swap(false) || at-c.lastKey >= keyEvery {
-		const rest = pictureSize - 13
-		copy(payload, []byte{aggregate, 0, 4, sps, 0x42, 0xe0, 0x1f, 0, 2, pps, 0x80, rest >> 8, rest & 0xff, idr})
-		c.lastKey, payload[pictureSize-stampSize] = at, 1
+	const slice, idr, sps, pps, filler, stapA = 0x41, 0x65, 0x67, 0x68, 0x0c, 0x78
+	c.number++
+	// A P slice that skips the macroblock.
+	units := [][]byte{nal(slice, fmt.Sprintf("1 00110 1 %04b 0 0 0 1 010 1", c.number%16))}
+	if c.wanted.Swap(false) || at-c.lastKey >= keyEvery || c.lastKey == 0 {
+		c.lastKey, c.number = at, 0
+		u, v := color(tone)
+		units = [][]byte{
+			nal(sps, "01000010 11100000 00011111 1 1 011 010 0 1 1 1 1 0 0 1"), // Constrained Baseline, 16 by 16
+			nal(pps, "1 1 0 0 1 1 1 0 00 1 1 1 0 0 0 1"),
+			slices.Concat(nal(idr, "1 0001000 1 0000 1 0 0 1 000011010"), // an I slice with an I_PCM macroblock
+				bytes.Repeat([]byte{128}, 256), bytes.Repeat([]byte{u}, 64), bytes.Repeat([]byte{v}, 64), []byte{0x80}),
+		}
 	}
-	binary.BigEndian.PutUint64(payload[pictureSize-8:], uint64(at)<<8|uint64(tone))
-	return payload
+	payload := []byte{stapA}
+	for _, unit := range units {
+		payload = append(binary.BigEndian.AppendUint16(payload, uint16(len(unit))), unit...)
+	}
+	payload = append(binary.BigEndian.AppendUint16(payload, uint16(pictureSize-len(payload)-2)), filler)
+	payload = append(payload, bytes.Repeat([]byte{0xff}, pictureSize-len(payload)-stampSize)...)
+	return fmt.Appendf(payload, "%014x%02x", int64(at), tone)
+}
+
+// nal packs a NAL unit from its header and its fields in binary digits, and pads it with zeros to a whole byte.
+func nal(header byte, fields string) []byte {
+	unit, count := []byte{header}, 0
+	for _, digit := range bytes.ReplaceAll([]byte(fields), []byte(" "), nil) {
+		if count%8 == 0 {
+			unit = append(unit, 0)
+		}
+		unit[len(unit)-1] |= (digit - '0') << (7 - count%8)
+		count++
+	}
+	return unit
 }
 
 func pictureOf(payload []byte) picture {
-	stamp := binary.BigEndian.Uint64(payload[pictureSize-8:])
-	return picture{packet{int(stamp & 0xff), moment(stamp >> 8), now()}, payload[pictureSize-stampSize] == 1}
+	const sps = 7
+	stamp, _ := strconv.ParseUint(string(payload[pictureSize-stampSize:]), 16, 64) // Zero is a frame that nobody sent.
+	return picture{packet{int(stamp & 0xff), moment(stamp >> 8), now()}, payload[3]&0x1f == sps}
+}
+
+// color returns the chroma of a tone's speaker. The 17 colors lie on a circle, far from gray and from each other.
+func color(tone int) (u, v byte) {
+	sin, cos := math.Sincos(2 * math.Pi * float64(tone) / (hostTone + 1))
+	return byte(128 + 90*cos), byte(128 + 90*sin)
+}
+
+// colorsIn returns a bit for each speaker whose color fills a hundredth of the chroma planes. The edge of another tile is less.
+func colorsIn(us, vs []byte) (colors uint32) {
+	near := func(a, b byte) bool { return max(a, b)-min(a, b) <= 8 }
+	for tone := range hostTone + 1 {
+		u, v := color(tone)
+		count := 0
+		for i := range us {
+			if near(us[i], u) && near(vs[i], v) {
+				count++
+			}
+		}
+		if 100*count >= len(us) {
+			colors |= 1 << tone
+		}
+	}
+	return colors
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-func eachLife(check func(*record, *life, *verdict)) func(*record, *verdict) {
-	return func(rec *record, v *verdict) {
+func eachLife(check func(*record, *life, *result)) func(*record, *result) {
+	return func(rec *record, v *result) {
 		for _, l := range rec.Lives {
 			v.room = "room " + l.ID + ": "
 			check(rec, l, v)
@@ -16,7 +16,7 @@ func eachLife(check func(*record, *life, *verdict)) func(*record, *verdict) {
 }
 
 // checkCap counts the rooms that were open beyond doubt as each brief one was admitted. No fault excuses it.
-func checkCap(rec *record, l *life, v *verdict) {
+func checkCap(rec *record, l *life, v *result) {
 	if l.ID == "" {
 		return
 	}
@@ -33,7 +33,7 @@ func checkCap(rec *record, l *life, v *verdict) {
 }
 
 // checkRecording wants an ended room's recording unchanged and never denied, and at some edge unless there is an outage.
-func checkRecording(rec *record, l *life, v *verdict) {
+func checkRecording(rec *record, l *life, v *result) {
 	for _, k := range l.Looks {
 		for edge, got := range k.Part {
 			v.require(got == l.Part || got.Status == 0 || got.Status >= 500, "edge %d gave %v for the part %v at %s", edge, got, l.Part, clock(k.From))
@@ -46,7 +46,7 @@ func checkRecording(rec *record, l *life, v *verdict) {
 }
 
 // checkEnded wants an ended room to stay so, and known, although the key that opened it is tried again and again.
-func checkEnded(_ *record, l *life, v *verdict) {
+func checkEnded(_ *record, l *life, v *result) {
 	for _, k := range l.Looks {
 		v.require(k.Open == "" || k.Open == "201 "+l.ID || strings.HasSuffix(k.Open, " key_reused"), "its key got %q at %s", k.Open, clock(k.From))
 		v.require(k.Room == "" || strings.HasSuffix(k.Room, " ended"), "a read got %q at %s", k.Room, clock(k.From))
@@ -54,7 +54,7 @@ func checkEnded(_ *record, l *life, v *verdict) {
 }
 
 // checkRemembered wants the key that ended a room to get the same answer for a minute.
-func checkRemembered(_ *record, l *life, v *verdict) {
+func checkRemembered(_ *record, l *life, v *result) {
 	for _, k := range l.Looks {
 		if k.End != "" && k.To < l.Ending+time.Minute {
 			v.require(k.End == l.End, "its end got %q, and %s later %q", l.End, clock(k.From-l.Ending), k.End)
@@ -63,7 +63,7 @@ func checkRemembered(_ *record, l *life, v *verdict) {
 }
 
 // checkOneOpening wants no room opened under a key that was refused: nobody would know of it, or ever end it.
-func checkOneOpening(_ *record, l *life, v *verdict) {
+func checkOneOpening(_ *record, l *life, v *result) {
 	for _, a := range l.Answers[min(1, len(l.Answers)):] {
 		v.require(a == l.Answers[0], "one key got two answers: %q", l.Answers)
 	}

@@ -26,18 +26,32 @@ func (v *voice) shown(tone int) (shown []packet) {
 	return shown
 }
 
+// inVideo has a check of the feed's tones judge the speakers' colors, which only a real room's feed shows.
+func inVideo(check func(*record, *roomRecord, *result)) func(*record, *roomRecord, *result) {
+	return func(rec *record, room *roomRecord, v *result) {
+		seen := *room
+		seen.Segments = slices.Clone(room.Segments)
+		for i, s := range room.Segments {
+			seen.Segments[i].Tones = s.Colors
+		}
+		if room.Real {
+			check(rec, &seen, v)
+		}
+	}
+}
+
 // checkPictures wants of the host's pictures what checkSpeakers wants of the sound.
-func checkPictures(rec *record, room *roomRecord, v *verdict) {
+func checkPictures(rec *record, room *roomRecord, v *result) {
 	checkDelivery(rec, room, v, pictureLength, func(guest *voice) []packet { return guest.shown(hostTone) })
 }
 
 // checkUnmuted wants a guest's picture at the host within 2 s of a join or an unmute at p99, and always within 5 s.
 // The room's own failover excuses both. An offer through a control node with a fault excuses a join only the 2 s.
-func checkUnmuted(rec *record, v *verdict) {
+func checkUnmuted(rec *record, v *result) {
 	var waits []time.Duration
 	for _, room := range rec.Rooms {
 		for _, s := range stretches(room) {
-			if !s.onAir || s.Tone == hostTone || rec.inOutage(s.from, s.from+2*time.Second) {
+			if !s.onAir || s.Tone == hostTone || s.Loss > promisedLoss || rec.inOutage(s.from, s.from+2*time.Second) {
 				continue
 			}
 			// One who is silenced again before they show has waited at least until then.
@@ -65,7 +79,7 @@ func checkUnmuted(rec *record, v *verdict) {
 }
 
 // checkCalm allows a speaker three requests for a keyframe in any 3 s, from all relays together.
-func checkCalm(rec *record, room *roomRecord, v *verdict) {
+func checkCalm(rec *record, room *roomRecord, v *result) {
 	for _, speaker := range room.Voices {
 		for i := 3; i < len(speaker.Asked); i++ {
 			if from, to := speaker.Asked[i-3], speaker.Asked[i]; !rec.inOutage(from, to) {

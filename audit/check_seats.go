@@ -1,85 +1,11 @@
 package main
 
 import (
-	"math/bits"
 	"slices"
 	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
-// A seating is the documents' rules for a room. Each set has a bit for each speaker.
-type seating struct {
-	version, guests int
-	invited, seated uint64
-	silenced        uint64 // muted by the host, which outlasts leaving
-	ended           bool
-}
-
-// step reports whether the change could have got its answer in this state, and returns the state after it.
-func (s seating) step(c change) (bool, seating) {
-	a, who := c.Answers[0], uint64(1)<<c.Speaker
-	next, valid := s, s.seated&who != 0
-	switch c.Op {
-	case "read":
-		return a.Refusal == "" && a.Event.Version == s.version && a.Seated == s.seated, s
-	case "invite":
-		next.guests++
-		c.Speaker, valid = host+next.guests, true
-		next.invited |= 1 << c.Speaker
-	case "join":
-		valid = !valid && s.invited&who != 0 && bits.OnesCount64((s.seated|who)&^(1<<host)) <= 8
-		next.seated |= who
-	case "leave":
-		next.seated &^= who
-	case "kick":
-		valid = s.invited&who != 0
-		next.invited &^= who
-		next.seated &^= who
-	case "mute":
-		if c.By == host {
-			next.silenced |= who
-		}
-	case "unmute":
-		valid = valid && (c.By == host || s.silenced&who == 0)
-		next.silenced &^= who
-	case "end":
-		c.Speaker, valid, next.ended = a.Event.Speaker, true, true
-	}
-	if valid = valid && !s.ended; a.Refusal != "" {
-		return !valid, s
-	}
-	next.version++
-	return valid && a.Event == event{next.version, c.Speaker, c.By, a.Event.Seat, c.Op}, next
-}
-
-func checkLinearizable(_ *record, room *roomRecord, v *verdict) {
-	var history []porcupine.Operation
-	for _, c := range room.Changes {
-		v.require(len(c.Answers) > 0, "no node ever answered %+v", c)
-		if len(c.Answers) > 0 {
-			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
-		}
-	}
-	result, search := porcupine.CheckOperationsVerbose(porcupine.Model{
-		Init: func() any { return seating{invited: 1 << host} },
-		Step: func(state, input, _ any) (bool, any) { return state.(seating).step(input.(change)) },
-	}, history, patience)
-	var longest []int
-	for _, order := range slices.Concat(search.PartialLinearizations()...) {
-		if len(order) > len(longest) {
-			longest = order
-		}
-	}
-	for i, op := range history {
-		if result != porcupine.Ok && !slices.Contains(longest, i) {
-			v.require(false, "the search for one order says %s, and gets as far as %+v", result, op.Input)
-			break
-		}
-	}
-}
-
-func checkOneAnswer(_ *record, room *roomRecord, v *verdict) {
+func checkOneAnswer(_ *record, room *roomRecord, v *result) {
 	for _, c := range room.Changes {
 		for i := 1; i < len(c.Answers); i++ {
 			v.require(c.Answers[i] == c.Answers[0], "one key got two answers: %+v", c)
@@ -92,14 +18,23 @@ func (c change) done() bool {
 	return c.Op != "read" && len(c.Answers) > 0 && c.Answers[0].Refusal == ""
 }
 
-// checkTold wants each follower told just the acknowledged changes, all of them, in their order.
-func checkTold(_ *record, room *roomRecord, v *verdict) {
+// acknowledged returns the events of the changes that took place, by version.
+func (room *roomRecord) acknowledged() map[int]event {
 	acknowledged := map[int]event{}
 	for _, c := range room.Changes {
 		if c.done() {
 			acknowledged[c.Answers[0].Event.Version] = c.Answers[0].Event
 		}
 	}
+	return acknowledged
+}
+
+// checkTold wants each follower told just the acknowledged changes, all of them, in their order.
+func checkTold(_ *record, room *roomRecord, v *result) {
+	if room.Orphaned != 0 {
+		return // A recovery ends it with no event.
+	}
+	acknowledged := room.acknowledged()
 	for _, told := range room.Told {
 		at := 0
 		for _, e := range told {
@@ -115,7 +50,7 @@ func checkTold(_ *record, room *roomRecord, v *verdict) {
 	}
 }
 
-func checkChangeDelay(rec *record, v *verdict) {
+func checkChangeDelay(rec *record, v *result) {
 	var calm []time.Duration
 	for _, room := range rec.Rooms {
 		for _, c := range room.Changes {
@@ -168,23 +103,23 @@ func eachFrame(room *roomRecord, visit func(opened, at moment, tones uint32)) {
 }
 
 // checkAbsent is excused by nothing.
-func checkAbsent(_ *record, room *roomRecord, v *verdict) {
+func checkAbsent(_ *record, room *roomRecord, v *result) {
 	for _, s := range stretches(room) {
 		eachFrame(room, func(opened, at moment, tones uint32) {
 			if !s.onAir && opened >= s.from && at+frameLength <= s.to {
-				v.require(tones>>s.Tone&1 == 0, "speaker %d, off the air from %s, is heard at %s", s.Speaker, clock(s.from), clock(at))
+				v.require(tones>>s.Tone&1 == 0, "speaker %d, off the air from %s, is in the feed at %s", s.Speaker, clock(s.from), clock(at))
 			}
 		})
 	}
 }
 
 // checkPresent wants 95% of each speaker's time on air in the feed, without which absence would prove nothing.
-func checkPresent(rec *record, room *roomRecord, v *verdict) {
+func checkPresent(rec *record, room *roomRecord, v *result) {
 	due, heard := map[*voice]int{}, map[*voice]int{}
 	for _, s := range stretches(room) {
 		eachFrame(room, func(_, at moment, tones uint32) {
 			_, excused := rec.excuse(at-3*time.Second, at+500*time.Millisecond, "relay", "mixer")
-			if !s.onAir || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
+			if !s.onAir || s.Loss > promisedLoss || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
 				return
 			}
 			if due[s.voice]++; tones>>s.Tone&1 != 0 || s.Tone == hostTone && tones>>hostTone != 0 {
@@ -207,7 +142,7 @@ func checkPresent(rec *record, room *roomRecord, v *verdict) {
 }
 
 // checkUnforwarded wants the relays to drop a silenced speaker within 1 s, unless they or the ledger have a fault.
-func checkUnforwarded(rec *record, room *roomRecord, v *verdict) {
+func checkUnforwarded(rec *record, room *roomRecord, v *result) {
 	for _, s := range stretches(room) {
 		_, excused := rec.excuse(s.from-faultPace, s.from+time.Second, "relay", "control")
 		if s.onAir || excused || rec.inOutage(s.from, s.from+time.Second) {
@@ -222,14 +157,17 @@ func checkUnforwarded(rec *record, room *roomRecord, v *verdict) {
 }
 
 // checkSpeakers wants the host's sound at each guest within 400 ms, through every outage that spares the relays.
-func checkSpeakers(rec *record, room *roomRecord, v *verdict) {
+func checkSpeakers(rec *record, room *roomRecord, v *result) {
 	checkDelivery(rec, room, v, packetLength, func(guest *voice) []packet { return guest.Heard })
 }
 
 // checkDelivery judges a track that has a packet every so often. One that never came is infinitely late.
-func checkDelivery(rec *record, room *roomRecord, v *verdict, every time.Duration, got func(guest *voice) []packet) {
+func checkDelivery(rec *record, room *roomRecord, v *result, every time.Duration, got func(guest *voice) []packet) {
 	due, late := 0, 0
 	for _, guest := range room.Voices[min(1, len(room.Voices)):] {
+		if guest.Loss > promisedLoss {
+			continue
+		}
 		delays := map[moment]time.Duration{}
 		for _, p := range got(guest) {
 			if p.Tone == hostTone {
@@ -237,6 +175,9 @@ func checkDelivery(rec *record, room *roomRecord, v *verdict, every time.Duratio
 			}
 		}
 		from, to := max(rec.From, guest.From+5*time.Second), min(rec.To, guest.To)
+		if end := room.ending(); end != nil {
+			to = min(to, end.Call)
+		}
 		if i := slices.IndexFunc(room.Changes, func(c change) bool { return c.Op == "kick" && c.Speaker == guest.Speaker }); i >= 0 {
 			to = min(to, room.Changes[i].Call)
 		}
@@ -254,7 +195,7 @@ func checkDelivery(rec *record, room *roomRecord, v *verdict, every time.Duratio
 			v.measure("slowest packet", delay)
 		}
 	}
-	v.checked += due
+	v.Checked += due
 	if 100*late > due {
 		v.require(false, "%d of %d packets were lost or over 400 ms late", late, due)
 	}

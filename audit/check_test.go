@@ -10,7 +10,7 @@ const second = time.Second
 
 // faultless is the record of half a minute in which a host and a guest join, and the guest is muted after 10 s.
 func faultless() *record {
-	room := &roomRecord{ID: "a", Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
+	room := &roomRecord{ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
 	for i, e := range []event{{1, 1, 1, 0, "join"}, {2, 2, 1, -1, "invite"}, {3, 2, 2, 1, "join"}, {4, 2, 1, 1, "mute"}} {
 		at := []moment{0, 10, 20, 10000}[i] * time.Millisecond
 		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
@@ -18,14 +18,16 @@ func faultless() *record {
 	}
 	for n := range uint64(30) {
 		s := segment{Number: int(n), Captured: moment(n) * second, Keyframe: true, Joined: true,
-			Video: [2]uint64{n * 90000, (n + 1) * 90000}, Audio: [2]uint64{n * sampleRate, (n + 1) * sampleRate}}
+			Video: [2]uint64{n * 90000, (n + 1) * 90000}, Audio: [2]uint64{n * 48000, (n + 1) * 48000}}
 		for i := range s.Tones {
 			if s.Tones[i] = 1 << clockTone(s.Captured+moment(i)*frameLength); n < 10 {
 				s.Tones[i] |= 1
 			}
 		}
+		s.Colors = s.Tones
 		room.Segments = append(room.Segments, s)
 	}
+	room.Hooked = []delivery{{Opened: true, Events: slices.Clone(room.Told[0])}}
 	for i := range 60 {
 		at := moment(i) * second / 2
 		room.ReadBack = append(room.ReadBack, part{i, uint32(i), at, at + second, second / 2})
@@ -46,7 +48,7 @@ func faultless() *record {
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
 		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
-	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2, Claims: []claim{{"it is so", "true", "true"}},
+	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2,
 		Openings: []opening{{Status: 201}, {Status: 503, Explained: true}}}
 }
 
@@ -68,6 +70,7 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"saved": {
 			"changed": func(_ rec, r room) { r.Watched[1][7].Sum++ },
 			"lost":    func(_ rec, r room) { r.ReadBack = r.ReadBack[:58] },
+			"probed":  func(_ rec, r room) { r.Probed = []part{{Index: 7, Sum: 8}} },
 			"redated": func(_ rec, r room) { r.Watched[0][8].Captured += second },
 			"apart":   func(_ rec, r room) { r.Segments[3].Joined = false },
 		},
@@ -76,14 +79,13 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"short sound": func(_ rec, r room) { r.Segments[4].Audio[1]-- },
 			"backward":    func(_ rec, r room) { r.Segments[4].Captured -= second },
 		},
-		"content": {
-			"undecodable": func(_ rec, r room) { r.Undecoded = "no" },
-			"old sound":   func(_ rec, r room) { r.Segments[5].Tones = r.Segments[4].Tones },
-		},
+		"decodes": {"undecodable": func(_ rec, r room) { r.Undecoded = "no" }},
+		"aligned": {"old sound": func(_ rec, r room) { r.Segments[5].Tones = r.Segments[4].Tones }},
 		"linearizable": {
 			"stale read": func(_ rec, r room) {
-				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{{Event: event{Version: 3}, Seated: 0b110}}})
+				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{{State: seating{version: 3, invited: 1 << 2, seats: [9]seatState{{Speaker: host}, {Speaker: 2}}}.String()}}})
 			},
+			"wrong seat":    func(_ rec, r room) { r.Changes[2].Answers[0].Event.Seat++ },
 			"wrong refusal": func(_ rec, r room) { r.Changes[3].Answers[0] = answer{Refusal: "409 not_seated"} },
 			"out of turn":   func(_ rec, r room) { r.Changes[0].Call, r.Changes[0].Return = 20*second, 21*second },
 			"unanswered":    func(_ rec, r room) { r.Changes[3].Answers = nil },
@@ -147,17 +149,26 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		},
 		"remembered":  {"forgotten": func(c rec, _ room) { c.Lives[0].Looks[0].End = "410 ended" }},
 		"one_opening": {"refused and opened": func(c rec, _ room) { c.Lives[0].Answers[0] = "503 at_capacity" }},
-		"claims":      {"untrue": func(c rec, _ room) { c.Claims[0].Got = "false" }},
+		"kept": {"time left out in an outage": func(c rec, r room) {
+			c.Faults = []fault{{To: 30 * second, Outage: true}}
+			r.Segments = slices.Delete(r.Segments, 20, 21)
+		}},
+		"hooked": {
+			"a gap":     func(_ rec, r room) { r.Hooked[0].Events = slices.Delete(r.Hooked[0].Events, 1, 2) },
+			"cut short": func(_ rec, r room) { r.Hooked[0].Events = r.Hooked[0].Events[:3] },
+		},
+		"video_absent":  {"one frame": func(_ rec, r room) { r.Segments[10].Colors[secondPart] |= 1 }},
+		"video_present": {"a second missing": func(_ rec, r room) { r.Segments[5].Colors = [frames]uint32{} }},
 	}
 	for _, check := range checks {
-		var v verdict
-		if check.run(faultless(), &v); len(v.broken) > 0 || v.checked == 0 || len(plants[check.name]) == 0 {
+		var v result
+		if check.run(faultless(), &v); len(v.Broken) > 0 || v.Checked == 0 || len(plants[check.name]) == 0 {
 			t.Errorf("%s must pass a faultless record, and have a violation planted: %+v", check.name, v)
 		}
 		for name, plant := range plants[check.name] {
-			rec, v := faultless(), verdict{}
+			rec, v := faultless(), result{}
 			plant(rec, rec.Rooms[0])
-			if check.run(rec, &v); len(v.broken) == 0 {
+			if check.run(rec, &v); len(v.Broken) == 0 {
 				t.Errorf("%s misses %q", check.name, name)
 			}
 		}
@@ -185,14 +196,14 @@ func TestOnlyItsOwnFailoverExcusesASlowJoin(t *testing.T) {
 		"the offer's node, and no join": {"cut", "control-1", "unmute", 0, slow, false},
 		"another control node":          {"cut", "control-2", "join", 0, slow, false},
 	} {
-		rec, v := faultless(), verdict{}
+		rec, v := faultless(), result{}
 		room := rec.Rooms[0]
 		rec.Faults = []fault{{From: c.at, To: c.at + faultLength, Blows: []blow{{Do: c.do, Node: c.node}}, Leader: "control-0"}}
 		room.Relays = []posting{{-20 * second, "relay-1"}, {-10 * second, "relay-0"}, {9 * second, "relay-2"}}
 		room.Changes[2].Op, room.Voices[1].Offers = c.op, []offer{{0, second, "control-1"}}
 		room.Voices[0].Seen = room.Voices[0].Seen[c.lost:]
-		if checkUnmuted(rec, &v); (len(v.broken) == 0) != c.excused {
-			t.Errorf("a fault on %s: excused should be %v, and the findings are %q", name, c.excused, v.broken)
+		if checkUnmuted(rec, &v); (len(v.Broken) == 0) != c.excused {
+			t.Errorf("a fault on %s: excused should be %v, and the findings are %q", name, c.excused, v.Broken)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (c *cell) flood() {
 	for i := range 60 {
 		group.Go(func() {
 			asked := now()
-			resp := request{method: "POST", path: "/rooms", token: c.admin, body: `{"engine":"synthetic","profile":"thin","speakers":1}`}.send(context.Background(), c.api(i))
+			resp := request{method: "POST", path: "/rooms", token: c.admin, body: thinRoom}.send(context.Background(), c.api(i))
 			note(&c.rec.Openings, opening{resp.status, now() - asked, resp.header.Get("Retry-After") != "" && decode[refusal](resp).Reason != ""})
 			if resp.status == 201 {
 				note(&ids, decode[struct{ ID string }](resp).ID)
@@ -56,7 +56,7 @@ func (r *room) trespass(other *room) {
 		"a host cannot drain a node":           {"POST", "/nodes/relay-0/drain", hosts, "", ""},
 	} {
 		status := q.send(context.Background(), r.api(0)).status
-		r.claim(says, true, status == 401 || status == 403)
+		r.claim("trespass", says, true, status == 401 || status == 403)
 	}
 	r.change(host, "mute", guest)
 	for _, op := range []string{"mute", "unmute", "leave", "join", "unmute"} {
@@ -66,9 +66,9 @@ func (r *room) trespass(other *room) {
 	for _, seat := range decode[struct{ State seats }](r.insist(r.request(host, "GET", "", ""))).State.Seats {
 		onAir = onAir || seat.Speaker == guest && seat.MutedBy == 0
 	}
-	r.claim("a guest cannot undo the host's mute by leaving and joining", false, onAir)
+	r.claim("for_good", "a guest cannot undo the host's mute by leaving and joining", false, onAir)
 	r.change(host, "kick", guest)
-	r.claim("a kicked guest cannot come back", "403 not_invited", r.change(guest, "join", guest).Refusal)
+	r.claim("for_good", "a kicked guest cannot come back", "403 not_invited", r.change(guest, "join", guest).Refusal)
 	r.change(host, "kick", second)
 }
 
@@ -87,7 +87,7 @@ func (r *room) trace() ([]byte, error) {
 	if len(trace) < 100 {
 		return nil, fmt.Errorf("room %s is silent in its fourth second, with three speakers", r.log.ID)
 	}
-	r.claim("a part is on at least two stores", true, r.storesWith(trace) >= 2)
+	r.claim("two_copies", "a part is on at least two stores", true, r.storesWith(trace) >= 2)
 	return trace, nil
 }
 
@@ -111,14 +111,14 @@ func (r *room) erase(ctx context.Context, ended moment) {
 		asked := now()
 		if r.insist(request{method: "DELETE", path: "/rooms/" + r.log.ID + "/recording", token: r.admin}).status == 200 {
 			time.Sleep(5 * time.Second)
-			r.claim("edges stop serving a deleted recording within 5 s", 0, r.served())
+			r.claim("unserved", "edges stop serving a deleted recording within 5 s", 0, r.served())
 			return
 		}
 		if asked > max(ended, moment(r.controlStarted.Load()))+wait {
 			break
 		}
 	}
-	r.claim("a recording can be deleted half a minute after its end, or after control's last restart", true, false)
+	r.claim("deletes", "a recording can be deleted half a minute after its end, or after control's last restart", true, false)
 }
 
 // served counts the files of the feed that some edge gives out.

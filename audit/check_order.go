@@ -1,0 +1,163 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// A seating is all that the documents say of a room's seats. Each set has a bit for each speaker.
+type seating struct {
+	version, guests, spotlight int
+	seats                      [9]seatState
+	invited, asking, silenced  uint64
+	ended                      bool
+}
+
+type seatState struct {
+	Speaker int
+	MutedBy int  `json:"muted_by"`
+	MicOff  bool `json:"mic_off"`
+	Video   string
+}
+
+func (s seating) String() string {
+	return fmt.Sprintf("%d %v %d %b %b", s.version, s.seats, s.spotlight, s.invited, s.asking)
+}
+
+func stateOf(resp response) seating {
+	said := decode[struct {
+		State struct {
+			Version, Spotlight int
+			Seats              [9]seatState
+			Invited            []int
+			Asking             []struct{ Speaker int }
+		}
+	}](resp).State
+	s := seating{version: said.Version, spotlight: said.Spotlight, seats: said.Seats}
+	for _, who := range said.Invited {
+		s.invited |= 1 << who
+	}
+	for _, a := range said.Asking {
+		s.asking |= 1 << a.Speaker
+	}
+	return s
+}
+
+// apply returns the state and the event after a change, or the codes with which it may be refused.
+func (s seating) apply(c change) (next seating, e event, codes string) {
+	who, by := uint64(1)<<c.Speaker, uint64(1)<<c.By
+	seat := slices.IndexFunc(s.seats[:], func(seat seatState) bool { return seat.Speaker == c.Speaker && c.Speaker != 0 })
+	device := strings.Contains(c.Op, "_")
+	switch {
+	case s.ended:
+		return s, e, "ended"
+	case c.Op != "ask" && c.By != host && (s.invited|s.asking)&by == 0:
+		return s, e, "not_invited"
+	case device && c.By != c.Speaker:
+		return s, e, "forbidden"
+	}
+	s.version++
+	e = event{s.version, c.Speaker, c.By, seat, c.Op}
+	switch {
+	case c.Op == "invite" || c.Op == "ask":
+		s.guests++
+		if e.Speaker = host + s.guests; c.Op == "ask" {
+			s.asking |= 1 << e.Speaker
+		} else {
+			s.invited |= 1 << e.Speaker
+		}
+	case c.Op == "end":
+		s.ended = true
+	case c.Op == "accept":
+		if s.asking&who == 0 {
+			codes = "not_seated"
+		}
+		s.asking, s.invited = s.asking&^who, s.invited|who
+	case s.asking&who != 0 && (c.Op == "kick" || c.Op == "leave"):
+		s.asking &^= who
+	case c.Op == "join":
+		if e.Seat = 0; c.Speaker != host {
+			e.Seat = 1 + slices.Index(s.seats[1:], seatState{})
+		}
+		switch {
+		case c.Speaker != host && s.invited&who == 0:
+			codes = "not_invited forbidden"
+		case seat >= 0:
+			codes = "seated"
+		case c.Speaker != host && e.Seat == 0:
+			codes = "full"
+		}
+		if s.seats[e.Seat] = (seatState{Speaker: c.Speaker}); s.silenced&who != 0 {
+			s.seats[e.Seat].MutedBy = host
+		}
+	case c.Op == "kick":
+		if s.invited&who == 0 {
+			codes = "not_invited forbidden"
+		}
+		if s.invited &^= who; seat >= 0 {
+			s.seats[seat] = seatState{}
+		}
+	case seat < 0:
+		codes = "not_seated"
+	case c.Op == "leave":
+		s.seats[seat] = seatState{}
+	case c.Op == "spotlight":
+		s.spotlight = c.Speaker
+	case c.Op == "mute":
+		if s.seats[seat].MutedBy != host {
+			s.seats[seat].MutedBy = c.By
+		}
+		if c.By == host && c.Speaker != host {
+			s.silenced |= who
+		}
+	case c.Op == "unmute":
+		if s.seats[seat].MutedBy == host && c.By != host {
+			codes = "forbidden"
+		}
+		s.seats[seat].MutedBy, s.silenced = 0, s.silenced&^who
+	case strings.HasPrefix(c.Op, "mic"):
+		s.seats[seat].MicOff = c.Op == "mic_off"
+	default:
+		s.seats[seat].Video = map[string]string{"screen_on": "screen", "video_off": "off"}[c.Op]
+	}
+	if !slices.ContainsFunc(s.seats[:], func(seat seatState) bool { return seat.Speaker == s.spotlight }) {
+		s.spotlight = 0
+	}
+	return s, e, codes
+}
+
+// checkOrder wants one order that fits every change, with the seats' numbers, the refusals' codes and all of a read.
+func checkOrder(_ *record, room *roomRecord, v *result) {
+	var history []porcupine.Operation
+	for _, c := range room.Changes {
+		if v.require(len(c.Answers) > 0, "no node ever answered %+v", c); len(c.Answers) > 0 {
+			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
+		}
+	}
+	result, search := porcupine.CheckOperationsVerbose(porcupine.Model{
+		Init: func() any { return seating{} },
+		Step: func(state, input, _ any) (bool, any) {
+			s, c := state.(seating), input.(change)
+			a := c.Answers[0]
+			_, code, _ := strings.Cut(a.Refusal, " ")
+			if c.Op == "read" {
+				return s.ended && code == "ended" || !s.ended && a.State == s.String(), s
+			}
+			next, e, codes := s.apply(c)
+			if codes != "" {
+				return slices.Contains(strings.Fields(codes), code), s
+			}
+			return a.Refusal == "" && a.Event == e, next
+		},
+	}, history, patience)
+	longest := slices.MaxFunc(append(slices.Concat(search.PartialLinearizations()...), nil), func(a, b []int) int { return len(a) - len(b) })
+	for i, op := range history {
+		if result != porcupine.Ok && !slices.Contains(longest, i) {
+			v.require(false, "the search for one order says %s, and gets as far as %+v", result, op.Input)
+			break
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"time"
+)
+
+// limits tries the API's limits that need no fault: tokens' lives, keys, the queue of asks, and the timeouts.
+func limits(s *trial) error {
+	s.talk(1) // A relay that receives nobody times nobody out.
+	s.tryExpiry()
+	s.tryAsks()
+	s.tryTimeouts()
+	return nil
+}
+
+func (s *trial) tryExpiry() {
+	const life = 4 * time.Second
+	token, err := s.command("token", "operator", fmt.Sprint("--life=", life))
+	s.must(err)
+	for _, want := range []int{200, 401} {
+		for node := range 3 {
+			s.claim("expires", "a token that lives for 4 s", want, s.settle(request{method: "GET", path: "/rooms", token: token}, node).status)
+		}
+		sleep(s.ctx, life+time.Second)
+	}
+}
+
+// tryAsks fills the queue with named viewers, and uses a key for two bodies.
+func (s *trial) tryAsks() {
+	const places = 16
+	r := s.roomOf(s.insist(request{method: "POST", path: "/rooms", token: s.admin, body: thinRoom}))
+	for i := range places + 1 {
+		viewer := decode[struct{ Token string }](s.insist(r.request(host, "POST", "/tokens", fmt.Sprintf(`{"speaker":0,"viewer":"v%d"}`, i))))
+		ask := r.request(host, "POST", "/asks", `{"name":"a"}`)
+		ask.token = viewer.Token
+		s.claim("asks", fmt.Sprint("ask ", i+1), map[bool]string{true: "full"}[i == places], decode[refusal](s.insist(ask)).Code)
+	}
+	for i, want := range []string{"", "key_reused"} {
+		q := r.request(host, "POST", "/changes", fmt.Sprintf(`{"op":"accept","speaker":%d}`, 2+i))
+		q.key = r.log.ID
+		s.claim("one_body", "a key's first body, and then another", want, decode[refusal](s.insist(q)).Code)
+	}
+}
+
+// tryTimeouts seats a host who never connects. The seat must be freed and the room ended, and neither too soon.
+func (s *trial) tryTimeouts() {
+	const seatTimeout, roomTimeout = 8 * time.Second, 15 * time.Second
+	opened := now()
+	r := s.roomOf(s.insist(request{method: "POST", path: "/rooms", token: s.admin, body: thinRoom}))
+	r.change(host, "join", host)
+	read := func() response {
+		s.wait(0.3) // within the host's rate limit
+		return s.insist(r.request(host, "GET", "", ""))
+	}
+	freed := eventually(func() bool { return stateOf(read()).seats[0].Speaker == 0 })
+	s.expect("times_out", freed && now()-opened >= seatTimeout, "a silent host's seat was freed: %v, after %s", freed, clock(now()-opened))
+	ended := eventually(func() bool { return decode[refusal](read()).Code == "ended" })
+	s.expect("times_out", ended && now()-opened >= roomTimeout, "an empty room has ended: %v, after %s", ended, clock(now()-opened))
+}

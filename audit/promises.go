@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// A promise is an entry of PROMISES.md, with the checks that speak for it.
+type promise struct {
+	title    string
+	evidence string // patterns of checks; CHECK@RUN counts only in such runs
+	gaps     string // what no run checks
+}
+
+// promises are in the order of their numbers, from P1.
+var promises = []promise{
+	{"Announced parts are never lost", "saved readable three_copies", ""},
+	{"Nor changed", "saved dates init", ""},
+	{"Numbers are contiguous", "numbers replay", ""},
+	{"Timestamps run on", "numbers", ""},
+	{"The replay and the download are whole", "replay download", ""},
+	{"What was said on air is recorded", "kept", ""},
+	{"Drains and upgrades lose nothing", "kept@restarts hold@restarts saved@restarts kept@*-drain", ""},
+	{"One bad store loses nothing", "two_copies saved@rounds saved@chaos saved@cold saved@disks saved@rot", ""},
+	{"A store refills itself", "three_copies", ""},
+	{"Acknowledged changes survive", "linearizable@rounds linearizable@chaos* linearizable@cold linearizable@disks", ""}, // P10
+	{"An old or empty disk catches up first", "no_rollback linearizable@rounds linearizable@cold linearizable@disks", "another cell's disk"},
+	{"A deletion is for good", "stays_deleted", ""},
+	{"A deleted recording leaves edges and disks", "unserved erased", ""},
+	{"Nothing else is deleted", "outlasts retained", ""},
+	{"An ended room's recording is served", "recording outlasts", ""},
+	{"A full disk loses nothing", "*@full*", ""},
+	{"A loss of power loses nothing", "saved@power readable@power linearizable@power returns@power outlasts@power stays_deleted@power", ""},
+	{"Seats are linearizable", "linearizable read_own", ""},
+	{"Followers are told the order", "told", "over 64 events behind"},
+	{"A kicked or muted speaker is absent", "absent video_absent", ""}, // P20
+	{"Their earlier words are kept", "kept@outage-* kept@single*", ""},
+	{"Relays stop forwarding them", "unforwarded", ""},
+	{"One key, one answer", "one_answer remembered one_body", ""},
+	{"Refusals have a code, and change nothing", "coded one_opening", ""},
+	{"A key opens one room", "one_room one_opening", ""},
+	{"An ended room stays ended", "ended spent_key all_ended", ""},
+	{"A kick is for good", "for_good no_rollback", ""},
+	{"Nine seats", "linearizable", ""},
+	{"The lists tell the truth", "listed recordings", ""},
+	{"Changes are quick", "change_delay", "the 4 s of every request"}, // P30
+	{"Outages free no seat", "told@*timeouts linearizable@*timeouts times_out", "a lost uplink"},
+	{"Webhooks", "hooked signed", ""},
+	{"The queue of asks", "asks", "the shares of addresses"},
+	{"Any cell answers for any room", "linearizable@cells* one_answer@cells* told@cells* read_own@cells*", "the 1.5 s"},
+	{"One key, one room, in several cells", "one_room@cells* one_room_apart", "cells that are added or removed"},
+	{"Within 4 s of live", "live", ""},
+	{"Holds of 3 s at most", "hold", ""},
+	{"Never backward", "forward final hold", ""},
+	{"No stale playlist, no denial", "fresh undenied", ""},
+	{"The feed decodes, and is on time", "decodes aligned", "the 80 ms"}, // P40
+	{"Speakers are in the feed", "present video_present", ""},
+	{"A lossy speaker delays nobody", "present@lossy live@lossy hold@lossy", "a late speaker"},
+	{"Feeds start and end", "starts closed", "the 5 s and the 2 s"},
+	{"All comes back by itself", "returns runs", ""},
+	{"Any edge serves any cell", "saved@cells* undenied@cells* fresh@cells*", "headers, and the 600 ms"},
+	{"400 ms under 5% loss", "speakers@lossy pictures@lossy", "links with delay and jitter; browsers"},
+	{"Speakers talk through outages", "speakers@outage-* speakers@backlog-*", ""},
+	{"A relay's death is short", "speakers@rounds speakers@single* pictures@rounds pictures@single*", "the half second"},
+	{"No storm", "calm", "signaling; 2,000 rooms"},
+	{"A join shows in 2 s", "unmuted", ""}, // P50
+	{"Other addresses, transports and codecs", "", "all"},
+	{"Existing rooms are not degraded", "", "all"},
+	{"Refusals are clear and quick", "capacity", ""},
+	{"The limit is not overshot", "capacity cap", ""},
+	{"A full cell survives a loss", "", "all"},
+	{"Admission closes before a disk is full", "closes reopens", ""},
+	{"20,000 rooms, 50,000 viewers", "", "all"},
+	{"Tokens are needed, and expire", "trespass expires", ""},
+	{"Tokens keep to their role", "trespass", ""},
+	{"Budgets are each caller's own", "", "all"}, // P60
+	{"Strangers get nothing", "", "all"},
+	{"Hostile media harms nobody", "", "all"},
+	{"Rotation", "dropped *@rotate*", ""},
+	{"A drained node exits", "drains saved@stores three_copies@stores", ""},
+	{"Members can be changed", "operates@members* operates@stores linearizable@members* saved@members* returns@members*", "that no room is interrupted"},
+	{"force-quorum loses nothing", "operates@force-quorum linearizable@force-quorum saved@force-quorum", ""},
+	{"Recovery", "all_ended operates@recover* saved@recover* readable@recover* outlasts@recover* stays_deleted@recover*", ""},
+	{"A backup restores", "restores operates@backup saved@backup readable@backup", ""},
+	{"A mistake destroys nothing", "saved@restored linearizable@restored returns@restored", "another cell's ledger; a newer format"},
+	{"A draining cell opens no room", "cell_drains", "cell remove"}, // P70
+	{"Readiness tells the truth", "readyz", "node list, capacity"},
+	{"kiteline up restarts nodes", "returns@cells-up saved@cells-up", ""},
+	{"Resources are bounded", "", "all"},
+	{"Timeouts do fire", "times_out", "the listing as disconnected"},
+	{"The retention deletes", "expired", ""},
+	{"An older build's data is served unchanged", "*@upgrade", ""},
+	{"Devices and the layout", "", "all"},
+	{"Slots run on", "", "all"},
+	{"Offers and WHIP", "", "all"},
+	{"Rooms leave a degraded node", "", "all"}, // P80
+	{"Speakers are told of trouble", "", "all"},
+	{"S3 and an outside etcd", "", "all"},
+}
+
+func (p promise) restsOn(check, run string) bool {
+	return slices.ContainsFunc(strings.Fields(p.evidence), func(pattern string) bool {
+		checks, runs, narrowed := strings.Cut(pattern, "@")
+		return matches(checks, check) && (!narrowed || matches(runs, run))
+	})
+}
+
+func isTimed(name string) bool {
+	for _, check := range checks {
+		if check.name == name {
+			return check.timed
+		}
+	}
+	return false
+}
+
+// judge says whether the promise held in the runs. A time limit that a starved run missed proves nothing either way,
+// and so leaves it not checked. So does a run that did not finish, unless a check failed before that.
+func (p promise) judge(runs []*run) (state, evidence string) {
+	var broken, doubtful []string
+	cases := 0
+	for _, r := range runs {
+		for name, v := range r.Results {
+			where := fmt.Sprintf("`%s` in `%s`", name, r.name)
+			switch {
+			case !p.restsOn(name, r.name):
+			case len(v.Broken) > 0 && isTimed(name) && r.Lag > maxLag:
+				doubtful = append(doubtful, where)
+			case len(v.Broken) > 0:
+				broken = append(broken, where)
+			case r.Failure == "":
+				cases += v.Checked
+			}
+		}
+	}
+	slices.Sort(broken)
+	slices.Sort(doubtful)
+	switch {
+	case broken != nil:
+		return "**broken**", strings.Join(broken, ", ")
+	case doubtful != nil:
+		return "not checked", "missed on a starved machine: " + strings.Join(doubtful, ", ")
+	case cases == 0:
+		return "not checked", ""
+	}
+	return "held", fmt.Sprint(cases, " cases")
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// A delivery is one webhook.
+type delivery struct {
+	Room   struct{ ID string }
+	Opened bool
+	Events []event
+	State  *struct {
+		Version int
+		Ended   bool
+	}
+}
+
+func (d delivery) ends() bool {
+	return d.State != nil && d.State.Ended || slices.ContainsFunc(d.Events, func(e event) bool { return e.Op == "end" })
+}
+
+func (s *trial) hooked(id string) *[]delivery {
+	list, _ := s.hooks.LoadOrStore(id, new([]delivery))
+	return list.(*[]delivery)
+}
+
+// learnHookKey reads the key that signs webhooks, which a rotation changes.
+func (s *trial) learnHookKey() error {
+	out, err := s.command("token", "webhook")
+	if err != nil {
+		return fmt.Errorf("reading the webhooks' key: %w: %s", err, out)
+	}
+	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(out, "whsec_"))
+	s.hookKey.Store(&key)
+	return err
+}
+
+// receiveHooks takes the webhooks, checks their signatures, and refuses one in twenty.
+func (s *trial) receiveHooks() error {
+	if err := s.learnHookKey(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port-1))
+	if err != nil {
+		return err
+	}
+	go func() {
+		_ = http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			body, err := io.ReadAll(req.Body)
+			if err != nil || rand.IntN(20) == 0 {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
+			mac := hmac.New(sha256.New, *s.hookKey.Load())
+			fmt.Fprintf(mac, "%s.%s.%s", req.Header.Get("Webhook-Id"), req.Header.Get("Webhook-Timestamp"), body)
+			s.expect("signed", strings.Contains(req.Header.Get("Webhook-Signature"), base64.StdEncoding.EncodeToString(mac.Sum(nil))), "a webhook is not signed: %s", body)
+			d := decode[delivery](response{body: body})
+			note(s.hooked(d.Room.ID), d)
+		}))
+	}()
+	return nil
+}
+
+// checkHooked wants the webhooks to tell just the acknowledged changes, in order, to the last. They may repeat.
+func checkHooked(_ *record, room *roomRecord, v *result) {
+	acknowledged := room.acknowledged()
+	at := 0
+	for i, d := range room.Hooked {
+		if v.require(i > 0 || d.Opened, "the first webhook does not say that it opened"); d.State != nil {
+			at = max(at, d.State.Version)
+		}
+		for _, e := range d.Events {
+			v.require(e.Version <= at+1 && e == acknowledged[e.Version], "after version %d came %+v, which was acknowledged as %+v", at, e, acknowledged[e.Version])
+			at = max(at, e.Version)
+		}
+	}
+	v.require(room.Orphaned != 0 || at == len(acknowledged), "the webhooks stopped at version %d of %d", at, len(acknowledged))
+}
