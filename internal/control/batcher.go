@@ -43,6 +43,8 @@ type Request struct {
 	Refusal   *api.Error
 	Event     room.Event     // The change that was made.
 	Placement room.Placement // Of the room that was opened.
+
+	heldSince clock.Time // see placeExits
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -148,6 +150,9 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			} else {
 				r.Event, r.Refusal = u.change(r)
 			}
+		}
+		if u.Exits && !u.placeExits(file.Seats.Version, byRoom[file.ID][0]) {
+			continue
 		}
 		if u.altered {
 			amendments, size = append(amendments, u.Amendment), size+u.Size()

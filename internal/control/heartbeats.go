@@ -13,6 +13,7 @@ import (
 
 // hear takes one heartbeat. It must wait for nothing, since the next is not read until it returns.
 func (s *server) hear(h heartbeat.Heartbeat, waited time.Duration) {
+	h.Relayed = min(h.Relayed, s.clock.Now()) // A relay whose clock is ahead will be set back.
 	if s.health.Hear(s.monotonic.Now(), waited, h) {
 		s.metrics.heartbeats.Observe(waited.Seconds())
 	}

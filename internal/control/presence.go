@@ -91,6 +91,9 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
 			}
 		}
+		s.cell.Open()
+		seats.PlaceExits(e.Room.Seats.Version, s.cell.Position(&e.Room.Placement))
+		s.cell.Close()
 		txns[i] = ledger.Vacate(e.Room, seats)
 	}
 	written, _, err := ledger.DoEach(ctx, s.ledger, txns)

@@ -10,7 +10,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -22,9 +21,6 @@ const (
 	// the cell about as much for one change as for twenty: a sync on each member, and
 	// a message to every mirror.
 	roundInterval = 25 * time.Millisecond
-	// headStart is how long changes wait when the ledger is back from an outage. It allows a
-	// mixer to find the new leader and make two reads.
-	headStart = 500 * time.Millisecond
 )
 
 // A queue brings requests to a batcher. All that arrive during one round make the
@@ -78,9 +74,6 @@ func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock
 		}
 		if err := batcher.Decide(ctx, kv, clock.Now(), requests); err != nil {
 			slog.Debug("a round of changes must be repeated", "err", err)
-			if time.Since(began) >= feed.Replayable { // The mixers now have a backlog.
-				yieldToMixers(ctx, kv)
-			}
 			lastRound = 0 // The ledger was away, which says nothing of its speed.
 		}
 		took := time.Since(began)
@@ -90,18 +83,6 @@ func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock
 		time.Sleep(max(interval-took, min(took, lastRound)-api.HedgeAfter))
 		lastRound = took
 	}
-}
-
-// yieldToMixers waits until the ledger is back from an outage, and then for headStart. That lets
-// the mixers pass their backlog through a seat check (see package publish) before a kick, a mute
-// or an ending that was asked for meanwhile can refuse it. No promise depends on this wait.
-func yieldToMixers(ctx context.Context, kv ledger.KV) {
-	for clock.Sleep(ctx, roundInterval) {
-		if _, err := ledger.LastAdmission(ctx, kv); err == nil {
-			break
-		}
-	}
-	clock.Sleep(ctx, headStart)
 }
 
 // fill adds to batch whatever is waiting. It waits only if batch is empty.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 )
@@ -28,6 +29,9 @@ type Report struct {
 	// video, up to 1 s. On a mixer it is parts that are ready to be cut, and on a
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
 	Lateness time.Duration `json:"lateness,omitempty"`
+	// Relayed is a relay's room clock, and Composed how many parts a mixer has composed. See [room.Position].
+	Relayed  clock.Time `json:"relayed,omitempty"`
+	Composed uint64     `json:"composed,omitempty"`
 	// Shelters says that some room's speakers are using this relay, its standby.
 	Shelters bool `json:"shelters,omitempty"`
 	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them

@@ -135,27 +135,41 @@ type Advance struct {
 	Head     feed.Head
 }
 
-// AnySeats is the SeatsRev of an advance whose parts [LastExits] has shown to be older than any kick or mute.
+// AnySeats is the SeatsRev of an advance whose parts have been shown to be older than any kick or mute.
 const AnySeats = 1 << 62
 
-// LastExits returns for each room the revision at which a speaker last went off the air,
-// or 0. Any exit that it misses was acknowledged after the call began. After an error it
-// returns what it had read.
-func LastExits(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error) {
+// A LastExit is the revision at which a speaker last went off the air in a room, and the room's seats as of the same read.
+type LastExit struct {
+	Rev   int64
+	Seats room.Seats
+}
+
+// LastExits reads the last exit of each room. Any exit that it misses was acknowledged after the call began.
+// It is zero for a room that has had none since its revision in known. After an error it returns what it had read.
+func LastExits(ctx context.Context, kv KV, ids []room.ID, known []int64) (exits []LastExit, _ error) {
 	for batch := range slices.Chunk(ids, HeadsPerTxn) {
 		gets := make([]Op, len(batch))
 		for i, id := range batch {
-			gets[i] = Get(ExitKey(id))
+			gets[i] = Nest(Txn{If: []Compare{NotSince(ExitKey(id), known[len(exits)+i])}, Else: []Op{Get(ExitKey(id)), Get(SeatsKey(id))}})
 		}
 		res, err := kv.Do(ctx, Txn{Then: gets})
 		if err != nil {
-			return revs, fmt.Errorf("check the seats of %d rooms: %w", len(batch), err)
+			return exits, fmt.Errorf("check the seats of %d rooms: %w", len(batch), err)
 		}
 		for _, got := range res.Ops {
-			revs = append(revs, got.Entry().Rev)
+			exits = append(exits, lastExit(got.Ops))
 		}
 	}
-	return revs, nil
+	return exits, nil
+}
+
+// lastExit decodes the reads of a room's exit and seats, if they were made. Seats that do not decode permit no part.
+func lastExit(reads []Result) (exit LastExit) {
+	if len(reads) == 2 {
+		exit.Rev = reads[0].Entry().Rev
+		exit.Seats, _ = Decode[room.Seats](reads[1].Entry())
+	}
+	return exit
 }
 
 // Verdict is the ledger's answer to an [Advance].
@@ -163,9 +177,9 @@ type Verdict struct {
 	// Committed says that Head is the one that was asked for. If it is false,
 	// either the advance never applies, or a later epoch has built on it.
 	Committed bool
-	// Head and SeatsRev are the room's as of the answer.
-	Head     Head
-	SeatsRev int64
+	// Head is the room's as of the answer, and so is Exit unless it was committed.
+	Head Head
+	Exit LastExit
 }
 
 // ErrVoid says that a pack was given up for lost before it was committed. None
@@ -182,12 +196,12 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	ops := make([]Op, len(advances), len(advances)+1)
 	values := make([][]byte, len(advances))
 	for i, a := range advances {
-		head, seats := HeadKey(a.Room), SeatsKey(a.Room)
+		head := HeadKey(a.Room)
 		values[i] = a.Head.Encode()
 		ops[i] = Nest(Txn{
 			If:   []Compare{Unchanged(head, a.From), NotSince(ExitKey(a.Room), a.SeatsRev)},
 			Then: []Op{Put(head, values[i])},
-			Else: []Op{Get(head), Get(seats)},
+			Else: []Op{Get(head), Get(ExitKey(a.Room)), Get(SeatsKey(a.Room))},
 		})
 	}
 	if len(advances) == 0 {
@@ -207,16 +221,16 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	verdicts := make([]Verdict, len(advances))
 	for i, a := range advances {
 		if res.Ops[i].OK {
-			verdicts[i] = Verdict{Committed: true, Head: Head{Head: a.Head, Rev: res.Rev}, SeatsRev: a.SeatsRev}
+			verdicts[i] = Verdict{Committed: true, Head: Head{Head: a.Head, Rev: res.Rev}}
 			continue
 		}
-		found, seats := res.Ops[i].Ops[0].Entry(), res.Ops[i].Ops[1].Entry()
+		found := res.Ops[i].Ops[0].Entry()
 		head, err := decodeHead(found)
 		if err != nil {
 			return nil, err
 		}
 		// Finding the very head that we asked for means that an earlier try got through.
-		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, SeatsRev: seats.Rev}
+		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, Exit: lastExit(res.Ops[i].Ops[1:])}
 	}
 	return verdicts, nil
 }

@@ -37,7 +37,7 @@ type roundReport struct {
 func (m *mixer) heartbeat() heartbeat.Report {
 	latest := m.latest.Load()
 	report := latest.Report
-	report.Lateness = max(report.Lateness, time.Since(latest.made)-round)
+	report.Lateness, report.Composed = max(report.Lateness, time.Since(latest.made)-round), m.composed.Load()
 	return report
 }
 

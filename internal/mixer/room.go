@@ -34,8 +34,11 @@ type Room struct {
 	engine  media.Engine
 	aligner *align.Aligner
 
-	seatsRev int64
-	ending   bool
+	seatsRev     int64
+	seatsVersion uint64
+	ending       bool
+	// reached is when the furthest part so far was due. It does not follow a clock that is set back.
+	reached clock.Time
 	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
 	bufferedFrom clock.Time
 
@@ -75,7 +78,7 @@ func NewRoom(id room.ID, profile feed.Profile, engine media.Engine) *Room {
 // Seat takes the room's seats as of a revision of the ledger, learned just now.
 func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 	if rev > r.seatsRev {
-		r.seatsRev, r.ending = rev, seats.Ended
+		r.seatsRev, r.seatsVersion, r.ending = rev, seats.Version, seats.Ended
 		r.aligner.Seat(now, &seats)
 	}
 }
@@ -180,9 +183,9 @@ func (d Draft) Encode(buf []byte) publish.Part {
 // encodes the draft, and gives that to the publisher.
 func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
-	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev}, encoder: t.encoder}
+	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seatsVersion}, encoder: t.encoder}
 	opens := t.next.Index() == 0
-	if r.ending && opens && t.next > 0 {
+	if r.ending && opens && t.next > 0 && (r.adrift(now) || !r.aligner.Lingers(r.start(t.next+1))) {
 		t.number, p.Last = 0, true
 		return p
 	}
@@ -199,8 +202,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	r.aligner.Forget(t.committedTo)
 	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))
-	p.Cursors = r.aligner.Cursors()
 	t.next++
+	r.reached = max(r.reached, r.start(t.next).Add(Deadline))
+	p.Cursors, p.Position.Relayed = r.aligner.Cursors(), r.reached
 	return p
 }
 

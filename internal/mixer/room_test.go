@@ -48,6 +48,7 @@ func (s *show) change(op room.Op, who room.Speaker) {
 	if s.seats, _, err = s.seats.Apply(room.Change{Op: op, Speaker: who, By: room.Host}); err != nil {
 		s.t.Fatal(err)
 	}
+	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
 }
 
@@ -280,20 +281,68 @@ func TestALongerOutageKeepsItsBeginningAndCostsOneSkip(t *testing.T) {
 	}
 }
 
-func TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse(t *testing.T) {
-	s := started(t)
-	s.standStill(30 * time.Second)
-	s.change(room.Kick, 2)
-	s.refuse()
-	s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
-	s.refuse() // Nor does a second one lose anything.
-	s.cut()
-	got := strings.ReplaceAll(strings.Join(s.commit(), "\n"), "*", "")
-	for picture := 4; picture < 148; picture++ {
-		if n := strings.Count(got, fmt.Sprintf("[%d]", picture)); n != 1 {
-			t.Fatalf("the host's picture %d is in the feed %d times, alone:\n%s", picture, n, got)
+func TestARefusalAtTheEndOfAnOutageKeepsEveryoneUpToTheExit(t *testing.T) {
+	for name, exit := range map[string]struct {
+		position       time.Duration // before the kick
+		together, gone int           // the guest's last picture, and the first that must lack them
+	}{
+		"a fresh position": {0, 150, 154}, "an old position": {20 * time.Second, 50, 54}, "no position": {time.Duration(opening), 3, 4},
+	} {
+		s := started(t)
+		s.standStill(30 * time.Second)
+		s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
+		s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now.Add(-exit.position)})
+		s.wait(2 * time.Second) // The guest's relay has not heard of the kick, and goes on.
+		s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+		s.refuse()
+		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+		s.refuse() // Nor does a second one lose anything.
+		s.cut()
+		got := strings.Join(s.commit(), "\n")
+		for picture := 4; picture < 158; picture++ {
+			both, alone := strings.Count(got, fmt.Sprintf("[%d %[1]d]", picture)), strings.Count(got, fmt.Sprintf("[%d]", picture))
+			if both+alone != 1 || picture <= exit.together && both == 0 || picture >= exit.gone && alone == 0 {
+				t.Fatalf("with %s, the host's picture %d is in the feed %d times with the guest's, and %d alone:\n%s", name, picture, both, alone, got)
+			}
 		}
 	}
+}
+
+func TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid(t *testing.T) {
+	for name, resume := range map[string]func(*show){"the same mixer": func(*show) {}, "a successor": (*show).takeOver} {
+		s := started(t)
+		s.wait(4 * time.Second)
+		s.change(room.End, 0)
+		resume(s)
+		s.wait(time.Second)
+		s.cut()
+		lines := s.commit()
+		if got := strings.Join(lines, "\n"); !strings.Contains(got, "[23 23]") || strings.Contains(got, "[26") || lines[len(lines)-1] != "end" {
+			t.Errorf("with %s, the feed of a room that ended at picture 25 is\n%s", name, got)
+		}
+	}
+}
+
+func TestAMuteThatIsUndoneWhileTheFeedIsBehindLeavesOutOnlyItsOwnTime(t *testing.T) {
+	s := started(t)
+	s.wait(2 * time.Second)
+	s.change(room.Mute, 2)
+	s.wait(time.Second)
+	s.change(room.Unmute, 2)
+	s.wait(200 * time.Millisecond)
+	s.cameras[1].RequestKeyframe()
+	s.wait(2 * time.Second)
+	s.expect(
+		"1.1 [4 4] [5 5]",
+		"2.0 [6 6]* [7 7] [8 8]",
+		"2.1 [9 9] [10 10]",
+		"3.0 [11 11]* [12 12] [13 13]",
+		"3.1 [14]* [15]",
+		"4.0 [16]* [17] [18]",
+		"4.1 [19] [20]",
+		"5.0 [21]* [22 22]* [23 23]",
+		"5.1 [24 24] [25 25]",
+		"6.0 [26 26]* [27 27] [28 28]")
 }
 
 func TestARefusedSkipIsMadeAgain(t *testing.T) {

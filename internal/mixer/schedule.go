@@ -71,6 +71,7 @@ func (m *mixer) cutDue() {
 // cut runs on a cutter.
 func (m *mixer) cut(o order) {
 	draft, r := o.compose(m.node.Clock.Now())
+	draft.Position.Mixer, draft.Position.Composed = m.node.Run, m.composed.Add(1)
 	finish := func() {
 		if r.cut {
 			m.publisher.Add(draft.Encode(publish.Buffer()))

@@ -168,6 +168,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 }
 
 func (r *relay) report() (report heartbeat.Report) {
+	report.Relayed = r.node.Clock.Now()
 	for _, l := range r.loops {
 		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
 		report.Shelters = report.Shelters || l.shelters.Load()

@@ -49,9 +49,9 @@ func (h History) with(e Event) History {
 	return slices.Concat(h, packed, History(e.Name))
 }
 
-// Public returns s as a client is shown it, without its history or the origins of its asks.
+// Public returns s as a client is shown it, without its history, its exits or the origins of its asks.
 func (s Seats) Public() Seats {
-	s.History, s.Asking = nil, slices.Clone(s.Asking)
+	s.History, s.Exits, s.Asking = nil, Exits{}, slices.Clone(s.Asking)
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}
 	}

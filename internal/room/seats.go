@@ -132,6 +132,9 @@ type Seat struct {
 // Live reports whether the seat's sound and picture may be shown.
 func (s Seat) Live() bool { return s.Speaker != Nobody && s.MutedBy == Nobody }
 
+// endsIn reports whether the seat has a spell on air that is over in a later state of it.
+func (s Seat) endsIn(later Seat) bool { return s.Live() && (!later.Live() || later.Since != s.Since) }
+
 // Seats is a room's state after Version changes. The zero value is a new room.
 type Seats struct {
 	Version   uint64         `json:"version"`
@@ -144,12 +147,13 @@ type Seats struct {
 	Peak      int            `json:"peak,omitempty"`      // the most seats that were ever taken at once
 	Ended     bool           `json:"ended,omitempty"`
 	History   History        `json:"history,omitempty" hidden:"true"`
+	Exits     Exits          `json:"exits,omitzero" hidden:"true"`
 }
 
 // Silences reports whether a spell on air in earlier is over in s.
 func (s *Seats) Silences(earlier *Seats) bool {
 	for i, was := range earlier.Seat {
-		if was.Live() && (!s.Seat[i].Live() || s.Seat[i].Since != was.Since) {
+		if was.endsIn(s.Seat[i]) {
 			return true
 		}
 	}
@@ -198,6 +202,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	if next.Find(next.Spotlight) < 0 {
 		next.Spotlight = Nobody
 	}
+	next.noteExits(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }

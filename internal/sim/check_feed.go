@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -146,13 +147,22 @@ func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues
 		f.mixedAt = at
 	}
 
-	// The speaker must have been on air when the part was composed. That is stricter than the
-	// promise, which counts from the acknowledgement, and asks only about the part's first frame.
-	if now := s.versions[k.seats].Seat[seat]; now.Speaker != who || !now.Live() {
+	// The speaker must have been on air when the part was composed or, if it was composed late, when the relays had
+	// all of it. That is stricter than the promise, which counts from the acknowledgement, and asks only about the part's first frame.
+	now := s.versions[k.seats].Seat[seat]
+	if now.Speaker != who || !now.Live() || f.captured < s.versions[now.Since].at {
+		now = s.versions[min(k.seats, s.versionAt(k.At.Add(c.profile.Duration(k.Part)+maxMixError)))].Seat[seat]
+	}
+	if now.Speaker != who || !now.Live() {
 		c.breach(Absent, "room %s: speaker %d is off air at version %d, and in part %d", s.id, who, k.seats, len(s.parts)-1)
 	} else if onAir := s.versions[now.Since].at; f.captured < onAir {
 		c.breach(Absent, "room %s: speaker %d's %s %d was captured %v before they went on air", s.id, who, f.kind, f.number, onAir.Sub(f.captured))
 	}
+}
+
+// versionAt returns the version of the seats that the ledger held at a time.
+func (s *show) versionAt(t clock.Time) int {
+	return max(0, sort.Search(len(s.versions), func(i int) bool { return s.versions[i].at > t })-1)
 }
 
 // checkSaved reads the whole feed back through its index.

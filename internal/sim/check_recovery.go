@@ -48,6 +48,18 @@ func (s *show) witnessJump(by time.Duration) {
 	}
 }
 
+// checkLedgerQueue checks that an overload has not fed itself: at its end, the ledger has little left to do.
+// A pause or a cut may release any number of old transactions, so runs with faults are not judged.
+func (c *cell) checkLedgerQueue() {
+	var queued time.Duration
+	for _, j := range c.etcd.process.cpu.queue {
+		queued += j.cost
+	}
+	if c.result.Faults == 0 && queued > promptly/2 {
+		c.breach(Progress, "the ledger still has %v of work queued", queued)
+	}
+}
+
 // checkNodes checks that a live room's relay, standby and mixer are running, and not marked down.
 func (s *show) checkNodes() {
 	c, p := s.cell, s.placement

@@ -32,8 +32,9 @@ type mixerNode struct {
 	publisher   *publish.Publisher
 	assignments []*assignment
 	// cutter is the CPU time that composes and encodes. The rounds do not wait for it.
-	cutter  server
-	cutting *assignment
+	cutter   server
+	cutting  *assignment
+	composed uint64
 }
 
 // An assignment is one room on one mixer, for one epoch.
@@ -65,7 +66,7 @@ func (m *mixerNode) report() (report heartbeat.Report) {
 		}
 	}
 	now := m.clock()
-	report.SaveLatency = m.publisher.SaveLatency(now)
+	report.SaveLatency, report.Composed = m.publisher.SaveLatency(now), m.composed
 	report.Backlog = slices.ContainsFunc(m.assignments, func(p *assignment) bool { return p.claimed && !p.over && p.HasBacklog(now) })
 	for _, p := range m.assignments {
 		if p.ready != 0 && !p.over && !p.urgency.CatchingUp() {
@@ -126,6 +127,8 @@ func (m *mixerNode) cutNext() {
 	}
 	m.cutting = next
 	part := next.Cut(now).Encode(nil)
+	m.composed++
+	part.Position.Mixer, part.Position.Composed = m.self.Run, m.composed
 	m.cutter.submit(m.cell.costOfRoom(feed.SegmentDuration/feed.PartsPerSegment), func() {
 		m.publisher.Add(part)
 		m.cutting, next.ready = nil, 0

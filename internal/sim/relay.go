@@ -94,10 +94,11 @@ func (c *cell) bootRelay(p *process) {
 }
 
 func (r *relay) report() heartbeat.Report {
-	if r.tickDue == 0 {
-		return heartbeat.Report{Lateness: r.lateness}
+	report := heartbeat.Report{Lateness: r.lateness, Relayed: r.world.now}
+	if r.tickDue != 0 {
+		report.Lateness = max(r.lateness, r.monotonic().Sub(r.tickDue))
 	}
-	return heartbeat.Report{Lateness: max(r.lateness, r.monotonic().Sub(r.tickDue))}
+	return report
 }
 
 // wake queues a tick behind the relay's unfinished work.

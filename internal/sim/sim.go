@@ -237,6 +237,7 @@ func (c *cell) run() Result {
 	c.runFor(troubleTime)
 	c.healed = true
 	c.note("all is healed")
+	c.checkLedgerQueue()
 	c.runFor(recoveryTime)
 	for _, id := range slices.Sorted(maps.Keys(c.shows)) {
 		c.shows[id].checkOpening()

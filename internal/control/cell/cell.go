@@ -123,6 +123,22 @@ func (c *Cell) Holder(post room.Post) *Node {
 	return nil
 }
 
+// Position returns how far a room's nodes have reported its media to be. Either of its relays may have dated
+// a packet, so the one that is further behind counts.
+func (c *Cell) Position(p *room.Placement) room.Position {
+	report := func(post room.Post) (report heartbeat.Report) {
+		if n := c.Assignee(post); n != nil {
+			report = n.Report
+		}
+		return report
+	}
+	at := room.Position{Relayed: report(p.Relay).Relayed, Mixer: p.Mixer.Run, Composed: report(p.Mixer).Composed}
+	if !p.Standby.Vacant() {
+		at.Relayed = min(at.Relayed, report(p.Standby).Relayed)
+	}
+	return at
+}
+
 // Suspect reports whether a node should be given no work that can wait or go elsewhere.
 func (c *Cell) Suspect(n *Node) bool {
 	return n.Missing() || n.State == ledger.Degraded || n.Health.Strained

@@ -42,8 +42,11 @@ type Aligner struct {
 	video    [room.MaxSeats]room.VideoSource
 	speakers []*speaker
 	spells   [room.MaxSeats]spell
-	cursors  [room.MaxSeats]cursor
-	rewound  bool // the cursors may be another mixer's
+	// ended are the spells that are over, oldest first, and that a feed which is behind may still owe some parts.
+	ended   []endedSpell
+	version uint64 // of the seats
+	cursors [room.MaxSeats]cursor
+	rewound bool // the cursors may be another mixer's
 
 	composition media.Composition
 	report      Report
@@ -54,6 +57,14 @@ type spell struct {
 	speaker room.Speaker
 	since   uint64     // room.Seat.Since; 0 if the seat is not on air
 	from    clock.Time // nothing captured earlier is mixed
+}
+
+// An endedSpell is in the parts that end by a time, and in no later one.
+type endedSpell struct {
+	spell
+	seat  int
+	video room.VideoSource
+	until clock.Time
 }
 
 // A Report is what an Aligner has to say since it was last asked.
@@ -84,10 +95,22 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 	return &Aligner{profile: profile, engine: engine}
 }
 
-// Seat takes the room's seats, which were learned just now. Whoever is off air
-// is in no part composed from here on, whatever time that part covers.
+// Seat takes the room's seats, which were learned just now. Whoever is off air is in no
+// part composed from here on, but for those that precede the position of their exit.
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
-	a.featured = seats.Featured()
+	for _, exit := range seats.Exits.Latest {
+		if exit.Version <= a.version {
+			continue
+		}
+		ended := endedSpell{a.spells[exit.Seat], exit.Seat, exit.Video, min(now, exit.Relayed).Add(-maxShift)}
+		if ended.since != exit.Since {
+			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin)} // Only a cursor can say that it began earlier.
+		}
+		a.ended = append(a.ended, ended)
+	}
+	if a.version = seats.Version; !seats.Ended {
+		a.featured = seats.Featured()
+	}
 	for i, seat := range seats.Seat {
 		a.video[i] = seat.Video
 		if !seat.Live() {
@@ -96,6 +119,21 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 			a.spells[i] = spell{seat.Speaker, seat.Since, now.Add(entryMargin)}
 		}
 	}
+}
+
+// Lingers reports whether the part that ends at a time holds anyone who has since gone off the air.
+func (a *Aligner) Lingers(end clock.Time) bool {
+	return slices.ContainsFunc(a.ended, func(e endedSpell) bool { return end <= e.until })
+}
+
+// spellAt returns a seat's spell and the source of its video, for the part that ends at a time.
+func (a *Aligner) spellAt(seat int, end clock.Time) (spell, room.VideoSource) {
+	for _, e := range a.ended {
+		if e.seat == seat && end <= e.until && e.since >= a.cursors[seat].since {
+			return e.spell, e.video
+		}
+	}
+	return a.spells[seat], a.video[seat]
 }
 
 // Receive keeps a copy of a run. It does not ask for a seat, since
@@ -137,8 +175,9 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 	for i := range c.Frames {
 		c.Frames[i] = c.Frames[i][:0]
 	}
-	for seat, spell := range a.spells {
+	for seat := range a.spells {
 		cur := &a.cursors[seat]
+		spell, video := a.spellAt(seat, at.Add(g.length()))
 		if cur.since != spell.since {
 			*cur = cursor{since: spell.since, from: spell.from}
 		}
@@ -153,10 +192,10 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
-		if a.video[seat] == room.NoVideo {
+		if video == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.
 		} else {
-			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, a.video[seat], cur, g)
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, cur, g)
 		}
 		s.play(c, seat, cur, g)
 	}
@@ -167,6 +206,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 // Forget drops what only parts that start before a time could use. The caller
 // will not rewind to any of those.
 func (a *Aligner) Forget(before clock.Time) {
+	a.ended = slices.DeleteFunc(a.ended, func(e endedSpell) bool { return e.until < before })
 	a.speakers = slices.DeleteFunc(a.speakers, func(s *speaker) bool {
 		s.forget(before.Add(-a.Reach()))
 		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })

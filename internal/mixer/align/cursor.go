@@ -188,6 +188,7 @@ func (a *Aligner) Rewind(cursors []byte) {
 // Jump says that the next part does not start where the last one ended. The
 // cursors keep their places: it may be only our own clock that was wrong.
 func (a *Aligner) Jump() {
+	a.ended = nil
 	for i := range a.cursors {
 		a.cursors[i].audioEnd = 0
 	}

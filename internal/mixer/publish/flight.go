@@ -255,12 +255,13 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 		case verdicts[i].Committed:
 			f.head = verdicts[i].Head
 			p.committed(s)
+		case verdicts[i].Head.Rev != f.head.Rev:
+			f.head, f.cleared = verdicts[i].Head, 0 // None of the parts continues this head.
+			p.refuse(f, verdicts[i].Exit.Rev)
+		case f.clear(s.first+feed.Part(len(s.refs)), &verdicts[i].Exit):
+			p.repack(f)
 		default:
-			if verdicts[i].Head.Rev != f.head.Rev {
-				f.cleared = 0 // None of the parts continues this head.
-			}
-			f.head = verdicts[i].Head
-			p.refuse(f, verdicts[i].SeatsRev)
+			p.refuse(f, verdicts[i].Exit.Rev)
 		}
 	}
 }

@@ -6,8 +6,8 @@
 // committed, so an outage of the ledger or the stores only delays them.
 //
 // If a part was composed under seats from which a speaker has since gone off the
-// air, it and those behind it are dropped, and the room is told again where to
-// resume. So taking over and being refused are one and the same to a room.
+// air, and cannot be shown to precede that, it and those behind it are dropped, and the
+// room is told again where to resume. So taking over and being refused are one and the same to a room.
 //
 // [Publisher] is the state machine, which is handed the time and does no I/O.
 // [Service] drives it.
@@ -34,8 +34,11 @@ type Part struct {
 	// Turn is that of the room's last Resume. Parts of earlier turns are dropped.
 	Turn   uint64
 	Number feed.Part
-	// SeatsRev is the revision of the seats under which the part was composed.
-	SeatsRev int64
+	// SeatsRev and SeatsVersion name the seats under which the part was composed.
+	SeatsRev     int64
+	SeatsVersion uint64
+	// Position is when the part was due, and its place among those that its mixer has composed.
+	Position room.Position
 	// Data passes to the publisher, and is best taken from [Buffer]. With no
 	// Data and Last set, the feed ends before Number.
 	Data []byte

@@ -75,6 +75,13 @@ func (w *world) kick(id room.ID) {
 	w.must(err)
 }
 
+// kickAt is a kick whose position is after so many of a mixer's parts.
+func (w *world) kickAt(id room.ID, mixer, composed uint64) {
+	seats := room.Seats{Version: 1, Exits: room.Exits{Latest: []room.Exit{{Version: 1, Position: room.Position{Mixer: mixer, Composed: composed}}}}}
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), seats), ledger.Put(ledger.ExitKey(id), nil)}})
+	w.must(err)
+}
+
 // wantFeed checks what a viewer would get of a room.
 func (w *world) wantFeed(id room.ID, want string) ledger.Head {
 	w.t.Helper()
@@ -126,6 +133,7 @@ func (m *mixer) add(id room.ID, letters string) {
 		if part.Number == 0 {
 			part.Anchor = 1
 		}
+		part.Position = room.Position{Mixer: m.writer, Composed: uint64(part.Number) + 1}
 		m.Add(part)
 		m.next[id] = Part{Room: id, Turn: part.Turn, SeatsRev: part.SeatsRev, Number: part.Number + 1}
 	}
@@ -197,6 +205,26 @@ func TestPartsFromBeforeAKickOutliveAnOutageOfTheStores(t *testing.T) {
 	w.storesDown = false
 	m.want("red committed 8, red committed 11, red committed 12")
 	w.wantFeed("red", "^abcdefghijkL")
+}
+
+func TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition(t *testing.T) {
+	for _, storesDown := range []bool{false, true} { // The commit finds the kick, or else a seat check does.
+		w, m := started(t)
+		w.storesDown = storesDown
+		m.add("red", "abcdefghijkl")
+		m.add("blue", "xy")
+		w.kickAt("red", 1, 10)
+		w.kickAt("blue", 7, 10) // It says nothing of this mixer's parts.
+		m.settle()
+		m.settle()
+		w.storesDown = false
+		m.add("red", "KL")
+		m.add("blue", "XY")
+		m.settle()
+		m.settle()
+		w.wantFeed("red", "^abcdefghijKL")
+		w.wantFeed("blue", "^XY")
+	}
 }
 
 func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {

@@ -23,6 +23,9 @@ import (
 // was said before. So while a room's commits are held up, the same comparison is made
 // by a read: the seat check. A part that has passed one is cleared, and its commit
 // compares only the head.
+//
+// An exit may still get to the ledger first. It then carries its own proof, a position
+// that preceded it (see [room.Position]), and the parts up to there are cleared all the same.
 
 // checkInterval is how often held-up rooms are checked, and how long a part must have
 // waited to count as held up. A healthy commit takes a third of that.
@@ -56,6 +59,7 @@ func (p *Publisher) seatCheck(now clock.Time) Job {
 		f := p.feeds[id]
 		if f.head.Next < f.overdue && f.clearedParts() < len(f.parts) && !f.keepingUp() {
 			job.rooms, job.checks = append(job.rooms, id), append(job.checks, check{f, f.turn, f.next()})
+			job.fences = append(job.fences, f.fence(len(f.parts)))
 		}
 		f.overdue = f.next()
 	}
@@ -74,13 +78,14 @@ type check struct {
 
 type checkJob struct {
 	rooms  []room.ID
+	fences []int64
 	checks []check
 
-	exits []int64 // of as many rooms as were read
+	exits []ledger.LastExit // of as many rooms as were read
 }
 
 func (j *checkJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) (err error) {
-	j.exits, err = ledger.LastExits(ctx, kv, j.rooms)
+	j.exits, err = ledger.LastExits(ctx, kv, j.rooms, j.fences)
 	return err
 }
 
@@ -89,10 +94,24 @@ func (j *checkJob) finish(p *Publisher, _ clock.Time) {
 	for i, exit := range j.exits {
 		switch c, f := j.checks[i], j.checks[i].feed; {
 		case c.turn != f.turn || c.before <= f.head.Next:
-		case exit <= f.fence(int(c.before-f.head.Next)):
-			f.cleared = max(f.cleared, c.before)
+		case f.clear(c.before, &exit):
 		case !f.committing: // Otherwise the commit may have applied before the exit, and its answer decides.
-			p.refuse(f, exit)
+			p.refuse(f, exit.Rev)
 		}
 	}
+}
+
+// clear takes the last exit as it was read after the parts before a number had been composed. It clears those
+// of them that precede every exit, and reports whether that is all.
+func (f *feedState) clear(before feed.Part, exit *ledger.LastExit) bool {
+	for _, part := range f.parts[f.clearedParts():] {
+		if part.Number >= before {
+			break
+		}
+		if exit.Rev > part.SeatsRev && !exit.Seats.Permits(part.SeatsVersion, part.Position) {
+			return false
+		}
+		f.cleared = part.Number + 1
+	}
+	return true
 }

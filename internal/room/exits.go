@@ -1,0 +1,88 @@
+package room
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// maxExits bounds a room's record of exits. It is an ending of a full room, and about as many changes before that.
+const maxExits = 20
+
+// A Position says how far a room's media has got, in two ways. Either may be zero, for unknown.
+//
+// An exit's position is made of what the room's nodes had reported to the control node that then wrote the exit.
+// So it precedes the exit as a cause does its effect, whatever any clock says.
+type Position struct {
+	// Relayed is a time on the relays' own clocks, which are the ones that date the packets.
+	Relayed clock.Time `json:"relayed,omitempty"`
+	// Composed counts the parts, of all rooms, that the mixer whose run is Mixer has composed.
+	Mixer    uint64 `json:"mixer,omitempty"`
+	Composed uint64 `json:"composed,omitempty"`
+}
+
+// Precedes reports whether p is surely no later than q.
+func (p Position) Precedes(q Position) bool {
+	return p.Relayed != 0 && p.Relayed <= q.Relayed || p.Mixer != 0 && p.Mixer == q.Mixer && p.Composed <= q.Composed
+}
+
+// An Exit is the end of a spell on air: by a kick, a mute, a leave or the room's end.
+// The feed keeps the speaker in the parts that precede its position, however late those are composed or committed.
+type Exit struct {
+	Version uint64 `json:"version"` // of the change
+	Seat    int    `json:"seat"`
+	// These are as the seat had them.
+	Speaker Speaker     `json:"speaker"`
+	Since   uint64      `json:"since"`
+	Video   VideoSource `json:"video,omitempty"`
+
+	Position
+}
+
+// Exits are a room's latest exits.
+type Exits struct {
+	// Latest holds every exit after the version Forgotten, oldest first.
+	Latest    []Exit `json:"latest,omitempty"`
+	Forgotten uint64 `json:"forgotten,omitempty"`
+}
+
+// forget drops the first n exits.
+func (x *Exits) forget(n int) {
+	if n > 0 {
+		x.Latest, x.Forgotten = x.Latest[n:], x.Latest[n-1].Version
+	}
+}
+
+// noteExits records the spells of earlier that the last change has ended. They have no position yet.
+func (s *Seats) noteExits(earlier *Seats) {
+	for i, was := range earlier.Seat {
+		if was.endsIn(s.Seat[i]) {
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, Video: was.Video}
+			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
+		}
+	}
+	s.Exits.forget(len(s.Exits.Latest) - maxExits)
+}
+
+// PlaceExits gives a position to the exits after a version, and forgets those that are older than any backlog.
+// The position must have been reported before s is written.
+func (s *Seats) PlaceExits(after uint64, at Position) {
+	s.Exits.Latest = slices.Clone(s.Exits.Latest)
+	old := 0
+	for i := range s.Exits.Latest {
+		if exit := &s.Exits.Latest[i]; exit.Version > after {
+			exit.Position = at
+		} else if i == old && at.Relayed.Sub(exit.Relayed) > 2*feed.MaxBacklog {
+			old++
+		}
+	}
+	s.Exits.forget(old)
+}
+
+// Permits reports whether a part that was composed under an earlier version of the seats, at a position,
+// precedes every exit since.
+func (s *Seats) Permits(version uint64, at Position) bool {
+	return s.Exits.Forgotten <= version && version < s.Version &&
+		!slices.ContainsFunc(s.Exits.Latest, func(exit Exit) bool { return exit.Version > version && !at.Precedes(exit.Position) })
+}

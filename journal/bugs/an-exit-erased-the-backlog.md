@@ -1,0 +1,24 @@
+# A kick, a mute or an end erased what was said before it
+
+**Found by** the audit, and a tester of the feed.
+
+**How it showed.** After two control nodes had been paused for 12 s, recordings stopped 11 to 12 s before their hosts asked for the end. A kick took 10 to 23 s of that
+speaker. An end also cut off all that a late feed was behind by, as after a takeover.
+
+**Cause.** An exit had a revision and nothing else, so it refused every part that no seat check had cleared, and those were composed again without the speaker.
+Control waited 500 ms after an outage to let the checks go first, but only on a node that had seen its own round fail.
+
+**Fix.** Each exit is stored in the seats with a position: how many parts the room's mixer had composed, and the lower of its two relays' clocks, as their heartbeats had already
+told the control node that writes it. Both precede the exit by causality. Parts up to the first are committed as they are. Parts that end 300 ms before the second
+keep the speaker, also when they are composed later, or by a successor. The relays' clocks are the ones that date the packets, so no two clocks have to agree; control's
+and the mixer's can only lower the position. An exit with no position refuses everything, as before. The wait of 500 ms is gone.
+
+**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long. Speed was not measured.
+
+**Test.** `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer,
+and `TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition` in the publisher.
+
+**Tests that changed.** `TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse` demanded the loss. Its successor, `...KeepsEveryoneUpToTheExit`, demands the same of an exit with no position,
+and otherwise the guest's presence up to the position and absence after it. The simulation demanded that a speaker be on air when their part is composed. For a part that is composed later it
+now demands that they were on air, in true time, 300 ms after the part's end. Its planted bug "slow transactions are sent again" had been found only through this defect,
+so it has a new check: the ledger's queue must be short at the end of an overload.
