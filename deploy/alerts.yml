@@ -5,10 +5,10 @@ groups:
   - name: saved
     rules:
       - alert: KitelineCopiesMissing
-        expr: kiteline_store_wanting_packs > 0
+        expr: kiteline_store_wanting_packs != 0
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} cannot restore packs that belong on it. Bring the other stores back."}
+        annotations: {summary: "{{ $labels.instance }} lacks packs that belong on it. If the count does not fall, bring the other stores back."}
       - alert: KitelineLedgerRefused
         expr: kiteline_ledger_refused > 0
         labels: {severity: page}

@@ -175,11 +175,19 @@ func request(t *testing.T, method, url, token, body string) (status int, answer 
 // eventually waits for something that must happen, however slow the machine is.
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+	if !within(time.Minute, done) {
+		t.Fatalf("gave up waiting for %s", what)
+	}
+}
+
+// within reports whether done becomes true in time.
+func within(limit time.Duration, done func() bool) bool {
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
+			return false
 		}
 	}
+	return true
 }
 
 func must[T any](v T, err error) T {

@@ -32,10 +32,10 @@ func ffmpegFrom(t *testing.T, input []byte, args ...string) []byte {
 	return out
 }
 
-// segments returns how many segments a room's recording has, and whether it has ended.
+// segments returns how many whole segments a room's recording has, and whether it has ended.
 func (c *cell) segments(id room.ID) (count int, ended bool) {
 	replay := download(c.t, c.file(id, "replay.m3u8"))
-	return bytes.Count(replay, []byte("#EXTINF")), bytes.HasSuffix(replay, []byte("#EXT-X-ENDLIST\n"))
+	return bytes.Count(replay, []byte("#EXTINF:1.000,")), bytes.HasSuffix(replay, []byte("#EXT-X-ENDLIST\n"))
 }
 
 func (c *cell) letRun(id room.ID, seconds int) {

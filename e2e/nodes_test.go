@@ -157,6 +157,14 @@ func (c *cell) openShowAt(site string, speakers int) room.ID {
 	return r.ID
 }
 
+// recordShow opens a room, lets it run, ends it, and returns its segments.
+func (c *cell) recordShow(seconds int) (room.ID, [][]byte) {
+	id := c.openShow(1)
+	c.letRun(id, seconds)
+	c.end(id)
+	return id, c.announced(id)
+}
+
 // tryDownload returns the body at url, if the server is up and answers 200 promptly.
 func tryDownload(url string) (body []byte, ok bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
@@ -217,6 +225,13 @@ func killNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGKILL, nodes) }
 
 // stopNodes is killNodes with SIGTERM.
 func stopNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGTERM, nodes) }
+
+// wipeNodes empties the folders of stopped nodes.
+func wipeNodes(nodes ...*manualNode) {
+	for _, n := range nodes {
+		check(os.RemoveAll(n.dir))
+	}
+}
 
 func signalAndWait(signal os.Signal, nodes []*manualNode) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *manualNode) bool { return !n.running() })

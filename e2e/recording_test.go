@@ -21,6 +21,9 @@ func (c *cell) checkRecording(id room.ID, segments int) {
 	for n := range segments {
 		want = append(want, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
 	}
+	if half := fmt.Sprint(segments, ".0.m4s"); bytes.Contains(download(c.t, c.file(id, "replay.m3u8")), []byte("\n"+half)) {
+		want = append(want, download(c.t, c.file(id, half))...)
+	}
 	if got := download(c.t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
 		c.t.Errorf("the download has %d bytes, and differs from the %d of the segments", len(got), len(want))
 	}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kiteline.dev/kiteline/internal/fetch"
 )
 
@@ -22,6 +24,8 @@ const (
 	// stepBeyond is an error that no drift explains: two halves of the cell
 	// started from different wall clocks. Slewing would take minutes.
 	stepBeyond = time.Second
+	// agreeWithin is how far apart two wall clocks may be and still confirm each other.
+	agreeWithin = time.Minute
 	// utcPull is how far each period the cell leans towards its wall clocks. It
 	// undoes drift, while a wall clock that steps costs 6 ms a minute.
 	utcPull = 100 * time.Microsecond
@@ -62,8 +66,9 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 
 // Set blocks until the Clock agrees with the cell. A source that finds no other
 // with the time asks the rest of the nodes, whose rooms may be live, and only
-// then starts the clock afresh.
+// then starts the clock afresh, from a wall clock that others confirm.
 func (k *Keeper) Set(ctx context.Context, rest []string) error {
+	warnings := rate.Sometimes{Interval: 10 * period}
 	for {
 		addrs, isSource := k.Sources()
 		k.ask(ctx, addrs) // pays for the handshakes, which would spoil the round trip
@@ -71,8 +76,14 @@ func (k *Keeper) Set(ctx context.Context, rest []string) error {
 		by, ok := medianOfSet(sources)
 		if !ok && isSource {
 			k.ask(ctx, rest)
-			if by, ok = medianOfSet(k.ask(ctx, rest)); !ok && len(sources) > 0 {
-				by, ok = medianWall(sources), true
+			others := k.ask(ctx, rest)
+			if by, ok = medianOfSet(others); !ok {
+				by, ok = confirmedWall(sources, others, len(addrs)/2+1)
+			}
+			if !ok {
+				warnings.Do(func() {
+					slog.Warn("waiting for more wall clocks that agree; start the other control nodes, or correct their time", "control_nodes_that_answer", len(sources))
+				})
 			}
 		}
 		if ok {
@@ -164,6 +175,18 @@ func medianOfSet(offsets []offset) (by time.Duration, ok bool) {
 		return 0, false
 	}
 	return median(set), true
+}
+
+// confirmedWall returns the median of the sources' wall clocks with which at least need nodes agree.
+func confirmedWall(sources, others []offset, need int) (by time.Duration, ok bool) {
+	confirmed := slices.DeleteFunc(slices.Clone(sources), func(s offset) bool {
+		differs := func(o offset) bool { return (o.wall - s.wall).Abs() > agreeWithin }
+		return len(slices.DeleteFunc(slices.Concat(sources, others), differs)) < need
+	})
+	if len(confirmed) == 0 {
+		return 0, false
+	}
+	return medianWall(confirmed), true
 }
 
 func medianWall(offsets []offset) time.Duration {

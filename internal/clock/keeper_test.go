@@ -93,6 +93,21 @@ func TestOneWrongWallClockIsOutvoted(t *testing.T) {
 	})
 }
 
+func TestAWrongWallClockThatIsUpFirstDoesNotSetTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		inCell(t, func(c *cell) {
+			var started sync.WaitGroup
+			for _, name := range sources {
+				k := c.boot(name, map[string]time.Duration{"a": skew}[name])
+				started.Go(func() { c.run(k) })
+				time.Sleep(time.Minute)
+			}
+			started.Wait()
+			c.expectUTC(time.Millisecond)
+		})
+	}
+}
+
 func TestWallClocksThatStepHardlyMoveIt(t *testing.T) {
 	inCell(t, func(c *cell) {
 		c.run(c.boot("a", 0), c.boot("b", 0), c.boot("c", 0), c.boot("mixer", 0))

@@ -46,21 +46,34 @@ func livePlaylist(h *feed.Head) []byte {
 	return fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d.m4s\"\n", h.Next.Segment(), h.Next.Index())
 }
 
-// replayPlaylist lists every whole segment from the first.
+// replayPlaylist lists every whole segment from the first. If the feed was cut short inside
+// a segment, that one's part follows under its own name, since no segment has those bytes.
 func replayPlaylist(h *feed.Head) []byte {
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n#EXT-X-PLAYLIST-TYPE:EVENT\n" +
 		"#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
 	anchors := h.Anchors
-	for segment := range h.Next.Segment() {
-		if len(anchors) > 0 && anchors[0].Segment <= segment {
-			b, anchors = appendDate(b, h, feed.FirstPart(segment)), anchors[1:]
+	for part := feed.Part(0); part < recorded(h); part += feed.PartsPerSegment {
+		if len(anchors) > 0 && anchors[0].Segment <= part.Segment() {
+			b, anchors = appendDate(b, h, part), anchors[1:]
 		}
-		b = appendSegment(b, segment)
+		if part.Segment() < h.Next.Segment() {
+			b = appendSegment(b, part.Segment())
+		} else {
+			b = fmt.Appendf(b, "#EXTINF:%.3f,\n%d.0.m4s\n", h.Profile.Duration(part).Seconds(), part.Segment())
+		}
 	}
 	if h.Ended {
 		b = append(b, endTag...)
 	}
 	return b
+}
+
+// recorded returns how many parts the replay and the download hold: the whole segments of a live feed, and all of an ended one.
+func recorded(h *feed.Head) feed.Part {
+	if h.Ended {
+		return h.Next
+	}
+	return feed.FirstPart(h.Next.Segment())
 }
 
 const (

@@ -26,7 +26,7 @@ const (
 	maxDownloads = 128
 )
 
-// downloads serves each feed's whole segments as one fragmented MP4, which is its
+// downloads serves each feed's recorded parts as one fragmented MP4, which is its
 // initialization section and its parts joined. Ranges let a client seek and resume.
 type downloads struct {
 	hls     *hls
@@ -97,7 +97,7 @@ func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {
 	if err != nil {
 		return layout{}, err
 	}
-	parts := feed.FirstPart(v.Next.Segment())
+	parts := recorded(&v.Head)
 	if parts == 0 {
 		return layout{}, errNoFile
 	}

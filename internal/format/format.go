@@ -18,6 +18,7 @@ import "fmt"
 //	   - a room's exits with their positions, in its seats and in heartbeats.
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
 //	   - a ledger key for each answer to a change, and a tally for each room.
+//	   - the ledger's notes of deletions that have begun.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

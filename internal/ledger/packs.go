@@ -47,6 +47,14 @@ func enrol(writer uint64) Op {
 	return Nest(Txn{If: []Compare{Absent(key)}, Then: []Op{Put(key, []byte("0"))}})
 }
 
+// Enrol lists a writer before its first pack, so that one whose write fails halfway is collected.
+func Enrol(ctx context.Context, kv KV, writer uint64) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{enrol(writer)}}); err != nil {
+		return fmt.Errorf("enrol writer %x: %w", writer, err)
+	}
+	return nil
+}
+
 // Writer is what the ledger knows of the packs of one run of a mixer.
 type Writer struct {
 	ID uint64

@@ -19,9 +19,13 @@ import (
 // The stores erase a room's bytes only when they find that empty head or that mark. A
 // room that is in neither place is left alone. The revision of deletionsKey tells them
 // when to look.
+//
+// A recovery believes a tombstone on any store, also one whose write failed. So a deletion is
+// first noted under deletingPrefix, and from then on it is finished whoever dies.
 const (
-	catalogKey   = "catalog"
-	deletionsKey = "deletions"
+	catalogKey     = "catalog"
+	deletionsKey   = "deletions"
+	deletingPrefix = "deleting/"
 )
 
 // Catalog is one state of the catalog. It is zero until a head has moved there.
@@ -81,12 +85,12 @@ func EndedFeeds(ctx context.Context, kv KV) ([]Feed, error) {
 const MovesPerTxn = HeadsPerTxn / 2
 
 // MoveToCatalog replaces the heads of up to [MovesPerTxn] retired rooms by a catalog
-// that has been amended for them, in a pack that must be durable. It does nothing
+// that has been amended for them, in a durable pack of a writer that is enrolled. It does nothing
 // if a head or the catalog is not as it was read, or if the pack is void.
 func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root feed.Ref, pack feed.PackID) error {
 	t := Txn{
 		If:   []Compare{Unchanged(catalogKey, from.Rev), Absent(packKey(voidPrefix, pack))},
-		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil), enrol(pack.Writer)},
+		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil)},
 	}
 	for _, f := range feeds {
 		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)), forgetAnswers(f.Room))
@@ -100,19 +104,43 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 // ErrRecording is the refusal to delete the recording of a room that has not ended.
 var ErrRecording = errors.New("the room is live; end it first")
 
-// DeleteRecordings deletes the feeds of up to [RoomsPerTxn] rooms, wherever their heads are.
-// The caller must have seen that the rooms have ended, which is final. Their mixers may still
-// be trying to save the last segments, and are fenced by the new heads.
+// DeletionsPerTxn keeps DeleteRecordings within [MaxOps].
+const DeletionsPerTxn = RoomsPerTxn / 2
+
+// BeginDeletions notes that up to [DeletionsPerTxn] recordings are to be deleted, and enrols the writer
+// of their tombstones. The caller must have seen that the rooms have ended, which is final.
+func BeginDeletions(ctx context.Context, kv KV, writer uint64, ids []room.ID) error {
+	t := Txn{Then: []Op{enrol(writer)}}
+	for _, id := range ids {
+		t.Then = append(t.Then, Put(deletingPrefix+string(id), nil))
+	}
+	if _, err := kv.Do(ctx, t); err != nil {
+		return fmt.Errorf("begin to delete %d recordings: %w", len(ids), err)
+	}
+	return nil
+}
+
+// BegunDeletions returns, in order, the rooms whose deletion has begun and is not finished.
+func BegunDeletions(ctx context.Context, kv KV) (ids []room.ID, err error) {
+	err = scan(ctx, kv, deletingPrefix, func(e Entry) error {
+		ids = append(ids, room.ID(strings.TrimPrefix(e.Key, deletingPrefix)))
+		return nil
+	})
+	return ids, err
+}
+
+// DeleteRecordings finishes what [BeginDeletions] began, wherever the rooms' heads are.
+// Their mixers may still be trying to save the last segments, and are fenced by the new heads.
 //
 // The pack with the rooms' tombstones must be durable. It is kept if the deletion applies,
 // and is otherwise collected.
 func DeleteRecordings(ctx context.Context, kv KV, tombstones feed.PackID, ids ...room.ID) error {
 	t := Txn{
 		If:   []Compare{Absent(packKey(voidPrefix, tombstones))},
-		Then: []Op{Put(deletionsKey, nil), Put(packKey(keptPrefix, tombstones), nil), enrol(tombstones.Writer)},
+		Then: []Op{Put(deletionsKey, nil), Put(packKey(keptPrefix, tombstones), nil)},
 	}
 	for _, id := range ids {
-		t.Then = append(t.Then, Put(HeadKey(id), nil))
+		t.Then = append(t.Then, Put(HeadKey(id), nil), Delete(deletingPrefix+string(id)))
 	}
 	res, err := kv.Do(ctx, t)
 	switch {

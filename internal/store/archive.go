@@ -36,17 +36,17 @@ func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() 
 	return &archivist{kv, b, c, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
-// onDuty returns the chore that archives when it is time, on the first of the stores
-// that are up. Two at once would do no harm, but waste one's pack.
-func (a *archivist) onDuty(name string, cell *ledger.Mirror) chore {
+// onDuty returns a chore that runs c once a period, on the first of the stores that
+// are up. Two at once would do no harm, but waste one's pack.
+func (c chore) onDuty(name string, cell *ledger.Mirror, period time.Duration) chore {
 	last := time.Now()
 	return func(ctx context.Context) error {
 		up := slices.DeleteFunc(cell.Nodes(ledger.Store), func(s ledger.Node) bool { return s.State != ledger.Up })
-		if len(up) == 0 || up[0].Name != name || time.Since(last) < archiveEvery {
+		if len(up) == 0 || up[0].Name != name || time.Since(last) < period {
 			return nil
 		}
 		last = time.Now()
-		return a.archive(ctx)
+		return c(ctx)
 	}
 }
 
@@ -92,6 +92,9 @@ func (a *archivist) move(ctx context.Context, feeds []ledger.Feed) error {
 	b := pack.NewBuilder(a.next)
 	root, err := a.catalog.Amend(ctx, current.Root, feeds, b)
 	if err != nil {
+		return err
+	}
+	if err := ledger.Enrol(ctx, a.kv, a.next.Writer); err != nil {
 		return err
 	}
 	p := b.Finish()

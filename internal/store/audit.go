@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,36 +44,82 @@ func newAuditor(s *store) *auditor {
 	return &auditor{store: s, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Shelf]bool{}}
 }
 
+// A shelfPlan is what an audit found to do on one shelf.
+type shelfPlan struct {
+	shelf           pack.Shelf
+	wanted, surplus []feed.PackID
+}
+
+// audit counts all that the disk lacks before it copies any of it, and only a pass that finds
+// nothing lacking says so. A pass may take hours, and packs are saved meanwhile.
 func (a *auditor) audit(ctx context.Context) error {
-	writers, err := ledger.Writers(ctx, a.kv)
-	if err != nil {
-		return err
-	}
 	a.updateHomes(time.Now())
-	wanting := 0
-	for _, w := range writers {
-		for first := uint64(0); first < w.Settled && ctx.Err() == nil; first += pack.ShelfSize {
-			shelf, end := pack.Shelf{Writer: w.ID, First: first}, min(first+pack.ShelfSize, w.Settled)
-			if !a.stock.startAudit(shelf, end) {
-				continue
-			}
-			missing, failure := a.auditShelf(ctx, w, shelf, end)
-			if wanting += missing; failure != nil {
-				a.stock.auditAgain(shelf)
-				err = cmp.Or(err, failure)
-			}
-		}
+	plans, wanting, uncounted := a.survey(ctx)
+	if uncounted != nil {
+		a.metrics.wanting.Set(math.NaN())
+	} else {
+		a.metrics.wanting.Set(float64(wanting))
 	}
-	a.metrics.wanting.Set(float64(wanting))
 	var covered []string
 	for _, s := range a.mirror.Nodes(ledger.Store) {
 		absent := !a.downSince[s.Name].IsZero() && !slices.ContainsFunc(a.present, func(p ledger.Node) bool { return p.Name == s.Name })
-		if absent && wanting == 0 && err == nil && ctx.Err() == nil {
+		if absent && wanting == 0 && uncounted == nil {
 			covered = append(covered, s.Name)
 		}
 	}
 	a.covers.Store(&covered)
+
+	err, lost := uncounted, 0
+	for _, plan := range plans {
+		gone, failure := a.restoreAll(ctx, plan.wanted)
+		if failure = errors.Join(failure, a.shed(ctx, plan.shelf, plan.surplus)); failure != nil {
+			a.stock.auditAgain(plan.shelf)
+		}
+		err, lost = cmp.Or(err, failure), lost+gone
+	}
+	if uncounted == nil && wanting == lost {
+		a.caughtUp.Store(true)
+	}
 	return err
+}
+
+// survey plans the shelves that are due for an audit, and counts the kept packs that belong here and are not.
+func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, err error) {
+	writers, err := ledger.Writers(ctx, a.kv)
+	for _, w := range writers {
+		for first := uint64(0); first < w.Settled; first += pack.ShelfSize {
+			shelf, end := pack.Shelf{Writer: w.ID, First: first}, min(first+pack.ShelfSize, w.Settled)
+			if !a.stock.startAudit(shelf, end) {
+				continue
+			}
+			plan, failure := a.planShelf(ctx, w, shelf, end)
+			if plans, wanting = append(plans, plan), wanting+len(plan.wanted); failure != nil {
+				a.stock.auditAgain(shelf)
+				err = cmp.Or(err, failure)
+			}
+		}
+		unsettled, failure := a.countUnsettled(w)
+		wanting, err = wanting+unsettled, cmp.Or(err, failure)
+	}
+	return plans, wanting, err
+}
+
+// countUnsettled counts the missing packs that are committed, and will be copied once they are settled.
+func (a *auditor) countUnsettled(w ledger.Writer) (missing int, err error) {
+	held := map[pack.Shelf][]uint64{}
+	for _, seq := range w.Marked {
+		id := feed.PackID{Writer: w.ID, Seq: seq}
+		shelf := pack.ShelfOf(id)
+		if _, listed := held[shelf]; !listed {
+			if held[shelf], err = a.disk.List(shelf); err != nil {
+				return missing, err
+			}
+		}
+		if !has(held[shelf], seq) && a.isHome(id) {
+			missing++
+		}
+	}
+	return missing, nil
 }
 
 // updateHomes finds the stores that count as homes.
@@ -97,23 +144,22 @@ func (a *auditor) updateHomes(now time.Time) {
 	a.present = present
 }
 
-// auditShelf deals with the packs of a shelf before end, which are settled. It
-// returns how many it should have and could not get.
-func (a *auditor) auditShelf(ctx context.Context, w ledger.Writer, shelf pack.Shelf, end uint64) (int, error) {
+// planShelf deals with the packs of a shelf before end, which are settled. It deletes the void ones itself.
+func (a *auditor) planShelf(ctx context.Context, w ledger.Writer, shelf pack.Shelf, end uint64) (shelfPlan, error) {
+	plan := shelfPlan{shelf: shelf}
 	voids, err := ledger.Voids(ctx, a.kv, shelf.Writer, shelf.First, end)
 	if err != nil {
-		return 0, err
+		return plan, err
 	}
 	held, err := a.disk.List(shelf)
 	if err != nil {
-		return 0, err
+		return plan, err
 	}
 	// A pack that a recovery did not find is wanted only if a store has come back with it.
 	elsewhere := sync.OnceValue(func() []uint64 {
 		a.gapped[shelf] = true
 		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, shelf)))...)
 	})
-	var wanted, surplus []feed.PackID
 	for seq := shelf.First; seq < end; seq++ {
 		id := shelf.Pack(seq)
 		switch here := has(held, seq); {
@@ -122,15 +168,14 @@ func (a *auditor) auditShelf(ctx context.Context, w ledger.Writer, shelf pack.Sh
 				err = errors.Join(err, a.delete(id, a.metrics.collected))
 			}
 		case a.stock.isDamaged(id):
-			wanted = append(wanted, id)
+			plan.wanted = append(plan.wanted, id)
 		case here && !a.isHome(id):
-			surplus = append(surplus, id)
+			plan.surplus = append(plan.surplus, id)
 		case !here && a.isHome(id) && (!w.Misses(seq) || slices.Contains(elsewhere(), seq)):
-			wanted = append(wanted, id)
+			plan.wanted = append(plan.wanted, id)
 		}
 	}
-	missing, failure := a.restoreAll(ctx, wanted)
-	return missing, errors.Join(err, failure, a.shed(ctx, shelf, surplus))
+	return plan, err
 }
 
 func has[T cmp.Ordered](sorted []T, v T) bool {
@@ -142,11 +187,14 @@ func (a *auditor) isHome(id feed.PackID) bool {
 	return slices.ContainsFunc(bucket.Homes(id, a.present), func(s ledger.Node) bool { return s.Name == a.name })
 }
 
-// restoreAll returns how many of the packs could not be restored, and the first reason.
+// restoreAll returns how many of the packs no store has, and the first reason why any was not restored.
 func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
-	var restored atomic.Int64
+	var restored, lost atomic.Int64
 	err := inParallel(len(ids), func(i int) error {
 		if err := a.restore(ctx, ids[i]); err != nil {
+			if errors.Is(err, bucket.ErrNoCopy) {
+				lost.Add(1)
+			}
 			return fmt.Errorf("restore pack %s: %w", ids[i], err)
 		}
 		restored.Add(1)
@@ -155,20 +203,19 @@ func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error
 	if n := restored.Load(); n > 0 {
 		a.log.Info("restored packs from other stores", "packs", n, "first", ids[0])
 	}
-	return len(ids) - int(restored.Load()), err
+	return int(lost.Load()), err
 }
 
 func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
-	if err := a.disk.Full(); err != nil {
+	save := a.disk.Put
+	if a.stock.isDamaged(id) {
+		save = a.disk.Replace // It needs no more space than the reserve has.
+	} else if err := a.disk.Full(); err != nil {
 		return err // Fetching a pack only to refuse it would load the other stores for nothing.
 	}
 	data, err := a.peers.Fetch(ctx, id)
 	if err != nil {
 		return err
-	}
-	save := a.disk.Put
-	if a.stock.isDamaged(id) {
-		save = a.disk.Replace
 	}
 	if err := save(id, data); err != nil {
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -11,7 +12,7 @@ import (
 )
 
 // drain returns once the cell can do without this store: new packs have stopped
-// coming, and each that it holds is on a quorum of the others. It copies
+// coming, and each that it holds and the ledger may keep is on a quorum of the others. It copies
 // nothing, so an upgrade is quick. If the store stays away, the others make
 // their third copies.
 func (s *store) drain(ctx context.Context) {
@@ -30,15 +31,22 @@ func (s *store) dispensable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	writers, err := ledger.Writers(ctx, s.kv)
+	if err != nil {
+		return err
+	}
 	for _, shelf := range shelves {
-		if err := s.heldElsewhere(ctx, shelf, need); err != nil {
-			return err
+		// Nobody copies or collects the packs of a writer that the ledger does not list.
+		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == shelf.Writer }); i >= 0 {
+			if err := s.heldElsewhere(ctx, writers[i], shelf, need); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (s *store) heldElsewhere(ctx context.Context, shelf pack.Shelf, need int) error {
+func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, shelf pack.Shelf, need int) error {
 	seqs, err := s.List(shelf)
 	if err != nil {
 		return err
@@ -51,7 +59,7 @@ func (s *store) heldElsewhere(ctx context.Context, shelf pack.Shelf, need int) e
 				copies++
 			}
 		}
-		if copies < need {
+		if copies < need && (seq < w.Settled || !w.Closed) {
 			return fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", shelf.Pack(seq), copies, need)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -92,13 +93,16 @@ func (s *store) report() heartbeat.Report {
 	return r
 }
 
-// unready returns why the store cannot take packs, or nil.
+// unready returns why the store cannot take packs, or cannot be relied on for the older ones, or nil.
 func (s *store) unready() error {
 	if err := s.disk.Full(); err != nil {
 		return err
 	}
 	if failure := s.writeFailure.Load(); failure != nil {
 		return fmt.Errorf("the disk has failed its latest write: %w", *failure)
+	}
+	if !s.caughtUp.Load() {
+		return errors.New("this store has yet to check or copy packs that belong on it; kiteline_store_wanting_packs counts them")
 	}
 	return nil
 }
@@ -120,7 +124,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 	gauge := func(name, help string) prometheus.Gauge {
 		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
-	return metrics{
+	m := metrics{
 		saved:      counter("saved_bytes", "Bytes of new packs synced."),
 		served:     counter("served_bytes", "Bytes read for edges."),
 		scrubbed:   counter("scrubbed_bytes", "Bytes read back to look for damage."),
@@ -129,11 +133,13 @@ func newMetrics(r prometheus.Registerer) metrics {
 		restored:   counter("restored_packs", "Missing or damaged packs copied from other stores."),
 		collected:  counter("collected_packs", "Packs deleted because they can never be committed."),
 		shed:       counter("shed_packs", "Surplus copies deleted because three other stores hold them."),
-		wanting:    gauge("wanting_packs", "Committed packs that belong here and could not be restored in the last audit."),
+		wanting:    gauge("wanting_packs", "Committed packs that belong here and were missing or damaged when the last audit began. NaN if it could not count them."),
 		free:       gauge("free_bytes", "Bytes left for packs."),
 		freeInodes: gauge("free_inodes", "Inodes left for packs, each of which takes one."),
 		syncs: with.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "save_seconds", Help: "Time to write and sync a pack.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),
 	}
+	m.wanting.Set(math.NaN())
+	return m
 }

@@ -22,8 +22,9 @@ func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, deleter *cata
 		if !clock.Sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
 			return
 		}
-		ids, err := endedBefore(ctx, n.Ledger, c, n.Clock.Now().Add(-retention))
-		for batch := range slices.Chunk(ids, ledger.RoomsPerTxn) {
+		// A deletion cannot be undone, so the cell's clock and this machine's must both say that it is time.
+		ids, err := endedBefore(ctx, n.Ledger, c, min(n.Clock.Now(), clock.At(n.Wall())).Add(-retention))
+		for batch := range slices.Chunk(ids, ledger.DeletionsPerTxn) {
 			deleted, failure := deleter.DeleteEnded(ctx, batch)
 			for _, id := range deleted {
 				n.Log.Info("deleted a recording that had outlived the retention", "room", id)
@@ -36,6 +37,23 @@ func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, deleter *cata
 		if err != nil && ctx.Err() == nil {
 			n.Log.Warn("cannot apply the retention, and will try again", "in", period, "err", err)
 		}
+	}
+}
+
+// finishDeletions returns the chore that finishes the deletions which were begun and not
+// finished. It gives whoever began one a round to do that.
+func finishDeletions(kv ledger.KV, deleter *catalog.Deleter) chore {
+	var seen []room.ID
+	return func(ctx context.Context) error {
+		begun, err := ledger.BegunDeletions(ctx, kv)
+		stuck := slices.DeleteFunc(seen, func(id room.ID) bool { return !has(begun, id) })
+		seen = begun
+		for batch := range slices.Chunk(stuck, ledger.DeletionsPerTxn) {
+			if _, err := deleter.DeleteEnded(ctx, batch); err != nil {
+				return err
+			}
+		}
+		return err
 	}
 }
 

@@ -80,11 +80,13 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}
-	for _, c := range append(d.chores, newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now).onDuty(n.Name, n.Mirror)) {
+	deleter := catalog.NewDeleter(n.Ledger, d.bucket.Write)
+	archive := chore(newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now).archive).onDuty(n.Name, n.Mirror, archiveEvery)
+	for _, c := range append(d.chores, archive, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
 		chores.Go(func() { c.repeat(ctx, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(ctx, n, d.catalog, catalog.NewDeleter(n.Ledger, d.bucket.Write), cfg.Retention) })
+		chores.Go(func() { retain(ctx, n, d.catalog, deleter, cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():

@@ -36,6 +36,7 @@ var errBehind = errors.New("the disk is too far behind")
 type store struct {
 	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
+	caughtUp     atomic.Bool              // An audit has found every pack here that belongs here and that any store has.
 
 	name   string
 	log    *slog.Logger

@@ -2,11 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -176,6 +179,76 @@ func TestADrainWaitsUntilTheOthersHoldEverything(t *testing.T) {
 	c.must(c.stores[0].dispensable(t.Context()))
 }
 
+func TestAStoreAtAnothersOldAddressDoesNotCountTwice(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(3)
+	c.converge(three)
+	gone, _ := c.mirror.Node("store-2")
+	other, _ := c.mirror.Node("store-1")
+	gone.Addr = other.Addr
+	_, err := ledger.Register(t.Context(), c.kv, gone)
+	c.must(err)
+	c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
+	if c.stores[0].dispensable(t.Context()) == nil {
+		t.Error("a store may stop while one other holds its packs")
+	}
+}
+
+func TestADrainDoesNotWaitForPacksThatTheLedgerDoesNotKeep(t *testing.T) {
+	c := newCell(t, 3)
+	stray := pack.NewBuilder(feed.PackID{Writer: writer + 1})
+	stray.Add(pack.Label{Kind: pack.Tombstone}, make([]byte, 16))
+	p := stray.Finish()
+	c.must(c.stores[0].save(p.ID, slices.Concat(p.Chunks...)))
+	c.must(c.stores[0].dispensable(t.Context()))
+}
+
+func TestAStoreIsNotWholeUntilAnAuditFindsNothingMissing(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(3)
+	c.converge(three)
+	c.save(2) // These are committed, and not settled yet.
+	c.start(0, t.TempDir(), Config{})
+	m := c.stores[0]
+	expect := func(wanting string, ready bool) {
+		t.Helper()
+		if got := fmt.Sprint(testutil.ToFloat64(m.metrics.wanting)); got != wanting || (m.unready() == nil) != ready {
+			t.Fatalf("the store wants %s packs, and should want %s; it is unready: %v", got, wanting, m.unready())
+		}
+	}
+	expect("NaN", false)
+	c.must(m.auditor.audit(t.Context()))
+	expect("5", false)
+	c.must(m.auditor.audit(t.Context()))
+	expect("2", false)
+	c.converge(three)
+	c.must(m.auditor.audit(t.Context()))
+	expect("0", true)
+}
+
+func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(1)
+	c.converge(three)
+	for i := range c.stores {
+		c.start(i, t.TempDir(), Config{})
+	}
+	m := c.stores[0]
+	if err := m.auditor.audit(t.Context()); err == nil || m.unready() != nil || testutil.ToFloat64(m.metrics.wanting) != 1 {
+		t.Errorf("the audit gives %v, and the store is unready: %v", err, m.unready())
+	}
+}
+
+func TestAFullStoreRepairsADamagedPack(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	c.converge(three)
+	c.rot(0, 1, 0)
+	c.start(0, c.stores[0].dir, Config{KeepFree: 100})
+	c.stores[0].check(c.refs[1].Pack)
+	c.converge(three)
+}
+
 func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(4)
@@ -242,7 +315,7 @@ func TestAnEmptiedPackHasNoFileAndIsNotRestored(t *testing.T) {
 	}
 }
 
-func TestPartsThatAreSavedAfterTheirDeletionAreErased(t *testing.T) {
+func TestPartsThatAreSavedAfterTotherDeletionAreErased(t *testing.T) {
 	c := newCell(t, 1)
 	m := c.stores[0]
 	c.save(2)

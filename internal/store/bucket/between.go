@@ -18,13 +18,7 @@ func (d *Disks) Pass(ctx context.Context, name string, pk pack.Pack) error {
 	if !ok {
 		return fmt.Errorf("pass pack %s on: there is no store %s", pk.ID, name)
 	}
-	var holder string
-	err := d.peer(store).write(ctx, pk, nil, 1, func(store string) { holder = store })
-	if err == nil && holder != name {
-		// One disk must never count as two.
-		return fmt.Errorf("pass pack %s on: the address of %s now belongs to %s", pk.ID, name, holder)
-	}
-	return err
+	return d.peer(store).write(ctx, pk, nil, 1, func(string) {})
 }
 
 // List returns the sequence numbers of the packs that a store has on a shelf.
@@ -37,15 +31,21 @@ func (d *Disks) List(ctx context.Context, store ledger.Node, shelf pack.Shelf) (
 	return seqs, err
 }
 
+// ErrNoCopy says that every store has answered, and that none had a sound copy of a pack.
+var ErrNoCopy = errors.New("every store has answered")
+
 // Fetch returns a whole pack, verified. If every copy is damaged, it puts one
 // together from the entries that are sound in each.
 func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
 	line, _ := d.lineUp(id)
 	var best []byte
 	var failures error
+	conclusion := ErrNoCopy
 	for _, p := range line {
 		data, err := p.ask(ctx, request{Verb: verbFetch, Ref: feed.Ref{Pack: id}})
-		if err == nil {
+		if err != nil && !refused(err) {
+			conclusion = nil
+		} else if err == nil {
 			best = pack.Mend(id, data, best)
 			if err = pack.Verify(id, best); err == nil {
 				return best, nil
@@ -53,5 +53,5 @@ func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
 		}
 		failures = errors.Join(failures, err)
 	}
-	return nil, fmt.Errorf("no store has a sound copy of pack %s now: %w", id, failures)
+	return nil, fmt.Errorf("no store has a sound copy of pack %s now: %w", id, errors.Join(failures, conclusion))
 }

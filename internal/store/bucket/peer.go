@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -121,8 +122,21 @@ func (p *peer) stream(ctx context.Context) (net.Conn, error) {
 	default:
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		return p.mesh.Dial(ctx, p.addr, Protocol)
+		return p.dial(ctx)
 	}
+}
+
+// dial checks who answers. A store's address may have passed to another, and one disk must never count as two.
+func (p *peer) dial(ctx context.Context) (net.Conn, error) {
+	conn, err := p.mesh.Dial(ctx, p.addr, Protocol)
+	if err != nil {
+		return nil, err
+	}
+	if name := conn.(*tls.Conn).ConnectionState().PeerCertificates[0].Subject.CommonName; name != p.name {
+		go conn.Close()
+		return nil, fmt.Errorf("the address of %s now belongs to %s", p.name, name)
+	}
+	return conn, nil
 }
 
 func (p *peer) hangUp() {

@@ -15,8 +15,8 @@ import (
 )
 
 // A Deleter deletes recordings. It saves a tombstone for each in the stores before it
-// changes the ledger, so an acknowledged deletion outlasts the loss of the ledger, even
-// if some store still has the recording's bytes. It is safe for concurrent use.
+// removes the head, so an acknowledged deletion outlasts the loss of the ledger, even if some store
+// still has the recording's bytes. A deletion that fails halfway is finished by the stores. It is safe for concurrent use.
 type Deleter struct {
 	kv     ledger.KV
 	write  func(context.Context, pack.Pack) error
@@ -38,7 +38,7 @@ func (d *Deleter) Delete(ctx context.Context, id room.ID) error {
 	return err
 }
 
-// DeleteEnded deletes the recordings of those among up to [ledger.RoomsPerTxn] rooms
+// DeleteEnded deletes the recordings of those among up to [ledger.DeletionsPerTxn] rooms
 // that have ended, and returns them.
 func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []room.ID, _ error) {
 	// Recovery believes any tombstone that it finds, so none is written for a live room.
@@ -53,11 +53,14 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 	if len(deleted) == 0 {
 		return nil, err
 	}
+	if err := ledger.BeginDeletions(ctx, d.kv, d.writer, deleted); err != nil {
+		return nil, err
+	}
 	b := pack.NewBuilder(feed.PackID{Writer: d.writer, Seq: d.packs.Add(1) - 1})
 	b.Add(pack.Label{Kind: pack.Tombstone}, keys)
 	tombstones := b.Finish()
 	if err := d.write(ctx, tombstones); err != nil {
-		return nil, fmt.Errorf("record the deletion in the stores: %w", err)
+		return nil, fmt.Errorf("the deletion has begun, and will be finished once the stores can record it: %w", err)
 	}
 	if err := ledger.DeleteRecordings(ctx, d.kv, tombstones.ID, deleted...); err != nil {
 		return nil, err

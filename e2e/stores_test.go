@@ -1,0 +1,183 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/store/disk"
+)
+
+// packsIn counts the packs in a store's folder.
+func packsIn(dir string) (count int) {
+	d := disk.ReadOnly(dir)
+	for _, shelf := range must(d.Shelves()) {
+		count += len(must(d.List(shelf)))
+	}
+	return count
+}
+
+// awaitWhole is the check that the runbooks make of a store.
+func (n *manualNode) awaitWhole() {
+	eventually(n.cell.t, n.name+" to want no pack", func() bool {
+		metrics, _ := tryDownload("http://" + n.debugAddr() + "/metrics")
+		return bytes.Contains(metrics, []byte("\nkiteline_store_wanting_packs 0\n"))
+	})
+}
+
+// backUpStore follows "Backing up" in docs/operating.md, and starts the store again.
+func (c *manualCell) backUpStore(n *manualNode) (backup string) {
+	n.awaitWhole()
+	c.run("node drain " + n.name)
+	eventually(c.t, n.name+" to exit", func() bool { return !n.running() })
+	backup = copyDir(c.t, n.dir)
+	check(os.RemoveAll(filepath.Join(backup, "reserve")))
+	n.start()
+	awaitReady(n)
+	return backup
+}
+
+// Each store's disk is replaced in turn, as soon as the last gives either sign of being whole. Then the last is backed up.
+//
+//e2e:cores 3
+func TestABackupOfARefillingStoreIsWhole(t *testing.T) {
+	c := planCell(t)
+	for _, n := range c.ofRole(ledger.Control) {
+		n.flags = []string{"--admission=off"}
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	store := c.node("store-2")
+
+	// About 600 MB, which takes a store 5 s to copy. A real disk takes hours.
+	first := c.openShow(1)
+	rooms := c.neighbours(first)
+	for range 19 {
+		rooms = append(rooms, c.neighbours(first)...)
+	}
+	within(3*time.Minute, func() bool { return usage(store.dir).Bytes > 630<<20 })
+	for _, id := range rooms {
+		must(c.operator.EndRoom(t.Context(), id))
+	}
+	c.end(first)
+	kept := recordings{first: c.announced(first)}
+	time.Sleep(8 * time.Second) // Every pack is settled.
+	all := packsIn(store.dir)
+
+	for _, n := range c.ofRole(ledger.Store) {
+		killNodes(n)
+		wipeNodes(n)
+		if n.start(); n == store {
+			n.awaitWhole()
+		} else {
+			awaitReady(n)
+		}
+		if has := packsIn(n.dir); has < all {
+			t.Fatalf("%s gives the sign of being whole with %d of %d packs", n.name, has, all)
+		}
+	}
+	backup := c.backUpStore(store)
+	if has := packsIn(backup); has < all {
+		t.Errorf("the backup has %d of %d packs", has, all)
+	}
+
+	t.Log("All is lost but the backup.")
+	killNodes(c.nodes...)
+	wipeNodes(c.nodes...)
+	store.dir = backup
+	startNodes(c.nodes...)
+	must(c.recover())
+	awaitReady(c.nodes...)
+	c.checkWhole(kept)
+}
+
+// The failed deletion leaves its tombstone on one store, where a recovery would believe it.
+//
+//e2e:cores 2
+func TestAFailedDeletionIsFinishedAndHoldsUpNoDrain(t *testing.T) {
+	c := startManualCell(t)
+	id, _ := c.recordShow(3)
+	store, others := c.node("store-0"), c.ofRole(ledger.Store)[1:]
+
+	killNodes(others...)
+	if status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id)+"/recording", c.AdminToken, ""); status != http.StatusServiceUnavailable {
+		t.Fatalf("with two stores down, a deletion gives %d %s", status, body)
+	}
+	startNodes(others...)
+	awaitReady(c.nodes...)
+	if !within(15*time.Second, func() bool { return !c.onDisks([]byte(id)) }) {
+		t.Error("the deletion was not finished")
+	}
+	c.awaitUnserved(id)
+
+	c.run("node drain " + store.name)
+	if !within(45*time.Second, func() bool { return !store.running() }) {
+		t.Error("the store that has the failed tombstone does not stop")
+	}
+}
+
+//e2e:cores 2
+func TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull(t *testing.T) {
+	c := planCell(t)
+	stores := c.ofRole(ledger.Store)[:2]
+	disks := onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 20_000}, stores)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(1)
+
+	whole, _ := c.segments(id)
+	download(t, c.file(id, fmt.Sprintf("index.m3u8?_HLS_msn=%d&_HLS_part=0", whole+1)))
+	signalNodes(syscall.SIGSTOP, stores...) // only so that the disks fill between two parts
+	for _, d := range disks {
+		d.fillBytes(0)
+	}
+	signalNodes(syscall.SIGCONT, stores...)
+	segments := c.end(id)
+	for _, d := range disks {
+		d.clear()
+	}
+	awaitReady(stores...)
+
+	if name := fmt.Sprint(whole+1, ".0.m4s"); !bytes.Contains(download(t, c.file(id, "recording.mp4")), download(t, c.file(id, name))) {
+		t.Errorf("part %s was announced, and is not in the download", name)
+	}
+	c.checkRecording(id, segments)
+	ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")
+}
+
+// A cell on an etcd of the operator's starts again after a loss of power. One control node of three
+// has a wall clock that is an hour ahead, and it is up first.
+//
+//e2e:cores 2
+func TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly(t *testing.T) {
+	// The etcd is the member of another cell's only control node.
+	etcd := planCell(t).node("control-0")
+	etcd.join = []string{etcd.addr()}
+	etcd.start()
+	awaitReady(etcd)
+	tls := func(name string) string { return filepath.Join(etcd.dir, "tls", name) }
+	c := planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca", tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key"))
+	c.node("store-0").flags = []string{"--retention=5m"}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id, _ := c.recordShow(2)
+
+	killNodes(c.nodes...)
+	seams, first := filepath.Join(c.dir, "seams"), c.nodes[0]
+	check(os.WriteFile(seams, []byte(`{"wall_skew_ms": 3600000}`), 0o600))
+	first.flags = []string{"--seams", seams}
+	first.start()
+	within(3*time.Second, first.ready)
+	startNodes(c.nodes[1:]...)
+	awaitReady(c.nodes...)
+	if within(45*time.Second, func() bool { return !c.onDisks([]byte(id)) }) {
+		t.Error("a recording is erased within a minute of its end")
+	}
+}
