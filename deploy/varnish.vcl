@@ -1,4 +1,4 @@
-# A cache in front of the edges: varnishd -a :80 -f deploy/varnish.vcl
+# A cache in front of the edges: varnishd -a :80 -f deploy/varnish.vcl -s malloc,1g -s Transient=malloc,1g
 #
 # It needs next to nothing. The edges' Cache-Control says how long to keep what, no
 # URL names a viewer, and Varnish sends one request upstream for all who wait on the same.
@@ -31,6 +31,11 @@ sub vcl_init {
 sub vcl_recv {
     unset req.http.Cookie;
     set req.backend_hint = edges.backend();
+    # Varnish would fetch a whole download into memory for each client, however slowly they read.
+    # The edge decodes the path, so an escape may spell that name too.
+    if (req.url ~ "recording\.mp4|^[^?]*%") {
+        return (pipe);
+    }
 }
 
 sub vcl_backend_response {

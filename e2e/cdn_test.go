@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,7 +14,7 @@ import (
 )
 
 // varnish puts a stock Varnish before the cell's edges, with the config that we ship.
-func (c *cell) varnish() (url string) {
+func (c *cell) varnish() (url string, pid int) {
 	dir := must(os.MkdirTemp("", "varnish"))
 	c.t.Cleanup(func() { os.RemoveAll(dir) })
 	port := func(edge int) string { return c.Edges[edge][strings.LastIndex(c.Edges[edge], ":")+1:] }
@@ -36,13 +37,13 @@ func (c *cell) varnish() (url string) {
 		response, err := http.Get("http://" + addr + "/readyz")
 		return err == nil && response.Body.Close() == nil
 	})
-	return "http://" + addr
+	return "http://" + addr, cmd.Process.Pid
 }
 
 func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	cdn := c.varnish()
+	cdn, _ := c.varnish()
 	p := play(t, fmt.Sprintf("%s/live/%s/index.m3u8", cdn, c.demo), cdn+"/static/style.css")
 	p.watchFor(5 * time.Second)
 	c.kill("edge-0")
@@ -57,5 +58,40 @@ func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	defer response.Body.Close()
 	if !strings.Contains(response.Header.Get("X-Varnish"), " ") {
 		t.Errorf("a part was not cached: %v", response.Header)
+	}
+}
+
+//e2e:cores 2
+func TestUnreadDownloadsTakeNoMemoryOfVarnish(t *testing.T) {
+	c := startCell(t)
+	c.letRun(c.demo, 22)
+	size := len(download(t, c.file(c.demo, "recording.mp4")))
+	cdn, manager := c.varnish()
+	resident := func() (bytes int) {
+		var worker, pages int
+		must(fmt.Sscan(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", manager)))), &worker))
+		must(fmt.Sscan(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/statm", worker)))), new(int), &pages))
+		return pages * os.Getpagesize()
+	}
+	narrow := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) {
+			check(syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 8<<10))
+			check(syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400))
+		})
+	}}
+	const copies = 200
+	before := resident()
+	for i := range copies {
+		conn := must(narrow.Dial("tcp", strings.TrimPrefix(cdn, "http://")))
+		defer conn.Close()
+		fmt.Fprintf(conn, "GET /live/%s/%s HTTP/1.1\r\nHost: x\r\n\r\n", c.demo, []string{"recording.mp4", "recording%2Emp4"}[i%2])
+		time.Sleep(50 * time.Millisecond)
+	}
+	time.Sleep(3 * time.Second)
+	if grown := resident() - before; grown > copies*size/4 {
+		t.Errorf("%d unread downloads of %d bytes took %d MB", copies, size, grown>>20)
+	}
+	if whole := download(t, fmt.Sprintf("%s/live/%s/recording.mp4", cdn, c.demo)); len(whole) < size {
+		t.Errorf("a download through Varnish has %d bytes of %d", len(whole), size)
 	}
 }

@@ -98,7 +98,7 @@ func (c nodeSnapshot) isMember(n ledger.Node) bool {
 // voters counts the members that vote and are not about to stop, but for the one at except.
 func (c nodeSnapshot) voters(except string) (n int) {
 	for _, addr := range c.list.Addrs {
-		if addr != except && c.states[addr].Votes() && c.at(addr).State != ledger.Draining {
+		if addr != except && c.states[addr].Votes() && !c.at(addr).Drain {
 			n++
 		}
 	}
@@ -253,7 +253,7 @@ func (s *server) changeMembers(ctx context.Context, in *struct {
 }
 
 // drain marks a node, and leaves the rest to it and to the planner. A node that
-// is down or draining already needs nothing.
+// is down is marked too, since it may only be silent for a moment.
 func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], error) {
 	c, refusal := s.readNodes(ctx, ifMember(in.Name))
 	n, ok := c.named(in.Name)
@@ -261,10 +261,13 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 	case refusal != nil:
 	case !ok:
 		refusal = refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name)
-	case n.State == ledger.Up || n.State == ledger.Degraded:
+	case !n.Drain:
+		if n.Drain = true; n.State != ledger.Down {
+			n.State = ledger.Draining
+		}
 		if refusal = c.mayDrain(n); refusal == nil {
-			mark := ledger.SetState(n, ledger.Draining)
-			n.State, refusal = ledger.Draining, s.commit(ctx, c, mark.If, mark.Then...)
+			mark := ledger.SetState(n, n.State)
+			refusal = s.commit(ctx, c, mark.If, mark.Then...)
 		}
 	}
 	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL}
@@ -328,7 +331,7 @@ func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *
 	switch {
 	case err != nil && !s.health.Hears(s.monotonic.Now(), n):
 		return n.Run, nil
-	case n.State == ledger.Draining:
+	case n.Drain:
 		return 0, refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", name)
 	}
 	return 0, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)

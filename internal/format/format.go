@@ -19,6 +19,7 @@ import "fmt"
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
 //	   - a ledger key for each answer to a change, and a tally for each room.
 //	   - the ledger's notes of deletions that have begun.
+//	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

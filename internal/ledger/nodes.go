@@ -49,6 +49,8 @@ type Node struct {
 	// became of the node's disk, and no two nodes of a cell ever share one.
 	Run   uint64 `json:"run"`
 	State State  `json:"state"`
+	// Drain says that the operator has asked this run to stop. Whenever it is not down, it is draining.
+	Drain bool `json:"drain,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
 }
@@ -88,7 +90,10 @@ func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 // SetState is the transaction that moves n to state, unless its record has
 // changed since n was read.
 func SetState(n Node, state State) Txn {
-	n.State = state
+	n.State, n.Drain = state, n.Drain || state == Draining
+	if n.Drain && state != Down {
+		n.State = Draining
+	}
 	return Txn{
 		If:   []Compare{Unchanged(NodeKey(n.Name), n.Rev)},
 		Then: []Op{PutJSON(NodeKey(n.Name), n)},

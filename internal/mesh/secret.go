@@ -14,8 +14,11 @@ import (
 // A Secret is what the nodes of one cell share. Every key is derived from it.
 //
 // It is one line, and two while it is being rotated. A node proves itself and
-// signs with the first, and trusts either.
+// signs with the first, and trusts either. The new one is marked with newMark.
 type Secret []byte
+
+// newMark begins the line of the secret that a rotation brings in.
+const newMark = "new "
 
 // minSecret is 128 bits in the base32 of CreateSecret.
 const minSecret = 26
@@ -68,28 +71,36 @@ func writeSecret(path string, lines ...Secret) error {
 // RotateSecret takes the secret in path through one step of a rotation: "add"
 // trusts a new secret, "use" signs with it, and "drop" forgets the old one. Nodes
 // that are one step apart trust each other, so a cell can be restarted node by
-// node after each.
+// node after each. A repeated step changes nothing.
 func RotateSecret(path, step string) error {
 	secret, err := ReadSecret(path)
 	if err != nil {
 		return err
 	}
-	switch lines := secret.All(); {
-	case step == "add" && len(lines) == 1:
-		return writeSecret(path, lines[0], newSecret())
-	case step == "use" && len(lines) == 2:
-		return writeSecret(path, lines[1], lines[0])
-	case step == "drop" && len(lines) == 2:
+	lines := secret.All()
+	marked := func(line Secret) Secret { return slices.Concat(Secret(newMark), line) }
+	added := slices.IndexFunc(lines, func(line Secret) bool { return bytes.Contains(secret, marked(line)) })
+	switch {
+	case len(lines) == 1 && step == "add":
+		return writeSecret(path, lines[0], marked(newSecret()))
+	case len(lines) == 1:
+		return fmt.Errorf("cannot %s, as %s holds one secret; a rotation is add, use and drop, in that order", step, path)
+	case len(lines) > 2 || added < 0:
+		return fmt.Errorf("cannot %s, as %s does not say which secret is new; leave two lines, and begin the new one with %q", step, path, newMark)
+	case step == "use":
+		return writeSecret(path, marked(lines[added]), lines[1-added])
+	case step == "drop" && added == 0:
 		return writeSecret(path, lines[0])
-	default:
-		return fmt.Errorf("cannot %s, as %s has %d lines; a rotation is add, use and drop, in that order", step, path, len(lines))
+	case step == "add" && added == 1:
+		return nil
 	}
+	return fmt.Errorf("cannot %s now; the next step for %s is %s", step, path, [...]string{"drop", "use"}[added])
 }
 
 // All returns the lines of s, each a secret of its own.
 func (s Secret) All() (lines []Secret) {
 	for line := range bytes.Lines(s) {
-		if line = bytes.TrimSpace(line); len(line) > 0 {
+		if line = bytes.TrimPrefix(bytes.TrimSpace(line), []byte(newMark)); len(line) > 0 {
 			lines = append(lines, line)
 		}
 	}

@@ -2,8 +2,10 @@ package mesh
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -54,5 +56,22 @@ func TestNodesOneStepOfARotationApartTrustEachOther(t *testing.T) {
 	}
 	if trusts(t, before, first) {
 		t.Error("the old secret still works")
+	}
+}
+
+func TestARotationNeverEndsWithTheOldSecret(t *testing.T) {
+	for steps, refused := range map[string]bool{
+		"add use drop": false, "add add use drop": false, "add use use drop": false,
+		"add drop": true, "add use add": true, "add use drop drop": true,
+	} {
+		path := filepath.Join(t.TempDir(), "secret")
+		old, err := CreateSecret(path)
+		for step := range strings.FieldsSeq(steps) {
+			err = errors.Join(err, RotateSecret(path, step))
+		}
+		now, _ := ReadSecret(path)
+		if (err != nil) != refused || !refused && trusts(t, now, old) {
+			t.Errorf("%s gives %v, and leaves %q of %q", steps, err, now, old)
+		}
 	}
 }

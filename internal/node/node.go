@@ -281,7 +281,7 @@ func (n *Node) watchForDrain(ctx context.Context) {
 		case <-changes.C:
 			changes.Take()
 		}
-		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.State == ledger.Draining {
+		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.Drain {
 			n.Log.Info("draining")
 			close(n.draining)
 			return

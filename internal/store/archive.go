@@ -36,13 +36,14 @@ func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() 
 	return &archivist{kv, b, c, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
-// onDuty returns a chore that runs c once a period, on the first of the stores that
-// are up. Two at once would do no harm, but waste one's pack.
+// onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
+// may be unable to, so the others run it too, more rarely. Two at once do no harm, but waste one's pack.
 func (c chore) onDuty(name string, cell *ledger.Mirror, period time.Duration) chore {
 	last := time.Now()
 	return func(ctx context.Context) error {
 		up := slices.DeleteFunc(cell.Nodes(ledger.Store), func(s ledger.Node) bool { return s.State != ledger.Up })
-		if len(up) == 0 || up[0].Name != name || time.Since(last) < period {
+		rank := slices.IndexFunc(up, func(s ledger.Node) bool { return s.Name == name })
+		if rank < 0 || time.Since(last) < period*time.Duration(1+4*rank) {
 			return nil
 		}
 		last = time.Now()

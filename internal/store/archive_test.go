@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -200,5 +201,14 @@ func TestNoRecordingIsDeletedWithoutADurableTombstone(t *testing.T) {
 	err = deleter.Delete(t.Context(), "first")
 	if heads, _ := ledger.Heads(t.Context(), c.kv, []room.ID{"first"}); err == nil || heads[0].Deleted {
 		t.Errorf("with the stores down, a deletion gives %v and the head %+v", err, heads[0])
+	}
+}
+
+func TestAChoreOfTheFirstStoreIsNotLeftToItAlone(t *testing.T) {
+	c, done := newCell(t, 3), false
+	second := chore(func(context.Context) error { done = true; return nil }).onDuty("store-1", c.mirror, time.Millisecond)
+	time.Sleep(10 * time.Millisecond)
+	if c.must(second(t.Context())); !done {
+		t.Error("the second store never does it")
 	}
 }

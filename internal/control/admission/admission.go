@@ -78,6 +78,11 @@ func (c *Controller) lacking(r *cell.Room) string {
 			return g.name
 		}
 	}
+	for _, l := range c.engineLimit() {
+		if band := cpuBand[ledger.Mixer]; booked(r)[realCPU] > 0 && l.fill(now) > band.at(margin)/band.rooms {
+			return l.name
+		}
+	}
 	// Rooms that asked for one node can fill it while the cell has space.
 	for _, asked := range []string{booking.Relay, booking.Mixer} {
 		if n := c.cell.Node(asked); n != nil && r.On(asked) && n.Fill(0) > 1+margin*(n.MaxFill-1) {

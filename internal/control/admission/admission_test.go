@@ -347,3 +347,38 @@ func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
 	w.Pass(time.Second)
 	w.Want(ByMixer, Counts{"mixer-2": 3})
 }
+
+func TestGuestsDoNotOverbookTheMixersThatHaveTheRealEngine(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 6)
+	w.Node("mixer-0").Report.Real, w.Node("mixer-1").Report.Real = true, true
+	w.Pass(time.Second)
+	rooms := w.Open(3, api.NewRoom{Engine: room.Real, Speakers: 1})
+	if len(rooms) != 3 {
+		t.Fatalf("%d rooms opened", len(rooms))
+	}
+	for range 7 {
+		for _, id := range rooms {
+			w.Seat(id)
+		}
+	}
+	w.Pass(time.Minute)
+	for _, n := range w.Admission.Nodes() {
+		if n.Role == "mixer" && n.Fill > 1.05 { // A guest may go to 94% of the cores, and a fill of 1 is 90%.
+			t.Errorf("%s is booked to %.0f%% of its cores", n.Name, 90*n.Fill)
+		}
+	}
+}
+
+func TestCapacityIsNoneWhileARoleHasNoNodeUp(t *testing.T) {
+	for _, config := range []Config{{}, {NodeRooms: 10}, {Off: true}} {
+		for _, role := range []string{"relay", "mixer"} {
+			w := NewWorld(t, config, 1, 1)
+			w.Node(role + "-0").Dead = true
+			w.Pass(2 * time.Second)
+			says := func(r api.Resource) bool { return r.Shortage == "no "+role+" is up; start one" }
+			if c := w.Admission.Capacity(); c.RoomsLeft != 0 || !slices.ContainsFunc(c.Resources, says) {
+				t.Errorf("with %+v and no %s, the capacity is %+v", config, role, c)
+			}
+		}
+	}
+}

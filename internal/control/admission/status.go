@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -48,6 +49,12 @@ func (c *Controller) Capacity() api.Capacity {
 	}
 	if math.IsInf(left, 1) || !c.Enforced() {
 		left = -1
+	}
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		if len(c.cell.Available(role)) == 0 {
+			resources = slices.DeleteFunc(resources, func(r api.Resource) bool { return r.Name == string(role) })
+			left, resources = 0, append(resources, api.Resource{Name: string(role), Fill: 1, Reserve: noReserve(role), Shortage: fmt.Sprintf("no %s is up; start one", role)})
+		}
 	}
 	return api.Capacity{Rooms: int(c.booked[roomCount]), RoomsLeft: int(left), Resources: resources, Sites: c.sites(sample, int(left))}
 }

@@ -150,7 +150,8 @@ func (c *Cell) IsWell(n *Node) bool { return n.IsUp() && !c.Suspect(n) }
 // IsFirst reports whether a control node is the one that does the work that needs only one.
 // For a moment two may think so, which wastes a little work.
 func (c *Cell) IsFirst(name string) bool {
-	up := c.Available(ledger.Control)
+	// One that has lost the ledger can do none of it, though its heartbeats may still go out.
+	up := slices.DeleteFunc(c.Available(ledger.Control), func(n *Node) bool { return n.Report.LedgerLost > ledger.MaxElection })
 	return len(up) == 0 || up[0].Name == name
 }
 

@@ -442,3 +442,14 @@ func TestTheStandbysOfAZoneAreSpreadOverTheOtherRelays(t *testing.T) {
 		t.Errorf("the zone's standbys are on %v", standbys)
 	}
 }
+
+func TestAFirstControlNodeThatHasLostTheLedgerHoldsUpNothing(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 2)
+	w.Open(2, Pairs)
+	w.Start(ledger.Control, -1, "z9") // Its name comes before that of the planner's node.
+	w.Node("control--1").Report.LedgerLost = time.Minute
+	w.Pass(time.Second)
+	w.Drain("mixer-0")
+	w.Pass(5 * time.Second)
+	w.Want(ByMixer, Counts{"mixer-1": 2})
+}

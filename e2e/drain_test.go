@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// awaitState waits until control lists a node in some state.
+func (n *manualNode) awaitState(state ledger.State) {
+	eventually(n.cell.t, n.name+" to be "+string(state), func() bool {
+		nodes, _ := n.cell.operator.Nodes(n.cell.t.Context())
+		return slices.ContainsFunc(nodes, func(listed api.Node) bool { return listed.Name == n.name && listed.State == string(state) })
+	})
+}
+
+//e2e:cores 2
+func TestAnAcknowledgedDrainOutlastsASilence(t *testing.T) {
+	c := startManualCell(t)
+	c.openShow(2)
+	expectExit := func(n *manualNode) {
+		t.Helper()
+		if !within(15*time.Second, func() bool { return !n.running() }) {
+			t.Fatalf("%s still runs", n.name)
+		}
+	}
+
+	for i, alreadyDown := range []bool{false, true} {
+		store := c.ofRole(ledger.Store)[i]
+		if signalNodes(syscall.SIGSTOP, store); alreadyDown {
+			store.awaitState(ledger.Down)
+		}
+		must(c.operator.Drain(t.Context(), store.name))
+		store.awaitState(ledger.Down)
+		signalNodes(syscall.SIGCONT, store)
+		expectExit(store)
+		store.start()
+		awaitReady(store)
+	}
+
+	t.Log("The only mixer waits for another, and is silent for a moment meanwhile.")
+	mixer := c.node("mixer-0")
+	must(c.operator.Drain(t.Context(), mixer.name))
+	signalNodes(syscall.SIGSTOP, mixer)
+	mixer.awaitState(ledger.Down)
+	signalNodes(syscall.SIGCONT, mixer)
+	mixer.awaitState(ledger.Draining)
+	c.add(ledger.Mixer).start()
+	expectExit(mixer)
+}

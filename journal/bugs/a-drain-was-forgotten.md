@@ -1,0 +1,13 @@
+# An acknowledged drain was forgotten after a silence
+
+**Found by** testers of control and of the ledger, and the audit.
+
+**How it showed.** A node was paused for a second or two around its drain. It came back `up`, was given rooms, and never exited. A drain of a node that was `down` for a moment was answered with 200 and not recorded.
+
+**Cause.** The request was a value of the node's state, which silence overwrote.
+
+**Fix.** The request is a field of its own in the record of that run. Such a node is `draining` whenever it is not `down`.
+
+**Cost.** A new field in a node's record.
+
+**Test.** e2e `TestAnAcknowledgedDrainOutlastsASilence`.
