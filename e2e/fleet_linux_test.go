@@ -80,7 +80,7 @@ faults:
 		t.Errorf("one machine's record got exit code %d:\n%s", code, output)
 	}
 	code, output := runLab(t, "check", "--plan", plan, records, "--report", path)
-	demandPass(t, code, output, path)
+	demandPass(t, code, output)
 	r := readReport(path)
 	if len(r.Faults) != 2 || len(r.Machines) != machines || len(r.ByCell) != 1 || r.ByCell[0].ApplyMax == 0 || r.Millicores["relay"] == 0 {
 		t.Errorf("the report lacks faults, machines or costs:\n%s", output)

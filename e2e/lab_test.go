@@ -7,9 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -46,29 +44,16 @@ func readReport(path string) (r report.Report) {
 }
 
 // demandPass fails unless a run passed. On a machine so busy that the lab itself lagged, a run says nothing about
-// time, so it is held only to the promises that have no time in them.
-func demandPass(t *testing.T, code int, output, path string) {
+// time, so it is held only to what no fault excuses. A breach of that gives exit code 1 however much the lab lagged.
+func demandPass(t *testing.T, code int, output string) {
 	t.Helper()
 	if code == 0 {
 		return
 	}
 	if code == 2 && strings.Contains(output, "scheduling lag") {
-		if r := readReport(path); keptTimeless(r) {
-			t.Skipf("this machine is too busy to judge any delay:\n%s", output)
-		}
+		t.Skipf("this machine is too busy to judge any delay:\n%s", output)
 	}
 	t.Fatalf("exit code %d:\n%s", code, output)
-}
-
-// keptTimeless reports whether a run kept every clause that no delay can break.
-func keptTimeless(r report.Report) bool {
-	timeless := regexp.MustCompile("linearizable|every frame decodes|every input is|repeat or run backward|no part that begins")
-	for _, promise := range r.Promises {
-		if slices.ContainsFunc(promise.Breaches, func(b *report.Breach) bool { return timeless.MatchString(b.Clause) }) {
-			return false
-		}
-	}
-	return r.Promises["saved"].OK && r.Promises["numbers"].OK && len(r.Failures) == 0
 }
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
@@ -84,7 +69,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
 				t.Skip(output)
 			}
-			demandPass(t, code, output, path)
+			demandPass(t, code, output)
 			for key, promise := range readReport(path).Promises {
 				if promise.Checked == 0 && (key != "absent" || name != "lossy") {
 					t.Errorf("%s was never put to the test", key)
@@ -176,7 +161,7 @@ func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
 		t.Errorf("half a run got exit code %d:\n%s", code, output)
 	}
 	code, output := runLab(t, "check", records[0], records[1], "--report", path)
-	demandPass(t, code, output, path)
+	demandPass(t, code, output)
 	if r := readReport(path); r.RoomsPeak != 4 {
 		t.Errorf("the shards had %d rooms in all, want 4", r.RoomsPeak)
 	}
@@ -203,7 +188,7 @@ func TestShardsShareAnAudienceAndGoToAnotherCellWhenOneIsFull(t *testing.T) {
 	if r := readReport(path); r.Cells != 2 || r.RoomsPeak != 3 || r.RoomsRefused != 0 || r.Viewers < 300 {
 		t.Errorf("%d cells had %d rooms and %.0f viewers, and refused %d rooms", r.Cells, r.RoomsPeak, r.Viewers, r.RoomsRefused)
 	}
-	demandPass(t, code, output, path)
+	demandPass(t, code, output)
 
 	at := must(time.Parse(time.RFC3339, start)).Add(3 * time.Second).Format(time.RFC3339)
 	fault := fmt.Sprintf(`[{"cell": 0, "at": %q, "do": "kill", "nodes": ["control-0"], "leader": "control-0"}]`, at)

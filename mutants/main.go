@@ -118,7 +118,7 @@ func (c cli) expect(ctx context.Context, dir, binary, scenario, breaks string) e
 		}
 		fmt.Printf("%-21s %-18s exit %d  %s\n", name, filepath.Base(scenario), exit, describe(r, breaks))
 		switch {
-		case !r.Valid && attempt < maxAttempts:
+		case !r.Valid && !r.Failed() && attempt < maxAttempts:
 		case exit == want && (breaks == "" || !r.Promises[breaks].OK):
 			return nil
 		case breaks == "":

@@ -81,7 +81,7 @@ func (c *capacityCmd) validRun(ctx context.Context, opts lab.Options, run int) (
 		if c.Reports != "" {
 			err = write(filepath.Join(c.Reports, name+".json"), r.WriteJSON)
 		}
-		if err != nil || r.Valid || attempt == maxAttempts {
+		if err != nil || r.Valid || r.Failed() || attempt == maxAttempts {
 			return r, err
 		}
 	}
@@ -95,7 +95,7 @@ func summary(r *report.Report) string {
 		}
 	}
 	switch {
-	case !r.Valid:
+	case !r.Valid && !r.Failed():
 		return "invalid, because " + strings.Join(r.Invalid, ", and ")
 	case len(broken) > 0:
 		return "broke " + strings.Join(broken, ", ")

@@ -107,10 +107,10 @@ func (o outputs) deliver(r *report.Report) error {
 		return err
 	}
 	switch {
+	case r.Failed():
+		return errBroken
 	case !r.Valid:
 		return errors.New("the run is invalid")
-	case !r.OK:
-		return errBroken
 	}
 	return nil
 }

@@ -182,8 +182,8 @@ func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, e
 		switch {
 		case h.lost:
 			return nil, errLedgerLost
-		case h.rooms[id] != w:
-			return nil, errNoRoom
+		case h.rooms[id] != w: // Its head has left the ledger.
+			return h.recall(ctx, id, w.catalog, w.read)
 		case h.now().Sub(since).Abs() >= blockLimit:
 			return nil, errStalled
 		}
@@ -281,6 +281,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 	requests.SetLimit(parallelReads)
 	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
 		requests.Go(func() error {
+			asked := h.now()
 			found, current, err := ledger.FindHeads(ctx, h.kv, batch)
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -289,7 +290,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 				return err
 			}
 			for i, id := range batch {
-				h.take(id, found[i], current.Root)
+				h.take(id, found[i], current.Root, asked)
 			}
 			return nil
 		})
@@ -298,10 +299,10 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 	return unread
 }
 
-// take gives a room what the ledger has just said of it.
-func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
-	w := h.rooms[id]
-	w.read = h.now()
+// take gives a room what the ledger has said of it. That is only known to be as new as the question.
+func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.Time) {
+	w, now := h.rooms[id], h.now()
+	w.read = asked
 	switch {
 	case found.Deleted:
 		w.view, w.catalog = nil, feed.Ref{}
@@ -309,9 +310,9 @@ func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref) {
 		w.view, w.catalog = nil, root
 	default:
 		if w.waiters > 0 && w.view != nil && found.Next > w.view.Next {
-			h.delays.Observe(w.read.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
+			h.delays.Observe(now.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
 		}
-		w.advance(found.Head, w.read)
+		w.advance(found.Head, now)
 	}
 	if w.view == nil && !w.wanted {
 		delete(h.rooms, id)

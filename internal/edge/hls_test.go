@@ -445,3 +445,29 @@ func TestAHeadIsKnownBeforeAllOthersHaveBeenRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitingViewerIsNotDeniedARecordingThatMovedToTheCatalog(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(4)
+		o.expect(get("r/"+liveName), http.StatusOK, "")
+		time.AfterFunc(100*time.Millisecond, func() { // To an edge that was paused, these come at once.
+			o.head.Ended = true
+			o.commit()
+			o.archive()
+		})
+		o.expect(get("r/"+liveName+"?_HLS_msn=2&_HLS_part=0"), http.StatusOK, "#EXT-X-ENDLIST")
+	})
+}
+
+func TestAFeedThatEndedInsideASegmentKeepsItsLastPart(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(3)
+		o.head.Ended = true
+		o.commit()
+		o.expect(get("r/"+replayName), http.StatusOK, "0.m4s\n#EXTINF:0.533,\n1.0.m4s\n#EXT-X-ENDLIST")
+		o.expect(get("r/"+recordingName), http.StatusOK, "init<0><1><2>")
+		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such segment")
+	})
+}

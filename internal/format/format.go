@@ -18,7 +18,6 @@ import "fmt"
 //	   - a room's exits with their positions, in its seats and in heartbeats.
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
 //	   - a ledger key for each answer to a change, and a tally for each room.
-//	   - the ledger's notes of deletions that have begun.
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 const Version = 3
 

@@ -10,4 +10,4 @@
 
 **Cost.** A replay may end with an entry of half a second.
 
-**Test.** e2e `TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull`.
+**Test.** `TestAFeedThatEndedInsideASegmentKeepsItsLastPart`, and e2e `TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull`.

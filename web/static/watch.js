@@ -47,18 +47,29 @@ function jumpToLiveIfFarBehind(hls) {
   ui.feed.currentTime = hls.liveSyncPosition;
 }
 
-// Plays the live end of the feed, or a replay from a position in seconds.
-function play(position = 0) {
+// Plays the live end of the feed, or a replay from its start.
+function play() {
   const hls = new Hls({
     xhrSetup: fromCurrentEdge,
     playlistLoadPolicy: patience,
     fragLoadPolicy: patience,
     // By default hls.js never wins back the time that a stall cost.
-    ...(replay ? { startPosition: position } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
+    ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
   });
   let live = false;
+  let retrying;
+
+  // A new player would start a hold-back before the playlist's end, which may be behind what was shown.
+  // So this one goes on from where it is, with its buffer.
+  function resume(error) {
+    if (!hls.levels.some((level) => level.details)) hls.loadSource(source);
+    else if (error.type === Hls.ErrorTypes.NETWORK_ERROR) hls.startLoad(ui.feed.played.length ? ui.feed.currentTime : -1, true);
+    else hls.recoverMediaError();
+  }
 
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+    if (retrying) sayIfMuted();
+    retrying = undefined;
     live = details.live && !replay;
     ui.badge.hidden = false;
     ui.badge.classList.toggle("live", live);
@@ -69,11 +80,13 @@ function play(position = 0) {
   hls.on(Hls.Events.LEVEL_UPDATED, () => live && ui.feed.played.length && jumpToLiveIfFarBehind(hls));
   hls.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
-    const reached = ui.feed.currentTime || position;
-    hls.destroy();
-    if (error.response?.code === 404) return say("There is no such room, or its recording was deleted. Check the link.", true);
+    if (error.response?.code === 404) {
+      hls.destroy();
+      return say("There is no such room, or its recording was deleted. Check the link.", true);
+    }
     say("The feed cannot be reached. Trying again…", true);
-    setTimeout(() => play(reached), 1000 + 1000 * Math.random());
+    clearTimeout(retrying);
+    retrying = setTimeout(resume, 1000 + 1000 * Math.random(), error);
   });
   ui.feed.ontimeupdate = () => {
     const captured = live && hls.playingDate;
@@ -81,6 +94,10 @@ function play(position = 0) {
   };
   hls.loadSource(source);
   hls.attachMedia(ui.feed);
+}
+
+function sayIfMuted() {
+  if (!ui.askButton.disabled) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
 }
 
 async function askForSeat() {
@@ -104,9 +121,7 @@ async function askForSeat() {
 ui.ask.onsubmit = trying(askForSeat);
 ui.other.textContent = replay ? "Watch live" : "Watch from the start";
 ui.other.href = location.pathname + (replay ? "" : "?replay") + location.hash;
-ui.feed.onplaying = ui.feed.onvolumechange = () => {
-  if (!ui.askButton.disabled) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
-};
+ui.feed.onplaying = ui.feed.onvolumechange = sayIfMuted;
 
 if (window.Hls?.isSupported()) play();
 else if (ui.feed.canPlayType("application/vnd.apple.mpegurl")) ui.feed.src = source;

@@ -2,7 +2,6 @@ package check
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,12 +15,6 @@ const (
 	// stealReach is how long before a run's first breach the host's steal may be its cause.
 	stealReach = 5 * time.Second
 )
-
-// neverExcused reports whether a breach is of something that no fault, and no lack of CPU, excuses.
-func neverExcused(promise string, b *report.Breach) bool {
-	return slices.Contains([]string{"saved", "numbers", "content", "absent"}, promise) ||
-		b.Clause == orderLinear.says || b.Clause == orderTold.says
-}
 
 // AddSteal applies the steal of every machine to the verdict on all cells together, since the rule is about the first
 // breach of the whole run. The caller must work out Valid and OK again.
@@ -53,9 +46,9 @@ func addSteal(r *report.Report, v verdicts, steal []record.Steal, crashed bool) 
 // firstBreach returns when a promise was first broken, or Never, and whether a lack of CPU could explain all that failed.
 func (v verdicts) firstBreach() (first record.Time, timingOnly bool) {
 	first, timingOnly = record.Never, true
-	for promise, p := range v {
+	for _, p := range v {
 		for _, b := range p.Breaches {
-			timingOnly = timingOnly && !neverExcused(promise, b)
+			timingOnly = timingOnly && !b.NeverExcused
 			first = min(first, record.Time(b.Examples[0].At*float64(time.Second)))
 		}
 	}

@@ -45,3 +45,16 @@ func TestStealMakesALateRunInvalid(t *testing.T) {
 		}
 	}
 }
+
+func TestALaggingLabExcusesOnlyTimeLimits(t *testing.T) {
+	for _, wrong := range []bool{false, true} {
+		s := loadSample(t)
+		s.Invalid, s.viewer().Stalls = []string{"the lab lagged"}, []record.Span{during(20, 21)}
+		if wrong {
+			partAt(s.quiet, sec(30)).Flaw = "wrong"
+		}
+		if r := s.judge(t); r.Valid || r.Failed() != wrong {
+			t.Errorf("with a wrong answer: %v, the run is %s", wrong, r.Verdict())
+		}
+	}
+}

@@ -13,6 +13,11 @@ import (
 // A clause is one thing that a promise says.
 type clause struct{ promise, says string }
 
+// neverExcused reports whether no fault, and no lack of CPU, excuses a breach of c.
+func (c clause) neverExcused() bool {
+	return slices.Contains([]string{"saved", "numbers", "content", "absent"}, c.promise) || c == orderLinear || c == orderTold
+}
+
 // keptExamples is enough to show whether a breach has one cause or several.
 const keptExamples = 5
 
@@ -45,7 +50,7 @@ func (v verdicts) add(promise string, b *report.Breach) {
 	p.Broken += b.Count
 	i := slices.IndexFunc(p.Breaches, func(known *report.Breach) bool { return known.Clause == b.Clause })
 	if i < 0 {
-		i, p.Breaches = len(p.Breaches), append(p.Breaches, &report.Breach{Clause: b.Clause})
+		i, p.Breaches = len(p.Breaches), append(p.Breaches, &report.Breach{Clause: b.Clause, NeverExcused: clause{promise, b.Clause}.neverExcused()})
 	}
 	known := p.Breaches[i]
 	known.Count += b.Count

@@ -98,10 +98,11 @@ type Promise struct {
 
 // A Breach is the ways in which one clause of a promise was broken.
 type Breach struct {
-	Clause   string    `json:"clause"`
-	Count    int       `json:"count"`
-	Examples []Example `json:"examples"` // a few, from different rooms
-	All      []Example `json:"-"`        // for WriteBreaches
+	Clause       string    `json:"clause"`
+	NeverExcused bool      `json:"never_excused,omitempty"` // by any fault, or any lack of CPU
+	Count        int       `json:"count"`
+	Examples     []Example `json:"examples"` // a few, from different rooms
+	All          []Example `json:"-"`        // for WriteBreaches
 }
 
 // An Example is one case of a breach.

@@ -4,17 +4,28 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 )
 
+// Failed reports whether the run shows a bug. An invalid one does too, if it broke what no delay excuses.
+func (r *Report) Failed() bool {
+	for _, p := range r.Promises {
+		if slices.ContainsFunc(p.Breaches, func(b *Breach) bool { return b.NeverExcused }) {
+			return true
+		}
+	}
+	return len(r.Failures) > 0 || r.Valid && !r.OK
+}
+
 // Verdict returns the outcome of the run in a word.
 func (r *Report) Verdict() string {
 	switch {
+	case r.Failed():
+		return "FAILED"
 	case !r.Valid:
 		return "INVALID"
-	case !r.OK:
-		return "FAILED"
 	}
 	return "PASSED"
 }

@@ -11,11 +11,13 @@ import (
 // a few faults of any kind. It is legal, needs about three cores, and is judged for 45 s.
 //
 // It leaves out only what no system could survive, such as wiping the only store or degrading the only relay.
-func Random(seed uint64) []byte {
-	d := &drawing{Rand: rand.New(rand.NewPCG(seed, seed))}
+// With overlap, faults come closer together than they last, and may starve a mixer, for which the scenario needs up
+// to six cores. Such faults can leave a role with no sound node, and then miss time limits by right.
+func Random(seed uint64, overlap bool) []byte {
+	d := &drawing{Rand: rand.New(rand.NewPCG(seed, seed)), overlap: overlap}
 	for {
 		d.text.Reset()
-		d.line("# Drawn by `kitelab random --seed %d`.", seed)
+		d.line("# Drawn by `kitelab random --seed %d%s`.", seed, map[bool]string{true: " --overlap"}[overlap])
 		d.line("name: random-%d\nseed: %d", seed, seed)
 		d.line("profile: %s", pick(d, "standard", "standard", "thin"))
 		d.line("ramp: %ds\nduration: 45s", pick(d, 0, 3, 5))
@@ -38,6 +40,8 @@ type drawing struct {
 	text  strings.Builder
 	nodes map[Role]int
 	zones int
+	// overlap lets faults overlap, and starving says that each mixer has a core of its own.
+	overlap, starving bool
 }
 
 func pick[T any](d *drawing, choices ...T) T { return choices[d.IntN(len(choices))] }
@@ -55,6 +59,9 @@ func (d *drawing) cluster() {
 		d.nodes[Control], d.nodes[Relay], d.nodes[Mixer], d.nodes[Store], d.nodes[Edge])
 	if d.zones = pick(d, 0, 0, 0, 2, 3); d.zones > 0 {
 		d.line("zones: %d", d.zones)
+	}
+	if d.starving = d.overlap && d.oneIn(3); d.starving {
+		d.line("cpus: {mixer: 1}")
 	}
 }
 
@@ -97,10 +104,10 @@ func (d *drawing) group(i int) {
 		pick(d, 5, 30), pick(d, 0, 10), pick(d, "{}", "{}", pick(d, goodLinks...)))
 }
 
-// drawn lists the actions that Random draws. A starve needs a core for each node of a role, which it can't count on.
+// drawn lists the actions that need no cores of their own.
 var drawn = slices.DeleteFunc(slices.Clone(actions), func(a Action) bool { return a == Starve })
 
-// faults draws one fault after another, each undone before the next. Only the last may stay.
+// faults draws one fault after another, each undone before the next unless they are to overlap. Only the last may stay.
 func (d *drawing) faults() {
 	d.line("faults:")
 	const last = 36
@@ -108,6 +115,12 @@ func (d *drawing) faults() {
 		// A cut has the most ways to fall.
 		lasts, do := pick(d, 0.5, 2, 5, 7), pick(d, append([]Action{Cut, Cut, Cut, Kill, Pause, Degrade}, drawn...)...)
 		next := at + 9 + d.IntN(4)
+		if d.overlap {
+			next = at + pick(d, 0, 1, 1, 2, 3, 5, 8)
+		}
+		if d.starving && d.oneIn(4) {
+			do = Starve
+		}
 		keys, ok := d.fault(do)
 		for tries := 0; !ok && tries < 2*len(Roles); tries++ {
 			keys, ok = d.fault(do)
@@ -151,6 +164,8 @@ func (d *drawing) fault(do Action) (keys string, ok bool) {
 		return keys, spare && role == Store
 	case SlowDisk:
 		return keys + ", by: " + pick(d, "50ms", "300ms", "2s"), spare && (role == Store || role == Control)
+	case Starve:
+		return keys + ", share: " + pick(d, "0.25", "0.9"), spare && role == Mixer
 	case Skew:
 		keys += ", by: " + pick(d, "-30s", "2s", "1h")
 	}

@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A viewing is what the watch page has shown, by the capture times that it displays.
+type viewing struct {
+	Back   []float64 // its jumps backward, in seconds
+	Played float64
+}
+
+// noteViewing starts to record a viewing.
+func (b *browser) noteViewing() {
+	b.until(`behind.textContent.endsWith("s behind") && feed.getVideoPlaybackQuality().totalVideoFrames > 30`)
+	eval[any](b, `
+		const v = window.viewing = {Back: [], Played: 0};
+		let last;
+		feed.addEventListener("timeupdate", () => {
+			const now = Date.now() / 1000, captured = now - parseFloat(behind.textContent);
+			if (isNaN(captured) || feed.seeking || feed.paused || feed.readyState < 3) return;
+			const step = last ? captured - last : 0;
+			if (step < -0.5) v.Back.push(-step);
+			else if (step <= 1) v.Played += step;
+			last = captured;
+		});`)
+}
+
+func startViewing(t *testing.T) (*manualCell, room.ID, *browser) {
+	c := startManualCell(t)
+	id := c.openShow(2)
+	b := openBrowser(t, fmt.Sprintf("%s/watch/%s", c.Edges[0], id))
+	b.noteViewing()
+	b.until("viewing.Played > 4")
+	return c, id, b
+}
+
+// viewThrough has a fault come while two stores are paused, so that the feed stands still.
+func viewThrough(t *testing.T, fault func(*manualCell)) {
+	c, _, b := startViewing(t)
+	stores := c.ofRole(ledger.Store)[:2]
+	signalNodes(syscall.SIGSTOP, stores...)
+	time.Sleep(3 * time.Second)
+	fault(c)
+	time.Sleep(8 * time.Second)
+	signalNodes(syscall.SIGCONT, stores...)
+	b.until("viewing.Played > %f", eval[viewing](b, "return viewing").Played+6)
+	if v := eval[viewing](b, "return viewing"); len(v.Back) > 0 {
+		t.Errorf("the page went backward, by %.1f s", v.Back)
+	}
+}
+
+//e2e:cores 3
+func TestTheWatchPageDoesNotGoBackwardAfterAnOutageOfControl(t *testing.T) {
+	viewThrough(t, func(c *manualCell) {
+		signalNodes(syscall.SIGSTOP, c.ofRole(ledger.Control)[:2]...)
+		time.Sleep(4 * time.Second)
+		signalNodes(syscall.SIGCONT, c.ofRole(ledger.Control)[:2]...)
+	})
+}
+
+//e2e:cores 3
+func TestTheWatchPageDoesNotGoBackwardWhenItsEdgeRestarts(t *testing.T) {
+	viewThrough(t, func(c *manualCell) {
+		killNodes(c.ofRole(ledger.Edge)...)
+		startNodes(c.ofRole(ledger.Edge)...)
+	})
+}
+
+//e2e:cores 3
+func TestTheWatchPageDoesNotReplayAShowThatEndedWhileItsEdgeWasDown(t *testing.T) {
+	c, id, b := startViewing(t)
+	b.until("viewing.Played > 12")
+	// From here on it counts the seconds that are played, of which at most 4 have been captured and not yet shown.
+	eval[any](b, `
+		window.since = 0;
+		let last = feed.currentTime;
+		feed.addEventListener("timeupdate", () => {
+			const step = feed.currentTime - last;
+			if (step > 0 && step < 1) since += step;
+			last = feed.currentTime;
+		});`)
+	killNodes(c.ofRole(ledger.Edge)...)
+	must(c.operator.EndRoom(t.Context(), id))
+	time.Sleep(2 * time.Second)
+	startNodes(c.ofRole(ledger.Edge)...)
+	b.until(`badge.textContent === "ENDED" && feed.ended`)
+	if played := eval[float64](b, "return since"); played > 6 {
+		t.Errorf("the page played %.1f s more, though it was under 4 s from the show's end", played)
+	}
+}
