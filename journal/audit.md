@@ -299,7 +299,7 @@ An independent reading ran the audit on 194e589, on virtual machines of 8 cores.
 **Finding 42.** After the last restart, the keys of 2 of 32 deleted rooms were not refused with `key_reused`. Only the first control node retires ended rooms, and its 30 s begin again when it restarts. It restarted five times
 in 83 s, so the logs show no room retired in the last two minutes. Until a room is retired, its key gets the first answer again. By hand, an ended and deleted room's key got 201 with the same id, and the room stayed ended.
 So we think that no second room opened, which is all that the documents promise, but the audit records only the code of that answer. Neither rule changed with the cells. We changed neither the check nor the cell, and it is
-[open](../docs/known-issues.md#restarts-of-the-first-control-node-keep-ended-rooms-in-the-ledger).
+[since fixed](bugs/a-deleted-rooms-key-got-its-tokens.md).
 
 ## Where the audit was wrong
 

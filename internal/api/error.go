@@ -19,10 +19,10 @@ const (
 	KeyReused    Code = "key_reused"   // the idempotency key was used for another change
 	Ended        Code = "ended"        // room.ErrEnded
 	Live         Code = "live"         // a recording can be deleted a moment after its room has ended
-	Full         Code = "full"         // room.ErrFull or ErrQueueFull
+	Full         Code = "full"         // room.ErrFull, ErrQueueFull or ErrInvitations
 	NotInvited   Code = "not_invited"  // room.ErrNotInvited
 	Seated       Code = "seated"       // room.ErrSeated
-	NotSeated    Code = "not_seated"   // room.ErrNotSeated or ErrNotAsking
+	NotSeated    Code = "not_seated"   // room.ErrNotSeated or ErrNotAsking, or a WHIP session that was replaced
 	Moved        Code = "moved"        // the relay does not carry the room; signaling says which do
 	Unsafe       Code = "unsafe"       // the change of nodes would cost the ledger its quorum, or packs their copies
 	AtCapacity   Code = "at_capacity"  // ask again after RetryAfter, with a new key

@@ -35,6 +35,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
+	// Session is the WHIP session that the change is made for, if any. See [update.trackSession].
+	Session uint64
 	// Abandoned, if set, reports whether the request is past its deadline, or its client has gone.
 	Abandoned func() bool
 
@@ -223,7 +225,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
 	}
-	next, event, err := u.apply(c)
+	next, event, err := u.apply(c, r.Session)
 	refusal := refusalOf(u.ID, err)
 	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
@@ -232,6 +234,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if !u.withinBudget(q.Caller, class) && (err != nil || !u.withdraws(c.Op, &next)) {
 		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", u.ID)
 	}
+	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {
+		return room.Event{}, tooSoon(u.ID, wait)
+	}
 	if refusal == nil {
 		var takes bool
 		takes, refusal = u.admission.AdmitGuest(u.Room, next)
@@ -239,18 +244,26 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	}
 	a := ledger.Answer{Asked: c.Digest()}
 	if refusal == nil {
+		if next.Ended {
+			next.EndedAt = u.now
+		}
+		u.paceExit(q.Caller, &next)
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Reseated, a.Event = next, true, event
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
+	u.trackSession(r, a)
 	u.record(q, class, a)
 	return outcome(a, c)
 }
 
 // apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.
-func (u *update) apply(c room.Change) (room.Seats, room.Event, error) {
+func (u *update) apply(c room.Change, session uint64) (room.Seats, room.Event, error) {
 	seats := u.Seats
+	if err := u.checkSession(c, session); err != nil {
+		return seats, room.Event{}, err
+	}
 	if c.Op == room.Ask {
 		if who := seats.Displaced(c.Origin); who != room.Nobody {
 			seats, _, _ = seats.Apply(room.Change{Op: room.Leave, Speaker: who, By: who}) // An asker may always leave.

@@ -174,6 +174,7 @@ type server struct {
 	cell      *cell.Cell
 	admission *admission.Controller
 	turns     *shed.Queue
+	pauses    shed.Pauses
 	queue     *queue
 	signals   *signals
 	limiters  *otter.Cache[any, *rate.Limiter]
@@ -200,6 +201,7 @@ func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.queue.serve(ctx, NewBatcher(s.cell, s.admission), s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
+	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalt(ctx) }) // Saves it before any rotation. After a failure, the next opening does.

@@ -132,10 +132,14 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 
 // change has the batcher decide c, on behalf of the request's holder.
 func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change) (room.Event, *api.Error) {
-	if c.Op != room.Ask {
-		c.By = holder(ctx).Speaker
-	}
-	r := &Request{Room: id, Key: k.key(), Caller: holder(ctx).caller(), Change: c}
+	c.By = holder(ctx).Speaker
+	return s.submit(ctx, &Request{Room: id, Key: k.key(), Change: c})
+}
+
+// submit has the batcher decide r, under the keys and the budget of the request's holder.
+func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
+	id := r.Room
+	r.Caller = holder(ctx).caller()
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, s.recall(ctx, id, refusal)
 	}
@@ -155,7 +159,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 }
 
 func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invitation], error) {
-	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Invite})
+	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Invite, By: room.Host})
 }
 
 func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*output[api.Invitation], error) {
@@ -173,7 +177,7 @@ func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*outp
 }
 
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
-	event, refusal := s.change(ctx, id, k, c)
+	event, refusal := s.submit(ctx, &Request{Room: id, Key: k.key(), Change: c})
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -206,6 +210,9 @@ func (s *server) follow(ctx context.Context, in *struct {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
 	defer cancel()
 	r, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After })
+	if refusal != nil && in.After >= 0 && r.Seats.Owes(holder(ctx).Speaker, uint64(in.After)) {
+		refusal = refusalOf(in.Room, s.mirror.WaitFor(ctx, r.SeatsRev))
+	}
 	if refusal != nil {
 		return nil, reply(refusal)
 	}

@@ -63,13 +63,14 @@ func (s *server) listRooms(ctx context.Context, in *InCell) (*output[api.RoomLis
 	return respond(all, refusal)
 }
 
+// catchUp comes before any list that is read from the mirror, which may be behind what another node has acknowledged.
+func (s *server) catchUp(ctx context.Context) *api.Error {
+	return api.AsRefusal(s.mirror.CatchUp(ctx, s.ledger))
+}
+
 func (s *server) ownRooms(ctx context.Context) (list api.RoomList, _ *api.Error) {
-	rev, err := ledger.LastAdmission(ctx, s.ledger)
-	if err == nil {
-		err = s.mirror.WaitFor(ctx, rev)
-	}
-	if err != nil {
-		return list, refuse(api.Unavailable, "%v", err)
+	if refusal := s.catchUp(ctx); refusal != nil {
+		return list, refusal
 	}
 	for _, r := range s.mirror.Rooms() {
 		if !r.Seats.Ended {
@@ -99,6 +100,9 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 
 func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeList], error) {
 	lists, partial, refusal := gather(ctx, s, *in, "/v1/nodes", func() (api.NodeList, *api.Error) {
+		if refusal := s.catchUp(ctx); refusal != nil {
+			return api.NodeList{}, refusal
+		}
 		nodes := s.admission.Nodes()
 		for i := range nodes {
 			nodes[i].Cell = s.cells.Name()
@@ -114,6 +118,9 @@ func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeLis
 
 func (s *server) capacity(ctx context.Context, in *InCell) (*output[api.Capacity], error) {
 	cells, partial, refusal := gather(ctx, s, *in, "/v1/capacity", func() (api.Capacity, *api.Error) {
+		if refusal := s.catchUp(ctx); refusal != nil {
+			return api.Capacity{}, refusal
+		}
 		own := s.admission.Capacity()
 		if state := s.cells.Directory().Own().State; state == ledger.CellDraining || state == ledger.CellRemoved {
 			own.RoomsLeft, own.Sites = 0, nil

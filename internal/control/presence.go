@@ -91,6 +91,9 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
 			}
 		}
+		if seats.Ended {
+			seats.EndedAt = s.clock.Now()
+		}
 		s.cell.Open()
 		seats.PlaceExits(e.Room.Seats.Version, s.cell.Position(&e.Room.Placement))
 		s.cell.Close()

@@ -20,7 +20,7 @@ const requestTimeout = 4 * time.Second
 
 // errOverloaded is the answer to a request that was shed. overloadedBody is the same, encoded once.
 var (
-	errOverloaded     = refuse(api.Unavailable, "this node is overloaded, and did not start on the request; try another, or this one after Retry-After")
+	errOverloaded     = refuse(api.Unavailable, "this node is overloaded or was paused, and did not start on the request; try another, or this one after Retry-After")
 	overloadedBody, _ = json.Marshal(errOverloaded)
 )
 
@@ -43,7 +43,7 @@ func (s *server) underPressure(next http.Handler) http.Handler {
 		wait, cancel := context.WithTimeout(r.Context(), api.HedgeAfter)
 		err := s.turns.Wait(wait, class)
 		cancel()
-		if err == nil && r.Context().Err() == nil && !shed.HungUp(shed.ConnOf(r.Context())) {
+		if err == nil && r.Context().Err() == nil && !s.mayBeAbandoned(r) {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -54,6 +54,12 @@ func (s *server) underPressure(next http.Handler) http.Handler {
 		w.WriteHeader(errOverloaded.Status)
 		_, _ = w.Write(overloadedBody) // The client may have gone.
 	})
+}
+
+// mayBeAbandoned reports whether the client has given up a request that this node has only now read. An HTTP/2 client,
+// such as another cell, says so only further on in the connection. So after a pause none of its changes is taken.
+func (s *server) mayBeAbandoned(r *http.Request) bool {
+	return shed.HungUp(shed.ConnOf(r.Context())) || r.ProtoMajor > 1 && r.Method != http.MethodGet && s.pauses.JustResumed(time.Now())
 }
 
 // timeoutOf returns how long the request's client will wait.

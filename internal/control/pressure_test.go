@@ -1,10 +1,12 @@
 package control
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -66,4 +68,31 @@ func TestPingsSlowDownOnlyWhileTheNodeIsShortOfCPU(t *testing.T) {
 			t.Errorf("%s says busy: %v, want %v", ping.what, busy, ping.busy)
 		}
 	}
+}
+
+// A frozen context is one whose deadline has passed in a pause, and whose timer has not run yet.
+type frozen struct{ context.Context }
+
+func (frozen) Deadline() (time.Time, bool) { return time.Now().Add(-time.Second), true }
+
+func TestAChangeIsDroppedAtItsDeadlineThoughItsTimerIsLate(t *testing.T) {
+	if !(ticket{ctx: frozen{t.Context()}}).abandoned() {
+		t.Error("it would be written")
+	}
+}
+
+func TestANodeThatHasJustResumedTakesNoChangeOverHTTP2(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(server)
+		watching, pause := context.WithCancel(t.Context())
+		go s.pauses.Watch(watching)
+		r := httptest.NewRequest(http.MethodPost, "/v1/cells/b/drain", nil)
+		r.ProtoMajor = 2
+		time.Sleep(time.Minute)
+		before := s.mayBeAbandoned(r)
+		pause()
+		if time.Sleep(2 * time.Second); before || !s.mayBeAbandoned(r) {
+			t.Errorf("it is refused before the pause: %v, and after it: %v", before, s.mayBeAbandoned(r))
+		}
+	})
 }

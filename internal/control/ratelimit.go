@@ -21,9 +21,8 @@ type rateLimit struct {
 	burst     int
 }
 
-// rateLimits bound the requests that one node takes from one client. Every exit makes the
-// room's mixer do its work again, so a guest must not be able to make them faster than
-// parts are saved. The operator is limited by admission and the batcher's queue.
+// rateLimits bound the requests that one node takes from one client.
+// The operator is limited by admission and the batcher's queue.
 var rateLimits = map[token.Role]rateLimit{
 	token.Audience: {0.5, 10},
 	token.Guest:    {1, 30},
@@ -43,7 +42,7 @@ type client struct {
 	address netip.Addr
 }
 
-// A crowd is a group of one room's clients whose number has no bound. Limits for each of
+// A crowd is a group of one room's clients whose number is large, or has no bound. Limits for each of
 // them would leave the ledger's work unbounded, so the group has a limit too.
 type crowd struct {
 	room room.ID
@@ -89,8 +88,13 @@ func (s *server) crowdOf(c client) string {
 	}
 	// A revoked token cannot be refused from the mirror: it may be retrying a change that was made.
 	r, live := s.mirror.Room(c.Room)
-	if tooNew := c.Speaker > room.Host+room.Speaker(r.Seats.Guests); live && (tooNew || r.Seats.Knows(c.Speaker)) {
+	switch tooNew := c.Speaker > room.Host+room.Speaker(r.Seats.Guests); {
+	case live && (tooNew || r.Seats.Find(c.Speaker) >= 0):
 		return ""
+	case r.Seats.Admits(c.Speaker):
+		return "guests without a seat"
+	case r.Seats.Knows(c.Speaker):
+		return "askers"
 	}
 	return "former guests"
 }

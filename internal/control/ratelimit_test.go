@@ -56,3 +56,22 @@ func TestAnAskerGetsNoTURNCredentialsUntilAccepted(t *testing.T) {
 		t.Errorf("she got %v, and once accepted %v", before, after)
 	}
 }
+
+func TestANewInvitationBringsNoNewBurst(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(1)
+	var invited []client
+	for range 20 {
+		invited = append(invited, client{Holder: token.Speaker(id, must(f.operator.Invite(t.Context(), id)).Speaker)})
+	}
+	must(f.operator.Via(0).Room(t.Context(), id)) // The node's mirror catches up.
+	s, allowed := f.servers[0], 0
+	for i := range len(invited) * rateLimits[token.Guest].burst {
+		if s.allow(invited[i%len(invited)]) {
+			allowed++
+		}
+	}
+	if seated := s.allow(client{Holder: token.Speaker(id, 2)}); allowed > 2*crowdLimit.burst || !seated {
+		t.Errorf("%d of their requests were allowed, and that of a seated guest: %v", allowed, seated)
+	}
+}

@@ -74,6 +74,10 @@ func (s *server) ownRecordings(ctx context.Context, limit int) (list api.Recordi
 	if err != nil {
 		return list, refuse(api.Unavailable, "list the recordings: %v", err)
 	}
+	// This comes second, so a room that the mirror lacks has been retired, and is not one that has only just opened.
+	if refusal := s.catchUp(ctx); refusal != nil {
+		return list, refusal
+	}
 	for _, f := range feeds {
 		r := api.Recording{ID: f.Room, Segments: f.Next.Segment()}
 		state, known := s.mirror.Room(f.Room)

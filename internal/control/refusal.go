@@ -34,6 +34,8 @@ var codes = []struct {
 	{room.ErrWaiting, api.Forbidden},
 	{room.ErrNotAsking, api.NotSeated},
 	{room.ErrQueueFull, api.Full},
+	{room.ErrInvitations, api.Full},
+	{errReplaced, api.NotSeated},
 	{room.ErrBadName, api.BadRequest},
 	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},

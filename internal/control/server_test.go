@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type front struct {
 	urls     []string
 	operator *api.Client
 	pack     []byte // the catalog's
+	// holdOffer runs at the relay before it looks at the next offer.
+	holdOffer atomic.Pointer[func() error]
 }
 
 func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
@@ -51,6 +54,11 @@ func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
 func newFront(t testing.TB, config Config) *front {
 	f := &front{TB: t, kv: memory.New()}
 	relay := httptest.NewTLSServer(trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {
+		if hold := f.holdOffer.Swap(nil); hold != nil {
+			if err := (*hold)(); err != nil {
+				return "", err
+			}
+		}
 		if !strings.HasPrefix(o.SDP, "v=0") {
 			return "", trunk.ErrBadOffer
 		}
@@ -362,7 +370,7 @@ func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
 		if seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]; res.StatusCode != step.status || seat.Speaker != step.seat || step.status == 201 && seat.Devices != (room.Devices{}) {
 			t.Fatalf("%s: got %s %s, and the seat is %+v", step.request, res.Status, body, seat)
 		}
-		if step.status == 201 && (res.Header.Get("Location") != whip || res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
+		if step.status == 201 && (!strings.HasPrefix(res.Header.Get("Location"), whip+"?session=") || res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
 			t.Errorf("the session is %v %s", res.Header, body)
 		}
 	}

@@ -196,7 +196,10 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 		case <-s.closed:
 			return
 		case <-st.wake:
-			r, _ := s.mirror.Room(st.room)
+			r, known := s.mirror.Room(st.room)
+			if !known {
+				return // The room was retired while this node was away. The client's resume is told that it has ended.
+			}
 			if r.Seats.Admits(st.who) {
 				trust = connlimit.Authenticated
 			}
@@ -266,7 +269,7 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 // news returns what the client has yet to hear of r, and whether that is the last.
 func (st *stream) news(now clock.Time, r *ledger.Room, late []room.Speaker, present api.Presence) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
-	if r.SeatsRev == 0 || r.Seats.Ended || !r.Seats.Knows(st.who) {
+	if r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
@@ -289,7 +292,7 @@ func (st *stream) news(now clock.Time, r *ledger.Room, late []room.Speaker, pres
 	return text, false
 }
 
-// appendSeats appends the events that the client lacks, up to its own kick. If
+// appendSeats appends the events that the client lacks, up to its own removal. If
 // they are forgotten, it appends the whole state.
 func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
 	events, remembered := seats.EventsAfter(uint64(st.seats))
@@ -299,7 +302,7 @@ func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
 	}
 	for _, e := range events {
 		text = api.AppendSignal(text, api.Signal{Event: &e})
-		if e.Op == room.Kick && e.Speaker == st.who {
+		if e.Removes(st.who) {
 			break
 		}
 	}

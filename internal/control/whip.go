@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -11,13 +12,45 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// This file is WHIP (RFC 9725), with which an encoder takes a seat and connects in one request. A speaker has
-// one session, so the token tells sessions apart, and the endpoint's URL serves as that of every session.
+// This file is WHIP (RFC 9725), with which an encoder takes a seat and connects in one request.
+//
+// A seat has one session, which is named after the key of the request that opened it. The ledger knows which, so
+// neither the end of an earlier session nor the failure of an earlier request can free the seat of a later one.
 
 const sdpType = "application/sdp"
 
+// claim is the change with which a session takes over the seat that its speaker has. It makes no
+// event, so it is always refused: as seated if it has done so.
+const claim room.Op = "claim"
+
+var errReplaced = errors.New("that WHIP session has ended, and a later connection has the seat")
+
+// checkSession refuses a claim, and the leave of a session that no longer has the seat.
+func (u *update) checkSession(c room.Change, session uint64) error {
+	switch seat := u.Seats.Find(c.Speaker); {
+	case u.Seats.Ended || !u.Seats.Knows(c.By): // The seats say why.
+	case c.Op == claim && seat >= 0:
+		return room.ErrSeated
+	case c.Op == claim:
+		return room.ErrNotSeated
+	case c.Op == room.Leave && session != 0 && seat >= 0 && u.Tally.Sessions[seat] != session:
+		return errReplaced
+	}
+	return nil
+}
+
+// trackSession records who has a seat's connection after r. A session has it from its join, or else from its claim,
+// which comes when it has connected. Any other client that joins under the same token is about to replace it.
+func (u *update) trackSession(r *Request, a ledger.Answer) {
+	c, seated := r.Change, a.Code == string(api.Seated)
+	if c.Op == room.Join && a.Code == "" || seated && (c.Op == claim || r.Session == 0 && c.By == c.Speaker) {
+		u.Tally.Sessions[u.Seats.Find(c.Speaker)] = r.Session
+	}
+}
+
 type whipOffer struct {
 	InRoom
+	Keyed
 	Name    string `query:"name" maxLength:"40" doc:"What to call the speaker."`
 	RawBody []byte `contentType:"application/sdp"`
 }
@@ -31,13 +64,14 @@ type whipSession struct {
 
 // whip opens a session. An encoder has no standby; when its relay dies it posts again, and still has its seat.
 func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) {
-	answer, refusal := s.seatEncoder(ctx, in)
+	e := encoder{s, in.Room, holder(ctx).Speaker, in.key()}
+	answer, refusal := e.seat(ctx, in.Name, string(in.RawBody))
 	if refusal != nil {
 		// Most encoders show their user only the status.
 		slog.Warn("refused a WHIP offer", "room", in.Room, "speaker", holder(ctx).Speaker, "reason", refusal.Reason)
 		return nil, reply(refusal)
 	}
-	session := &whipSession{Location: "/v1/rooms/" + string(in.Room) + "/whip", ContentType: sdpType, Body: []byte(answer)}
+	session := &whipSession{Location: fmt.Sprintf("/v1/rooms/%s/whip?session=%d", in.Room, e.session()), ContentType: sdpType, Body: []byte(answer)}
 	r, _ := s.mirror.Room(in.Room)
 	for _, server := range s.iceServers(holder(ctx).Holder, &r.Seats) {
 		for _, url := range server.URLs {
@@ -47,40 +81,63 @@ func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) 
 	return session, nil
 }
 
-// seatEncoder takes a seat, unless the speaker has one, and returns the relay's answer to the offer.
-func (s *server) seatEncoder(ctx context.Context, in *whipOffer) (string, *api.Error) {
-	if refusal := checkOffer(in.Room, string(in.RawBody)); refusal != nil {
+// An encoder is one request for a session. All of its changes have keys that follow from
+// the request's, so a copy of the request repeats none.
+type encoder struct {
+	*server
+	room room.ID
+	who  room.Speaker
+	key  string
+}
+
+func (e encoder) session() uint64 { return hashOf(e.key) }
+
+func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
+	r := &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}}
+	_, refusal := e.submit(ctx, r)
+	return refusal
+}
+
+// seat takes a seat, unless the speaker has one, and returns the relay's answer to the offer.
+func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Error) {
+	if refusal := checkOffer(e.room, offer); refusal != nil {
 		return "", refusal
 	}
-	who := holder(ctx).Speaker
-	_, refusal := s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Join, Speaker: who, Name: in.Name})
+	refusal := e.do(ctx, room.Join, name)
 	joined := refusal == nil
 	if !joined && refusal.Code != api.Seated {
 		return "", refusal
 	}
-	answer, refusal := s.connect(ctx, in.Room, Keyed{}, api.Offer{SDP: string(in.RawBody)})
+	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, api.Offer{SDP: offer})
 	switch {
-	case refusal != nil && joined:
+	case refusal == nil && joined:
+	case refusal == nil:
+		refusal = e.takeOver(ctx)
+	case joined && refusal.Code == api.BadRequest:
 		// With no session, the encoder would never give the seat back. If this fails too, the seat times out.
 		undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
-		_, _ = s.change(undo, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: who})
-	case refusal == nil && !joined:
-		refusal = s.resetDevices(ctx, in.Room, who)
+		_ = e.do(undo, room.Leave, "")
+	case joined && (refusal.Code == api.Moved || refusal.Code == api.RateLimited):
+		// Another copy of the request may yet connect, so the seat stays, and the refusal must not say that nothing happened.
+		refusal = refuse(api.Unavailable, "%s", refusal.Reason)
 	}
 	return answer.SDP, refusal
 }
 
-// resetDevices undoes what an earlier client in the seat has said of its devices. An encoder says nothing
-// of its own, so its video would otherwise stay hidden.
-func (s *server) resetDevices(ctx context.Context, id room.ID, who room.Speaker) (refusal *api.Error) {
-	r, _ := s.mirror.Room(id)
-	i := r.Seats.Find(who)
-	if i >= 0 && r.Seats.Seat[i].Video != room.Camera {
-		_, refusal = s.change(ctx, id, Keyed{}, room.Change{Op: room.CameraOn, Speaker: who})
+// takeOver makes the seat the session's, and undoes what an earlier client has said of its devices. An encoder
+// says nothing of its own, so its video would otherwise stay hidden.
+func (e encoder) takeOver(ctx context.Context) *api.Error {
+	if refusal := e.do(ctx, claim, ""); refusal.Code != api.Seated {
+		return refusal
+	}
+	r, refusal := e.lookUp(ctx, e.room, nothing)
+	i := r.Seats.Find(e.who)
+	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {
+		refusal = e.do(ctx, room.CameraOn, "")
 	}
 	if i >= 0 && r.Seats.Seat[i].MicOff && refusal == nil {
-		_, refusal = s.change(ctx, id, Keyed{}, room.Change{Op: room.MicOn, Speaker: who})
+		refusal = e.do(ctx, room.MicOn, "")
 	}
 	return refusal
 }
@@ -93,11 +150,10 @@ func (s *server) trickle(ctx context.Context, in *struct {
 	RawBody []byte `contentType:"application/trickle-ice-sdpfrag"`
 },
 ) (*struct{}, error) {
-	seated := func(r *ledger.Room) bool { return r.Seats.Find(holder(ctx).Speaker) >= 0 }
-	r, refusal := s.lookUp(ctx, in.Room, seated)
+	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	switch {
 	case refusal != nil:
-	case !seated(&r):
+	case r.Seats.Find(holder(ctx).Speaker) < 0:
 		refusal = refusalOf(in.Room, room.ErrNotSeated)
 	case in.IfMatch == "*" || in.IfMatch == `"*"`:
 		refusal = refuse(api.BadRequest, "room %s: ICE restarts are not supported; post a new offer, which keeps the seat", in.Room)
@@ -110,12 +166,18 @@ func (s *server) trickle(ctx context.Context, in *struct {
 
 // checkWHIP answers with no content, as the RFC requires of a GET.
 func (s *server) checkWHIP(ctx context.Context, in *InRoom) (*struct{}, error) {
-	if _, refusal := s.lookUp(ctx, in.Room, func(*ledger.Room) bool { return true }); refusal != nil {
+	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
 		return nil, reply(refusal)
 	}
 	return nil, nil
 }
 
-func (s *server) endWHIP(ctx context.Context, in *InRoom) (*output[room.Event], error) {
-	return respond(s.change(ctx, in.Room, Keyed{}, room.Change{Op: room.Leave, Speaker: holder(ctx).Speaker}))
+func (s *server) endWHIP(ctx context.Context, in *struct {
+	InRoom
+	Keyed
+	Session uint64 `query:"session" doc:"From the session's Location. The seat is then freed only if that session still has it."`
+},
+) (*output[room.Event], error) {
+	who := holder(ctx).Speaker
+	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: room.Change{Op: room.Leave, Speaker: who, By: who}}))
 }

@@ -18,6 +18,8 @@ import "fmt"
 //	   - a room's exits with their positions, in its seats and in heartbeats.
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
 //	   - a ledger key for each answer to a change, and a tally for each room.
+//	   - the time of a room's end and who was there, in its seats, which hold up to 1,000 invitations.
+//	   - the ledger's notes of deletions that have begun.
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 const Version = 3
 

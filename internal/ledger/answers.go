@@ -123,6 +123,8 @@ func (r Rate) With(now clock.Time) Rate {
 // An Account is what a room knows of one caller's recent changes.
 type Account struct {
 	Rate
+	// BackAt is when a guest who has taken themselves off the air may go on it again.
+	BackAt clock.Time `json:"back_at,omitempty"`
 }
 
 // A Tally sums up a room's answers. It is written with each, so its revision fences them all.
@@ -132,6 +134,10 @@ type Tally struct {
 	Sides [sides]Generation `json:"sides"`
 	// Classes has the rate of each class of callers.
 	Classes map[string]Rate `json:"classes,omitempty"`
+	// ExitsUntil is when the guests' own exits would have ended, had they come at the pace that is allowed.
+	ExitsUntil clock.Time `json:"exits_until,omitempty"`
+	// Sessions has the WHIP session of each seat, or 0.
+	Sessions [room.MaxSeats]uint64 `json:"sessions,omitzero"`
 }
 
 // A Generation is the one that a side is filling.

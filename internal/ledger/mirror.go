@@ -91,6 +91,18 @@ func (m *Mirror) WaitFor(ctx context.Context, rev int64) error {
 	}
 }
 
+// barrierKey has no value. It is written only so that mirrors have a revision to wait for.
+const barrierKey = StatePrefix + "barrier"
+
+// CatchUp waits until a mirror that follows all of the state shows every change that was acknowledged before the call.
+func (m *Mirror) CatchUp(ctx context.Context, kv KV) error {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Put(barrierKey, nil)}})
+	if err != nil {
+		return fmt.Errorf("find the ledger's latest revision: %w", err)
+	}
+	return m.WaitFor(ctx, res.Rev)
+}
+
 // Node returns the node of that name.
 func (m *Mirror) Node(name string) (Node, bool) {
 	m.mu.RLock()

@@ -13,11 +13,17 @@ import (
 // outlasts an election, so a load balancer does not see one.
 const ledgerLostAfter = 3 * stampInterval
 
+var errJoining = errors.New("this node is still joining its cell")
+
 func alive(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }
 
-// ready answers /readyz.
+// ready answers /readyz. A role with a public port is ready only once it serves that.
 func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
-	if err := n.NotReady(); err != nil {
+	err := n.NotReady()
+	if err == nil && (n.Role == ledger.Control || n.Role == ledger.Edge) && n.gate.handler.Load() == nil {
+		err = errJoining
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -36,7 +42,7 @@ func (n *Node) NotReady() error {
 	}
 	registered := n.registered.Load()
 	if registered == nil {
-		return errors.New("this node is still joining its cell")
+		return errJoining
 	}
 	if _, listed := n.Mirror.Node(n.Name); !listed && n.Mirror.Rev() >= registered.Rev {
 		return errors.New("this node was removed from its cell; stop it, or restart it to join again")

@@ -49,9 +49,9 @@ func (h History) with(e Event) History {
 	return slices.Concat(h, packed, History(e.Name))
 }
 
-// Public returns s as a client is shown it, without its history, its exits or the origins of its asks.
+// Public returns s as a client is shown it, without its hidden fields or the origins of its asks.
 func (s Seats) Public() Seats {
-	s.History, s.Exits, s.Asking = nil, Exits{}, slices.Clone(s.Asking)
+	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}
 	}
@@ -82,4 +82,18 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 		events = append(events, e)
 	}
 	return events, true
+}
+
+// Owes reports whether who, having been told of version, has yet to hear of their own removal or of the room's end.
+func (s *Seats) Owes(who Speaker, version uint64) bool {
+	if s.Ended && (who == Host || slices.Contains(s.Witnesses, who)) {
+		return version < s.Version
+	}
+	events, _ := s.EventsAfter(version)
+	return slices.ContainsFunc(events, func(e Event) bool { return e.Removes(who) })
+}
+
+// Removes reports whether the room ceases to know who with e, which is so after a kick and after an asker's leave.
+func (e Event) Removes(who Speaker) bool {
+	return e.Speaker == who && (e.Op == Kick || e.Op == Leave && e.Seat < 0)
 }

@@ -9,6 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/clock"
 )
 
 // Op is a kind of change.
@@ -89,23 +91,24 @@ func (e Event) Change() Change {
 
 // Why a change is refused.
 var (
-	ErrEnded      = errors.New("the room has ended")
-	ErrFull       = errors.New("all eight guest seats are taken; try again when a guest has left")
-	ErrNotInvited = errors.New("that guest was kicked, or has no invitation; ask the host for a new one")
-	ErrSeated     = errors.New("that speaker has a seat already")
-	ErrNotSeated  = errors.New("that speaker has no seat")
-	ErrForbidden  = errors.New("only the host may do that")
-	ErrNotOwn     = errors.New("only a speaker may switch their own microphone or video; the host can mute them instead")
-	ErrKickHost   = errors.New("the host cannot be kicked; end the room instead")
-	ErrWaiting    = errors.New("the host has not accepted the request for a seat yet")
-	ErrNotAsking  = errors.New("that guest is not asking for a seat")
-	ErrQueueFull  = errors.New("too many viewers are asking for a seat; try again when the host has answered some")
-	ErrBadName    = errors.New("a name is at most 40 characters, on one line")
+	ErrEnded       = errors.New("the room has ended")
+	ErrFull        = errors.New("all eight guest seats are taken; try again when a guest has left")
+	ErrNotInvited  = errors.New("that guest was kicked, or has no invitation; ask the host for a new one")
+	ErrSeated      = errors.New("that speaker has a seat already")
+	ErrNotSeated   = errors.New("that speaker has no seat")
+	ErrForbidden   = errors.New("only the host may do that")
+	ErrNotOwn      = errors.New("only a speaker may switch their own microphone or video; the host can mute them instead")
+	ErrKickHost    = errors.New("the host cannot be kicked; end the room instead")
+	ErrWaiting     = errors.New("the host has not accepted the request for a seat yet")
+	ErrNotAsking   = errors.New("that guest is not asking for a seat")
+	ErrQueueFull   = errors.New("too many viewers are asking for a seat; try again when the host has answered some")
+	ErrInvitations = fmt.Errorf("%d invitations stand, which is the most; kick guests who will not come back", MaxInvited)
+	ErrBadName     = errors.New("a name is at most 40 characters, on one line")
 )
 
 // These bound a room's record.
 const (
-	MaxInvited = 64 // Past it, the oldest invitation that has no seat lapses.
+	MaxInvited = 1000
 	MaxAsking  = 16
 	maxName    = 40
 )
@@ -146,6 +149,8 @@ type Seats struct {
 	Guests    uint32         `json:"guests,omitempty"`    // how many were ever named
 	Peak      int            `json:"peak,omitempty"`      // the most seats that were ever taken at once
 	Ended     bool           `json:"ended,omitempty"`
+	EndedAt   clock.Time     `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
+	Witnesses []Speaker      `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
 	History   History        `json:"history,omitempty" hidden:"true"`
 	Exits     Exits          `json:"exits,omitzero" hidden:"true"`
 }
@@ -237,7 +242,7 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 	switch e.Op {
 	case Invite:
 		e.Speaker, e.Seat = s.nextGuest(), -1
-		s.invite(e.Speaker)
+		err = s.invite(e.Speaker)
 	case Ask:
 		if len(s.Asking) == MaxAsking {
 			return ErrQueueFull
@@ -249,7 +254,7 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 			return ErrNotAsking
 		}
 		s.Asking = without(s.Asking, asker)
-		s.invite(e.Speaker)
+		err = s.invite(e.Speaker)
 	case Join:
 		e.Name = name
 		e.Seat, err = s.join(e.Speaker, name)
@@ -271,6 +276,10 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 		s.Spotlight = e.Speaker
 	case End:
 		e.Speaker, e.Seat = Nobody, -1
+		s.Witnesses = slices.Clone(s.Invited)
+		for _, a := range s.Asking {
+			s.Witnesses = append(s.Witnesses, a.Speaker)
+		}
 		s.Seat, s.Invited, s.Asking, s.Ended = [MaxSeats]Seat{}, nil, nil, true
 	default:
 		err = fmt.Errorf("there is no change called %q", e.Op)
@@ -286,12 +295,12 @@ func (s *Seats) nextGuest() Speaker {
 	return Host + Speaker(s.Guests)
 }
 
-func (s *Seats) invite(guest Speaker) {
-	s.Invited = slices.Concat(s.Invited, []Speaker{guest})
-	if len(s.Invited) > MaxInvited {
-		oldest := slices.IndexFunc(s.Invited, func(g Speaker) bool { return s.Find(g) < 0 })
-		s.Invited = slices.Delete(s.Invited, oldest, oldest+1)
+func (s *Seats) invite(guest Speaker) error {
+	if len(s.Invited) == MaxInvited {
+		return ErrInvitations
 	}
+	s.Invited = slices.Concat(s.Invited, []Speaker{guest})
+	return nil
 }
 
 func (s *Seats) join(who Speaker, name string) (seat int, err error) {

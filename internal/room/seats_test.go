@@ -71,14 +71,21 @@ func TestATenthSpeakerIsRefused(t *testing.T) {
 	}
 }
 
-func TestInvitationsLapseButNeverASeatedGuests(t *testing.T) {
-	seats, first, _ := Seats{}.Apply(Change{Op: Invite, By: Host})
-	seats, _, _ = seats.Apply(Change{Op: Join, Speaker: first.Speaker, By: first.Speaker})
+func TestInvitationsAreBoundedAndNoneLapses(t *testing.T) {
+	seats, asker, _ := Seats{}.Apply(Change{Op: Ask})
 	for range 2 * MaxInvited {
 		seats, _, _ = seats.Apply(Change{Op: Invite, By: Host})
 	}
-	if len(seats.Invited) != MaxInvited || !seats.Admits(first.Speaker) || seats.Admits(first.Speaker+1) {
-		t.Fatalf("invited: %v", seats.Invited)
+	if len(seats.Invited) != MaxInvited || !seats.Admits(asker.Speaker+1) || seats.Version != 1+MaxInvited {
+		t.Fatalf("at version %d, invited: %v", seats.Version, seats.Invited)
+	}
+	accept := Change{Op: Accept, Speaker: asker.Speaker, By: Host}
+	if _, _, err := seats.Apply(accept); !errors.Is(err, ErrInvitations) {
+		t.Errorf("one more guest got %v", err)
+	}
+	seats, _, _ = seats.Apply(Change{Op: Kick, Speaker: asker.Speaker + 1, By: Host})
+	if _, _, err := seats.Apply(accept); err != nil {
+		t.Errorf("after a kick, one more guest got %v", err)
 	}
 }
 

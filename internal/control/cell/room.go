@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -12,6 +13,7 @@ type Room struct {
 	PlacementRev int64
 	SeatsVersion uint64
 	Ended        bool
+	EndedAt      clock.Time // 0 if it is not known
 	// Seated is how many speakers it has now. Booked is how many it holds capacity for,
 	// which includes those who were announced and are still expected.
 	Seated, Booked int
@@ -24,7 +26,7 @@ func NewRoom(from ledger.Room) *Room {
 	}
 	r := &Room{
 		ID: from.ID, Placement: from.Placement, PlacementRev: from.PlacementRev,
-		SeatsVersion: from.Seats.Version, Ended: from.Seats.Ended,
+		SeatsVersion: from.Seats.Version, Ended: from.Seats.Ended, EndedAt: from.Seats.EndedAt,
 	}
 	if !r.Ended {
 		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()

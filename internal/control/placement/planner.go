@@ -3,6 +3,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,9 +47,9 @@ type Planner struct {
 	ended  map[room.ID]ending
 }
 
-// An ending is when a planner first saw that a room had ended, when it next
+// An ending is when a room ended, when the planner next
 // tries to retire it, and when it next tries to close its feed if the stores are full.
-type ending struct{ seen, due, closeDue clock.Time }
+type ending struct{ at, due, closeDue clock.Time }
 
 // An Action is one thing that a planner did.
 type Action struct {
@@ -190,14 +191,15 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 		}
 		e, seen := p.ended[r.ID]
 		if !seen {
-			e = ending{now, now.Add(EndedRetention), now.Add(fullGrace)}
+			at := min(cmp.Or(r.EndedAt, now), now)
+			e = ending{at, at.Add(EndedRetention), now.Add(fullGrace)}
 		}
 		if full && now >= e.closeDue && len(actions) < ledger.RoomsPerTxn {
 			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(r.ID), Reason: "the stores are full"}), now.Add(fullGrace)
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
-			if p.webhook && now.Sub(e.seen) < webhookTimeout {
+			if p.webhook && now.Sub(e.at) < webhookTimeout {
 				only = append(only, ledger.IsTold(r.ID, r.SeatsVersion))
 			}
 			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)

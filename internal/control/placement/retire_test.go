@@ -48,3 +48,16 @@ func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
 		t.Error("the room was never retired")
 	}
 }
+
+func TestRestartsOfThePlannerDoNotDelayARetirement(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	w.Ask(w.Changing(id, room.End, 0))
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), (&feed.Head{Ended: true}).Encode())}})
+	for _, want := range []int{1, 0} {
+		w.Planner = placement.NewPlanner(w.Cell, "control-0", false)
+		if w.Pass(placement.EndedRetention * 2 / 3); len(w.Mirror.Rooms()) != want {
+			t.Fatalf("%d rooms are left, want %d", len(w.Mirror.Rooms()), want)
+		}
+	}
+}

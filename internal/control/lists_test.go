@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// One node's mirror stops. It may refuse, but must answer no read from what it knew before.
+func TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(0)
+	other := f.servers[0]
+	behind := newServer(Config{}, "behind", secret, f.kv, ledger.NewMirror(), other.clock, other.peers, prometheus.NewRegistry())
+	behind.catalog, behind.cells = other.catalog, other.cells
+	behind.mirror.Apply(f.kv.Since(ledger.StatePrefix, 0))
+	must(f.operator.EndRoom(t.Context(), id))
+	must(f.operator.Drain(t.Context(), "mixer-0"))
+
+	routes, operator := behind.routes(), token.ForOperator(secret, time.Hour)
+	ask := func(request, bearer string, patience time.Duration) (int, string) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		method, path, _ := strings.Cut(request, " ")
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, strings.NewReader("a=end-of-candidates"))
+		r.Header.Set("Authorization", "Bearer "+bearer)
+		routes.ServeHTTP(w, r)
+		return w.Code, w.Body.String()
+	}
+	lists := map[string]string{"GET /v1/rooms": `"rooms":[]`, "GET /v1/recordings": `"live":false`, "GET /v1/capacity": `"rooms":0`, "GET /v1/nodes": `"draining"`}
+	for request := range lists {
+		if status, body := ask(request, operator, 200*time.Millisecond); status != api.Unavailable.Status() {
+			t.Errorf("%s: got %d %s", request, status, body)
+		}
+	}
+	for _, request := range []string{"GET /v1/rooms/ID", "GET /v1/rooms/ID/whip", "PATCH /v1/rooms/ID/whip"} {
+		if status, body := ask(strings.Replace(request, "ID", string(id), 1), tokens[1], time.Minute); status != api.Ended.Status() {
+			t.Errorf("%s: got %d %s", request, status, body)
+		}
+	}
+	go behind.mirror.Follow(t.Context(), f.kv)
+	for request, want := range lists {
+		if status, body := ask(request, operator, time.Minute); status != http.StatusOK || !strings.Contains(body, want) {
+			t.Errorf("%s: got %d %s, want %s", request, status, body, want)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Every exit makes the room's mixer do its latest work again, so guests who went off the air and on again faster
+// than that would stop the feed. No exit may be refused or delayed. Instead a room's guests share one token bucket
+// for their own exits, and one who finds it empty stays off the air until it has made up for theirs.
+const (
+	exitInterval = time.Second
+	exitBurst    = 3
+	// longestOffAir bounds that wait, which a step of the room clock could lengthen.
+	longestOffAir = 20 * time.Second
+)
+
+// paceExit charges a guest whose change takes them off the air.
+func (u *update) paceExit(caller ledger.Caller, next *room.Seats) {
+	if caller.By <= room.Host || !next.Silences(&u.Seats) {
+		return
+	}
+	u.Tally.ExitsUntil = min(max(u.Tally.ExitsUntil, u.now).Add(exitInterval), u.now.Add(longestOffAir))
+	account := u.Accounts[caller]
+	account.BackAt = u.Tally.ExitsUntil.Add(-exitBurst * exitInterval)
+	u.Accounts[caller] = account
+}
+
+// offAirFor returns how long a change that leads to next must wait, if it puts its own caller on the air.
+func (u *update) offAirFor(caller ledger.Caller, next *room.Seats) time.Duration {
+	live := func(s *room.Seats) bool { i := s.Find(caller.By); return i >= 0 && s.Seat[i].Live() }
+	if wait := u.Accounts[caller].BackAt.Sub(u.now); wait <= longestOffAir && live(next) && !live(&u.Seats) {
+		return wait
+	}
+	return 0
+}
+
+func tooSoon(id room.ID, wait time.Duration) *api.Error {
+	refusal := refuse(api.RateLimited, "the guests of room %s are going off the air and on again too often; ask again shortly, with the same key", id)
+	refusal.RetryAfter = max(time.Second, wait.Round(time.Second))
+	return refusal
+}

@@ -1,0 +1,89 @@
+package control
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A studio is a room whose only guest has an invitation, and uses it for WHIP.
+type studio struct {
+	*front
+	id    room.ID
+	guest string
+}
+
+func newStudio(t *testing.T) studio {
+	f := newFront(t, Config{})
+	id, _ := f.show(0)
+	return studio{f, id, must(f.operator.Invite(t.Context(), id)).Token}
+}
+
+func (s studio) expect(status int, request, key, body string) (location string) {
+	s.Helper()
+	res, text := s.raw(request, s.guest, key, body)
+	if res.StatusCode != status {
+		s.Errorf("%s: got %s %s, want %d", request, res.Status, text, status)
+	}
+	return res.Header.Get("Location")
+}
+
+func (s studio) post(status int, key, offer string) (location string) {
+	s.Helper()
+	return s.expect(status, "POST /v1/rooms/"+string(s.id)+"/whip", key, offer)
+}
+
+func (s studio) expectSeated(want bool) {
+	s.Helper()
+	if seats := must(s.operator.Room(s.Context(), s.id)).State; seats.Find(2) >= 0 != want {
+		s.Errorf("the seats are %+v", seats)
+	}
+}
+
+func TestTheEndOfAnOldSessionLeavesTheSeatToTheNewOne(t *testing.T) {
+	s := newStudio(t)
+	first, second := s.post(http.StatusCreated, "", "v=0"), s.post(http.StatusCreated, "", "v=0")
+	s.post(http.StatusBadRequest, "", "hello") // That replaces nothing.
+	s.expect(http.StatusConflict, "DELETE "+first, "", "")
+	s.expectSeated(true)
+	s.expect(http.StatusOK, "DELETE "+second, "", "")
+	s.expectSeated(false)
+
+	third := s.post(http.StatusCreated, "", "v=0")
+	s.expect(http.StatusConflict, "DELETE "+second, "", "")
+	s.expect(http.StatusConflict, "POST /v1/rooms/"+string(s.id)+"/changes", "", `{"op":"join"}`) // A browser takes over.
+	s.expect(http.StatusConflict, "DELETE "+third, "", "")
+	s.expectSeated(true)
+}
+
+// A node that forwards a request to another cell gives it a key, and may send it to several nodes there.
+func TestACopyOfAWHIPRequestHasTheSameAnswerAndChangesNothing(t *testing.T) {
+	s := newStudio(t)
+	session := s.post(http.StatusCreated, "post", "v=0")
+	if again := s.post(http.StatusCreated, "post", "v=0"); again != session {
+		t.Errorf("one key opened the sessions %s and %s", session, again)
+	}
+	for range 2 {
+		s.expect(http.StatusOK, "DELETE /v1/rooms/"+string(s.id)+"/whip", "delete", "")
+	}
+	s.post(http.StatusConflict, "post", "v=0")
+	s.expectSeated(false)
+	s.post(http.StatusCreated, "", "v=0")
+	s.expect(http.StatusOK, "DELETE /v1/rooms/"+string(s.id)+"/whip", "delete", "")
+	s.expectSeated(true)
+}
+
+func TestAWHIPRequestThatFailsLateLeavesALaterSessionAlone(t *testing.T) {
+	for status, failure := range map[int]error{http.StatusBadRequest: trunk.ErrBadOffer, http.StatusServiceUnavailable: errors.New("the relay hung")} {
+		s := newStudio(t)
+		s.holdOffer.Store(new(func() error {
+			s.post(http.StatusCreated, "", "v=0")
+			return failure
+		}))
+		s.post(status, "", "v=0")
+		s.expectSeated(true)
+	}
+}

@@ -1,0 +1,16 @@
+# A failed WHIP request freed the seat of the encoder's next session
+
+**Found by** a tester of control.
+
+**How it showed.** An encoder's first offer met a hung relay. Its second was connected at 1.2 s. At 4 s the first got 503, and the seat was
+freed.
+
+**Cause.** The request that had made the join undid it with a leave, whatever had happened since.
+
+**Fix.** The join is undone only if the relay called the offer bad, and only if [its session still has the
+seat](an-old-encoder-freed-the-new-ones-seat.md). After any other failure the answer is `unavailable`, and the seat stays for the next
+offer.
+
+**Cost.** An encoder that gives up after a 503 keeps its seat until the seat timeout.
+
+**Test.** `TestAFailedWHIPRequestLeavesALaterSessionAlone` in e2e, and `TestAWHIPRequestThatFailsLateLeavesALaterSessionAlone`.
