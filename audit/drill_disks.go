@@ -63,7 +63,7 @@ func disks(s *trial) error {
 				undo()
 				err := s.awaitReady(n)
 				s.expect("returns", err == nil, "%v", err)
-				s.expect("three_copies", role == "control" || s.restocked(n), "%s still wants packs", n.name)
+				s.expect("three_copies", role == "control" || s.stocked(n), "%s still wants packs", n.name)
 			}
 		})
 	}
@@ -90,7 +90,7 @@ func cold(s *trial) error {
 		s.wait(pickFrom(s, 0.0, 1, 4)) // Only the two that lack the last writes are up.
 		good()
 		s.well()
-		s.expect("three_copies", s.restocked(stores[0]) && s.restocked(stores[1]), "a store still wants packs")
+		s.expect("three_copies", s.stocked(stores[0]) && s.stocked(stores[1]), "a store still wants packs")
 		if s.rng.IntN(2) == 0 {
 			s.snapshot(control[1], control[2], stores[1], stores[2])
 		}
@@ -112,7 +112,7 @@ func rotting(s *trial) error {
 	s.hit("kill", true, n)()
 	s.well()
 	s.wait(15)
-	s.restocked(n)
+	s.stocked(n)
 	return nil
 }
 

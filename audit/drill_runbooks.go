@@ -79,7 +79,7 @@ func stores(s *trial) error {
 		s.well()
 	}
 	for _, n := range s.role("store") {
-		s.restocked(n)
+		s.stocked(n)
 	}
 	return nil
 }
@@ -204,7 +204,7 @@ func backup(s *trial) error {
 		s.must(err)
 		sums[r] = crc32.ChecksumIEEE(resp.body)
 	}
-	s.expect("three_copies", s.restocked(store), "%s still wants packs", store.name)
+	s.expect("three_copies", s.stocked(store), "%s still wants packs", store.name)
 	store.doomed.Store(true)
 	s.operate("node", "drain", store.name)
 	if !s.exits(store, 2*patience) {

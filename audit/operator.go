@@ -60,16 +60,3 @@ var wantsNothing = regexp.MustCompile(`\nkiteline_store_wanting_packs 0\n`)
 func (s *trial) stocked(n *node) bool {
 	return eventually(func() bool { return wantsNothing.Match(get(s.ctx, "http://"+n.debug()+"/metrics").body) })
 }
-
-var restoredPacks = regexp.MustCompile(`\nkiteline_store_restored_packs_total \S+`)
-
-// restocked is stocked for a store that has just started, which says 0 until its first audit is over.
-func (s *trial) restocked(n *node) bool {
-	for last := "none"; ; s.wait(4) {
-		count := string(restoredPacks.Find(get(s.ctx, "http://"+n.debug()+"/metrics").body))
-		if count == last || s.ctx.Err() != nil {
-			return s.stocked(n)
-		}
-		last = count
-	}
-}
