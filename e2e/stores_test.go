@@ -139,11 +139,13 @@ func TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull(t *testing.T) {
 		d.fillBytes(0)
 	}
 	signalNodes(syscall.SIGCONT, stores...)
-	segments := c.end(id)
+	must(c.operator.EndRoom(t.Context(), id))
+	time.Sleep(15 * time.Second)
 	for _, d := range disks {
 		d.clear()
 	}
-	awaitReady(stores...)
+	c.awaitEnded(id)
+	segments, _ := c.segments(id)
 
 	if name := fmt.Sprint(whole+1, ".0.m4s"); !bytes.Contains(download(t, c.file(id, "recording.mp4")), download(t, c.file(id, name))) {
 		t.Errorf("part %s was announced, and is not in the download", name)

@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
 )
@@ -75,23 +77,53 @@ func (o *origin) resume(gap time.Duration, parts int) {
 	o.mix(parts)
 }
 
+// pausing has viewers arrive a step apart around a pause of the feed, which begins at 1 s, and returns those who had trouble.
+func (o *origin) pausing(pause, step time.Duration, dead int) []record.Viewer {
+	o.mix(8)
+	go func() {
+		o.mix(2)
+		time.Sleep(pause)
+		o.mix(12)
+	}()
+	return o.watch(o.audience(2-dead, dead), step, 4*time.Second, 7*time.Second).Troubled
+}
+
 // Such a pause may have a cause that excuses nothing.
 func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
 	onOneThread(t)
 	for dead, longest := range []time.Duration{2 * time.Second, 1600 * time.Millisecond} {
 		for pause := time.Second; pause <= longest; pause += 100 * time.Millisecond {
 			withOrigin(t, func(o *origin) {
-				o.mix(8)
-				go func() {
-					o.mix(2)
-					time.Sleep(pause)
-					o.mix(10)
-				}()
-				for _, v := range o.watch(o.audience(2-dead, dead), 30*time.Millisecond, 4*time.Second, 6*time.Second).Troubled {
+				for _, v := range o.pausing(pause, 30*time.Millisecond, dead) {
 					t.Errorf("in a pause of %v, with %d dead edges, a viewer had trouble: %+v", pause, dead, v)
 				}
 			})
 		}
+	}
+}
+
+func TestAPauseBesideADeadEdgeDelaysNoFirstPicture(t *testing.T) {
+	bug := knownbug.Expect(t, "Beside a dead edge, a pause delays a first picture")
+	onOneThread(t)
+	for pause := 1700 * time.Millisecond; pause <= 2*time.Second; pause += 50 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			for _, v := range o.pausing(pause, 10*time.Millisecond, 1) {
+				bug.Errorf("in a pause of %v, a first picture took %v", pause, v.FirstPicture-v.Stay.From)
+			}
+		})
+	}
+}
+
+func TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind(t *testing.T) {
+	bug := knownbug.Expect(t, "A pause of over 2 s leaves a new viewer behind")
+	onOneThread(t)
+	for pause := 2100 * time.Millisecond; pause <= 2600*time.Millisecond; pause += 100 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			unharmed := func(v record.Viewer) bool { return v.Stay.From <= time.Second || len(v.Excursions) == 0 }
+			if behind := slices.DeleteFunc(o.pausing(pause, 30*time.Millisecond, 0), unharmed); len(behind) > 0 {
+				bug.Errorf("%d viewers who came in a pause of %v played over 4 s behind", len(behind), pause)
+			}
+		})
 	}
 }
 
