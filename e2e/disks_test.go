@@ -116,18 +116,23 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	own := coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())
 	a.awaitLog("this is a new cell")
 	eventually(t, "the empty cell to tell a speaker to try again, since a 404 would end their call", func() bool {
-		awaitReady(a)
 		status, body := request(t, http.MethodGet, a.url()+"/v1/rooms/"+string(s.id), guest.Token, "")
 		if status != http.StatusServiceUnavailable {
 			t.Fatalf("a speaker gets %d: %s", status, body)
 		}
-		return bytes.Contains(body, []byte("never held"))
+		return bytes.Contains(body, []byte("kiteline recover"))
 	})
+	for _, n := range controls {
+		n.awaitUnready("by the stamp of store-")
+	}
+	signalNodes(syscall.SIGSTOP, s.ofRole(ledger.Store)...) // Nobody then objects, so the next empty disks become a cell's.
+	coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())
 	for range 2 { // Each cold start raises the term, so these logs end up ahead of the real ones.
 		awaitReady(controls...)
 		coldStartOn(controls, a.dir, b.dir, c.dir)
 	}
 	awaitReady(controls...)
+	signalNodes(syscall.SIGCONT, s.ofRole(ledger.Store)...)
 	otherCell := []string{a.dir, b.dir, c.dir}
 	a.expectUntouched(own[0], "this disk belongs to another cell")
 	b.restartOn(own[1])
@@ -191,11 +196,12 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	}
 
 	t.Log("and while they cannot, so that it makes a cell of its own")
-	signalNodes(syscall.SIGSTOP, a, b)
+	silent := append(s.ofRole(ledger.Store), a, b)
+	signalNodes(syscall.SIGSTOP, silent...)
 	rejoined := c.restartOn(t.TempDir())
 	c.awaitLog("this is a new cell")
 	awaitReady(c)
-	signalNodes(syscall.SIGCONT, a, b)
+	signalNodes(syscall.SIGCONT, silent...)
 	s.letRun(s.id, 1)
 	coldStartOn(controls[:2], a.dir, b.dir)
 	awaitReady(a, b)

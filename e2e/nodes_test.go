@@ -226,8 +226,9 @@ func killNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGKILL, nodes) }
 // stopNodes is killNodes with SIGTERM.
 func stopNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGTERM, nodes) }
 
-// wipeNodes empties the folders of stopped nodes.
+// wipeNodes empties the folders of some nodes, and first kills those that are running.
 func wipeNodes(nodes ...*manualNode) {
+	killNodes(nodes...)
 	for _, n := range nodes {
 		check(os.RemoveAll(n.dir))
 	}

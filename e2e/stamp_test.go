@@ -109,7 +109,7 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 }
 
 // One store's folder is restored together with the control disks, and the other two stores
-// start late. Until they do, no node can know better. Then every node must stop obeying.
+// start late. Until they do, no node can know better, so none may serve.
 func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	t.Parallel()
 	s := startManualCell(t).openAuditedShow(2)
@@ -126,7 +126,10 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 
 	killNodes(s.nodes...)
 	own := coldStartOn(restored, backups...)
-	awaitReady(restored...)
+	s.wantKickHeld(s.id, s.kicked[0])
+	for _, n := range restored {
+		n.awaitUnready("waits for store-1, store-2")
+	}
 	startNodes(stores[1:]...)
 	for _, n := range restored {
 		n.awaitLog("has gone backward")
@@ -135,7 +138,22 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	t.Log("the control disks are put right, and the store is left on the copy")
 	coldStartOn(s.ofRole(ledger.Control), own...)
 	startNodes(s.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)...)
-	awaitReady(slices.DeleteFunc(slices.Clone(s.nodes), func(n *manualNode) bool { return n == stores[0] })...)
+	awaitReady(s.nodes...)
+
+	t.Log("that store is given the disk of a clone of the cell")
+	killNodes(s.nodes...)
+	var disks []string
+	for _, n := range s.nodes {
+		disks = append(disks, copyDir(t, n.dir))
+	}
+	startNodes(s.ofRole(ledger.Control, ledger.Store)...)
+	awaitReady(s.ofRole(ledger.Control, ledger.Store)...)
+	clone := stores[0].dir
+	coldStartOn(s.nodes, disks...)
+	awaitReady(s.nodes...)
+	stores[0].restartOn(clone)
+	stores[0].awaitUnready("has gone backward")
+	s.letRun(s.id, 2)
 	if out, err := s.recover(); err == nil || !strings.Contains(out, "most of the stores obey") {
 		t.Fatal("one store on a wrong disk is no reason to end every room")
 	}

@@ -110,7 +110,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
 	n.Unready = s.cells.Standing
-	s.ledgerLost = n.Ledger.Lost
+	s.ledgerLost, s.queue.awaitWitnesses = n.Ledger.Lost, n.AwaitWitnesses
 	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -138,7 +138,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 		s.signals.close()
 	}()
-	routes := s.routes()
+	routes := withStorage(n.HasStorage, s.routes())
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
 	n.ServePublic(ctx, routes)
 	return nil

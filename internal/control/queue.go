@@ -28,6 +28,8 @@ const (
 type queue struct {
 	tickets chan ticket
 	metrics *metrics
+	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
+	awaitWitnesses func(context.Context)
 }
 
 type ticket struct {
@@ -36,7 +38,9 @@ type ticket struct {
 	done    chan struct{}
 }
 
-func newQueue(m *metrics) *queue { return &queue{make(chan ticket, queueLength), m} }
+func newQueue(m *metrics) *queue {
+	return &queue{make(chan ticket, queueLength), m, func(context.Context) {}}
+}
 
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
@@ -51,6 +55,9 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	}
 	select {
 	case <-t.done:
+		if r.Refusal == nil {
+			q.awaitWitnesses(ctx)
+		}
 		q.metrics.answered(r.Refusal)
 		return r.Refusal
 	case <-ctx.Done():

@@ -65,6 +65,7 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	recorded := status == catalog.Recorded
 	if recorded {
 		err = s.deleter.Delete(ctx, in.Room)
+		s.queue.awaitWitnesses(ctx)
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }

@@ -112,6 +112,19 @@ func streamed(a huma.API, op huma.Operation) huma.Operation {
 	return op
 }
 
+// withStorage refuses whatever concerns rooms while the cell has no place for their recordings.
+func withStorage(hasStorage func() bool, next http.Handler) http.Handler {
+	refusal := refuse(api.Unavailable, "no store has joined this cell yet; start the stores")
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path := r.URL.Path; !strings.HasPrefix(path, "/v1/rooms") && path != "/v1/recordings" || r.Method == http.MethodOptions || hasStorage() {
+			next.ServeHTTP(w, r)
+			return
+		}
+		allowAnyOrigin(w.Header())
+		writeRefusal(humago.NewContext(nil, r, w), refusal)
+	})
+}
+
 // welcome lets pages of any origin call the API, which is safe because it takes
 // no cookies, and lets curl send JSON without saying so.
 func welcome(next http.Handler) http.Handler {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
@@ -53,7 +54,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.register(n.Metrics)
 
 	// Without the directory we would answer 404 for another cell's feed, and a player believes that.
+	// So we would for a saved one, from an empty ledger that no store has seen yet.
 	<-directoryRead.Done()
+	for !n.HasStorage() && clock.Sleep(ctx, pollTick) {
+		continue
+	}
 	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
 	if err := n.Announce(ctx, feeds.reporter()); err != nil {
 		return err

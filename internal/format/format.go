@@ -21,6 +21,7 @@ import "fmt"
 //	   - the time of a room's end and who was there, in its seats, which hold up to 1,000 invitations.
 //	   - the ledger's notes of deletions that have begun.
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
+//	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

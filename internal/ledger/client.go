@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,12 +52,16 @@ type Config struct {
 	// [Client.Bind]. Until then, and in the operator's tools, nothing is fenced.
 	Node  string
 	Stamp Stamp
+	// BucketStamps returns the stamps in S3: the shared one, and those of the named control nodes.
+	// A control node of a cell on S3 needs it.
+	BucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
 }
 
 // Dial returns a client, without waiting for any member.
 func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{keys: keyspace(cfg.Prefix), fence: &fence{name: cfg.Node, stamp: cfg.Stamp, replaced: make(chan struct{})}, stop: stop, tls: cfg.TLS}
+	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
+	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps}, stamp: cfg.Stamp, replaced: make(chan struct{})}
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {
 		c.Close()
@@ -100,7 +105,7 @@ func (c *Client) SetEndpoints(addrs []string) error {
 }
 
 // Do implements [KV]. A transaction that only reads is repeated until it is
-// answered, for up to two seconds. The error wraps a [*Mismatch] if the only
+// answered, for up to two seconds. The error is a [*Mismatch] or a [*Doubt] if the only
 // members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 	trying, cancel := context.WithTimeout(ctx, leaderlessTimeout)
@@ -160,7 +165,7 @@ func (c connection) Do(ctx context.Context, t Txn) (Result, error) {
 
 // Bind checks the node's stamp against the ledger, and fences all later calls and
 // watches by it. A control node gives an empty ledger its identity. Bind may be called
-// again after an error, which is a [*Mismatch] if the node must not obey the ledger.
+// again after an error, which is a [*Mismatch] or a [*Doubt] if the node must not obey the ledger.
 func (c *Client) Bind(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
@@ -175,6 +180,12 @@ func (c *Client) Bind(ctx context.Context) error {
 		c.router.refuse(via.endpoint)
 	}
 	return err
+}
+
+// Object leaves the objection of a node that has found its stamp refused before [Client.Bind], and returns why it was.
+func (c *Client) Object(ctx context.Context) error {
+	_, err := c.fence.testify(ctx, c, c.Stamp())
+	return cmp.Or(err, errFenced)
 }
 
 // RenewStamp writes the mark of a bound client, and returns the stamp to save. The

@@ -17,15 +17,15 @@ var errNoIdentity = errors.New("no control node of this format has started the c
 
 // errFenced says that a member's ledger is not the one that the client is bound to.
 // The transaction was not run.
-var errFenced = errors.New("this member's ledger lacks the node's mark, or has a new identity")
+var errFenced = errors.New("this member's ledger lacks the node's mark, has a new identity, or is in doubt")
 
 // A fence ties a client to one ledger, and to that ledger's later states. Once it is
 // bound, every transaction compares the ledger's identity and the node's mark, and
 // every write renews the mark. So the node can neither read from nor write to a
-// ledger that has lost any write of its own.
+// ledger that has lost any write of its own, or that is in doubt.
 type fence struct {
-	// name is the value of the node's mark, for an operator who reads the ledger.
-	name string
+	// The witness's name is the value of the node's mark, for an operator who reads the ledger.
+	witness
 	// replaced is closed when the operator has given the ledger a new identity.
 	replaced     chan struct{}
 	replacedOnce sync.Once
@@ -46,12 +46,16 @@ func (f *fence) state() (stamp Stamp, identity *Compare) {
 func (f *fence) bind(ctx context.Context, kv KV) error {
 	for {
 		stamp, _ := f.state()
-		found, err := stamp.inspect(ctx, kv)
+		found, err := f.testify(ctx, kv, stamp)
 		if err != nil {
 			return err
 		}
+		if found.doubt != nil && found.identity.Format == format.Version {
+			continue // It has been lifted since.
+		}
 		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
-		write, older := Put(key, []byte(f.name)), found.identity.Format < format.Version
+		older := found.identity.Format < format.Version
+		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey)), Then: []Op{Put(key, []byte(f.name)), Delete(objectionsPrefix + f.name)}}
 		if older {
 			if stamp.Role != Control {
 				return errNoIdentity
@@ -59,9 +63,9 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			if found.identity.Format = format.Version; starting {
 				found.identity = NewIdentity()
 			}
-			write = PutIdentity(found.identity)
+			t = Txn{If: found.unchanged, Then: append(RaiseDoubt().Then, PutIdentity(found.identity))}
 		}
-		res, err := kv.Do(ctx, Txn{If: found.unchanged, Then: []Op{write}})
+		res, err := kv.Do(ctx, t)
 		switch {
 		case err != nil:
 			return fmt.Errorf("write the first mark of %s: %w", f.name, err)
@@ -88,7 +92,7 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	// etcd sends every nested transaction through its log, even one that only reads.
 	// So a transaction is nested only if it has compares of its own.
 	nested := len(t.If) > 0
-	outer := Txn{If: []Compare{*identity, stamp.Mark.held()}, Then: t.Then}
+	outer := Txn{If: []Compare{*identity, stamp.Mark.held(), Absent(doubtKey)}, Then: t.Then}
 	if nested {
 		outer.Then = []Op{Nest(t)}
 	}
@@ -120,8 +124,8 @@ func (f *fence) advance(rev int64) {
 // vet returns nil if the node may use a ledger that it has refused before.
 func (f *fence) vet(ctx context.Context, kv KV) error {
 	stamp, bound := f.state()
-	identity, err := stamp.Check(ctx, kv)
-	if err == nil && bound != nil && identity != stamp.Identity {
+	found, err := f.testify(ctx, kv, stamp)
+	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != stamp.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}

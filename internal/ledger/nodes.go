@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/machine"
 )
@@ -100,11 +101,11 @@ func SetState(n Node, state State) Txn {
 	}
 }
 
-// Nodes returns the records of a role's nodes, for a caller that has no mirror.
-func Nodes(ctx context.Context, kv KV, role Role) (nodes []Node, err error) {
+// Nodes returns the records of the nodes of some roles, or of all, for a caller that has no mirror.
+func Nodes(ctx context.Context, kv KV, roles ...Role) (nodes []Node, err error) {
 	err = scan(ctx, kv, NodesPrefix, func(e Entry) error {
 		n, err := DecodeNode(e)
-		if n.Role == role {
+		if len(roles) == 0 || slices.Contains(roles, n.Role) {
 			nodes = append(nodes, n)
 		}
 		return err

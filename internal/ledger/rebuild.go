@@ -21,6 +21,8 @@ type Remains struct {
 	Writers  []Writer
 	Feeds    []Feed // of live rooms too
 	Catalog  Catalog
+	// Disputed says that no node obeys the ledger, because some have objected to it.
+	Disputed bool
 
 	rev int64 // at which the reading began
 }
@@ -30,12 +32,12 @@ func (r *Remains) HasRooms() bool { return len(r.Feeds) > 0 || r.Catalog.Rev != 
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
 	r.rev = res.Rev
-	var errs [5]error
+	var errs [6]error
 	r.Identity, errs[0] = Decode[Identity](res.Ops[0].Entry())
 	r.Stores, errs[1] = Nodes(ctx, kv, Store)
 	r.Writers, errs[2] = Writers(ctx, kv)
@@ -45,6 +47,9 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 		return err
 	})
 	r.Catalog, errs[4] = ReadCatalog(ctx, kv)
+	var doubt Doubt
+	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
+	r.Disputed = doubt.Disputed
 	return r, errors.Join(errs[:]...)
 }
 
@@ -71,14 +76,17 @@ var ErrChanged = errors.New("it has changed since it was read")
 // Rebuild changes nothing if, since from was read, a room was opened or deleted or another
 // recovery has finished. The first control node may give an empty ledger an identity meanwhile.
 // It may be called again after an error.
-func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity) error {
+func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity, storage string) error {
 	t := Txn{
-		If:   append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
-		Then: []Op{PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil)},
+		If: append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
+		Then: []Op{
+			PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil),
+			Put(storageKey, []byte(storage)), Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix),
+		},
 		Else: []Op{Get(catalogKey)},
 	}
 	for _, prefix := range roomPrefixes {
-		t.Then = append(t.Then, DeleteRange(prefix, PrefixEnd(prefix)))
+		t.Then = append(t.Then, deleteAll(prefix))
 	}
 	res, err := kv.Do(ctx, t)
 	if err == nil && !res.OK {

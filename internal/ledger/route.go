@@ -52,8 +52,8 @@ type endpoint struct {
 	// refused says that the member was found to hold another ledger than the node's.
 	// It gets no route until it passes a check again.
 	refused atomic.Bool
-	// mismatch is why the last such check failed, if the member answered it.
-	mismatch atomic.Pointer[Mismatch]
+	// refusal is why the last such check failed, if the member answered it.
+	refusal atomic.Pointer[error]
 }
 
 // view is what a member said when it was last probed. It is zero if the member
@@ -201,8 +201,8 @@ func (r *router) await(ctx context.Context) (*route, error) {
 		case <-found:
 		case <-r.ctx.Done():
 		case <-ctx.Done():
-			if mismatch := r.mismatch(); mismatch != nil {
-				return nil, mismatch
+			if refusal := r.refusal(); refusal != nil {
+				return nil, refusal
 			}
 			return nil, fmt.Errorf("the ledger has no leader in reach; check that the control nodes are up: %w", ctx.Err())
 		}
@@ -219,22 +219,24 @@ func (r *router) refuse(e *endpoint) {
 
 // reconsider checks a refused member again, given what it has just told a probe.
 func (r *router) reconsider(e *endpoint, v view) {
-	var mismatch *Mismatch
+	var refusal *error
 	if v.leader != 0 {
 		ctx, cancel := context.WithTimeout(r.ctx, leaderlessTimeout)
 		defer cancel()
 		err := r.vet(ctx, e)
-		errors.As(err, &mismatch)
+		if _, doubted := errors.AsType[*Doubt](err); doubted || Refused(err) {
+			refusal = &err
+		}
 		e.refused.Store(err != nil)
 	}
-	e.mismatch.Store(mismatch)
+	e.refusal.Store(refusal)
 }
 
-// mismatch returns why some member that answers is refused, or nil.
-func (r *router) mismatch() *Mismatch {
+// refusal returns why some member that answers is refused, or nil.
+func (r *router) refusal() error {
 	for _, e := range r.all() {
-		if mismatch := e.mismatch.Load(); mismatch != nil {
-			return mismatch
+		if refusal := e.refusal.Load(); refusal != nil {
+			return *refusal
 		}
 	}
 	return nil

@@ -74,6 +74,8 @@ type Stamp struct {
 	// in a cell that embeds etcd.
 	HoldsLog bool `json:"holds_log,omitempty"`
 	Mark     Mark `json:"mark"`
+	// Storage says where the node's flags have the packs: [OnDisks], or in a bucket. A relay has none.
+	Storage string `json:"storage,omitempty"`
 }
 
 // Check returns the ledger's identity. The error is a [*Mismatch] if the node that
@@ -86,12 +88,14 @@ func (s Stamp) Check(ctx context.Context, kv KV) (Identity, error) {
 // An inspection is what [Stamp.Check] found in a ledger.
 type inspection struct {
 	identity Identity
+	doubt    *Doubt
+	storage  string
 	// unchanged holds for as long as the verdict does.
 	unchanged []Compare
 }
 
 func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
-	gets := []Op{Get(IdentityKey)}
+	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey)}
 	if s.Mark.Key != "" {
 		gets = append(gets, Get(s.Mark.Key))
 	}
@@ -103,6 +107,10 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	if found.identity, err = Decode[Identity](entry); err != nil {
 		return inspection{}, err
 	}
+	if found.doubt, err = Decode[*Doubt](res.Ops[1].Entry()); err != nil {
+		return inspection{}, err
+	}
+	found.storage = string(res.Ops[2].Entry().Value)
 	if found.unchanged = []Compare{Absent(IdentityKey)}; entry.Rev != 0 {
 		found.unchanged[0] = ValueIs(IdentityKey, Equal, entry.Value)
 	}
@@ -110,7 +118,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	case found.identity.Format > format.Version:
 	case s.Mark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(res.Ops[1].Entry().Rev):
+	case s.Mark.HeldBy(res.Ops[3].Entry().Rev):
 		found.unchanged = append(found.unchanged, s.Mark.held())
 		return found, nil
 	}
@@ -135,7 +143,7 @@ func (m *Mismatch) Error() string {
 	const (
 		lost = "if they are lost, run `kiteline recover`"
 		// A node cannot tell by its own stamp whether the ledger or its disk is the wrong one.
-		alone = "; but if most of the stores are ready, the disk is the wrong one, so restart its node on its own disk or on an empty folder"
+		alone = "; but if the ledger is the right one, the disk is the wrong one, so set it aside, and restart its node on its own disk or on an empty folder"
 	)
 	switch own, ledger := m.Stamp, m.Ledger; {
 	case ledger.Format > format.Version:

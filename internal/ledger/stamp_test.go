@@ -51,6 +51,11 @@ func TestWhichLedgersAStampMatches(t *testing.T) {
 	}
 }
 
+func bind(t *testing.T, node *ledger.Client) {
+	t.Helper()
+	eventually(t, "the node is bound", func() bool { return node.Bind(t.Context()) == nil })
+}
+
 // To a bound client, a ledger that has lost its mark looks like one that was restored
 // from a backup and has long since passed its old revisions.
 func TestABoundClientNeitherReadsNorWritesALedgerThatLacksItsMark(t *testing.T) {
@@ -59,7 +64,7 @@ func TestABoundClientNeitherReadsNorWritesALedgerThatLacksItsMark(t *testing.T) 
 	operator := dial(t, cfg)
 	cfg.Stamp.Role = ledger.Control
 	node := dial(t, cfg)
-	must(t, node.Bind(t.Context()))
+	bind(t, node)
 	if rev := write(t, node, ledger.Put("k/a", nil)); node.Stamp().Mark.Rev != rev {
 		t.Errorf("a write at revision %d leaves the mark at %+v", rev, node.Stamp().Mark)
 	}
@@ -107,7 +112,7 @@ func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
 	cfg.Stamp.Role = ledger.Control
 	want := ledger.Identity{Format: format.Version, Cell: old.Cell, Lineage: old.Lineage}
 	for _, node := range []*ledger.Client{dial(t, cfg), store} {
-		must(t, node.Bind(t.Context()))
+		bind(t, node)
 		if got, err := ledger.ReadIdentity(t.Context(), node); err != nil || got != want || node.Stamp().Identity != want {
 			t.Errorf("the ledger has %+v (%v) and the stamp %+v, want %+v", got, err, node.Stamp().Identity, want)
 		}

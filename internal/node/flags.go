@@ -7,8 +7,11 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
+
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // Flags are the settings that every role has.
@@ -68,6 +71,15 @@ func (f *Flags) Validate() error {
 		}
 	}
 	return f.validate()
+}
+
+// Storage says where the flags have the cell's packs. A bucket goes by its name and prefix, since
+// nodes may reach one service at different hosts.
+func (f *Flags) Storage() string {
+	if u, err := url.Parse(f.S3); f.S3 != "" && err == nil {
+		return "S3, in " + strings.Trim(path.Clean(u.Path), "/")
+	}
+	return ledger.OnDisks
 }
 
 // Addr returns the address at which other nodes reach this one.

@@ -63,20 +63,28 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 
 // DialLedger returns an unfenced client of the ledger that the flags name, for the operator's tools.
 func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
-	return f.dialLedger(identity, f.Join, ledger.Stamp{})
+	return f.dialLedger(identity, f.Join, ledger.Config{})
 }
 
-func (f *Flags) dialLedger(identity *mesh.Identity, seeds []string, stamp ledger.Stamp) (*ledger.Client, error) {
-	if f.embedded() {
-		endpoints, err := member.Endpoints(seeds)
-		if err != nil {
-			return nil, err
-		}
-		return ledger.Dial(ledger.Config{Endpoints: endpoints, TLS: identity.TLS(), Node: f.Name, Stamp: stamp})
+// ledgerConfig returns what a node's client needs to check a ledger.
+func (n *Node) ledgerConfig() ledger.Config {
+	config := ledger.Config{Node: n.Name, Stamp: n.Stamp()}
+	if n.bucket != nil {
+		config.BucketStamps = n.bucket.Stamps
 	}
-	config, err := f.tls()
+	return config
+}
+
+func (f *Flags) dialLedger(identity *mesh.Identity, seeds []string, config ledger.Config) (_ *ledger.Client, err error) {
+	if f.embedded() {
+		config.TLS = identity.TLS()
+		config.Endpoints, err = member.Endpoints(seeds)
+	} else {
+		config.Endpoints, config.Prefix = f.Etcd, f.EtcdPrefix
+		config.TLS, err = f.tls()
+	}
 	if err != nil {
 		return nil, err
 	}
-	return ledger.Dial(ledger.Config{Endpoints: f.Etcd, TLS: config, Prefix: f.EtcdPrefix, Node: f.Name, Stamp: stamp})
+	return ledger.Dial(config)
 }

@@ -51,6 +51,9 @@ type Node struct {
 	folder     *folder
 	restart    context.CancelCauseFunc // stops the role
 	refusal    atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
+	renewals   *rounds                 // of the node's own stamp
+	witnessed  *rounds                 // of other nodes' stamps, for a change of this node's
+	bucket     StampBucket             // of a node that has packs in S3
 	public     *http.Server            // of a control node or an edge
 	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
 	gate       gate
@@ -65,12 +68,12 @@ type Node struct {
 type Options struct {
 	// Prepare is called once the mesh listens, and before the ledger is consulted.
 	Prepare func(*Node) error
-	// BucketStamp reads the stamp that the stores have saved in S3.
-	BucketStamp func(context.Context, *Node) (ledger.Stamp, error)
+	// OpenStamps returns the way to the stamps in S3. It is called if the node has packs there.
+	OpenStamps func(*Node) (StampBucket, error)
 }
 
 // ErrRestart says that the node's process must start again, to forget all that it has read:
-// the ledger was rebuilt, or the stores have shown that it had gone backward.
+// the ledger was rebuilt.
 var ErrRestart = errors.New("the ledger that this node has followed is no longer valid")
 
 // Run joins the cell and plays a role until ctx ends or the role returns. It waits
@@ -99,6 +102,11 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 			return err
 		}
 	}
+	if n.S3 != "" && role != ledger.Relay {
+		if n.bucket, err = options.OpenStamps(n); err != nil {
+			return err
+		}
+	}
 	if n.hasMember() {
 		member.MakeSpace(filepath.Join(n.Dir, "ledger"))
 		err := n.AwaitSpace(ctx, func() (err error) {
@@ -111,7 +119,7 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		defer n.member.Close()
 		n.memberUp.Store(true)
 	}
-	if n.Ledger, err = n.dialLedger(identity, n.seeds(), n.Stamp()); err != nil {
+	if n.Ledger, err = n.dialLedger(identity, n.seeds(), n.ledgerConfig()); err != nil {
 		return err
 	}
 	defer n.Ledger.Close()
@@ -125,7 +133,7 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		case <-ctx.Done():
 		}
 	}()
-	if err = n.catchUp(ctx, runtime, options); err == nil {
+	if err = n.catchUp(ctx, runtime); err == nil {
 		err = play(ctx, n)
 	}
 	switch {
@@ -149,7 +157,11 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	folder, err := openFolder(flags.Dir, ledger.Stamp{Role: role, HoldsLog: role == ledger.Control && flags.embedded()})
+	blank := ledger.Stamp{Role: role, HoldsLog: role == ledger.Control && flags.embedded()}
+	if role != ledger.Relay {
+		blank.Storage = flags.Storage()
+	}
+	folder, err := openFolder(flags.Dir, blank)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s cannot use its folder: %w", flags.Name, err)
 	}
@@ -160,6 +172,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	n := &Node{
 		Flags: flags, Role: role, Secret: secret, Mesh: mesh.New(identity), Clock: clock.New(),
 		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, folder: folder, draining: make(chan struct{}),
+		renewals: newRounds(), witnessed: newRounds(),
 	}
 	n.serveStamp()
 	return n, identity, nil
@@ -192,21 +205,26 @@ func (n *Node) startMember(identity *mesh.Identity) (*member.Member, error) {
 
 // catchUp waits for the ledger's state and the cell's time, and keeps both
 // current for as long as the runtime lives.
-func (n *Node) catchUp(ctx, runtime context.Context, options Options) error {
+func (n *Node) catchUp(ctx, runtime context.Context) error {
 	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.members}
 	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
 	defer time.AfterFunc(5*time.Second, func() {
-		if n.Refusal() == nil {
+		if why := n.keptOut(); why != nil {
+			n.Log.Warn("still waiting for the ledger", "why", why)
+		} else {
 			n.Log.Warn("still waiting for the ledger and the control nodes; check --join or --etcd, and that all share one secret",
 				"join", n.Join, "etcd", n.Etcd, "err", n.Ledger.Trouble())
 		}
 	}).Stop()
 
-	stores := newWitnesses(n, options)
-	if err := n.bind(ctx, stores); err != nil {
+	if err := n.bind(ctx); err != nil {
 		return err
 	}
-	go n.keepStamp(runtime, stores)
+	go n.keepStamp(runtime)
+	go n.witnessed.serve(runtime, nil, n.callWitnesses)
+	if n.bucket != nil && n.Role != ledger.Edge {
+		go n.keepBucketStamp(runtime)
+	}
 	if err := n.followMembers(ctx, runtime); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (n *Node) ready(w http.ResponseWriter, r *http.Request) {
 
 // NotReady returns why the node cannot do its job now, or nil.
 func (n *Node) NotReady() error {
-	if err := n.Refusal(); err != nil {
+	if err := n.keptOut(); err != nil {
 		return err
 	}
 	if _, listed := n.members(); listed && n.memberUp.Load() {

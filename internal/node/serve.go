@@ -60,7 +60,7 @@ func (n *Node) listen(ctx context.Context) error {
 		}
 		// Until the role is ready, a client is better off hearing "not here" at
 		// once, and trying another node, than waiting in the backlog.
-		n.gate.ready = n.ready
+		n.gate.ready, n.gate.keptOut = n.ready, n.keptOut
 		n.public = n.serve(ctx, public, &n.gate)
 	}
 	if n.DebugAddr != "" {
@@ -156,6 +156,7 @@ func (n *Node) ServePublic(ctx context.Context, handler http.Handler) {
 // A gate answers health checks, and refuses all else until it has a handler.
 type gate struct {
 	ready   http.HandlerFunc
+	keptOut func() error
 	handler atomic.Pointer[http.Handler]
 }
 
@@ -177,9 +178,11 @@ func (g *gate) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(http.StatusServiceUnavailable)
-	_ = json.NewEncoder(w).Encode(api.Error{
-		Status: http.StatusServiceUnavailable, Code: api.Unavailable, Reason: "this node is still joining its cell; try another",
-	})
+	reason := "this node is still joining its cell; try another"
+	if why := g.keptOut(); why != nil {
+		reason = "this node is still joining its cell: " + why.Error()
+	}
+	_ = json.NewEncoder(w).Encode(api.Error{Status: http.StatusServiceUnavailable, Code: api.Unavailable, Reason: reason})
 }
 
 func (n *Node) debugRoutes() http.Handler {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,16 +20,24 @@ import (
 const (
 	// stampRoute is where a node gives its stamp to its peers, even while it refuses the ledger.
 	stampRoute = "/stamp"
-	// stampInterval is how often a node renews its mark and saves it. A node that has
-	// restarted cannot notice a ledger that has lost less than this.
+	// stampInterval is how often a node renews its mark and saves it. It also does so when
+	// a control node asks, before that acknowledges a change.
 	stampInterval = time.Second
 )
 
 // Stamp returns what the node's folder remembers of the ledger.
 func (n *Node) Stamp() ledger.Stamp { return n.folder.stamp() }
 
-// Refusal returns why the node does not obey the ledger that it reaches, or nil.
+// Refusal returns why the node takes the ledger that it reaches for the wrong one, or nil.
 func (n *Node) Refusal() error {
+	if err := n.keptOut(); ledger.Refused(err) {
+		return err
+	}
+	return nil
+}
+
+// keptOut is Refusal, but also returns why the node waits for the stores to vouch for the ledger.
+func (n *Node) keptOut() error {
 	if err := n.refusal.Load(); err != nil {
 		return *err
 	}
@@ -59,11 +68,14 @@ func FetchStamp(ctx context.Context, mesh *http.Client, addr string) (stamp ledg
 }
 
 // bind waits for a ledger that the node may obey, and stamps the folder with it.
-func (n *Node) bind(ctx context.Context, stores *witnesses) error {
-	log := newStampLog(n)
+func (n *Node) bind(ctx context.Context) error {
+	log, considered := newStampLog(n), false
 	for {
-		err := stores.check(ctx)
-		if err == nil {
+		var err error
+		if !considered {
+			considered, err = n.considerDoubt(ctx)
+		}
+		if considered {
 			err = n.Ledger.Bind(ctx)
 		}
 		if log.verdict(err); err == nil {
@@ -72,7 +84,7 @@ func (n *Node) bind(ctx context.Context, stores *witnesses) error {
 		}
 		pause := stampInterval / 20
 		if n.Refusal() != nil {
-			pause = stampInterval
+			pause = stampInterval / 4
 		}
 		if !clock.Sleep(ctx, pause) {
 			return ctx.Err()
@@ -80,40 +92,54 @@ func (n *Node) bind(ctx context.Context, stores *witnesses) error {
 	}
 }
 
+// considerDoubt puts the ledger in doubt if the node must, and reports whether that is settled.
+func (n *Node) considerDoubt(ctx context.Context) (settled bool, _ error) {
+	doubt, err := n.mustDoubt(ctx)
+	if ledger.Refused(err) {
+		return false, n.Ledger.Object(ctx)
+	}
+	if doubt && err == nil {
+		_, err = n.Ledger.Do(ctx, ledger.RaiseDoubt())
+	}
+	return err == nil, err
+}
+
 // keepStamp renews the node's mark and saves it, until ctx ends. The ledger is written
 // first, so a folder is never ahead of the ledger that it belongs to.
-//
-// Most of the stores may have been down when the node started. Until a majority is up, it
-// asks them again, and restarts if they turn out to refuse the ledger.
-func (n *Node) keepStamp(ctx context.Context, stores *witnesses) {
+func (n *Node) keepStamp(ctx context.Context) {
+	n.Mesh.Mux.HandleFunc("GET "+renewRoute, func(w http.ResponseWriter, r *http.Request) {
+		if err := n.renewals.await(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
 	log := newStampLog(n)
-	for clock.Sleep(ctx, stampInterval) {
+	n.renewals.serve(ctx, time.Tick(stampInterval), func(ctx context.Context) error {
 		stamp, err := n.Ledger.RenewStamp(ctx)
+		var unsaved error
 		if log.verdict(err); stamp != n.Stamp() {
-			log.saved(n.folder.save(stamp))
+			unsaved = n.folder.save(stamp)
+			log.saved(unsaved)
 		}
 		if err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
 		}
-		if err == nil && !majorityUp(n.Mirror.Nodes(ledger.Store)) && isMismatch(stores.check(ctx)) {
-			n.restart(ErrRestart)
-		}
-	}
+		return cmp.Or(err, unsaved)
+	})
 }
 
-func majorityUp(nodes []ledger.Node) bool {
-	up := 0
-	for _, n := range nodes {
-		if n.State != ledger.Down {
-			up++
+// keepBucketStamp copies the node's stamp to S3, until ctx ends. Every node that writes there does,
+// so the bucket's stamp is as recent as its packs, whichever nodes are down.
+func (n *Node) keepBucketStamp(ctx context.Context) {
+	log := newStampLog(n)
+	var saved ledger.Stamp
+	for again := true; again; again = clock.Sleep(ctx, stampInterval) {
+		if stamp := n.Ledger.Stamp(); stamp != saved {
+			err := n.bucket.SaveStamp(ctx, "", stamp)
+			if log.saved(err); err == nil {
+				saved = stamp
+			}
 		}
 	}
-	return 2*up > len(nodes)
-}
-
-func isMismatch(err error) bool {
-	_, ok := errors.AsType[*ledger.Mismatch](err)
-	return ok
 }
 
 // A stampLog tells the operator about the node's stamp, and repeats what lasts.
@@ -128,14 +154,21 @@ func newStampLog(n *Node) stampLog {
 
 // verdict records the outcome of a call to the ledger. A ledger that is out of reach changes nothing.
 func (l stampLog) verdict(err error) {
+	_, doubted := errors.AsType[*ledger.Doubt](err)
 	switch {
-	case isMismatch(err):
+	case ledger.Refused(err):
 		l.refusal.Store(&err)
 		l.refusals.Do(func() {
 			l.Log.Error("refusing the ledger, and changing nothing until it matches", "dir", l.Dir, "why", err)
 		})
-	case err == nil && l.refusal.Swap(nil) != nil:
-		l.Log.Info("the ledger matches again")
+	case doubted:
+		if was := l.refusal.Swap(&err); was == nil || (*was).Error() != err.Error() {
+			l.Log.Info("waiting for the ledger", "why", err)
+		}
+	case err == nil:
+		if was := l.refusal.Swap(nil); was != nil && ledger.Refused(*was) {
+			l.Log.Info("the ledger matches again")
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func TestThePublicPortSpeaksTLSAndSaysWhenItIsNotReady(t *testing.T) {
 		t.Fatal(err)
 	}
 	n := &Node{Log: slog.Default()}
-	n.serve(t.Context(), l, &gate{ready: n.ready})
+	n.serve(t.Context(), l, &gate{ready: n.ready, keptOut: n.keptOut})
 
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: id.TLS(), ForceAttemptHTTP2: true}}
 	for path, want := range map[string]int{"/healthz": 200, "/readyz": 503, "/v1/rooms": 503} {

@@ -2,87 +2,106 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"sync"
+	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/fetch"
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// witnesses checks a ledger against the stamps of the stores. A node's own stamp proves
-// nothing if its folder is new, or was restored together with the ledger, whereas the
-// stores' stamps are as recent as the recordings.
-type witnesses struct {
-	node        *Node
-	bucketStamp func(context.Context, *Node) (ledger.Stamp, error)
+const (
+	// renewRoute is where a node renews its mark, and answers once it has saved it.
+	renewRoute = "/stamp/renewed"
+	// storesTimeout bounds a change's wait for the stores or S3, and standInTimeout that for other nodes in their place.
+	storesTimeout  = 400 * time.Millisecond
+	standInTimeout = 200 * time.Millisecond
+	// maxStandIns is how many such nodes are asked.
+	maxStandIns = 4
+)
 
-	mu sync.Mutex
-	// stamps holds the last stamp heard from each store's address, or from the S3 bucket.
-	// A store that falls silent has not changed its mind.
-	stamps map[string]ledger.Stamp
+// A StampBucket keeps stamps in S3. The nodes of a cell on S3 may all have new disks, and the
+// bucket is then the only witness.
+type StampBucket interface {
+	// SaveStamp replaces the stamp that belongs to a control node, or with no owner the shared one.
+	SaveStamp(ctx context.Context, owner string, stamp ledger.Stamp) error
+	// Stamps returns those of the shared stamp and of the owners' that exist.
+	Stamps(ctx context.Context, owners []string) ([]ledger.Stamp, error)
 }
 
-func newWitnesses(n *Node, options Options) *witnesses {
-	return &witnesses{node: n, bucketStamp: options.BucketStamp, stamps: map[string]ledger.Stamp{}}
-}
+// AwaitWitnesses returns once two stores, or S3, have a stamp that is later than all that the ledger
+// had done before the call. They then refuse any copy of the ledger that lacks it.
+//
+// A kick must not wait for an outage of the stores to end. So if they do not answer, other nodes stand in.
+func (n *Node) AwaitWitnesses(ctx context.Context) { _ = n.witnessed.await(ctx) }
 
-// check returns an error that wraps a [*ledger.Mismatch] if most of the stores that have
-// answered refuse the ledger. It takes a majority, so that one store on a wrong disk stops
-// no other node.
-func (w *witnesses) check(ctx context.Context) error {
-	if err := w.ask(ctx); err != nil {
-		return err
+func (n *Node) callWitnesses(ctx context.Context) error {
+	if !n.callStores(ctx) {
+		standIns := reachable(n.Mirror.Nodes(ledger.Mixer), n.Mirror.Nodes(ledger.Relay), n.Mirror.Nodes(ledger.Edge))
+		n.renewAt(ctx, standIns[:min(len(standIns), maxStandIns)], ledger.WitnessQuorum, standInTimeout)
 	}
-	var mismatches []error
-	for _, stamp := range w.stamps {
-		_, err := stamp.Check(ctx, w.node.Ledger)
-		switch {
-		case isMismatch(err):
-			mismatches = append(mismatches, err)
-		case err != nil:
-			return err
-		case stamp.Format > format.Version: // of the bucket; the mesh refuses such a store
-			mismatches = append(mismatches, &ledger.Mismatch{Ledger: stamp.Identity})
+	return nil
+}
+
+func (n *Node) callStores(ctx context.Context) (stamped bool) {
+	if n.bucket == nil {
+		stores := n.Mirror.Nodes(ledger.Store)
+		return n.renewAt(ctx, reachable(stores), min(ledger.WitnessQuorum, len(stores)), storesTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, storesTimeout)
+	defer cancel()
+	stamp, err := n.Ledger.RenewStamp(ctx)
+	// The shared stamp would not do: a slower node may overwrite it with an older one.
+	return err == nil && n.bucket.SaveStamp(ctx, n.Name, stamp) == nil
+}
+
+// reachable returns the addresses of the nodes that are not down.
+func reachable(nodes ...[]ledger.Node) (addrs []string) {
+	for _, peer := range slices.Concat(nodes...) {
+		if peer.State != ledger.Down {
+			addrs = append(addrs, peer.Addr)
 		}
 	}
-	if 2*len(mismatches) > len(w.stamps) {
-		return fmt.Errorf("by the stores' stamps, %w", mismatches[0])
-	}
-	return nil
+	return addrs
 }
 
-func (w *witnesses) ask(ctx context.Context) error {
-	stores, err := ledger.Nodes(ctx, w.node.Ledger, ledger.Store)
-	if err != nil {
-		return err
+// renewAt asks some nodes to renew their stamps, and reports whether need of them have done so in time.
+func (n *Node) renewAt(ctx context.Context, addrs []string, need int, timeout time.Duration) bool {
+	answers := make(chan error, len(addrs))
+	for _, addr := range addrs {
+		go func() { // It outlives the call, since a request that is abandoned costs its connection.
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+addr+renewRoute)
+			answers <- err
+		}()
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
-	defer cancel()
-	if w.node.S3 != "" {
-		stamp, err := w.bucketStamp(ctx, w.node)
-		w.hear(w.node.S3, stamp, err)
-		return nil
+	for left := len(addrs); need > 0 && left > 0; left-- {
+		if <-answers == nil {
+			need--
+		}
 	}
-	var asking sync.WaitGroup
-	for _, store := range stores {
-		asking.Go(func() {
-			stamp, err := FetchStamp(ctx, w.node.Mesh.HTTP, store.Addr)
-			w.hear(store.Addr, stamp, err)
-		})
-	}
-	asking.Wait()
-	return nil
+	return need == 0
 }
 
-func (w *witnesses) hear(from string, stamp ledger.Stamp, err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	switch {
-	case err != nil:
-	case stamp.Cell == "": // a new disk, which has seen nothing
-		delete(w.stamps, from)
-	default:
-		w.stamps[from] = stamp
+// mustDoubt reports whether a starting node has a reason of its own to doubt the ledger. An embedded
+// one is in doubt after every cold start, but the operator's etcd may be restored without our knowing,
+// so some node must have been running on it. And the first store to join is often started with others, which may object.
+func (n *Node) mustDoubt(ctx context.Context) (bool, error) {
+	first := n.Role == ledger.Store && n.bucket == nil
+	if n.embedded() && !first {
+		return false, nil
 	}
+	if _, err := n.Stamp().Check(ctx, n.Ledger); err != nil {
+		return false, err
+	}
+	nodes, err := ledger.Nodes(ctx, n.Ledger)
+	first = first && !slices.ContainsFunc(nodes, func(peer ledger.Node) bool { return peer.Role == ledger.Store })
+	if err != nil || first || n.embedded() {
+		return first, err
+	}
+	return !n.renewAt(ctx, union(reachable(nodes), n.Join), 1, 2*ledger.MaxElection), nil
 }
+
+// HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined
+// may be an empty one in place of the cell's own, so it must not be taken to say that a room does not exist.
+func (n *Node) HasStorage() bool { return n.bucket != nil || len(n.Mirror.Nodes(ledger.Store)) > 0 }

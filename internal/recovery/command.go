@@ -56,11 +56,11 @@ func (c *Command) Run(ctx context.Context) error {
 	defer kv.Close()
 
 	peers := mesh.New(identity)
-	r := &recovery{kv: kv, inS3: c.S3 != "", wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r := &recovery{kv: kv, storage: flags.Storage(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
 	}
-	if r.inS3 {
+	if c.S3 != "" {
 		err = c.openBucket(ctx, r, flags)
 	} else {
 		err = c.reachStores(ctx, r, peers)
@@ -71,7 +71,7 @@ func (c *Command) Run(ctx context.Context) error {
 	if r.remains, err = ledger.ReadRemains(ctx, kv); err != nil {
 		return err
 	}
-	if !r.inS3 {
+	if c.S3 == "" {
 		r.absent = append(r.absent, c.unnamed(r.remains.Stores)...)
 	}
 	if err := r.run(ctx); err != nil || c.DryRun {
@@ -134,6 +134,8 @@ func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) er
 			r.absent = append(r.absent, addr)
 		case stamps[i].Role != ledger.Store:
 			return fmt.Errorf("--store: the node at %s is a %s node", addr, stamps[i].Role)
+		case stamps[i].Storage != ledger.OnDisks:
+			return fmt.Errorf("--store: the store at %s has its packs on %s; give --s3 as the nodes have it", addr, stamps[i].Storage)
 		default:
 			r.sources, r.stamps = append(r.sources, storeSource{m.HTTP, addr}), append(r.stamps, stamps[i])
 		}

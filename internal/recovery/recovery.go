@@ -52,8 +52,8 @@ type recovery struct {
 	stamps  []ledger.Stamp
 	// absent names the cell's other stores.
 	absent []string
-	// inS3 says that packs may be absent by the million, because those with nothing left in them are deleted.
-	inS3 bool
+	// storage is where the packs are.
+	storage string
 
 	// wait is how long the ledger may fail to answer.
 	wait          time.Duration
@@ -98,7 +98,9 @@ func (r *recovery) run(ctx context.Context) error {
 		err = r.closeWriters(ctx, inv)
 	}
 	if err == nil {
-		err = r.write(ctx, func(ctx context.Context) error { return ledger.Rebuild(ctx, r.kv, r.remains, root, identity) })
+		err = r.write(ctx, func(ctx context.Context) error {
+			return ledger.Rebuild(ctx, r.kv, r.remains, root, identity, r.storage)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
@@ -156,6 +158,8 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one", strings.Join(refusing, ", "))
 	case len(refusing) == 1:
 		next.Cell = refusing[0]
+	case r.remains.Disputed && r.remains.HasRooms():
+		next.Cell = current.Cell
 	case r.remains.HasRooms():
 		return next, errHealthy
 	default:
@@ -262,8 +266,8 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 		inv.writer(w.ID, w.Reach())
 	}
 	for _, w := range inv.writers {
-		if r.inS3 {
-			w.Missing = nil // Only stores with disks look for missing packs.
+		if r.storage != ledger.OnDisks {
+			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
 		}
 		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.kv, *w) }); err != nil {
 			return err

@@ -165,8 +165,8 @@ func (c *cell) replaceLedger(by *memory.Ledger) {
 
 func (c *cell) recovery() *recovery {
 	return &recovery{
-		wait: time.Minute,
-		kv:   c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
+		wait: time.Minute, storage: ledger.OnDisks,
+		kv: c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
 		sources: slices.Clone(c.sources), stamps: []ledger.Stamp{c.stamp},
 	}
 }

@@ -46,9 +46,8 @@ func janitorDuties(n *node.Node) (duties, error) {
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
-	stamp := func(ctx context.Context) error { return s3.SaveStamp(ctx, n.Stamp()) }
 	return duties{
-		chores: []chore{tidy, stamp, newEraser(n.Ledger, recordings, j, n.Log).erase},
+		chores: []chore{tidy, newEraser(n.Ledger, recordings, j, n.Log).erase},
 		bucket: s3, catalog: recordings,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},

@@ -140,6 +140,9 @@ func (m *Member) bootstrap(ctx context.Context, in incarnation, p poll, forced b
 		return nil, list, fmt.Errorf("bootstrap the ledger from %s: %w", in.disk.freshest, err)
 	}
 	if list, err = m.check(ctx, e, p, forced); err == nil {
+		err = e.raiseDoubt(ctx)
+	}
+	if err == nil {
 		err = confirm(cfg.DataDir)
 	}
 	if err != nil {

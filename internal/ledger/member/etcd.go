@@ -284,6 +284,16 @@ func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Memb
 	return e.members()
 }
 
+// raiseDoubt keeps every node out until the stores have vouched for the ledger, since its disks may all be old copies.
+func (e *etcd) raiseDoubt(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	defer cancel()
+	if _, err := e.Txn(ctx, ledger.RaiseDoubt().Request()); err != nil {
+		return fmt.Errorf("put the ledger in doubt: %w", err)
+	}
+	return nil
+}
+
 // passLead asks a voter to take the lead. If it does not, nothing is lost.
 func (e *etcd) passLead(to uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), passTimeout)

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// loseLedger restarts the control nodes on empty folders.
+func (c *manualCell) loseLedger() {
+	wipeNodes(c.ofRole(ledger.Control)...)
+	startNodes(c.ofRole(ledger.Control)...)
+}
+
+// mustRecover runs `kiteline recover`, and waits for the nodes that are running.
+func (c *manualCell) mustRecover(flags ...string) {
+	c.t.Helper()
+	if _, err := c.recover(flags...); err != nil {
+		c.t.Fatalf("kiteline recover: %v", err)
+	}
+	for _, n := range c.nodes {
+		if n.running() {
+			awaitReady(n)
+		}
+	}
+}
+
+// record opens a room, lets it run, ends it, and returns its segments.
+func (c *cell) record(seconds int) (room.ID, [][]byte) {
+	id := c.openShow(1)
+	c.letRun(id, seconds)
+	c.end(id)
+	return id, c.announced(id)
+}
+
+// finalStatus returns the first status under 500 that the edge gives for a file, or else the last one in that time.
+func (c *cell) finalStatus(id room.ID, file string, limit time.Duration) (status int) {
+	client := http.Client{Timeout: 5 * time.Second}
+	within(limit, func() bool {
+		res, err := client.Get(c.file(id, file))
+		if err != nil {
+			return false
+		}
+		res.Body.Close()
+		status = res.StatusCode
+		return status < http.StatusInternalServerError
+	})
+	return status
+}
+
+// wantServed checks that the edge serves a room's segments as they were announced.
+func (c *cell) wantServed(id room.ID, announced [][]byte) {
+	c.t.Helper()
+	c.finalStatus(id, "0.m4s", 20*time.Second)
+	missing := 0
+	for n, want := range announced {
+		if got, ok := tryDownload(c.file(id, fmt.Sprint(n, ".m4s"))); !ok || !bytes.Equal(got, want) {
+			missing++
+		}
+	}
+	if missing > 0 {
+		c.t.Errorf("room %s had %d segments, and %d of them are lost or changed", id, len(announced), missing)
+	}
+}
+
+// wantKickHeld checks, for some seconds, that no control node shows a kicked speaker as invited.
+func (c *cell) wantKickHeld(id room.ID, who room.Speaker) {
+	c.t.Helper()
+	if within(8*time.Second, func() bool {
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		r, err := c.operator.Room(ctx, id)
+		return err == nil && r.State.Admits(who)
+	}) {
+		c.t.Errorf("the API shows speaker %d as invited, after their kick was acknowledged", who)
+	}
+}
