@@ -33,8 +33,8 @@ services:
   control-2: {<<: *node, command: control --name control-2 --port 7200, volumes: ["secret:/secret:ro", "control-2:/data"]}
   relay-0: {<<: *relay, command: relay --name relay-0 --port 7300, volumes: ["secret:/secret:ro"]}
   relay-1: {<<: *relay, command: relay --name relay-1 --port 7400, volumes: ["secret:/secret:ro"]}
-  mixer-0: {<<: *node, command: mixer --name mixer-0 --port 7500, volumes: ["secret:/secret:ro"]}
-  mixer-1: {<<: *node, command: mixer --name mixer-1 --port 7600, volumes: ["secret:/secret:ro"]}
+  mixer-0: {<<: *node, command: mixer --name mixer-0 --port 7500, volumes: ["secret:/secret:ro", "mixer-0:/data"]}
+  mixer-1: {<<: *node, command: mixer --name mixer-1 --port 7600, volumes: ["secret:/secret:ro", "mixer-1:/data"]}
   store-0: {<<: *node, command: store --name store-0 --port 7700, volumes: ["secret:/secret:ro", "store-0:/data"]}
   store-1: {<<: *node, command: store --name store-1 --port 7800, volumes: ["secret:/secret:ro", "store-1:/data"]}
   store-2: {<<: *node, command: store --name store-2 --port 7900, volumes: ["secret:/secret:ro", "store-2:/data"]}
@@ -46,6 +46,8 @@ volumes:
   control-0:
   control-1:
   control-2:
+  mixer-0:
+  mixer-1:
   store-0:
   store-1:
   store-2:

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -165,7 +166,9 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			}
 			c.awaitDisks("full", stores...)
 			stores[0].awaitFull()
+			asked := time.Now()
 			c.awaitOutput("room end "+string(cut), "ended")
+			answered := time.Now()
 			heldBefore, cutBefore := c.announced(held), c.announced(cut)
 
 			t.Log("deleting frees bytes and inodes")
@@ -185,9 +188,8 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			}
 			eventually(t, "the shared packs to be rewritten", func() bool { return !slices.ContainsFunc(doomed, onDisks) })
 
-			t.Log("a feed ends although nothing can be saved")
-			eventually(t, "the playlist to end", func() bool { _, ended := c.segments(cut); return ended })
-			c.checkRecording(cut, len(cutBefore))
+			t.Log("an ended room's feed waits with the live one's")
+			time.Sleep(time.Until(answered.Add(12 * time.Second)))
 			if now, _ := c.segments(held); now != len(heldBefore) {
 				t.Fatalf("the stores were not full: the feed went from %d segments to %d", len(heldBefore), now)
 			}
@@ -205,6 +207,9 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			c.openQuietRoom()
 			c.wantUnchanged(held, heldBefore)
 			c.wantUnchanged(cut, cutBefore)
+			expectKeptUntil(t, c.lastMoves(cut)[0], asked, answered)
+			segments, _ := c.segments(cut)
+			c.checkRecording(cut, segments)
 			eventually(t, "the deleted rooms' late parts to be erased", func() bool { return !slices.ContainsFunc(doomed, onDisks) })
 		})
 	}

@@ -145,7 +145,7 @@ var cursors = make([]byte, 240)
 func (u *understudy) mix(ctx context.Context) {
 	mirror, posts := u.follow(ctx), map[room.ID]*post{}
 	changes := mirror.Subscribe()
-	publisher := publish.NewService(u.client, nowhere{}, clock.New(), prometheus.NewRegistry())
+	publisher := publish.NewService(u.client, nowhere{}, nil, clock.New(), prometheus.NewRegistry())
 	go publisher.Run(ctx, func(outcomes []publish.Outcome) {
 		u.mu.Lock()
 		defer u.mu.Unlock()

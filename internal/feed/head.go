@@ -44,7 +44,7 @@ type Head struct {
 	Profile Profile
 	Epoch   uint64 // of the only mixer that may commit
 	Next    Part   // the first part that is not saved yet
-	Ended   bool   // no part will follow; Next opens a segment, unless full stores cut the feed short
+	Ended   bool   // no part will follow; Next opens a segment, unless format 2 cut the feed short
 
 	// Anchors are in order, the first for segment 0. Another is added only after
 	// an outage too long to fill.

@@ -15,6 +15,7 @@ import "fmt"
 //	   are datagrams, and trunks carry the bounds of each capture time.
 //	3  The first control node to start marks an older ledger with this format, and each
 //	   node then marks its own disk. What format 2 stored is read as it is. New are:
+//	   - the spool in a mixer's folder, and its route between mixers.
 //	   - a room's exits with their positions, in its seats and in heartbeats.
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
 //	   - a ledger key for each answer to a change, and a tally for each room.

@@ -59,6 +59,8 @@ type Report struct {
 	// Backlog says that a mixer holds parts that have awaited their commit for longer than
 	// a relay could replay them to another mixer.
 	Backlog bool `json:"backlog,omitempty"`
+	// CopiedTo names the mixer that has a copy of that backlog, if one does.
+	CopiedTo string `json:"copied_to,omitempty"`
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.

@@ -152,13 +152,6 @@ func DeleteRecordings(ctx context.Context, kv KV, tombstones feed.PackID, ids ..
 	return nil
 }
 
-// CloseFeed is the transaction that ends the feed of an ended room at its last committed part,
-// in place of a mixer that cannot save any more. It does nothing if the head is no longer h.
-func CloseFeed(id room.ID, h Head) Txn {
-	h.Ended, h.Cursors = true, nil
-	return Txn{If: []Compare{Unchanged(HeadKey(id), h.Rev)}, Then: []Op{Put(HeadKey(id), h.Encode())}}
-}
-
 // LastDeletion returns the revision at which a recording was last deleted, or 0.
 func LastDeletion(ctx context.Context, kv KV) (int64, error) {
 	e, err := read(ctx, kv, deletionsKey)

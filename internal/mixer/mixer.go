@@ -1,7 +1,7 @@
 // Package mixer is the role that turns each of its rooms into one feed.
 //
-// A mixer holds nothing that cannot be rebuilt. It is given rooms by their
-// placements, claims each one's head, pulls its packets from the relays from
+// A mixer holds nothing that cannot be rebuilt, or found in another's spool. It is
+// given rooms by their placements, claims each one's head, pulls its packets from the relays from
 // where the head ends, and publishes part after part. So any mixer can continue
 // any other, and one that was paused or cut off finds its commits refused.
 //
@@ -11,7 +11,9 @@ package mixer
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -43,6 +46,7 @@ type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
 	publisher *publish.Service
+	spool     *spool.Spool
 	engines   engines
 	metrics   *metrics
 
@@ -85,6 +89,7 @@ type post struct {
 	taps      taps
 	claimed   bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
+	leaving   bool       // the room has been given to another mixer, which has yet to claim it
 	over      bool       // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
@@ -99,9 +104,9 @@ type post struct {
 	room *Room
 }
 
-// Run mixes the rooms that are placed on this node, until ctx ends or it is drained.
-func Run(ctx context.Context, n *node.Node, config Config) error {
-	ctx, stop := context.WithCancel(ctx)
+// Run mixes the rooms that are placed on this node, until it is drained, or asked ends and no backlog needs it.
+func Run(asked context.Context, n *node.Node, config Config) error {
+	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
 	defer stop()
 	saved, err := bucket.Open(n)
 	if err != nil {
@@ -116,22 +121,30 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
-	m.publisher = publish.NewService(n.Ledger, m.bucket, n.Clock, n.Metrics)
+	m.spool = spool.Open(filepath.Join(n.Dir, "spool"), n.Mesh.Mux, n.Mesh.HTTP, m.otherMixers)
+	go m.spool.Run(ctx, n.Ledger)
+	m.publisher = publish.NewService(n.Ledger, m.bucket, m.spool, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 
 	m.report()
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
+	announced := context.AfterFunc(asked, stop)
 	if err := n.Announce(ctx, m.heartbeat); err != nil {
 		return err
 	}
+	announced()
+	explain := sync.OnceFunc(func() {
+		n.Log.Warn("mixing on through an outage, as no other mixer can take these rooms yet; a second signal stops at once", "at_most", feed.MaxBacklog)
+	})
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	for !m.drained() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-rounds.C:
+		if <-rounds.C; asked.Err() != nil {
+			if errors.Is(context.Cause(asked), node.ErrRestart) || !m.indispensable() {
+				return asked.Err()
+			}
+			explain()
 		}
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
@@ -156,6 +169,37 @@ func (m *mixer) drained() bool {
 		}
 	}
 	return true
+}
+
+// indispensable reports whether stopping now would lose speech: some room has a backlog with space
+// left in it, and no other mixer could both claim the room and find that backlog.
+func (m *mixer) indispensable() bool {
+	if m.node.Ledger.Lost() == 0 && m.spool.Holder() != "" {
+		return false
+	}
+	now := m.node.Clock.Now()
+	for _, p := range m.posts {
+		if !p.over && hasBacklog(now, p.backlog) && now.Sub(p.backlog) < feed.MaxBacklog {
+			return true
+		}
+	}
+	return false
+}
+
+// otherMixers returns them with those of other zones first, and within that in a circle from this one, so that each holds one's copies.
+func (m *mixer) otherMixers() []ledger.Node {
+	others := slices.DeleteFunc(slices.Clone(m.node.Mirror.Nodes(ledger.Mixer)), func(n ledger.Node) bool { return n.Name == m.node.Name })
+	rank := func(n ledger.Node) (rank int) {
+		if n.Zone == m.node.Zone {
+			rank += 2
+		}
+		if n.Name < m.node.Name {
+			rank++
+		}
+		return rank
+	}
+	slices.SortStableFunc(others, func(a, b ledger.Node) int { return rank(a) - rank(b) })
+	return others
 }
 
 // follow brings the trunks and the posts into line with the ledger.
@@ -188,12 +232,18 @@ func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 
 func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	p, placement := m.posts[id], state.Placement
-	if p != nil && p.placement.Mixer != placement.Mixer {
+	ours := placement.Mixer.HeldBy(m.node.Name, m.node.Run)
+	switch {
+	case p == nil || p.placement.Mixer == placement.Mixer:
+	case ours || !p.claimed || p.over:
 		m.retire(p)
 		delete(m.posts, id)
 		p = nil
+	case !p.leaving:
+		p.leaving = true
+		m.publisher.HandOver(id)
 	}
-	if !placement.Mixer.HeldBy(m.node.Name, m.node.Run) || m.engines.of(placement) == nil {
+	if !ours || m.engines.of(placement) == nil {
 		return
 	}
 	if p == nil {
@@ -260,7 +310,9 @@ func (m *mixer) hearOutcomes() {
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
 		case o.Kind == publish.Deposed || o.Head.Ended:
-			m.retire(p)
+			if m.retire(p); p.leaving {
+				delete(m.posts, p.id)
+			}
 		default:
 			if p.claimed = true; o.Kind == publish.Resume {
 				p.urgency.Resume()

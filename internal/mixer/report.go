@@ -63,6 +63,9 @@ func (m *mixer) report() {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
 		}
 	}
+	if r.Backlog {
+		r.CopiedTo = m.spool.Holder()
+	}
 	for name, relay := range m.relays {
 		// A replay has no ticks, so the delay of its trunk is unknown.
 		if relay.silent() || relay.heard != 0 && !replaying[relay] && now.Sub(relay.heard) > 2*silence {

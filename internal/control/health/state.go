@@ -48,9 +48,9 @@ type observation struct {
 	ofCPU, starved bool
 	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
-	// backlog says that it is a mixer with the only copy of some parts, and afterOutage that no mixer
-	// was keeping up when it got them.
-	backlog, afterOutage bool
+	// backlog says that it is a mixer with parts that no relay could replay, afterOutage that no mixer
+	// was keeping up when it got them, and copied that a mixer which is heard has them too.
+	backlog, afterOutage, copied bool
 }
 
 // Status is one control node's judgement of a node.
@@ -129,6 +129,8 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 // confirmation returns for how long a node must look this bad before that is acted on.
 func (o observation) confirmation() time.Duration {
 	switch {
+	case o.silent && o.copied:
+		return 0 // Its successor takes the copies, and must subscribe while the relays still have the rest.
 	case o.backlog && (o.silent || o.cutOff):
 		return BacklogGrace
 	case o.silent:

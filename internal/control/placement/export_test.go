@@ -14,7 +14,6 @@ const (
 	SettleTime        = room.MoveTime
 	FormerPrimaryTime = formerPrimaryTime
 	SweepInterval     = sweepInterval
-	FullGrace         = fullGrace
 )
 
 func (p *Planner) Plan(now clock.Time) (plan, retirements []Action) { return p.plan(now) }

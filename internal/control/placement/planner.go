@@ -24,9 +24,6 @@ const (
 	EndedRetention = 30 * time.Second
 	// webhookTimeout is how long it keeps that while the webhook has not accepted its end.
 	webhookTimeout = time.Hour
-	// fullGrace is how long the mixer of an ended room may wait for space in the stores.
-	// After that the feed is closed without its unsaved parts.
-	fullGrace = 10 * time.Second
 )
 
 // A Planner records the nodes' states in the ledger, and keeps every room on nodes that are up.
@@ -47,9 +44,8 @@ type Planner struct {
 	ended  map[room.ID]ending
 }
 
-// An ending is when a room ended, when the planner next
-// tries to retire it, and when it next tries to close its feed if the stores are full.
-type ending struct{ at, due, closeDue clock.Time }
+// An ending is when a room ended, and when the planner next tries to retire it.
+type ending struct{ at, due clock.Time }
 
 // An Action is one thing that a planner did.
 type Action struct {
@@ -69,7 +65,6 @@ const (
 	Reconciled ActionKind = "reconciled"  // Given a new standby, or taken from a draining node.
 	Rebalanced ActionKind = "rebalanced"  // Moved to even out the load.
 	Retired    ActionKind = "retired"
-	CutShort   ActionKind = "cut short" // Its feed was ended at the last saved part, because the stores are full.
 )
 
 // NewPlanner returns the planner of the control node called self. With a webhook, an ended
@@ -110,10 +105,7 @@ func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, actions []Action) 
 	}
 	for i, d := range actions {
 		if ok[i] {
-			done = append(done, d)
-		}
-		if ok[i] && d.Kind != CutShort { // That changes only a head, which the mirror would never show.
-			p.wrote = rev
+			done, p.wrote = append(done, d), rev
 		}
 	}
 	return done, nil
@@ -181,10 +173,9 @@ func (p *Planner) window() []*cell.Room {
 	return rooms[p.cursor:min(p.cursor+size, len(rooms))]
 }
 
-// retirements returns a batch of the rooms that ended at least EndedRetention ago, and
-// of those whose feeds full stores may be keeping open.
+// retirements returns a batch of the rooms that ended at least EndedRetention ago.
 func (p *Planner) retirements(now clock.Time) (actions []Action) {
-	ended, full := map[room.ID]ending{}, storesAreFull(p.cell)
+	ended := map[room.ID]ending{}
 	for _, r := range p.cell.Rooms() {
 		if !r.Ended {
 			continue
@@ -192,10 +183,7 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 		e, seen := p.ended[r.ID]
 		if !seen {
 			at := min(cmp.Or(r.EndedAt, now), now)
-			e = ending{at, at.Add(EndedRetention), now.Add(fullGrace)}
-		}
-		if full && now >= e.closeDue && len(actions) < ledger.RoomsPerTxn {
-			actions, e.closeDue = append(actions, Action{Kind: CutShort, Subject: string(r.ID), Reason: "the stores are full"}), now.Add(fullGrace)
+			e = ending{at, at.Add(EndedRetention)}
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
@@ -210,8 +198,7 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 	return actions
 }
 
-// retire removes the state of those rooms whose mixer has finished their feed, and cuts
-// short those feeds that are still open.
+// retire removes the state of those rooms whose mixer has finished their feed.
 func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action) ([]Action, error) {
 	ids := make([]room.ID, len(candidates))
 	for i, d := range candidates {
@@ -220,24 +207,12 @@ func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action)
 	heads, err := ledger.Heads(ctx, kv, ids)
 	var actions []Action
 	for i, head := range heads {
-		switch d := candidates[i]; {
-		case d.Kind == Retired && head.Ended:
-			actions = append(actions, d)
-		case d.Kind == CutShort && !head.Ended && head.Rev != 0:
-			d.txn = ledger.CloseFeed(ids[i], head)
-			actions = append(actions, d)
+		if head.Ended {
+			actions = append(actions, candidates[i])
 		}
 	}
 	if len(actions) == 0 {
 		return nil, err
 	}
 	return p.carryOut(ctx, kv, actions)
-}
-
-// storesAreFull reports whether too few stores have space for a pack to be saved. A store
-// that is down counts by its last heartbeat, so an outage alone never makes this true.
-func storesAreFull(c *cell.Cell) bool {
-	stores := c.Nodes(ledger.Store)
-	withSpace := slices.DeleteFunc(slices.Clone(stores), func(n *cell.Node) bool { return n.Report.DiskFull })
-	return len(withSpace) < min(2, len(stores))
 }

@@ -13,24 +13,14 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-func TestOnlyFullStoresCutAnEndedRoomsFeedShort(t *testing.T) {
+func TestAnEndedRoomsFeedWaitsForSpaceInTheStores(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
-	ids := w.Open(2, api.NewRoom{Engine: room.Synthetic, Speakers: 1})
+	ids := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 1})
+	w.Node("store-0").Report.DiskFull, w.Node("store-1").Report.DiskFull = true, true
 	w.Ask(w.Changing(ids[0], room.End, 0))
-	want := func(when string, ended bool) {
-		t.Helper()
-		w.Pass(placement.FullGrace + time.Second)
-		heads, err := ledger.Heads(t.Context(), w.KV, ids)
-		if err != nil || heads[0].Ended != ended || heads[1].Ended {
-			t.Fatalf("%s, the ended room and the live one have the heads %+v (%v)", when, heads, err)
-		}
-	}
-	w.Node("store-0").Report.DiskFull, w.Node("store-1").Dead = true, true
-	want("with one store full and one down", false)
-	w.Node("store-2").Report.DiskFull = true
-	want("with two stores full", true)
-	if w.Pass(placement.EndedRetention); len(w.Mirror.Rooms()) != 1 {
-		t.Error("the room was not retired after its feed had been cut short")
+	w.Pass(2*placement.EndedRetention + time.Second)
+	if heads, err := ledger.Heads(t.Context(), w.KV, ids); err != nil || heads[0].Ended || len(w.Mirror.Rooms()) != 1 {
+		t.Errorf("the room's head is %+v (%v), and the ledger has %d rooms", heads, err, len(w.Mirror.Rooms()))
 	}
 }
 

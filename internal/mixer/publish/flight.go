@@ -80,12 +80,17 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
-	if job := p.seatCheck(now); job != nil {
-		jobs = append(jobs, job)
+	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.watchHandovers(now)} {
+		if job != nil {
+			jobs = append(jobs, job)
+		}
+	}
+	if p.adopting != nil {
+		jobs, p.adopting = append(jobs, p.adopting), nil
 	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
 	p.startDrains(now)
-	if p.gather(now); len(p.gathering)+len(p.backlogged) > 0 {
+	if p.gather(now); len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.flights) > 0 {
 		due(now.Add(packInterval))
 	}
 	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
@@ -128,7 +133,7 @@ func (p *Publisher) SaveLatency(now clock.Time) time.Duration {
 
 // enqueue lines a room up for a pack, if it has parts that are in none.
 func (p *Publisher) enqueue(f *feedState) {
-	if !f.queued && f.packed < len(f.parts) {
+	if !f.queued && !f.leaving && f.packed < len(f.parts) {
 		f.queued, p.gathering = true, append(p.gathering, f)
 	}
 }
@@ -270,7 +275,7 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 func (p *Publisher) committed(s share) {
 	f, n := s.feed, len(s.refs)
 	for _, part := range f.parts[:n] {
-		if !part.repacked {
+		if !part.lent {
 			recycle(part.Data)
 		}
 	}

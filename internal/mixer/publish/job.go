@@ -54,7 +54,9 @@ func (j *claimJob) finish(p *Publisher, now clock.Time) {
 			if f.head = j.heads[i]; f.head.Ended {
 				p.checkpointIfBehind(f, 0) // its mixer may have died just after the last commit
 			}
-			p.resume(f, 0)
+			if !p.lookForCopies(f, now) {
+				p.resume(f, 0)
+			}
 		}
 	}
 }

@@ -3,7 +3,8 @@
 //
 // A room is claimed, and is then told where to resume. From there it adds parts
 // in order, without waiting for each. The publisher keeps every part until it is
-// committed, so an outage of the ledger or the stores only delays them.
+// committed, so an outage of the ledger or the stores only delays them. Meanwhile
+// it copies them to a spool, from which a successor can take them.
 //
 // If a part was composed under seats from which a speaker has since gone off the
 // air, and cannot be shown to precede that, it and those behind it are dropped, and the
@@ -50,7 +51,8 @@ type Part struct {
 	// Last ends the feed.
 	Last bool
 
-	repacked bool // an abandoned pack may still be reading Data
+	lent   bool // an abandoned pack or a spool may still be reading Data
+	copied bool // to the spool
 }
 
 // Kind says what has become of a room's claim or parts.
@@ -103,6 +105,13 @@ type Publisher struct {
 	checkedAt clock.Time // when the last seat check began
 	checking  bool
 
+	// See copies.go.
+	spool               Spool
+	adopting            *adoptJob // the next to start
+	leaving             []*feedState
+	copiedAt, watchedAt clock.Time
+	copying, watching   bool
+
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
 	lastSave time.Duration // how long the last pack took to become durable
@@ -133,6 +142,7 @@ type feedState struct {
 	queued     bool // it is in the publisher's gathering, waiting or backlogged
 	saved      bool // a pack of it is durable, and has not been committed
 	committing bool // a commit has been sent, and its outcome is not known
+	leaving    bool // it has been handed over
 	initPacked bool
 	pagePacked bool
 }
@@ -144,6 +154,7 @@ func (f *feedState) next() feed.Part { return f.head.Next + feed.Part(len(f.part
 type Counts struct {
 	Packs      uint64 // sealed
 	Committed  uint64 // parts
+	Adopted    uint64 // parts that an earlier mixer had composed
 	Refused    uint64 // times that a room had to compose parts again
 	Overflowed uint64 // parts beyond the window, or out of order
 	Retried    uint64 // claims, writes and commits
@@ -215,8 +226,7 @@ func (p *Publisher) tell(f *feedState, o Outcome) {
 // resume starts a new turn after the room's last part, if its head is still ours.
 func (p *Publisher) resume(f *feedState, seatsRev int64) {
 	if f.head.Epoch != f.bid.Epoch || f.head.Ended {
-		p.Release(f.bid.Room)
-		p.tell(f, Outcome{Kind: Deposed, Head: f.head.Head})
+		p.depose(f, f.head.Head)
 		return
 	}
 	p.turns++
@@ -228,6 +238,11 @@ func (p *Publisher) resume(f *feedState, seatsRev int64) {
 		}
 	}
 	p.tell(f, Outcome{Kind: Resume, Head: head, SeatsRev: seatsRev, Pending: int(head.Next - f.head.Next)})
+}
+
+func (p *Publisher) depose(f *feedState, head feed.Head) {
+	p.Release(f.bid.Room)
+	p.tell(f, Outcome{Kind: Deposed, Head: head})
 }
 
 // extend moves a head's number, time and cursors past a part. It writes to no memory that the head shares.
@@ -249,7 +264,7 @@ func (p *Publisher) refuse(f *feedState, seatsRev int64) {
 // repack abandons the room's flights, so that its parts go into new packs.
 func (p *Publisher) repack(f *feedState) {
 	for i := range f.parts[:min(f.packed, len(f.parts))] {
-		f.parts[i].repacked = true
+		f.parts[i].lent = true
 	}
 	f.packing++
 	f.packed, f.saved, f.initPacked, f.pagePacked = 0, false, false, false

@@ -30,12 +30,13 @@ type Service struct {
 }
 
 // NewService returns a service that does nothing until it is run.
-func NewService(kv ledger.KV, b bucket.Bucket, c *clock.Clock, metrics prometheus.Registerer) *Service {
+func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metrics prometheus.Registerer) *Service {
 	// A random writer keeps our packs apart even from those of another cell.
 	s := &Service{
 		kv: kv, bucket: b, clock: c, publisher: New(rand.Uint64()),
 		poke: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Second},
 	}
+	s.publisher.UseSpool(spool)
 	count := func(name, help string, total *uint64) {
 		metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "kiteline_mixer_" + name, Help: help}, func() float64 {
 			s.mu.Lock()
@@ -46,6 +47,7 @@ func NewService(kv ledger.KV, b bucket.Bucket, c *clock.Clock, metrics prometheu
 	counts := &s.publisher.counts
 	count("packs_total", "Packs sealed.", &counts.Packs)
 	count("parts_committed_total", "Parts saved and announced.", &counts.Committed)
+	count("parts_adopted_total", "Parts that an earlier mixer had composed, and that were taken from a spool.", &counts.Adopted)
 	count("commits_refused_total", "Times that a room's parts were refused, and composed again.", &counts.Refused)
 	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
 	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
@@ -66,6 +68,9 @@ func (s *Service) Claim(bid ledger.Bid, init []byte) {
 
 // Add is [Publisher.Add].
 func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) }
+
+// HandOver is [Publisher.HandOver].
+func (s *Service) HandOver(id room.ID) { s.change(func(p *Publisher) { p.HandOver(id) }) }
 
 // Release is [Publisher.Release].
 func (s *Service) Release(id room.ID) { s.change(func(p *Publisher) { p.Release(id) }) }

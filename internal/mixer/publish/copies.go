@@ -1,0 +1,208 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+)
+
+// A relay can replay only a few seconds, so parts that await their commit for longer cannot
+// be composed again. They are copied to a spool, which outlives their mixer. Whoever claims
+// the room next adopts the copies that continue its head, and commits them as its own.
+//
+// A copy keeps the seats that it was composed under, so it is fenced like any other part.
+
+const (
+	// copyFrom is how many of a room's parts must await their commit for them to be copied.
+	// With fewer, a successor gets all that it needs from the relay.
+	copyFrom = 3
+	// copyInterval is how long a part may wait for its copy.
+	copyInterval = 250 * time.Millisecond
+)
+
+// A Copy is a part that awaits its commit, as a spool keeps it.
+type Copy struct {
+	Part
+	// Epoch is its mixer's. With the part's turn, it tells the newest copy of one number.
+	Epoch uint64
+	// Follows is the checksum of the part before, or 0 for a feed's first.
+	Follows uint32
+	// The parts that lead up to this one are cleared before Cleared.
+	Cleared feed.Part
+}
+
+// A Spool keeps copies where other mixers, and this one after a restart, can find them.
+type Spool interface {
+	// Put keeps copies until their rooms' heads have passed them. It takes over none of their memory.
+	Put(copies []Copy)
+	// Get returns the copies that any mixer has of some rooms, each from a number on. It waits for
+	// up to patience for a mixer that should answer and does not.
+	Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) []Copy
+}
+
+// UseSpool has the publisher copy its backlogs to s, and look there for those of the rooms that it claims.
+func (p *Publisher) UseSpool(s Spool) { p.spool = s }
+
+// lastChecksum returns that of the part before the room's i-th uncommitted one.
+func (f *feedState) lastChecksum(i int) uint32 {
+	switch recent := f.head.Recent; {
+	case i > 0:
+		return feed.Checksum(f.parts[i-1].Data)
+	case len(recent) > 0:
+		return recent[len(recent)-1].CRC
+	}
+	return 0
+}
+
+// copyBacklogs returns the job that copies the held-up rooms' new parts, or nil if none is due.
+func (p *Publisher) copyBacklogs(now clock.Time) Job {
+	if p.spool == nil || p.copying || now.Sub(p.copiedAt).Abs() < copyInterval {
+		return nil
+	}
+	job := &copyJob{spool: p.spool}
+	for _, id := range slices.Sorted(maps.Keys(p.feeds)) {
+		f := p.feeds[id]
+		if len(f.parts) < copyFrom {
+			continue
+		}
+		for i := range f.parts {
+			if part := &f.parts[i]; !part.copied && !part.Last {
+				part.copied, part.lent = true, true
+				job.copies = append(job.copies, Copy{*part, f.bid.Epoch, f.lastChecksum(i), min(f.cleared, part.Number+1)})
+			}
+		}
+	}
+	if p.copiedAt, p.copying = now, len(job.copies) > 0; !p.copying {
+		return nil
+	}
+	return job
+}
+
+type copyJob struct {
+	spool  Spool
+	copies []Copy
+}
+
+func (j *copyJob) Run(context.Context, ledger.KV, bucket.Bucket) error {
+	j.spool.Put(j.copies)
+	return nil
+}
+
+func (j *copyJob) finish(p *Publisher, _ clock.Time) { p.copying = false }
+
+// mayHaveCopies reports whether a room that has just been claimed is far enough behind for its last mixer to have
+// made copies, and how long to wait for a mixer that may hold them. That is hardly at all if the relay can fill in.
+func (f *feedState) mayHaveCopies(now clock.Time) (patience time.Duration, may bool) {
+	behind := now.Sub(f.head.End())
+	switch {
+	case f.head.Epoch != f.bid.Epoch || f.head.Ended || f.bid.Epoch == 1 || behind < feed.Replayable:
+		return 0, false
+	case behind < 3*feed.Replayable/2:
+		return 0, true
+	}
+	return feed.Replayable, true
+}
+
+// An adoptJob fetches the copies of rooms that have been claimed and not yet resumed.
+type adoptJob struct {
+	spool    Spool
+	feeds    []*feedState
+	from     map[room.ID]feed.Part
+	patience time.Duration
+
+	copies []Copy
+}
+
+// lookForCopies puts a room into the next adoptJob, and reports false if it can resume without one.
+func (p *Publisher) lookForCopies(f *feedState, now clock.Time) bool {
+	patience, may := f.mayHaveCopies(now)
+	if !may || p.spool == nil {
+		return false
+	}
+	if p.adopting == nil {
+		p.adopting = &adoptJob{spool: p.spool, from: map[room.ID]feed.Part{}}
+	}
+	j := p.adopting
+	j.feeds, j.from[f.bid.Room], j.patience = append(j.feeds, f), f.head.Next, max(j.patience, patience)
+	return true
+}
+
+func (j *adoptJob) Run(ctx context.Context, _ ledger.KV, _ bucket.Bucket) error {
+	j.copies = j.spool.Get(ctx, j.from, j.patience)
+	slices.SortStableFunc(j.copies, func(a, b Copy) int {
+		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Turn, a.Turn))
+	})
+	return nil
+}
+
+func (j *adoptJob) finish(p *Publisher, _ clock.Time) {
+	byRoom := map[room.ID][]Copy{}
+	for _, c := range j.copies {
+		byRoom[c.Room] = append(byRoom[c.Room], c)
+	}
+	for _, f := range j.feeds {
+		if p.released(f) {
+			continue
+		}
+		for _, c := range byRoom[f.bid.Room] {
+			if c.Number == f.next() && c.Follows == f.lastChecksum(len(f.parts)) && len(f.parts) < Window {
+				c.copied, c.lent = false, true
+				f.parts, f.cleared = append(f.parts, c.Part), max(f.cleared, c.Cleared)
+			}
+		}
+		p.counts.Adopted += uint64(len(f.parts))
+		p.enqueue(f)
+		p.resume(f, 0)
+	}
+}
+
+// HandOver is for a room that has been given to another mixer. That one may not have heard, or may be unable to claim it,
+// so the room should go on adding parts until it is deposed. They are only copied: a commit would upset the other's claim.
+func (p *Publisher) HandOver(id room.ID) {
+	if f := p.feeds[id]; f != nil {
+		f.leaving, p.leaving = true, append(p.leaving, f)
+	}
+}
+
+// A handoverJob finds out which of the rooms that we hand over have been claimed.
+type handoverJob struct {
+	feeds []*feedState
+	rooms []room.ID
+
+	heads []ledger.Head
+}
+
+// watchHandovers returns the next handoverJob, or nil if none is due.
+func (p *Publisher) watchHandovers(now clock.Time) Job {
+	if p.leaving = slices.DeleteFunc(p.leaving, p.released); len(p.leaving) == 0 || p.watching || now.Sub(p.watchedAt).Abs() < copyInterval {
+		return nil
+	}
+	job := &handoverJob{feeds: slices.Clone(p.leaving)}
+	for _, f := range job.feeds {
+		job.rooms = append(job.rooms, f.bid.Room)
+	}
+	p.watching, p.watchedAt = true, now
+	return job
+}
+
+func (j *handoverJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) (err error) {
+	j.heads, err = ledger.Heads(ctx, kv, j.rooms)
+	return err
+}
+
+func (j *handoverJob) finish(p *Publisher, _ clock.Time) {
+	p.watching = false
+	for i, head := range j.heads {
+		if f := j.feeds[i]; !p.released(f) && (head.Epoch != f.bid.Epoch || head.Ended) {
+			p.depose(f, head.Head)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package publish
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A shelf is a spool that all mixers share.
+type shelf struct{ copies []Copy }
+
+func (s *shelf) Put(copies []Copy) { s.copies = append(s.copies, copies...) }
+
+func (s *shelf) Get(context.Context, map[room.ID]feed.Part, time.Duration) []Copy {
+	return slices.Clone(s.copies)
+}
+
+// inAnOutage returns a mixer that has committed one part of its room, and whose stores are now down.
+func inAnOutage(t *testing.T) (*world, *mixer) {
+	w := newWorld(t)
+	m := w.mixer(1, 1, "red")
+	m.UseSpool(new(shelf))
+	m.want("red resume 0")
+	m.add("red", "a")
+	m.want("red committed 1")
+	w.storesDown, w.now = true, w.now.Add(10*time.Second)
+	return w, m
+}
+
+func (m *mixer) successor(epoch uint64) *mixer {
+	next := m.w.mixer(epoch, epoch, "red")
+	next.UseSpool(m.spool)
+	return next
+}
+
+func TestABacklogOutlivesOneMixerAfterAnother(t *testing.T) {
+	w, m := inAnOutage(t)
+	m.add("red", "bcde")
+	m.want("")
+	m = m.successor(2)
+	m.want("red resume 5")
+	m.add("red", "fg")
+	m.want("")
+	m = m.successor(3)
+	m.want("red resume 7")
+	w.storesDown = false
+	m.want("red committed 7")
+	w.wantFeed("red", "^abcdefg")
+}
+
+func TestCopiesAreFencedLikeOtherParts(t *testing.T) {
+	w, m := inAnOutage(t)
+	m.add("red", "bcd")
+	m.want("")
+	m.add("red", "e") // Its copy says that the parts before have been cleared.
+	w.kick("red")
+	m.run(m.copyBacklogs(w.now.Add(copyInterval)))
+	w.storesDown = false
+	m = m.successor(2)
+	m.want("red resume 5, red resume 4, red committed 4")
+	w.wantFeed("red", "^abcd")
+}
+
+func TestOnlyCopiesThatContinueEachOtherAreAdopted(t *testing.T) {
+	w, m := inAnOutage(t)
+	m.add("red", "bcdefg")
+	w.kickAt("red", 1, 3)
+	m.run(m.copyBacklogs(w.now))
+	m.want("red resume 3")
+	m.add("red", "DE")
+	m.want("")
+	m.successor(2).want("red resume 5") // f and g would not decode after E.
+}
+
+func TestAMixerThatHandsARoomOverRecordsUntilItIsClaimed(t *testing.T) {
+	w, m := inAnOutage(t)
+	w.storesDown = false
+	m.HandOver("red")
+	m.add("red", "bcde")
+	m.want("")
+	m.successor(2).want("red resume 5, red committed 5")
+	m.want("red deposed 5")
+	w.wantFeed("red", "^abcde")
+}

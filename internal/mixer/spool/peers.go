@@ -1,0 +1,174 @@
+package spool
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	// route takes a batch with PUT, and answers a POST with the records of the rooms that it names.
+	route = "/spool"
+	// stallTimeout is how long a batch may take to send, and how long an answer that has begun may stand still.
+	stallTimeout = 2 * time.Second
+	// maxSendLag is how long a batch may be unsent while the spool still counts as held by another mixer.
+	// A successor can have the relay replay that much more.
+	maxSendLag = time.Second
+	retry      = 100 * time.Millisecond
+)
+
+// Holder returns the name of the other mixer that has all of our batches, but for those of the last moment. It is empty if none does.
+func (s *Spool) Holder() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(s.batches, func(b *batch) bool { return b.unsent(s.holder) && time.Since(b.made) > maxSendLag }) {
+		return ""
+	}
+	return s.holder.Name
+}
+
+func (b *batch) unsent(to ledger.Node) bool {
+	return !b.made.IsZero() && (b.sentTo == 0 || b.sentTo != to.Run)
+}
+
+// send keeps all of our batches on one other mixer. When that fails or restarts, they all go to the next.
+func (s *Spool) send(ctx context.Context) {
+	var to ledger.Node
+	for failures := 0; ctx.Err() == nil; {
+		others := slices.DeleteFunc(s.others(), func(n ledger.Node) bool { return n.State == ledger.Down })
+		if len(others) > 0 && !slices.ContainsFunc(others, func(n ledger.Node) bool { return n.Run == to.Run }) {
+			to = others[failures%len(others)]
+		}
+		if err := s.sendAll(ctx, to); err != nil {
+			slog.Debug("another mixer takes no copy of our backlog", "peer", to.Name, "err", err)
+			to, failures = ledger.Node{}, failures+1
+			clock.Sleep(ctx, retry)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.wake:
+		case <-time.After(maxSendLag):
+		}
+	}
+}
+
+func (s *Spool) sendAll(ctx context.Context, to ledger.Node) error {
+	s.mu.Lock()
+	s.holder = to
+	s.mu.Unlock()
+	for _, b := range s.list() {
+		if to.Run == 0 || !b.unsent(to) || len(b.records) == 0 {
+			continue
+		}
+		sending, cancel := context.WithTimeout(ctx, stallTimeout)
+		body, err := s.ask(sending, http.MethodPut, to, s.read(b, 0, b.records[len(b.records)-1].to))
+		if err == nil {
+			body.Close()
+		}
+		if cancel(); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		b.sentTo = to.Run
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+func (s *Spool) ask(ctx context.Context, method string, peer ledger.Node, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Addr+route, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		return nil, fmt.Errorf("%s answers %s", peer.Name, response.Status)
+	}
+	return response.Body, nil
+}
+
+func (s *Spool) servePut(w http.ResponseWriter, r *http.Request) {
+	data, err := io.ReadAll(io.LimitReader(r.Body, fullBatch+maxRecord))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.keep(data, time.Time{})
+}
+
+func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request) {
+	var from map[room.ID]feed.Part
+	if err := json.NewDecoder(r.Body).Decode(&from); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.writeRecords(w, from)
+}
+
+// Get is that of [publish.Spool].
+func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []publish.Copy) {
+	var mu sync.Mutex
+	found := func(c publish.Copy) {
+		mu.Lock()
+		defer mu.Unlock()
+		copies = append(copies, c)
+	}
+	var asking sync.WaitGroup
+	for _, peer := range s.others() {
+		asking.Go(func() { s.getFrom(ctx, peer, from, time.Now().Add(patience), found) })
+	}
+	var own bytes.Buffer
+	s.writeRecords(&own, from)
+	_ = readRecords(&own, func(c publish.Copy, _, _ int) { found(c) }) // A damaged file has less to give.
+	asking.Wait()
+	return copies
+}
+
+// getFrom asks one mixer, and asks again until a deadline unless it is down. One that is down may only be cut off from control.
+func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]feed.Part, deadline time.Time, found func(publish.Copy)) {
+	question, _ := json.Marshal(from) // It fails only for types that JSON cannot express.
+	for {
+		wait := max(fetch.PeerTimeout/2, time.Until(deadline))
+		if peer.State == ledger.Down {
+			wait = fetch.PeerTimeout / 2
+		}
+		asking, cancel := context.WithCancel(ctx)
+		stalled := time.AfterFunc(wait, cancel)
+		body, err := s.ask(asking, http.MethodPost, peer, question)
+		if err == nil {
+			err = readRecords(bufio.NewReader(body), func(c publish.Copy, _, _ int) {
+				stalled.Reset(stallTimeout)
+				found(c)
+			})
+			body.Close()
+		}
+		stalled.Stop()
+		if cancel(); err == nil || peer.State == ledger.Down {
+			return
+		}
+		if time.Now().After(deadline) || !clock.Sleep(ctx, retry) {
+			slog.Warn("a mixer that may hold some rooms' backlogs does not answer; going on without", "peer", peer.Name, "err", err)
+			return
+		}
+	}
+}

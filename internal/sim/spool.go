@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// spool is all the mixers' spools as one mixer reaches them. It forgets no copy, so a
+// successor is offered those of every turn of every epoch. In a run with faults it misses some.
+type spool struct{ *mixerNode }
+
+func (s spool) Put(copies []publish.Copy) { s.cell.copies = append(s.cell.copies, copies...) }
+
+func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) []publish.Copy {
+	c := s.cell
+	return slices.DeleteFunc(slices.Clone(c.copies), func(offered publish.Copy) bool {
+		first, wanted := from[offered.Room]
+		if !wanted || offered.Number < first || c.result.Faults > 0 && c.chance(0.05) {
+			return true
+		}
+		if p := s.assignment(offered.Room); p != nil {
+			k := lookUp(c.cuts, offered.Data)
+			k.offeredTo = append(k.offeredTo, p.placement.Mixer.Epoch)
+		}
+		return false
+	})
+}
