@@ -47,17 +47,13 @@ func (r *relaySlots) of(post room.Post) *semaphore.Weighted {
 	return r.byName[post.Node].Weighted
 }
 
-// checkOffer refuses an oversized SDP before it has cost a relay or the ledger anything.
-func checkOffer(id room.ID, sdp string) *api.Error {
-	if err := rtc.CheckLimits(sdp); err != nil {
-		return refusalOf(id, fmt.Errorf("%w: %w", trunk.ErrBadOffer, err))
-	}
-	return nil
+func badOffer(id room.ID, why error) *api.Error {
+	return refusalOf(id, fmt.Errorf("%w: %w", trunk.ErrBadOffer, why))
 }
 
 func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[api.Answer], error) {
-	if refusal := checkOffer(in.Room, in.Body.SDP); refusal != nil {
-		return nil, reply(refusal)
+	if err := rtc.CheckLimits(in.Body.SDP); err != nil { // An oversized SDP must cost no relay anything.
+		return nil, reply(badOffer(in.Room, err))
 	}
 	return respond(s.connect(ctx, in.Room, in.Keyed, in.Body))
 }

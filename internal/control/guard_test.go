@@ -36,7 +36,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
 	"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
 	"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
-	"POST /v1/rooms/{room}/whip":        {"v=0", "operator host guest"},
+	"POST /v1/rooms/{room}/whip":        {goodOffer, "operator host guest"},
 	"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
 	"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker"},
 	"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},

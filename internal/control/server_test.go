@@ -358,10 +358,10 @@ func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
 		seat          room.Speaker
 	}{
 		{"POST " + whip, "hello", 400, room.Nobody},
-		{"POST " + whip + "?name=OBS", "v=0", 201, 2},
+		{"POST " + whip + "?name=OBS", goodOffer, 201, 2},
 		{"PATCH " + whip, "a=candidate:1 1 udp 1 192.0.2.1 9 typ host", 204, 2},
 		{"POST /v1/rooms/" + string(id) + "/changes", `{"op": "video_off"}`, 200, 2}, // from a page that has since been closed
-		{"POST " + whip, "v=0", 201, 2},
+		{"POST " + whip, goodOffer, 201, 2},
 		{"GET " + whip, "", 204, 2},
 		{"DELETE " + whip, "", 200, room.Nobody},
 		{"PATCH " + whip, "a=end-of-candidates", 409, room.Nobody},

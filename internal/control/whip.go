@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 // This file is WHIP (RFC 9725), with which an encoder takes a seat and connects in one request.
 //
-// A seat has one session, which is named after the key of the request that opened it. The ledger knows which, so
-// neither the end of an earlier session nor the failure of an earlier request can free the seat of a later one.
+// A seat has one session, which is named after the key of the request that opened it. The ledger
+// knows which, so the end of an earlier session cannot free the seat of a later one. A request that fails frees none.
 
 const sdpType = "application/sdp"
 
@@ -100,8 +102,9 @@ func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
 
 // seat takes a seat, unless the speaker has one, and returns the relay's answer to the offer.
 func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Error) {
-	if refusal := checkOffer(e.room, offer); refusal != nil {
-		return "", refusal
+	// The relay will parse the offer in the same way, but by then a refusal would have taken a seat.
+	if _, err := rtc.ParseOffer(offer, rtc.Opus); err != nil {
+		return "", badOffer(e.room, err)
 	}
 	refusal := e.do(ctx, room.Join, name)
 	joined := refusal == nil
@@ -113,13 +116,8 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	case refusal == nil && joined:
 	case refusal == nil:
 		refusal = e.takeOver(ctx)
-	case joined && refusal.Code == api.BadRequest:
-		// With no session, the encoder would never give the seat back. If this fails too, the seat times out.
-		undo, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-		defer cancel()
-		_ = e.do(undo, room.Leave, "")
-	case joined && (refusal.Code == api.Moved || refusal.Code == api.RateLimited):
-		// Another copy of the request may yet connect, so the seat stays, and the refusal must not say that nothing happened.
+	case joined && slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
+		// The seat stays, for the encoder's next offer or for a copy of this one. So the refusal must not say that nothing happened.
 		refusal = refuse(api.Unavailable, "%s", refusal.Reason)
 	}
 	return answer.SDP, refusal

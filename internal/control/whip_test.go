@@ -3,11 +3,15 @@ package control
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
+
+var goodOffer = rtc.SpeakerOffer(rtc.NewCredentials(), must(rtc.NewIdentity()))
 
 // A studio is a room whose only guest has an invitation, and uses it for WHIP.
 type studio struct {
@@ -45,14 +49,14 @@ func (s studio) expectSeated(want bool) {
 
 func TestTheEndOfAnOldSessionLeavesTheSeatToTheNewOne(t *testing.T) {
 	s := newStudio(t)
-	first, second := s.post(http.StatusCreated, "", "v=0"), s.post(http.StatusCreated, "", "v=0")
+	first, second := s.post(http.StatusCreated, "", goodOffer), s.post(http.StatusCreated, "", goodOffer)
 	s.post(http.StatusBadRequest, "", "hello") // That replaces nothing.
 	s.expect(http.StatusConflict, "DELETE "+first, "", "")
 	s.expectSeated(true)
 	s.expect(http.StatusOK, "DELETE "+second, "", "")
 	s.expectSeated(false)
 
-	third := s.post(http.StatusCreated, "", "v=0")
+	third := s.post(http.StatusCreated, "", goodOffer)
 	s.expect(http.StatusConflict, "DELETE "+second, "", "")
 	s.expect(http.StatusConflict, "POST /v1/rooms/"+string(s.id)+"/changes", "", `{"op":"join"}`) // A browser takes over.
 	s.expect(http.StatusConflict, "DELETE "+third, "", "")
@@ -62,28 +66,38 @@ func TestTheEndOfAnOldSessionLeavesTheSeatToTheNewOne(t *testing.T) {
 // A node that forwards a request to another cell gives it a key, and may send it to several nodes there.
 func TestACopyOfAWHIPRequestHasTheSameAnswerAndChangesNothing(t *testing.T) {
 	s := newStudio(t)
-	session := s.post(http.StatusCreated, "post", "v=0")
-	if again := s.post(http.StatusCreated, "post", "v=0"); again != session {
+	session := s.post(http.StatusCreated, "post", goodOffer)
+	if again := s.post(http.StatusCreated, "post", goodOffer); again != session {
 		t.Errorf("one key opened the sessions %s and %s", session, again)
 	}
 	for range 2 {
 		s.expect(http.StatusOK, "DELETE /v1/rooms/"+string(s.id)+"/whip", "delete", "")
 	}
-	s.post(http.StatusConflict, "post", "v=0")
+	s.post(http.StatusConflict, "post", goodOffer)
 	s.expectSeated(false)
-	s.post(http.StatusCreated, "", "v=0")
+	s.post(http.StatusCreated, "", goodOffer)
 	s.expect(http.StatusOK, "DELETE /v1/rooms/"+string(s.id)+"/whip", "delete", "")
 	s.expectSeated(true)
 }
 
 func TestAWHIPRequestThatFailsLateLeavesALaterSessionAlone(t *testing.T) {
-	for status, failure := range map[int]error{http.StatusBadRequest: trunk.ErrBadOffer, http.StatusServiceUnavailable: errors.New("the relay hung")} {
+	for _, failure := range []error{trunk.ErrBadOffer, trunk.ErrNotHere, errors.New("the relay hung")} {
 		s := newStudio(t)
 		s.holdOffer.Store(new(func() error {
-			s.post(http.StatusCreated, "", "v=0")
+			s.post(http.StatusCreated, "", goodOffer)
 			return failure
 		}))
-		s.post(status, "", "v=0")
+		s.post(http.StatusServiceUnavailable, "", goodOffer)
 		s.expectSeated(true)
+	}
+}
+
+func TestARefusedWHIPOfferChangesNothing(t *testing.T) {
+	s := newStudio(t)
+	before := must(s.operator.Room(t.Context(), s.id)).State.Version
+	s.post(http.StatusBadRequest, "", "hello")
+	s.post(http.StatusBadRequest, "", strings.NewReplacer("H264", "VP9", "VP8", "VP9").Replace(goodOffer))
+	if after := must(s.operator.Room(t.Context(), s.id)).State.Version; after != before {
+		t.Errorf("the room went from version %d to %d", before, after)
 	}
 }

@@ -7,9 +7,8 @@ freed.
 
 **Cause.** The request that had made the join undid it with a leave, whatever had happened since.
 
-**Fix.** The join is undone only if the relay called the offer bad, and only if [its session still has the
-seat](an-old-encoder-freed-the-new-ones-seat.md). After any other failure the answer is `unavailable`, and the seat stays for the next
-offer.
+**Fix.** No request undoes its join. [A bad offer is refused before it](a-refused-whip-offer-made-events.md). If the relay then fails, the
+answer is `unavailable`, and the seat stays for the next offer.
 
 **Cost.** An encoder that gives up after a 503 keeps its seat until the seat timeout.
 

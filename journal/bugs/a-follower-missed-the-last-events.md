@@ -1,6 +1,6 @@
 # A follower who was reconnecting missed the room's last events
 
-**Found by** the audit.
+**Found by** the audit and a tester of the clients.
 
 **How it showed.** A follower who was between two nodes when its room ended got 410, and never the last events. So did one who was kicked
 meanwhile, with 403.
