@@ -1,7 +1,8 @@
 # A whole cell on one Linux host: docker compose -f deploy/compose.yaml up --build
 #
 # The nodes share the host's network, since a relay must advertise an address that
-# browsers can reach. Set HOST to that address to let other machines in.
+# browsers can reach. To let other machines in, set HOST to that address before the first
+# start. The control nodes' volumes remember it, and the cell starts at no other.
 #
 #   docker compose -f deploy/compose.yaml exec control-0 kiteline token operator
 

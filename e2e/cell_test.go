@@ -94,7 +94,9 @@ func (c *cell) start() {
 	}
 	eventually(c.t, "the cell to come up", c.reread)
 	c.operator = api.NewClient(c.API, c.AdminToken, nil)
-	c.demo = must(c.operator.Rooms(c.t.Context()))[0].ID
+	if rooms := must(c.operator.Rooms(c.t.Context())); len(rooms) > 0 { // Full stores refuse the demo.
+		c.demo = rooms[0].ID
+	}
 }
 
 // reread refreshes the Cluster from the cell's file, and reports whether it is there.

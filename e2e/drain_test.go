@@ -52,3 +52,12 @@ func TestAnAcknowledgedDrainOutlastsASilence(t *testing.T) {
 	c.add(ledger.Mixer).start()
 	expectExit(mixer)
 }
+
+//e2e:cores 2
+func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
+	c := startManualCell(t)
+	second := c.add(ledger.Edge)
+	second.name = "edge-0"
+	second.start()
+	c.node("edge-0").awaitUnready("has taken this node's name")
+}

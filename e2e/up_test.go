@@ -2,11 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -136,5 +140,38 @@ func TestABadCommandLineGetsAClearError(t *testing.T) {
 		if out, err := exec.Command(kiteline, args...).CombinedOutput(); err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("kiteline %q: want a failure with %q, got %v:\n%s", args, want, err, out)
 		}
+	}
+}
+
+//e2e:cores 2
+func TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand(t *testing.T) {
+	c := startCell(t)
+	recorded := c.demo
+	config := filepath.Join(t.TempDir(), "edge.json")
+	debugAddr := fmt.Sprint("127.0.0.1:", c.port+62)
+	check(os.WriteFile(config, must(json.Marshal(map[string]any{
+		"name": "edge-x", "dir": t.TempDir(), "port": c.port + 60, "join": []string{fmt.Sprint("127.0.0.1:", c.port)},
+		"secret_file": filepath.Join(c.dir, "secret"), "debug-addr": debugAddr,
+	})), 0o600))
+	extra := exec.CommandContext(t.Context(), kiteline, "edge", "--config", config)
+	check(extra.Start())
+	eventually(t, "the edge to be ready at the address in its file", func() bool { _, ok := tryDownload("http://" + debugAddr + "/readyz"); return ok })
+	_, _ = extra.Process.Kill(), extra.Wait()
+	eventually(t, "the edge to be down", func() bool {
+		return slices.ContainsFunc(must(c.operator.Nodes(t.Context())), func(n api.Node) bool { return n.Name == "edge-x" && n.State == "down" })
+	})
+	c.stop()
+
+	c.flags = []string{"store=--keep-free=100"}
+	c.start()
+	download(t, c.file(recorded, "0.m4s"))
+}
+
+func TestAKeyOfTheConfigFileThatIsNoFlagIsRefused(t *testing.T) {
+	t.Parallel()
+	config := filepath.Join(t.TempDir(), "edge.json")
+	check(os.WriteFile(config, []byte(`{"name": "e", "join": ["a:1"], "secret-file": "none", "keep-free": 5, "tls-certs": "x"}`), 0o600))
+	if out, _ := exec.Command(kiteline, "edge", "--config", config).CombinedOutput(); !strings.HasSuffix(string(out), "name no flag: tls-certs\n") {
+		t.Errorf("it says %s", out)
 	}
 }

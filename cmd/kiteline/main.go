@@ -46,7 +46,7 @@ func main() {
 		kong.Description("Live rooms whose feed survives the death of any node. Start with 'kiteline up'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KITELINE"),
-		kong.Configuration(kong.JSON),
+		kong.Configuration(loadConfig),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(command.Run())

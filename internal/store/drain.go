@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -13,8 +16,8 @@ import (
 
 // drain returns once the cell can do without this store: new packs have stopped
 // coming, and each that it holds and the ledger may keep is on a quorum of the others. It copies
-// nothing, so an upgrade is quick. If the store stays away, the others make
-// their third copies.
+// only what a home lacks, so an upgrade is quick. If the store stays away, the others
+// make their third copies.
 func (s *store) drain(ctx context.Context) {
 	for clock.Sleep(ctx, round) { // the first is ample for every mixer to hear of the drain
 		err := s.dispensable(ctx)
@@ -38,30 +41,40 @@ func (s *store) dispensable(ctx context.Context) error {
 	for _, shelf := range shelves {
 		// Nobody copies or collects the packs of a writer that the ledger does not list.
 		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == shelf.Writer }); i >= 0 {
-			if err := s.heldElsewhere(ctx, writers[i], shelf, need); err != nil {
-				return err
-			}
+			err = cmp.Or(s.heldElsewhere(ctx, writers[i], shelf, need), err)
 		}
 	}
-	return nil
+	return err
 }
 
 func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, shelf pack.Shelf, need int) error {
 	seqs, err := s.List(shelf)
-	if err != nil {
-		return err
-	}
 	holdings := s.listPeers(ctx, shelf)
 	for _, seq := range seqs {
-		copies := 0
-		for _, theirs := range holdings {
-			if has(theirs, seq) {
-				copies++
+		var lacking []string
+		for name, theirs := range holdings {
+			if !has(theirs, seq) {
+				lacking = append(lacking, name)
 			}
 		}
-		if copies < need && (seq < w.Settled || !w.Closed) {
-			return fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", shelf.Pack(seq), copies, need)
+		if id, copies := shelf.Pack(seq), len(holdings)-len(lacking); copies < need && (seq < w.Settled || !w.Closed) {
+			err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", id, copies, need), s.passOn(ctx, id, lacking))
 		}
 	}
-	return nil
+	return err
+}
+
+// passOn gives a pack to one of some stores that is not its home. A home fetches its own packs, unless it is full.
+func (s *store) passOn(ctx context.Context, id feed.PackID, names []string) (err error) {
+	homes := bucket.Homes(id, s.mirror.Nodes(ledger.Store))
+	for _, name := range names {
+		if slices.ContainsFunc(homes, func(home ledger.Node) bool { return home.Name == name }) {
+			continue
+		}
+		unread := s.Fetch(id, func(data []byte) { err = s.peers.Pass(ctx, name, pack.Pack{ID: id, Chunks: [][]byte{data}}) })
+		if err = cmp.Or(unread, err); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -53,6 +54,8 @@ type shelfSummary struct {
 	rooms   []room.ID // in order; those in the shelf's packs that were not deleted
 	checked int64     // the last deletion that has been carried out here
 	settled uint64    // the packs before this one had all arrived by then
+	// listed is settled, from when a pass begins. It alone is read by other goroutines.
+	listed atomic.Uint64
 }
 
 func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, log *slog.Logger) *eraser {
@@ -61,6 +64,13 @@ func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, log *slog.Logger) *e
 
 // invalidate drops a shelf's summary. The shelf has received a pack from another store, which may not have erased it yet.
 func (e *eraser) invalidate(shelf pack.Shelf) { e.summaries.Delete(shelf) }
+
+// arrived invalidates a pack's shelf if the pack has come later than the eraser expects any to.
+func (e *eraser) arrived(id feed.PackID) {
+	if entry, ok := e.summaries.Load(pack.ShelfOf(id)); ok && id.Seq < entry.(*shelfSummary).listed.Load() {
+		e.invalidate(pack.ShelfOf(id))
+	}
+}
 
 func (e *eraser) erase(ctx context.Context) error {
 	last, err := ledger.LastDeletion(ctx, e.kv)
@@ -74,6 +84,7 @@ func (e *eraser) erase(ctx context.Context) error {
 			shelf := pack.Shelf{Writer: w.ID, First: first}
 			entry, _ := e.summaries.LoadOrStore(shelf, &shelfSummary{})
 			d, settled := entry.(*shelfSummary), max(first, min(w.Settled, first+pack.ShelfSize))
+			d.listed.Store(settled)
 			var failure error
 			if d.checked < last {
 				failure = e.eraseShelf(ctx, shelf, d, first, nil)

@@ -134,6 +134,7 @@ func (s *store) save(id feed.PackID, data []byte) error {
 	}
 	s.metrics.saved.Add(float64(len(data)))
 	s.stock.added(id)
+	s.eraser.arrived(id)
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -177,6 +178,34 @@ func TestADrainWaitsUntilTheOthersHoldEverything(t *testing.T) {
 	}
 	c.converge(three)
 	c.must(c.stores[0].dispensable(t.Context()))
+}
+
+func TestAStoreIsDrainedBesideAFullOneOfFour(t *testing.T) {
+	c := newCell(t, 4)
+	c.start(3, t.TempDir(), Config{KeepFree: 100})
+	c.save(20)
+	for round := 0; c.stores[0].dispensable(t.Context()) != nil; round++ {
+		if round == 20 {
+			t.Fatal(c.stores[0].dispensable(t.Context()))
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestAPackThatIsPassedOnAfterADeletionIsErased(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	c.converge(three)
+	m, id := c.stores[0], c.refs[0].Pack
+	whole, err := os.ReadFile(m.disk.Path(id))
+	c.must(errors.Join(err, m.disk.Delete(id)))
+	c.delete("last")
+	c.must(m.eraser.erase(t.Context()))
+	c.must(m.save(id, whole))
+	c.must(m.eraser.erase(t.Context()))
+	if data, _ := os.ReadFile(m.disk.Path(id)); bytes.Contains(data, []byte("part 0")) {
+		t.Error("the deleted recording is back on the disk")
+	}
 }
 
 func TestAStoreAtAnothersOldAddressDoesNotCountTwice(t *testing.T) {

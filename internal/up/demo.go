@@ -53,7 +53,12 @@ func (d *demo) open(ctx context.Context, count int) (err error) {
 		return err
 	}
 	for range count {
-		if err := d.openRoom(ctx); err != nil {
+		err := d.openRoom(ctx)
+		if api.CodeOf(err) == api.AtCapacity {
+			// The cell must run for its operator to make space.
+			fmt.Fprintln(os.Stderr, "A demo room was refused:", err)
+			break
+		} else if err != nil {
 			return fmt.Errorf("open a demo room: %w", err)
 		}
 	}

@@ -258,16 +258,18 @@ func (c *cell) started(i, pid int) {
 	}
 }
 
-// ready reports whether every node answers, and control knows that it is up.
+// ready reports whether each of our nodes answers, and control knows that it is up.
 // The ledger alone would not do: it remembers the nodes of the last run.
 func (c *cell) ready(ctx context.Context, operator *api.Client) bool {
-	if slices.ContainsFunc(c.processes, func(p *process) bool { return !p.ready(ctx) }) {
+	nodes, err := operator.Nodes(ctx)
+	if _, partial := errors.AsType[*api.PartialError](err); err != nil && !partial { // The folder may have had more cells.
 		return false
 	}
-	nodes, err := operator.Nodes(ctx)
-	_, partial := errors.AsType[*api.PartialError](err) // The folder may have had more cells.
-	return (err == nil || partial) && len(nodes) >= len(c.processes) &&
-		!slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State != string(ledger.Up) })
+	return !slices.ContainsFunc(c.processes, func(p *process) bool {
+		i := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == p.name && n.State == string(ledger.Up) })
+		// A store that has reported its disk serves, even if it is not ready because it is full or refilling.
+		return i < 0 || (p.role != ledger.Store || nodes[i].Disk == nil) && !p.ready(ctx)
+	})
 }
 
 // publish writes the cell's file, and keeps it current from then on.
