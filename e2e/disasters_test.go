@@ -30,14 +30,6 @@ func (c *manualCell) mustRecover(flags ...string) {
 	}
 }
 
-// record opens a room, lets it run, ends it, and returns its segments.
-func (c *cell) record(seconds int) (room.ID, [][]byte) {
-	id := c.openShow(1)
-	c.letRun(id, seconds)
-	c.end(id)
-	return id, c.announced(id)
-}
-
 // finalStatus returns the first status under 500 that the edge gives for a file, or else the last one in that time.
 func (c *cell) finalStatus(id room.ID, file string, limit time.Duration) (status int) {
 	client := http.Client{Timeout: 5 * time.Second}

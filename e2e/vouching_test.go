@@ -89,7 +89,7 @@ func restoreOnS3(t *testing.T, beforeBackup func(store *manualNode), afterRestor
 //e2e:cores 2
 func TestANodeWithTheWrongS3FlagStaysOut(t *testing.T) {
 	c, s3 := startOnS3(t)
-	id, announced := c.record(2)
+	id, announced := c.recordShow(2)
 	for n, flags := range map[*manualNode][]string{c.node("store-0"): nil, c.node("mixer-0"): {"--s3", s3.URL + "/other"}} {
 		stopNodes(n)
 		n.flags = flags
@@ -113,7 +113,7 @@ func TestANodeWithTheWrongS3FlagStaysOut(t *testing.T) {
 //e2e:cores 2
 func TestAnEmptyLedgerAnswersNothingBeforeARecovery(t *testing.T) {
 	c := startManualCell(t)
-	id, announced := c.record(2)
+	id, announced := c.recordShow(2)
 	stores, others := c.ofRole(ledger.Store), c.ofRole(ledger.Control, ledger.Relay, ledger.Mixer, ledger.Edge)
 	for _, storesUp := range []bool{true, false} {
 		if wipeNodes(others...); !storesUp {
@@ -158,7 +158,7 @@ func (c *cell) wantNoAnswers(id room.ID) {
 //e2e:cores 2
 func TestEmptyStoresDoNotVouchForAnEmptyLedgerAgainstABackup(t *testing.T) {
 	c := startManualCell(t)
-	id, announced := c.record(3)
+	id, announced := c.recordShow(3)
 	backup := c.backUpStore(c.node("store-0"))
 	wipeNodes(c.nodes...)
 	c.node("store-0").dir = backup
@@ -274,7 +274,7 @@ func (c *manualCell) snapshotAndKick(id room.ID, witness *manualNode) (copies []
 //e2e:cores 2
 func TestStoresOnEmptyDisksAreNoWitnesses(t *testing.T) {
 	c := startManualCell(t)
-	id, announced := c.record(2)
+	id, announced := c.recordShow(2)
 	last := c.node("store-2")
 	eventually(t, "the third copies", func() bool { return savedParts(last, id).Segment() >= uint64(len(announced)) })
 	c.backUpStore(last)

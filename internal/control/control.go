@@ -157,7 +157,7 @@ type server struct {
 
 	relaySlots relaySlots
 	tokens     token.Key
-	salt       atomic.Pointer[[]byte] // See roomIDSalt.
+	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
 	catalog     *catalog.Catalog
@@ -204,7 +204,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
-	wg.Go(func() { _, _ = s.roomIDSalt(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
+	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}

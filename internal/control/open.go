@@ -63,23 +63,27 @@ func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom) (ap
 	return api.CreatedRoom{Room: described, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil
 }
 
-// idsOf returns the id that an idempotency key gives a new room in this cell, and then the one that it gave
-// before the cell's ids named it, if there was such a time. The id follows from the key, so all its tries open one room.
-func (s *server) idsOf(ctx context.Context, key string) ([]room.ID, error) {
-	salt, err := s.roomIDSalt(ctx)
+// idsOf returns the id that an idempotency key gives a new room in this cell, and then those that it gave before:
+// when the cell's ids did not name it, and in ledgers that were lost. The id follows from the key, so all its tries open one room.
+func (s *server) idsOf(ctx context.Context, key string) (ids []room.ID, _ error) {
+	salts, err := s.roomIDSalts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	mac := hmac.New(sha256.New, salt)
-	mac.Write([]byte(key))
-	bare, name, d := room.IDFrom(mac.Sum(nil)), s.cells.Name(), s.cells.Directory()
-	switch {
-	case name == room.DefaultCell && len(d.Cells) <= 1:
-		return []room.ID{bare}, nil
-	case d.Own().HasBareIDs():
-		return []room.ID{bare.In(name), bare}, nil
+	name, d := s.cells.Name(), s.cells.Directory()
+	for _, salt := range salts.Each() {
+		mac := hmac.New(sha256.New, salt)
+		mac.Write([]byte(key))
+		switch bare := room.IDFrom(mac.Sum(nil)); {
+		case name == room.DefaultCell && len(d.Cells) <= 1:
+			ids = append(ids, bare)
+		case d.Own().HasBareIDs():
+			ids = append(ids, bare.In(name), bare)
+		default:
+			ids = append(ids, bare.In(name))
+		}
 	}
-	return []room.ID{bare.In(name)}, nil
+	return ids, nil
 }
 
 // firstOpened returns the first of the rooms that was ever opened, or "".
@@ -106,15 +110,14 @@ func (s *server) hasOpened(ctx context.Context, key string) (bool, error) {
 	return opened != "", err
 }
 
-// roomIDSalt reads the salt once. A cell's first salt is derived from its secret, as all
-// ids were before the ledger kept one.
-func (s *server) roomIDSalt(ctx context.Context) ([]byte, error) {
-	if salt := s.salt.Load(); salt != nil {
-		return *salt, nil
+// roomIDSalts reads the salts once.
+func (s *server) roomIDSalts(ctx context.Context) (ledger.Salts, error) {
+	if salts := s.salts.Load(); salts != nil {
+		return *salts, nil
 	}
-	salt, err := ledger.RoomIDSalt(ctx, s.ledger, s.secret.Key("room ids"))
+	salts, err := ledger.RoomIDSalts(ctx, s.ledger, s.secret.Key(ledger.FirstSaltPurpose))
 	if err == nil {
-		s.salt.Store(&salt)
+		s.salts.Store(&salts)
 	}
-	return salt, err
+	return salts, err
 }

@@ -23,6 +23,7 @@ import "fmt"
 //	   - the ledger's notes of deletions that have begun.
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 //	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
+//	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -63,7 +63,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			if found.identity.Format = format.Version; starting {
 				found.identity = NewIdentity()
 			}
-			t = Txn{If: found.unchanged, Then: append(RaiseDoubt().Then, PutIdentity(found.identity))}
+			unused := Txn{If: []Compare{Absent(runKey)}, Then: []Op{putSalts()}} // The rooms of an older ledger keep their ids.
+			t = Txn{If: found.unchanged, Then: append(RaiseDoubt().Then, PutIdentity(found.identity), Nest(unused))}
 		}
 		res, err := kv.Do(ctx, t)
 		switch {
@@ -78,6 +79,7 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			f.stamp.Identity, f.stamp.Mark, f.identity = found.identity, Mark{key, res.Rev}, &found.unchanged[0]
+			f.stamp.Salts = found.salts
 			return nil
 		}
 	}

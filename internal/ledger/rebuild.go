@@ -13,6 +13,42 @@ import (
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
 var roomPrefixes = []string{SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, answersPrefix, refusalsPrefix, toldKey("")}
 
+// unrecoveredPrefix has an empty key for each store that holds more than the ledger was rebuilt from.
+const unrecoveredPrefix = "unrecovered/"
+
+// NoteUnrecovered records whether a store holds more than the ledger was rebuilt from.
+func NoteUnrecovered(ctx context.Context, kv KV, store string, holdsMore bool) error {
+	step := Delete(unrecoveredPrefix + store)
+	if holdsMore {
+		step = Put(unrecoveredPrefix+store, nil)
+	}
+	if _, err := kv.Do(ctx, Txn{Then: []Op{step}}); err != nil {
+		return fmt.Errorf("note what %s holds: %w", store, err)
+	}
+	return nil
+}
+
+// haltKey is the objection of a recovery. No node can have that name on a command line by mistake.
+const haltKey = objectionsPrefix + "kiteline recover"
+
+// Halt keeps every node out of a ledger that is about to be rebuilt, so that nothing is announced or
+// acknowledged that the recovery would miss.
+func Halt(ctx context.Context, kv KV) error {
+	const why = "`kiteline recover` is rebuilding the ledger; if it was interrupted, run it again"
+	if _, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(haltKey, objection{Why: why}), PutJSON(doubtKey, Doubt{Why: why, Disputed: true})}}); err != nil {
+		return fmt.Errorf("halt the ledger: %w", err)
+	}
+	return nil
+}
+
+// Resume undoes [Halt], for a recovery that has written nothing. The stores then vouch for the ledger afresh.
+func Resume(ctx context.Context, kv KV) error {
+	if _, err := kv.Do(ctx, Txn{If: []Compare{Present(haltKey)}, Then: append(RaiseDoubt().Then, Delete(haltKey))}); err != nil {
+		return fmt.Errorf("resume the ledger: %w", err)
+	}
+	return nil
+}
+
 // Remains is what a ledger knows before it is rebuilt: nothing if it is new, and old
 // facts if it was restored from a backup.
 type Remains struct {
@@ -23,6 +59,11 @@ type Remains struct {
 	Catalog  Catalog
 	// Disputed says that no node obeys the ledger, because some have objected to it.
 	Disputed bool
+	// Unrecovered names the stores that have turned up with more than the last recovery found.
+	Unrecovered []string
+	Salts       Salts
+	// Halted says that an earlier recovery was interrupted, and may have closed the writers of packs.
+	Halted bool
 
 	rev int64 // at which the reading began
 }
@@ -32,7 +73,7 @@ func (r *Remains) HasRooms() bool { return len(r.Feeds) > 0 || r.Catalog.Rev != 
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
@@ -49,7 +90,10 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 	r.Catalog, errs[4] = ReadCatalog(ctx, kv)
 	var doubt Doubt
 	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
-	r.Disputed = doubt.Disputed
+	r.Disputed, r.Halted, r.Salts = doubt.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
+	for _, e := range res.Ops[3].Entries {
+		r.Unrecovered = append(r.Unrecovered, strings.TrimPrefix(e.Key, unrecoveredPrefix))
+	}
 	return r, errors.Join(errs[:]...)
 }
 
@@ -68,20 +112,39 @@ func CloseWriter(ctx context.Context, kv KV, w Writer) error {
 	return nil
 }
 
+// ListStore records a store that a recovery has read, as down, unless the ledger lists it. A cell that
+// listed only the first store to rejoin would take one copy of a pack for enough.
+func ListStore(ctx context.Context, kv KV, name, addr string) error {
+	record := PutJSON(NodeKey(name), Node{Name: name, Role: Store, Zone: name, Addr: addr, State: Down})
+	if _, err := kv.Do(ctx, Txn{If: []Compare{Absent(NodeKey(name))}, Then: []Op{record}}); err != nil {
+		return fmt.Errorf("list the store %s: %w", name, err)
+	}
+	return nil
+}
+
 // ErrChanged is the refusal of [Rebuild].
 var ErrChanged = errors.New("it has changed since it was read")
+
+// Rebuilt is all that a ledger holds of its past after a recovery.
+type Rebuilt struct {
+	Identity Identity
+	Catalog  feed.Ref
+	Storage  string
+	// Salts are those of every ledger that may have opened a room of the catalog.
+	Salts []Salts
+}
 
 // Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
 // in one transaction. The catalog's packs must be durable, and their writer closed.
 // Rebuild changes nothing if, since from was read, a room was opened or deleted or another
 // recovery has finished. The first control node may give an empty ledger an identity meanwhile.
 // It may be called again after an error.
-func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Identity, storage string) error {
+func Rebuild(ctx context.Context, kv KV, from Remains, to Rebuilt) error {
 	t := Txn{
 		If: append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
 		Then: []Op{
-			PutIdentity(id), PutJSON(catalogKey, catalog), Put(deletionsKey, nil),
-			Put(storageKey, []byte(storage)), Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix),
+			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
+			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},
 	}
@@ -91,7 +154,7 @@ func Rebuild(ctx context.Context, kv KV, from Remains, catalog feed.Ref, id Iden
 	res, err := kv.Do(ctx, t)
 	if err == nil && !res.OK {
 		// Only an earlier try can have written this catalog.
-		if found, _ := decodeCatalog(res.Ops[0].Entry()); found.Root != catalog || found.Rev <= from.rev {
+		if found, _ := decodeCatalog(res.Ops[0].Entry()); found.Root != to.Catalog || found.Rev <= from.rev {
 			err = ErrChanged
 		}
 	}

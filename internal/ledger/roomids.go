@@ -1,26 +1,69 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
+	"slices"
 )
 
-// roomIDSaltKey holds the HMAC key that turns an opening's idempotency key into its room's id.
+// roomIDSaltKey holds the HMAC keys that turn an opening's idempotency key into its room's id, end to end.
+//
+// The first names new rooms. It is drawn at random for each new or rebuilt ledger, because that may lack
+// a room that was opened before, and must never give its id to another. The others are those of earlier
+// ledgers, by which an old idempotency key still finds its room. Every stamp has a copy, for the next recovery.
 const roomIDSaltKey = "room-id-salt"
 
-// RoomIDSalt returns the cell's salt for room ids, which is initial if it had none. It never
-// changes after that, so an idempotency key names the same room however the secret is rotated.
-func RoomIDSalt(ctx context.Context, kv KV, initial []byte) ([]byte, error) {
+// FirstSaltPurpose derives from the cell's secret the salt that ledgers had up to format 2.
+const FirstSaltPurpose = "room ids"
+
+const (
+	saltSize = 32
+	// maxSalts is as many recoveries as a stamp has space for. The oldest are then forgotten.
+	maxSalts = 48
+)
+
+// Salts are the value of [roomIDSaltKey], in base64.
+type Salts string
+
+// SaltsOf returns the salts in some bytes.
+func SaltsOf(joined []byte) Salts { return Salts(base64.StdEncoding.EncodeToString(joined)) }
+
+// Each returns the salts, the newest first.
+func (s Salts) Each() [][]byte {
+	joined, _ := base64.StdEncoding.DecodeString(string(s)) // A stamp is checked as it is read.
+	return slices.Collect(slices.Chunk(joined, saltSize))
+}
+
+// putSalts is the step that gives a ledger a new salt, before the earlier ones.
+func putSalts(earlier ...Salts) Op {
+	all := [][]byte{make([]byte, saltSize)}
+	_, _ = rand.Read(all[0]) // It never fails.
+	for _, salts := range earlier {
+		for _, salt := range salts.Each() {
+			if len(all) < maxSalts && !slices.ContainsFunc(all, func(known []byte) bool { return bytes.Equal(known, salt) }) {
+				all = append(all, salt)
+			}
+		}
+	}
+	return Put(roomIDSaltKey, slices.Concat(all...))
+}
+
+// RoomIDSalts returns the cell's salts for room ids. A ledger of an older build may have none, and then gets
+// initial. They never change while it lasts, so an idempotency key names the same room however the secret is rotated.
+func RoomIDSalts(ctx context.Context, kv KV, initial []byte) (Salts, error) {
 	// A ledger that is out of space refuses any transaction that might write.
 	if e, err := read(ctx, kv, roomIDSaltKey); err != nil || e.Rev != 0 {
-		return e.Value, err
+		return SaltsOf(e.Value), err
 	}
 	res, err := kv.Do(ctx, Txn{If: []Compare{Absent(roomIDSaltKey)}, Then: []Op{Put(roomIDSaltKey, initial)}, Else: []Op{Get(roomIDSaltKey)}})
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("save the salt for room ids: %w", err)
+		return "", fmt.Errorf("save the salt for room ids: %w", err)
 	case res.OK:
-		return initial, nil
+		return SaltsOf(initial), nil
 	}
-	return res.Ops[0].Entry().Value, nil
+	return SaltsOf(res.Ops[0].Entry().Value), nil
 }

@@ -74,8 +74,12 @@ type Stamp struct {
 	// in a cell that embeds etcd.
 	HoldsLog bool `json:"holds_log,omitempty"`
 	Mark     Mark `json:"mark"`
-	// Storage says where the node's flags have the packs: [OnDisks], or in a bucket. A relay has none.
+	// Name and Storage are from the node's flags. Storage says where the packs are: [OnDisks], or in a bucket. A relay has none.
+	Name    string `json:"name,omitempty"`
 	Storage string `json:"storage,omitempty"`
+	// Salts and Stores, the number of the cell's stores, are what a recovery must know of a ledger that is lost.
+	Salts  Salts `json:"salts,omitempty"`
+	Stores int   `json:"stores,omitempty"`
 }
 
 // Check returns the ledger's identity. The error is a [*Mismatch] if the node that
@@ -90,12 +94,13 @@ type inspection struct {
 	identity Identity
 	doubt    *Doubt
 	storage  string
+	salts    Salts
 	// unchanged holds for as long as the verdict does.
 	unchanged []Compare
 }
 
 func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
-	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey)}
+	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey), Get(roomIDSaltKey)}
 	if s.Mark.Key != "" {
 		gets = append(gets, Get(s.Mark.Key))
 	}
@@ -110,7 +115,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	if found.doubt, err = Decode[*Doubt](res.Ops[1].Entry()); err != nil {
 		return inspection{}, err
 	}
-	found.storage = string(res.Ops[2].Entry().Value)
+	found.storage, found.salts = string(res.Ops[2].Entry().Value), SaltsOf(res.Ops[3].Entry().Value)
 	if found.unchanged = []Compare{Absent(IdentityKey)}; entry.Rev != 0 {
 		found.unchanged[0] = ValueIs(IdentityKey, Equal, entry.Value)
 	}
@@ -118,7 +123,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	case found.identity.Format > format.Version:
 	case s.Mark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(res.Ops[3].Entry().Rev):
+	case s.Mark.HeldBy(res.Ops[4].Entry().Rev):
 		found.unchanged = append(found.unchanged, s.Mark.held())
 		return found, nil
 	}

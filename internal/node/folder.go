@@ -85,7 +85,7 @@ func (f *folder) load(blank ledger.Stamp) error {
 	case saved.Role != blank.Role:
 		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.dir.Name(), saved.Role, blank.Role)
 	}
-	saved.Storage = blank.Storage // The ledger knows which is right.
+	saved.Name, saved.Storage = blank.Name, blank.Storage
 	f.saved.Store(&saved)
 	return nil
 }

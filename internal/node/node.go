@@ -157,7 +157,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	blank := ledger.Stamp{Role: role, HoldsLog: role == ledger.Control && flags.embedded()}
+	blank := ledger.Stamp{Name: flags.Name, Role: role, HoldsLog: role == ledger.Control && flags.embedded()}
 	if role != ledger.Relay {
 		blank.Storage = flags.Storage()
 	}

@@ -115,6 +115,7 @@ func (n *Node) keepStamp(ctx context.Context) {
 	log := newStampLog(n)
 	n.renewals.serve(ctx, time.Tick(stampInterval), func(ctx context.Context) error {
 		stamp, err := n.Ledger.RenewStamp(ctx)
+		stamp.Stores = cmp.Or(len(n.Mirror.Nodes(ledger.Store)), stamp.Stores) // The mirror starts empty.
 		var unsaved error
 		if log.verdict(err); stamp != n.Stamp() {
 			unsaved = n.folder.save(stamp)

@@ -29,7 +29,7 @@ type Command struct {
 	S3Region   string   `name:"s3-region" env:"KITELINE_S3_REGION" default:"us-east-1" help:"The bucket's region (${default})."`
 
 	DryRun bool          `help:"Report what would be recovered, and change nothing."`
-	Force  bool          `help:"Go on although two or more stores are absent, or saved data cannot be read."`
+	Force  bool          `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
 	Wait   time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
 	node.EtcdFlags `group:"An etcd of your own"`
@@ -57,6 +57,7 @@ func (c *Command) Run(ctx context.Context) error {
 
 	peers := mesh.New(identity)
 	r := &recovery{kv: kv, storage: flags.Storage(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
 	}

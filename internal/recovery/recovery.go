@@ -36,12 +36,17 @@ const (
 	progressInterval = 2 * time.Second
 	// maxListed bounds each list of rooms or packs in the report.
 	maxListed = 20
+	// maxSpans bounds a writer's list of missing packs, which is one value in the ledger.
+	maxSpans = 1000
 )
 
 var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
 
-var errOutvoted = errors.New("most of the stores obey this ledger, so nothing was changed. Restart those that refuse it on their own disks " +
-	"or on empty folders. If instead the ledger and most of the stores were all restored from copies, pass --force")
+var errOutvoted = errors.New("most of the stores obey this ledger, so nothing was changed. Keep the disks of those that refuse it. " +
+	"If those are the wrong ones, restart their stores on their own. If instead the ledger and most of the stores were all restored from copies, pass --force. " + lateBackup)
+
+// lateBackup is the way out if a cell on empty folders has opened rooms before its backup was there.
+const lateBackup = "If this cell started empty and the backup came late, see \"A backup that came late\" in docs/operating.md"
 
 // A recovery is one run of the command.
 type recovery struct {
@@ -54,6 +59,8 @@ type recovery struct {
 	absent []string
 	// storage is where the packs are.
 	storage string
+	// firstSalt is what the secret gives, for stamps that are too old to have any.
+	firstSalt ledger.Salts
 
 	// wait is how long the ledger may fail to answer.
 	wait          time.Duration
@@ -66,41 +73,35 @@ type recovery struct {
 
 func (r *recovery) run(ctx context.Context) error {
 	identity, err := r.nextIdentity(ctx)
+	if err == nil {
+		err = r.countStores(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	if len(r.absent) >= bucket.Quorum {
-		const risk = "%d stores are absent (%s). A pack may be on those two alone, so recordings could come back short or not at all, and deleted ones could return"
-		if err := r.accept(fmt.Sprintf(risk, len(r.absent), strings.Join(r.absent, ", "))); err != nil {
-			return err
-		}
+	// An empty ledger needs no halt: Rebuild notices if it has opened a room.
+	halting, haltedBefore := r.remains.HasRooms() && !r.dryRun, r.remains.Halted
+	if halting {
+		err = r.halt(ctx)
 	}
-	inv, err := r.takeInventory(ctx)
-	if err != nil {
+	var inv *inventory
+	var root feed.Ref
+	if err == nil {
+		inv, root, err = r.survey(ctx)
+	}
+	if err != nil && halting && !haltedBefore {
+		err = errors.Join(err, r.write(context.WithoutCancel(ctx), func(ctx context.Context) error { return ledger.Resume(ctx, r.kv) }))
+	}
+	if err != nil || r.dryRun {
 		return err
-	}
-	recordings, err := inv.recordings(ctx, r.remains.Feeds)
-	if err != nil {
-		return err
-	}
-	if losses := r.report(inv, recordings); losses {
-		if err := r.accept("some of what was saved cannot be read on the stores that were named"); err != nil {
-			return err
-		}
-	}
-	if r.dryRun {
-		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
-		return nil
 	}
 
-	root, err := r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now())))
-	if err == nil {
+	if err = r.listStores(ctx); err == nil {
 		err = r.closeWriters(ctx, inv)
 	}
 	if err == nil {
-		err = r.write(ctx, func(ctx context.Context) error {
-			return ledger.Rebuild(ctx, r.kv, r.remains, root, identity, r.storage)
-		})
+		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, Salts: r.salts()}
+		err = r.write(ctx, func(ctx context.Context) error { return ledger.Rebuild(ctx, r.kv, r.remains, to) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
@@ -108,6 +109,95 @@ func (r *recovery) run(ctx context.Context) error {
 	r.rebuilt = identity
 	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as lineage %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.Lineage)
 	return nil
+}
+
+// halt stops a ledger that may be serving, and reads what it has come to.
+func (r *recovery) halt(ctx context.Context) (err error) {
+	if err = r.write(ctx, func(ctx context.Context) error { return ledger.Halt(ctx, r.kv) }); err == nil {
+		r.remains, err = await(ctx, r.wait, func(ctx context.Context) (ledger.Remains, error) { return ledger.ReadRemains(ctx, r.kv) })
+	}
+	return err
+}
+
+// survey reads the packs and reports. Unless this is a dry run it saves the new catalog, and returns its root.
+func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, err error) {
+	if inv, err = r.takeInventory(ctx); err != nil {
+		return nil, root, err
+	}
+	recordings, err := inv.recordings(ctx, r.remains.Feeds)
+	if err == nil && r.report(inv, recordings) {
+		err = r.accept("some of what was saved cannot be read on the stores that were named")
+	}
+	switch {
+	case err != nil:
+	case r.dryRun:
+		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
+	default:
+		if root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()))); err != nil {
+			err = fmt.Errorf("%w; it is safe to run the command again", err)
+		}
+	}
+	return inv, root, err
+}
+
+// countStores returns nil if enough of the cell's stores are there with their packs.
+//
+// A pack is on two stores at least, so one may be absent or empty. Two may be empty if none is absent: that is
+// how a backup is restored, and a store is backed up only when it has all of its share.
+func (r *recovery) countStores(ctx context.Context) error {
+	if r.storage != ledger.OnDisks {
+		return nil
+	}
+	empty := 0
+	for _, s := range r.sources {
+		shelves, err := s.Shelves(ctx)
+		if err != nil {
+			return err
+		}
+		if len(shelves) == 0 {
+			empty++
+		}
+	}
+	// The stores that hold data know how many there were, also if the ledger does not.
+	var latest ledger.Stamp
+	for _, stamp := range r.stamps {
+		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
+			latest = stamp
+		}
+	}
+	absent, filled := slices.Clone(r.absent), len(r.sources)-empty
+	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
+		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
+	}
+	// A spare store, which the cell never had, takes nothing away.
+	empty = min(empty, max(latest.Stores, bucket.Copies)-min(filled, max(latest.Stores, bucket.Copies)))
+	const risk = "A pack may be on those alone, so recordings could come back short or not at all, and deleted ones could return"
+	switch lacking := len(absent) + empty; {
+	case lacking < bucket.Quorum || filled == 0 && len(absent) == 0:
+	case len(absent) > 0:
+		return r.accept(fmt.Sprintf("%d stores are absent (%s), and %d are empty. %s", len(absent), strings.Join(absent, ", "), empty, risk))
+	case lacking >= bucket.Copies:
+		return r.accept(fmt.Sprintf("%d of the cell's %d stores are empty, so restore more of their backups. %s", empty, latest.Stores, risk))
+	default:
+		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
+	}
+	return nil
+}
+
+// salts returns those of every ledger that may have opened one of the rooms.
+func (r *recovery) salts() (salts []ledger.Salts) {
+	if r.remains.HasRooms() {
+		salts = append(salts, r.remains.Salts)
+	}
+	for _, stamp := range r.stamps {
+		if stamp.Cell != "" {
+			salts = append(salts, cmp.Or(stamp.Salts, r.firstSalt))
+		}
+	}
+	if len(salts) == 0 {
+		return []ledger.Salts{r.firstSalt}
+	}
+	return salts
 }
 
 // write repeats an idempotent write to the ledger, so that an election does not waste a long scan.
@@ -155,10 +245,10 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	next := ledger.Identity{Format: format.Version}
 	switch {
 	case len(refusing) > 1:
-		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one", strings.Join(refusing, ", "))
+		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
 	case len(refusing) == 1:
 		next.Cell = refusing[0]
-	case r.remains.Disputed && r.remains.HasRooms():
+	case (r.remains.Disputed || len(r.remains.Unrecovered) > 0) && r.remains.HasRooms():
 		next.Cell = current.Cell
 	case r.remains.HasRooms():
 		return next, errHealthy
@@ -170,8 +260,8 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		next.Cell = cmp.Or(current.Cell, ledger.NewIdentity().Cell)
 	}
 	if next.Cell != current.Cell && r.remains.HasRooms() {
-		return next, fmt.Errorf("the stores belong to cell %s, but the ledger is of cell %s and has rooms of its own; check --join, or start the control nodes on empty folders",
-			next.Cell, current.Cell)
+		return next, fmt.Errorf("the stores belong to cell %s, but the ledger is of cell %s and has rooms of its own; check --join. %s",
+			next.Cell, current.Cell, lateBackup)
 	}
 	for _, seen := range append(slices.Clip(r.stamps), ledger.Stamp{Identity: current}) {
 		if seen.Cell == next.Cell {
@@ -216,9 +306,6 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 		damaged = append(damaged, id.String())
 	}
 	fmt.Fprintf(r.out, "Found %d recordings with %d segments, and %d that were deleted and stay so.\n", len(recordings)-len(headless), segments, len(inv.deleted))
-	if inv.empty > 0 && inv.empty+len(r.absent) >= bucket.Quorum {
-		fmt.Fprintf(r.out, "Warning: %d stores are empty and %d are absent. What was saved or deleted on those alone is not known.\n", inv.empty, len(r.absent))
-	}
 	list := func(what string, items []string) {
 		if len(items) > 0 {
 			fmt.Fprintf(r.out, "%s (%d):\n  %s\n", what, len(items), strings.Join(items[:min(len(items), maxListed)], "\n  "))
@@ -260,6 +347,18 @@ func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 	return nil
 }
 
+// listStores tells the ledger which stores the cell has.
+func (r *recovery) listStores(ctx context.Context) error {
+	for i, stamp := range r.stamps {
+		if store, ok := r.sources[i].(storeSource); ok && stamp.Name != "" {
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.kv, stamp.Name, store.addr) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // closeWriters tells the ledger which packs exist, so that the stores keep and repair them.
 func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 	for _, w := range r.remains.Writers {
@@ -268,6 +367,8 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 	for _, w := range inv.writers {
 		if r.storage != ledger.OnDisks {
 			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
+		} else if n := len(w.Missing); n > maxSpans {
+			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
 		}
 		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.kv, *w) }); err != nil {
 			return err

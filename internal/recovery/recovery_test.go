@@ -480,6 +480,51 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 	}
 }
 
+// Each pack of a cell of five is on three stores, so it takes three backups.
+func TestTheBackupsOfALargerCellMustCoverItsPacks(t *testing.T) {
+	for restored, enough := range map[int]bool{1: false, 2: false, 3: true} {
+		c := eventful(t)
+		c.stamp.Stores = 5
+		r := c.recovery()
+		r.sources = slices.Concat(r.sources[:restored], newCell(t).sources, newCell(t).sources)[:5]
+		if err := r.run(t.Context()); (err == nil) != enough || !enough && !strings.Contains(err.Error(), "restore more of their backups") {
+			t.Errorf("with %d backups of 5: %v", restored, err)
+		}
+	}
+}
+
+// A scanningSource lets the cell go on when its first pack is read.
+type scanningSource struct {
+	source
+	meanwhile func()
+}
+
+func (s scanningSource) List(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
+	s.meanwhile()
+	return s.source.List(ctx, shelf)
+}
+
+func TestALedgerThatIsServingIsHaltedForItsRecoveryAndResumesAfterARefusal(t *testing.T) {
+	c := newCell(t)
+	c.publish("live", "abcdef")
+	c.replaceLedger(c.backUp())
+	halted := func() bool { return must(ledger.ReadRemains(t.Context(), c.kv)).Disputed }
+	for _, d := range c.disks {
+		_ = os.Remove(d.Path(feed.PackID{Writer: 1, Seq: 1})) // One of the three has no copy.
+	}
+	for _, force := range []bool{false, true} {
+		r := c.recovery()
+		r.force, r.sources[0] = force, scanningSource{r.sources[0], func() {
+			if !halted() {
+				t.Error("the packs are read while nodes may use the ledger")
+			}
+		}}
+		if err := r.run(t.Context()); (err == nil) != force || halted() {
+			t.Errorf("with force %v the outcome is %v, and halted %v", force, err, halted())
+		}
+	}
+}
+
 // BenchmarkRecovery recovers 5,000 rooms from 20,000 packs of 100 rooms each.
 func BenchmarkRecovery(b *testing.B) {
 	const packs, rooms, roomsPerPack = 20_000, 5000, 100

@@ -38,8 +38,6 @@ type inventory struct {
 	deleted map[catalog.Key]bool
 	writers map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
 	packs   int
-	// empty counts the sources without a single pack.
-	empty int
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
 	damaged []feed.PackID
 }
@@ -63,9 +61,7 @@ func (inv *inventory) shelves(ctx context.Context) ([]pack.Shelf, error) {
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, shelves...); len(shelves) == 0 {
-			inv.empty++
-		}
+		all = append(all, shelves...)
 	}
 	slices.SortFunc(all, func(a, b pack.Shelf) int {
 		return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.First, b.First))

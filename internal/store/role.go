@@ -110,6 +110,9 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	}
 	n.Unready = s.unready
 	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
+	if n.Stamp().Lineage > 1 {
+		chores = append(chores, s.checkRecovery)
+	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain}, nil
 }
 

@@ -37,6 +37,7 @@ type store struct {
 	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
 	caughtUp     atomic.Bool              // An audit has found every pack here that belongs here and that any store has.
+	unrecovered  atomic.Pointer[error]    // What the disk holds, and a rebuilt ledger lacks.
 
 	name   string
 	log    *slog.Logger
@@ -55,7 +56,9 @@ type store struct {
 	gauge    gauge
 	timed    bool // the disk's speed has been measured
 	metrics  metrics
-	warnings rate.Sometimes
+	// recoveryChecked says that the disk has been compared with a rebuilt ledger.
+	recoveryChecked bool
+	warnings        rate.Sometimes
 }
 
 // open returns a store that answers its peers.

@@ -112,7 +112,11 @@ func DecodeEntry(data []byte) (room.ID, feed.Head, error) {
 
 // find returns a room's slot, which is empty if the room is not known.
 func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, error) {
-	s, k := slot{Ref: root}, KeyOf(id)
+	return c.findKey(ctx, root, KeyOf(id))
+}
+
+func (c *Catalog) findKey(ctx context.Context, root feed.Ref, k Key) (slot, error) {
+	s := slot{Ref: root}
 	for depth := 0; s.isPage(); depth++ {
 		p, err := c.page(ctx, s.Ref)
 		if err != nil {
@@ -130,6 +134,12 @@ func (c *Catalog) find(ctx context.Context, root feed.Ref, id room.ID) (slot, er
 func (c *Catalog) Knows(ctx context.Context, root feed.Ref, id room.ID) (bool, error) {
 	s, err := c.find(ctx, root, id)
 	return !s.empty(), err
+}
+
+// Deleted reports whether the catalog has the room with that key as deleted.
+func (c *Catalog) Deleted(ctx context.Context, root feed.Ref, k Key) (bool, error) {
+	s, err := c.findKey(ctx, root, k)
+	return s.deleted(), err
 }
 
 // Head returns a room's head, and whether the catalog has it.
