@@ -28,7 +28,9 @@ func livePlaylist(h *feed.Head) []byte {
 	b := fmt.Appendf(make([]byte, 0, 2048), "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n"+
 		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.1f\n#EXT-X-PART-INF:PART-TARGET=%.5f\n"+
 		"#EXT-X-MEDIA-SEQUENCE:%d\n"+initTag, holdBack.Seconds(), h.Profile.Duration(0).Seconds(), first)
-
+	if gone := setBacks(h, 0, first); gone > 0 {
+		b = fmt.Appendf(b, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", gone)
+	}
 	for part := feed.FirstPart(first); part < h.Next; part++ {
 		if part.Index() == 0 {
 			b = appendDate(b, h, part)
@@ -81,7 +83,21 @@ const (
 	endTag  = "#EXT-X-ENDLIST\n"
 )
 
+// setBacks counts the segments, from one up to another, whose date is earlier than the end of the segment before.
+// That happens when the room clock is set back, and HLS allows it only at a discontinuity.
+func setBacks(h *feed.Head, from, to uint64) (n int) {
+	for _, a := range h.Anchors {
+		if max(1, from) <= a.Segment && a.Segment < to && a.At < h.CapturedAt(feed.FirstPart(a.Segment-1)).Add(feed.SegmentDuration) {
+			n++
+		}
+	}
+	return n
+}
+
 func appendDate(b []byte, h *feed.Head, part feed.Part) []byte {
+	if setBacks(h, part.Segment(), part.Segment()+1) > 0 {
+		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
+	}
 	b = append(b, "#EXT-X-PROGRAM-DATE-TIME:"...)
 	return h.CapturedAt(part).UTC().AppendFormat(b, "2006-01-02T15:04:05.000Z\n")
 }

@@ -64,6 +64,12 @@ type VideoDecoder interface {
 	Decode(codec Codec, payloads [][]byte) (Picture, error)
 }
 
+// A ChainKeeper is a VideoDecoder that holds all frames since the last keyframe, and can hold only so many.
+type ChainKeeper interface {
+	// WantsKeyframe reports whether it is time to ask for one. Frames still decode for a good while.
+	WantsKeyframe() bool
+}
+
 // An AudioDecoder follows one microphone.
 type AudioDecoder interface {
 	// Decode takes one RTP payload, of Opus or else of G.711, and does not keep it.

@@ -97,6 +97,7 @@ type post struct {
 	backlog, since clock.Time // see Room.backlogSince and Room.Since
 	ready          clock.Time // since when its next part has waited only for a cutter, or 0
 	urgency        Urgency
+	pace           pace
 	late           []room.Speaker
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
@@ -115,7 +116,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
 		relays: map[string]*relay{}, posts: map[room.ID]*post{},
-		engines: openEngines(n.Log, config),
+		engines: openEngines(ctx, n.Log, config),
 	}
 	n.Benchmark(measureRoomsPerCore)
 	m.cutters.carryOut = m.cut
@@ -206,6 +207,11 @@ func (m *mixer) otherMixers() []ledger.Node {
 func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 	if changes.Nodes && m.followRelays(ctx) {
 		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.posts))
+	}
+	if m.engines.gained() {
+		for _, r := range m.node.Mirror.Rooms() {
+			changes.Rooms = append(changes.Rooms, r.ID)
+		}
 	}
 	for _, id := range changes.Rooms {
 		state, _ := m.node.Mirror.Room(id)
@@ -316,6 +322,7 @@ func (m *mixer) hearOutcomes() {
 		default:
 			if p.claimed = true; o.Kind == publish.Resume {
 				p.urgency.Resume()
+				p.pace.began, p.pace.warm = 0, false
 			}
 			m.change(p, func(now clock.Time) { p.room.Hear(now, o) })
 		}

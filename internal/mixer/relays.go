@@ -75,7 +75,8 @@ type taps struct {
 
 	primary, standby *tap // nil where the post is vacant
 	wants            trunk.Wants
-	waitingSince     clock.Time
+	// waited is for how long the feed has waited for its relays. Like a relay's silence it is counted in rounds, so that a pause of our own is not.
+	waited time.Duration
 }
 
 // follow moves the taps to these relays, either of which may be nil. New ones start at since.
@@ -155,16 +156,14 @@ func (t *taps) delivered(now, due clock.Time) bool {
 		}
 	}
 	if heard && !behind {
-		t.waitingSince = 0
+		t.waited = 0
 		return true
 	}
-	if t.waitingSince == 0 {
-		t.waitingSince = now
-	}
+	t.waited += round
 	if !heard {
 		patience = 2 * silence
 	}
-	return now.Sub(t.waitingSince) > patience
+	return t.waited > patience+round
 }
 
 // want tells both relays the sizes of the tiles, if they have changed.

@@ -164,6 +164,19 @@ func TestAFeedGoesOnWithoutRelaysAfterOneWait(t *testing.T) {
 	})
 }
 
+func TestAPauseOfOurOwnIsNotCountedAgainstTheRelays(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+		ends[0].set(func(f *farEnd) { f.behind = time.Hour })
+		time.Sleep(2 * round)
+		due := clock.At(time.Now())
+		taps.delivered(due, due)
+		time.Sleep(3 * time.Second)
+		if taps.delivered(clock.At(time.Now()), due) {
+			t.Error("after a pause, a part is cut before its relay has had the time to deliver")
+		}
+	})
+}
+
 func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
 	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
 		for _, cut := range []bool{true, false, false} {

@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // maxLate bounds the late guests in a heartbeat.
@@ -46,6 +47,7 @@ func (m *mixer) report() {
 	now := m.node.Clock.Now()
 	r := heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
 	replaying := map[*relay]bool{}
+	var syntheticRooms, realRooms majority
 	for _, p := range m.posts {
 		if !p.claimed || p.over {
 			continue
@@ -53,6 +55,13 @@ func (m *mixer) report() {
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
 		if p.ready != 0 && !p.urgency.CatchingUp() {
 			r.Lateness = max(r.Lateness, now.Sub(p.ready))
+		}
+		switch {
+		case p.due == 0: // It cuts nothing, so its deficit says nothing of the present.
+		case p.placement.Engine == room.Real:
+			realRooms.add(p.pace.behind(now))
+		default:
+			syntheticRooms.add(p.pace.behind(now))
 		}
 		for _, tp := range [...]*tap{p.taps.primary, p.taps.standby} {
 			if tp != nil && tp.sub.Queued() {
@@ -63,7 +72,7 @@ func (m *mixer) report() {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
 		}
 	}
-	if r.Backlog {
+	if r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness()); r.Backlog {
 		r.CopiedTo = m.spool.Holder()
 	}
 	for name, relay := range m.relays {

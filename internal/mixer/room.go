@@ -39,6 +39,9 @@ type Room struct {
 	ending       bool
 	// reached is when the furthest part so far was due. It does not follow a clock that is set back.
 	reached clock.Time
+	// heldTo is the time up to which we have all packets that are not mixed yet, as far as we can tell: the room
+	// has been cut, and so been subscribed, without a long break. However far behind it is, it skips none of them.
+	heldTo clock.Time
 	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
 	bufferedFrom clock.Time
 
@@ -141,7 +144,8 @@ func (r *Room) Since(now clock.Time) clock.Time {
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
 	behind := now.Sub(r.start(t.next))
-	return behind > longestFill && t.next >= t.redo || -behind > longestFill
+	held := t.next < t.redo || r.start(t.next) < r.heldTo && behind <= feed.MaxBacklog+longestFill
+	return behind > longestFill && !held || -behind > longestFill
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -199,6 +203,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	if skip != 0 || t.next == 0 {
 		p.Anchor = r.start(t.next)
+	}
+	if now.Sub(max(r.heldTo, r.start(t.next))) <= longestFill {
+		r.heldTo = now
 	}
 	r.aligner.Forget(t.committedTo)
 	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))

@@ -386,3 +386,90 @@ func TestAnEndedRoomFinishesItsSegment(t *testing.T) {
 	s.wait(time.Second)
 	s.expect()
 }
+
+// filmHost lets time pass with only the host's camera running, at so many packets a frame.
+func filmHost(s *show, d time.Duration, packets int) {
+	for s.now = s.now.Add(d); s.filmedTo < s.now; s.filmedTo = s.filmedTo.Add(feed.Thin.FrameTime(1)) {
+		shot, payloads := s.cameras[0].Capture(int64(s.filmedTo))
+		run := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(s.seats.Seat[0].Since, 1)}
+		for j := range packets {
+			p := trunk.Packet{Video: true, Seq: int64(int(shot.Index)*packets + j), Time: int64(shot.Index), Stamp: capture.Stamp{Capture: s.filmedTo}}
+			if j < len(payloads) {
+				p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
+			}
+			run.Records = p.Append(run.Records)
+		}
+		s.history = append(s.history, run)
+		s.room.Receive(run)
+	}
+}
+
+func TestAMoveJustBeforeAnOutageKeepsAFastCamera(t *testing.T) {
+	s, packets := newShow(t), 600/feed.Thin.FrameRate() // 5 Mbit/s
+	filmHost(s, 2*time.Second, packets)
+	s.cut()
+	s.commit()
+
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	filmHost(s, feed.Replayable, packets)
+	s.room.Buffer(s.now)
+	for _, run := range s.history {
+		s.room.Receive(run)
+	}
+	filmHost(s, 36*time.Second, packets)
+	s.refuse() // The claim is answered.
+	s.cut()
+	got := strings.Join(s.commit(), "\n")
+	for picture := 10; picture < 190; picture++ {
+		if !strings.Contains(got, fmt.Sprintf("[%d]", picture)) {
+			t.Fatalf("the recording lacks the host's picture %d", picture)
+		}
+	}
+}
+
+// The mixer gets every packet while it cuts 20 s of refused parts again, at half of its speed.
+func TestCuttingABacklogAgainSkipsNothing(t *testing.T) {
+	s := started(t)
+	s.standStill(20 * time.Second)
+	s.change(room.Kick, 2)
+	s.refuse()
+	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
+		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+		s.wait(250 * time.Millisecond)
+		s.commit()
+	}
+	if skipped := s.catchUp(); skipped != 0 {
+		t.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+// timeOfCut returns the least time that a part takes, once a guest has sent on each of four connections
+// 6,000 packets of one frame that never ends. In a real room that is 4 s of what the relay allows for each.
+func timeOfCut(t *testing.T, eachOpensAKeyframe bool) time.Duration {
+	s := started(t)
+	for connection := range uint64(4) {
+		for seq := range int64(6000) {
+			p := trunk.Packet{Video: true, Key: eachOpensAKeyframe, Seq: seq, Stamp: capture.Stamp{Capture: s.now}, Payload: []byte{0x67, 0}}
+			s.room.Receive(trunk.Run{Speaker: 2, Stream: trunk.NewStream(s.seats.Seat[1].Since, 2+connection), Records: p.Append(nil)})
+		}
+	}
+	least := time.Hour
+	for part := range 12 {
+		s.now, _ = s.room.Due(s.now)
+		began := time.Now()
+		draft := s.room.Cut(s.now) // The mixer holds the room's lock for this, and the relay's trunk waits for that lock.
+		if part > 2 {              // The first are from before those packets.
+			least = min(least, time.Since(began))
+		}
+		s.pending = append(s.pending, draft.Encode(nil))
+		s.commit()
+	}
+	return least
+}
+
+func TestAFrameThatNeverEndsCostsLinearTime(t *testing.T) {
+	if plain, hostile := timeOfCut(t, false), timeOfCut(t, true); hostile > 10*plain {
+		t.Errorf("every part takes %v while the guest sends nothing more; with as many plain packets, %v", hostile, plain)
+	}
+}

@@ -59,6 +59,9 @@ func (m *mixer) cutDue() {
 		p.taps.reroute(now, p.since)
 		if p.taps.delivered(now, p.due) {
 			p.ready, m.due = ready, append(m.due, p)
+			p.pace.begin(now)
+		} else {
+			p.pace.began = 0
 		}
 	}
 	slices.SortFunc(m.due, byUrgency(now))
@@ -100,7 +103,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 func (m *mixer) hearReceipts() {
 	for _, r := range m.receipts.take() {
 		p := r.post
-		m.change(p, func(clock.Time) {})
+		m.change(p, p.pace.finish)
 		p.ready = 0
 		p.cutting.Store(false)
 		if !r.cut || p.over {

@@ -33,6 +33,7 @@ const (
 type keyframeDemand struct {
 	wanted bool       // until a keyframe comes
 	heard  clock.Time // the last video packet
+	missed clock.Time // when a mixer last asked for a screen, which may be too still to send any
 	useful clock.Time // when the layer last yielded a frame, or started afresh
 	asked  clock.Time // the last request, to the speaker or to the other relay
 }
@@ -51,7 +52,19 @@ func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew 
 // pending reports whether a request is called for. Only a layer that is running is asked
 // for a keyframe: otherwise its sender has stopped it, or has moved to the other relay.
 func (d *keyframeDemand) pending(now clock.Time) bool {
-	return d.wanted && now.Sub(d.heard) <= videoPause
+	return d.wanted && now.Sub(max(d.heard, d.missed)) <= videoPause
+}
+
+// refreshScreen wants a keyframe of a stream that shows a screen, even if that has sent no video for long, or none since an unmute.
+func (s *seat) refreshScreen(now clock.Time, st *stream) {
+	if c := s.conn; len(st.layers) == 0 && c != nil && c.stream == st && len(c.receivers) == rtc.Kinds && c.videoReceiver(trunk.OnlyLayer).SSRC() != 0 {
+		st.layer(trunk.OnlyLayer)
+	}
+	for _, l := range st.layers {
+		if l.running() {
+			l.demand.wanted, l.demand.missed = true, now
+		}
+	}
 }
 
 // A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -101,13 +102,16 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case r.Verb == trunk.Choose:
 		sub.wants = r.Wants
 	default:
-		sub.requestKeyframe(r.Source)
+		sub.requestKeyframe(now, r.Source)
 	}
 }
 
 // requestKeyframe ignores a layer that the subscriber no longer gets. Its last frame may have been cut short.
-func (s *subscription) requestKeyframe(source trunk.Source) {
+func (s *subscription) requestKeyframe(now clock.Time, source trunk.Source) {
 	for _, c := range s.cursors {
+		if seat := &s.stage.seats[c.stream.seat]; seat.Video == room.Screen && c.stream.id == source.Stream {
+			seat.refreshScreen(now, c.stream)
+		}
 		for _, l := range c.stream.layers {
 			if l.source() == source && (!l.simulcast() || c.following.Has(l.id)) {
 				l.demand.wanted = true

@@ -9,9 +9,10 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 )
 
-// These bound the frames since a keyframe, which we hold because a new codec must decode them all. Our
-// client and broadcast encoders send a keyframe every 2 s. Any other sender is asked for one at this point.
+// These bound the frames since a keyframe, which we hold because a new codec must decode them all. Our client and
+// broadcast encoders send a keyframe every 2 s. Any other sender is asked for one at a share of them, while its frames still decode.
 const (
+	longChain     = 0.2
 	maxChain      = 600
 	maxChainBytes = 16 << 20
 )
@@ -20,7 +21,7 @@ var (
 	errNeedsKey  = errors.New("the camera's frames do not decode without a keyframe")
 	errLongChain = fmt.Errorf("the camera has sent no keyframe in %d frames or %d bytes", maxChain, maxChainBytes)
 
-	cameras atomic.Uint64
+	cameras, encoders atomic.Uint64
 )
 
 // A picture is a frame that has not been decoded yet. Only the codec ever holds
@@ -32,16 +33,17 @@ type picture struct {
 	depth, bytes int      // of the chain that ends here
 	// unaffordable is set by the encoder, which then never tries the picture again.
 	unaffordable bool
+	// chargedBy is the last encoder that has had the picture decoded, or 0.
+	chargedBy uint64
 }
 
-// since returns the frames that lead from one picture to p, or from p's keyframe
-// if that picture is not on the way, and the work of decoding them.
-func (p *picture) since(decoded *picture) (frames [][]byte, cost int) {
+// since returns the pictures that lead from one picture to p, or from p's keyframe if that picture is not on the way.
+func (p *picture) since(decoded *picture) (chain []*picture) {
 	for ; p != nil && p != decoded; p = p.previous {
-		frames, cost = append(frames, p.data), cost+p.cost()
+		chain = append(chain, p)
 	}
-	slices.Reverse(frames)
-	return frames, cost
+	slices.Reverse(chain)
+	return chain
 }
 
 // A camera chains one stream's frames.
@@ -58,6 +60,10 @@ func newCamera() *camera { return &camera{id: cameras.Add(1)} }
 
 // fail has the next call of Decode return err.
 func (c *camera) fail(err error) { c.trouble.Store(&err) }
+
+func (c *camera) WantsKeyframe() bool {
+	return c.last != nil && (c.last.depth >= longChain*maxChain || float64(c.last.bytes) >= longChain*maxChainBytes)
+}
 
 func (c *camera) Decode(codec media.Codec, payloads [][]byte) (media.Picture, error) {
 	read := readH264

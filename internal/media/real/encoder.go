@@ -28,10 +28,11 @@ const (
 // An encoder writes one feed. It starts a codec when it has none.
 type encoder struct {
 	*engine
+	id    uint64
 	codec *codec
 	// decoded is the last picture that the codec has of each camera that has a tile.
 	decoded map[*camera]*picture
-	// charged is the work that each camera has been charged for the current job, in macroblocks.
+	// charged is the work that has been paid for in the current job, for each camera, in macroblocks.
 	charged map[uint64]int
 	audio   flacEncoder
 }
@@ -169,20 +170,27 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 
 // advance returns the frames that bring a tile up to its picture, and the picture that it then shows. If the
 // speaker is over their share, that is the one from before, or nil. All that a codec decodes passes through
-// here, replays for a new codec included.
+// here, replays for a new codec included. But what an earlier encoder has charged for is free once more: that
+// one was replaced because a part was refused, which is not this speaker's doing.
 func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile, *picture) {
 	p := tile.Picture.(*picture)
 	last, held := e.decoded[p.camera], job.Tile{Camera: p.camera.id}
 	if p == last || p.unaffordable {
 		return held, last
 	}
-	frames, cost := p.since(last)
 	// A decoder knows one geometry only, or slices could make it switch between old ones uncharged.
-	reset := last == nil || last.geometry != p.geometry
-	if reset {
-		cost += p.geometry.setupCost()
+	reset, chain := last == nil || last.geometry != p.geometry, p.since(last)
+	var cost, paid int
+	for i, q := range chain {
+		work := q.cost()
+		if reset && i == 0 {
+			work += p.geometry.setupCost()
+		}
+		if cost += work; q.chargedBy != 0 && q.chargedBy != e.id {
+			paid += work
+		}
 	}
-	if err := charge(tile.Usage, part, tiles, cost); err != nil {
+	if err := charge(tile.Usage, part, tiles, cost-paid); err != nil {
 		p.unaffordable = true
 		p.camera.fail(err)
 		return held, last
@@ -191,5 +199,9 @@ func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile,
 		e.charged = map[uint64]int{}
 	}
 	e.charged[p.camera.id] += cost
+	frames := make([][]byte, len(chain))
+	for i, q := range chain {
+		frames[i], q.chargedBy = q.data, e.id
+	}
 	return job.Tile{Camera: p.camera.id, Codec: p.geometry.codec, Frames: frames, Reset: reset}, p
 }

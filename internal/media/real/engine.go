@@ -82,4 +82,4 @@ func (e *engine) Init() []byte                        { return e.init }
 func (e *engine) SampleRate() int                     { return sampleRate }
 func (e *engine) NewVideoDecoder() media.VideoDecoder { return newCamera() }
 func (e *engine) NewAudioDecoder() media.AudioDecoder { return new(microphone) }
-func (e *engine) NewEncoder() media.Encoder           { return &encoder{engine: e} }
+func (e *engine) NewEncoder() media.Encoder           { return &encoder{engine: e, id: encoders.Add(1)} }

@@ -48,7 +48,7 @@ func charge(u *media.Usage, part feed.Part, tiles, cost int) error {
 	if part > u.Part {
 		u.Work, u.Part = max(0, u.Work-int(part-u.Part)*perPart), part
 	}
-	if u.Work+cost > burstParts*perPart {
+	if cost > 0 && u.Work+cost > burstParts*perPart {
 		return overLimit("the video needs more than %d macroblocks a second; lower its resolution or frame rate", perPart*feed.PartsPerSegment)
 	}
 	u.Work += cost

@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// stepLimit is how long one frame may take before we call it a hang. It allows
-	// for a busy core, and a viewer's buffer still hides it. A whole job may take jobSteps times as long.
-	stepLimit = time.Second
-	jobSteps  = 4
 	// maxPartVideo bounds the video that a codec may return for a part, in bytes: 18 times its target.
 	maxPartVideo = 2 << 20
 	// niceness puts the mixer's own heartbeat and its other rooms first.
@@ -72,8 +68,8 @@ func startCodec(program string, args ...string) (*codec, error) {
 // an error the codec is gone.
 func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
 	began := time.Now()
-	watchdog := time.AfterFunc(stepLimit, func() { _ = c.cmd.Process.Kill() })
-	defer watchdog.Stop()
+	watchdog := watch(c.cmd.Process)
+	defer watchdog.stop()
 	t := newTranscript(j)
 	err := c.jobs.Encode(j)
 	for err == nil && len(t.frames) < len(j.Scenes) {
@@ -81,7 +77,7 @@ func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
 		if reply, err = job.ReadReply(c.replies, t.bytesLeft); err == nil {
 			err = t.add(reply)
 		}
-		watchdog.Reset(min(stepLimit, jobSteps*stepLimit-time.Since(began)))
+		watchdog.progress()
 	}
 	if err != nil {
 		c.stop()

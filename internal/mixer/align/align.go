@@ -198,6 +198,10 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, cur, g)
 		}
 		s.play(c, seat, cur, g)
+		if video == room.Screen && !cur.showing && cur.audio.Capture >= at {
+			// A still screen may send nothing more, and the relay keeps its last frames only for some seconds.
+			a.report.Stuck = append(a.report.Stuck, trunk.Source{Stream: cur.audio.stream})
+		}
 	}
 	a.rewound = false
 	return c

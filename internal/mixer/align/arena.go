@@ -48,7 +48,7 @@ func (a *Aligner) sortArena() {
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine)
 		for p := range run.Packets() {
-			a.report.Overflowed += s.receive(from, &p, a.engine)
+			a.report.Overflowed += s.receive(from, &p, a.engine, a.composition.At)
 		}
 	}
 	clear(a.arena.runs)

@@ -13,6 +13,9 @@ import (
 // beyond what their bounds admit: by a relay whose room clock is off, or a sender's clock that steps at a move.
 const maxSkew = 250 * time.Millisecond
 
+// maxClockError is how far apart two relays' room clocks can be for long. A clock that is further off than 1 s steps.
+const maxClockError = time.Second + maxSkew
+
 // A place says where a video frame or an audio packet stands in its speaker's track.
 type place struct {
 	stream        trunk.Stream
@@ -69,8 +72,10 @@ func (c *cursor) admits(last *mark, p place, s *speaker) bool {
 	if !p.stream.Within(c.since) || min(p.Capture, p.Earliest().Add(entryMargin)) < c.from {
 		return false
 	}
-	// Nothing that we hold is older than memory. A clock that says so has been set back.
-	if after := p.Sender.Sub(last.Sender); p.Sender != 0 && last.Sender != 0 && -memory < after && after <= 0 {
+	// A clock has been set back, or is another device's, if it says that p is older than anything that we hold, or
+	// that it is earlier although the relays are sure that it is later.
+	after, setBack := p.Sender.Sub(last.Sender), p.Earliest().Sub(last.Latest()) > maxClockError
+	if p.Sender != 0 && last.Sender != 0 && -memory < after && after <= 0 && !setBack {
 		return false
 	}
 	if p.Capture <= last.Capture {

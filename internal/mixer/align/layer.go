@@ -46,12 +46,12 @@ func (l *layer) decode(to *speaker, g *grid, report *Report) {
 	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
 		p := &packets[i]
-		n := 0
+		n, whole := 1, false
 		if p.Key || p.Seq == l.follows {
-			n = frameLength(packets[i:])
+			n, whole = frameLength(packets[i:])
 		}
-		if n == 0 {
-			i++
+		if !whole {
+			i += n // No later packet of this frame can open a whole one.
 			continue
 		}
 		l.follows = packets[i+n-1].Seq + 1
@@ -79,25 +79,25 @@ func (l *layer) skipStale(before clock.Time) {
 	}
 }
 
-// frameLength returns how many packets make the frame that opens packets, or 0 if
-// it is not whole. Padding between frames counts as a frame of its own.
-func frameLength(packets []packet) int {
+// frameLength returns how many packets there are, with none missing, of the frame that opens
+// packets, and whether that is all of it. Padding between frames counts as a frame of its own.
+func frameLength(packets []packet) (n int, whole bool) {
 	first := &packets[0]
 	if len(first.Payload) == 0 {
-		return 1
+		return 1, true
 	}
 	for i := range packets {
 		switch p := &packets[i]; {
 		case p.Seq != first.Seq+int64(i):
-			return 0
+			return i, false
 		case len(p.Payload) == 0:
 		case p.Time != first.Time:
-			return i // The sender set no marker.
+			return i, true // The sender set no marker.
 		case p.Marker:
-			return i + 1
+			return i + 1, true
 		}
 	}
-	return 0
+	return len(packets), false
 }
 
 func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
@@ -138,11 +138,12 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 
 // askForKeyframe asks once a gap has outlasted a whole part, which is longer
 // than any retransmission takes, while the speaker still sends and no keyframe is on its way.
-// It asks again with each part. The relay merges the requests, and limits their rate.
+// It also asks when the decoder's chain has grown long, and again with each part. The relay merges the requests, and limits their rate.
 func (l *layer) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := l.blocked && stood && waiting
 	l.blocked = waiting
-	if !stuck || l.latest < at.Add(-stale) {
+	keeper, keeps := l.decoder.(media.ChainKeeper)
+	if long := keeps && !stood && keeper.WantsKeyframe(); !stuck && !long || l.latest < at.Add(-stale) {
 		return
 	}
 	if !slices.ContainsFunc(l.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {

@@ -7,15 +7,17 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
-	// maxWaiting bounds the packets of one track that await decoding. It is the longest
-	// replay of a 6 Mbit/s camera. Past it, the older half is dropped.
-	maxWaiting = 6144
+	// maxWaiting bounds the packets of one track that await decoding. It is the longest replay of a 6 Mbit/s
+	// camera, which is waitingTime long. A feed that is behind may hold more at that rate. Past it, the older half is dropped.
+	maxWaiting  = 6144
+	waitingTime = 8 * time.Second
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
@@ -27,10 +29,11 @@ type inbox struct {
 	next    int64 // packets before this are done with
 }
 
-// add keeps p unless it is a duplicate, and returns how many packets made way.
-func (in *inbox) add(p *trunk.Packet) (dropped int) {
-	if len(in.packets) == maxWaiting {
-		dropped = maxWaiting / 2
+// add keeps p unless it is a duplicate, and returns how many packets made way. The last part was composed for a time.
+func (in *inbox) add(p *trunk.Packet, composed clock.Time) (dropped int) {
+	behind := min(p.Capture.Sub(composed), feed.MaxBacklog)
+	if len(in.packets) >= maxWaiting*(1+int(max(0, behind)/waitingTime)) {
+		dropped = len(in.packets) / 2
 		in.drop(dropped)
 	}
 	i := len(in.packets)
@@ -101,13 +104,13 @@ func (s *stream) layer(id trunk.Layer) *layer {
 	return nil
 }
 
-func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine) (dropped int) {
+func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, composed clock.Time) (dropped int) {
 	if len(p.Payload) > 0 {
 		s.latest = p.Capture
 	}
 	if !p.Video {
 		from.estimator.Observe(rtc.Audio, p.Stamp)
-		return s.audio.add(p)
+		return s.audio.add(p, composed)
 	}
 	from.estimator.Observe(rtc.Video, p.Stamp)
 	l := s.layer(p.Layer)
@@ -118,5 +121,5 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine) (d
 	if len(p.Payload) > 0 {
 		l.latest = p.Capture
 	}
-	return l.add(p)
+	return l.add(p, composed)
 }
