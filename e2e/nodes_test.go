@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -45,6 +46,7 @@ type manualCell struct {
 type manualNode struct {
 	name    string
 	role    ledger.Role
+	host    string // by default, 127.0.0.1
 	port    int
 	dir     string
 	join    []string // overrides the cell's
@@ -174,9 +176,13 @@ func tryDownload(url string) (body []byte, ok bool) {
 }
 
 // addr returns where other nodes reach n, url where the public does, and debugAddr its debug port.
-func (n *manualNode) addr() string      { return fmt.Sprint("127.0.0.1:", n.port) }
-func (n *manualNode) url() string       { return fmt.Sprint("http://127.0.0.1:", n.port+1) }
-func (n *manualNode) debugAddr() string { return fmt.Sprint("127.0.0.1:", n.port+portsPerNode-1) }
+func (n *manualNode) addr() string      { return n.at(0) }
+func (n *manualNode) url() string       { return "http://" + n.at(1) }
+func (n *manualNode) debugAddr() string { return n.at(portsPerNode - 1) }
+
+func (n *manualNode) at(offset int) string {
+	return fmt.Sprint(cmp.Or(n.host, "127.0.0.1"), ":", n.port+offset)
+}
 
 func (n *manualNode) logFile() string { return filepath.Join(n.cell.dir, n.name+".log") }
 

@@ -175,7 +175,7 @@ type Removal struct {
 type Member struct {
 	Name  string `json:"name,omitempty" doc:"Absent if no node is registered at the address."`
 	Addr  string `json:"addr"`
-	State string `json:"state" enum:"leader,voter,learner,waiting,refused,silent"`
+	State string `json:"state" enum:"leader,voter,cut-off,learner,waiting,refused,silent"`
 }
 
 // MemberList is the ledger's members. A change is complete when Joining and Leaving are absent.

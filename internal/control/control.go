@@ -164,7 +164,7 @@ type server struct {
 	deleter     *catalog.Deleter
 	lastCatalog atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
-	memberStates func(context.Context, ledger.Members) map[string]ledgermember.State
+	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
 
 	monotonic  *clock.Clock // The room clock may be stepped, which would lengthen a silence or an absence.

@@ -28,7 +28,7 @@ type NamedNode struct {
 type nodeSnapshot struct {
 	nodes  []ledger.Node
 	list   ledger.Members // Its Rev is 0 with an etcd of the operator's.
-	states map[string]ledgermember.State
+	states map[string]ledgermember.Health
 }
 
 // readNodes asks the members for their states only if poll says so, since a silent one takes a while.
@@ -95,14 +95,17 @@ func (c nodeSnapshot) isMember(n ledger.Node) bool {
 	return n.Role == ledger.Control && slices.Contains(c.list.WithJoining(), n.Addr) && c.at(n.Addr).Name == n.Name
 }
 
-// voters counts the members that vote and are not about to stop, but for the one at except.
-func (c nodeSnapshot) voters(except string) (n int) {
-	for _, addr := range c.list.Addrs {
-		if addr != except && c.states[addr].Votes() && !c.at(addr).Drain {
-			n++
-		}
+// voters counts the members that vote, are not about to stop, and could follow one leader, but for the one at except.
+func (c nodeSnapshot) voters(except string) (most int) {
+	staying := slices.DeleteFunc(slices.Clone(c.list.Addrs), func(addr string) bool {
+		return addr == except || !c.states[addr].Votes() || c.at(addr).State == ledger.Draining
+	})
+	for _, leader := range staying {
+		most = max(most, len(slices.DeleteFunc(slices.Clone(staying), func(addr string) bool {
+			return slices.Contains(c.states[leader].Unreached, addr) || slices.Contains(c.states[addr].Unreached, leader)
+		})))
 	}
-	return n
+	return most
 }
 
 func (c nodeSnapshot) changing() bool { return c.list.Joining != "" || c.list.Leaving != "" }
@@ -110,7 +113,7 @@ func (c nodeSnapshot) changing() bool { return c.list.Joining != "" || c.list.Le
 func (c nodeSnapshot) describe() api.MemberList {
 	list := api.MemberList{Members: []api.Member{}, Joining: c.list.Joining, Leaving: c.list.Leaving}
 	for _, addr := range c.list.WithJoining() {
-		list.Members = append(list.Members, api.Member{Name: c.at(addr).Name, Addr: addr, State: string(c.states[addr])})
+		list.Members = append(list.Members, api.Member{Name: c.at(addr).Name, Addr: addr, State: string(c.states[addr].State)})
 	}
 	return list
 }
@@ -123,7 +126,7 @@ func (c nodeSnapshot) mayDrain(n ledger.Node) *api.Error {
 	case c.changing():
 		return errChanging()
 	case left < c.list.Majority():
-		return refuse(api.Unsafe, "draining %s would stop the ledger: %d of its %d members would be left voting, and it needs %d; "+
+		return refuse(api.Unsafe, "draining %s would stop the ledger: %d of its %d members would be left voting and in reach of each other, and it needs %d; "+
 			"`kiteline node members` shows them; first bring back, replace or demote the others", n.Name, left, len(c.list.Addrs), c.list.Majority())
 	}
 	return nil
@@ -194,7 +197,7 @@ func (s *server) mayJoin(ctx context.Context, c nodeSnapshot, addr string) *api.
 		return nil
 	}
 	only := ledger.Members{Cluster: c.list.Cluster, Joining: addr}
-	if state := s.memberStates(ctx, only)[addr]; c.at(addr).State != ledger.Up || state == ledgermember.Silent || state == ledgermember.Refused {
+	if state := s.memberStates(ctx, only)[addr].State; c.at(addr).State != ledger.Up || state == ledgermember.Silent || state == ledgermember.Refused {
 		return refuse(api.Unsafe, "no control node of this cell is up and ready to join at %s (its member is %s); "+
 			"start one there on an empty folder, and let the others reach its ports P+2 and P+3", addr, state)
 	}
@@ -246,8 +249,8 @@ func (s *server) changeMembers(ctx context.Context, in *struct {
 	if refusal == nil {
 		refusal = s.commit(ctx, c, nil, c.steps(next)...)
 	}
-	if c.list = next; add != "" && c.states[add] == "" {
-		c.states[add] = ledgermember.Waiting
+	if c.list = next; add != "" && c.states[add].State == "" {
+		c.states[add] = ledgermember.Health{State: ledgermember.Waiting}
 	}
 	return respond(c.describe(), refusal)
 }

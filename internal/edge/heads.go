@@ -44,6 +44,7 @@ const (
 
 var (
 	errNoRoom     = errors.New("there is no such room")
+	errDamaged    = errors.New("the ledger's record of this feed is damaged")
 	errStalled    = errors.New("the feed has not advanced for 3 s; ask again")
 	errLedgerLost = errors.New("this edge cannot reach the ledger; try another")
 )
@@ -89,6 +90,7 @@ type watched struct {
 	view     *view
 	catalog  feed.Ref      // where to look, if the last read found no head
 	changed  chan struct{} // closed, and replaced, when the waiters should look again
+	damaged  bool          // the last read found a head that cannot be decoded
 	waiters  int
 	wanted   bool // someone waits for the next read, due or not
 	lag      time.Duration
@@ -148,6 +150,8 @@ func (h *heads) reread(ctx context.Context, id room.ID) (*view, error) {
 	switch err := h.wait(ctx, h.next); {
 	case err != nil:
 		return nil, err
+	case w.damaged:
+		return nil, errDamaged
 	case w.view == nil:
 		return h.recall(ctx, id, w.catalog, w.read)
 	}
@@ -182,6 +186,8 @@ func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, e
 		switch {
 		case h.lost:
 			return nil, errLedgerLost
+		case w.damaged:
+			return nil, errDamaged
 		case h.rooms[id] != w: // Its head has left the ledger.
 			return h.recall(ctx, id, w.catalog, w.read)
 		case h.now().Sub(since).Abs() >= blockLimit:
@@ -302,9 +308,9 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 // take gives a room what the ledger has said of it. That is only known to be as new as the question.
 func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.Time) {
 	w, now := h.rooms[id], h.now()
-	w.read = asked
+	w.read, w.damaged = asked, found.Damaged
 	switch {
-	case found.Deleted:
+	case found.Deleted || found.Damaged:
 		w.view, w.catalog = nil, feed.Ref{}
 	case found.Rev == 0:
 		w.view, w.catalog = nil, root

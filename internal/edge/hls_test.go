@@ -471,3 +471,22 @@ func TestAFeedThatEndedInsideASegmentKeepsItsLastPart(t *testing.T) {
 		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such segment")
 	})
 }
+
+func TestADamagedHeadFailsOnlyItsOwnRoom(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(8)
+		_, _ = o.ledger.Do(o.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("bad"), []byte("rot"))}})
+		for range 3 {
+			var viewers sync.WaitGroup
+			for path, want := range map[string]int{"bad/replay.m3u8": http.StatusServiceUnavailable, "r/replay.m3u8": http.StatusOK} {
+				viewers.Go(func() {
+					if got := get(path); got.Code != want {
+						t.Errorf("%s gets %d %s", path, got.Code, got.Body)
+					}
+				})
+			}
+			viewers.Wait()
+		}
+	})
+}

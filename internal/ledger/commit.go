@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -22,6 +26,8 @@ type Head struct {
 	Rev int64
 	// Deleted says that the recording has been. The head has ended, and is otherwise empty.
 	Deleted bool
+	// Damaged says that the head cannot be decoded. It is otherwise empty, and must not be written.
+	Damaged bool
 }
 
 // NewFeed is the step that gives a new room its empty feed.
@@ -43,6 +49,18 @@ func decodeHead(e Entry) (Head, error) {
 	return Head{Head: h, Rev: e.Rev}, nil
 }
 
+var damageReports = rate.Sometimes{Interval: retry.LogInterval}
+
+// headOf is decodeHead for a batch, whose other rooms must not suffer.
+func headOf(e Entry) Head {
+	h, err := decodeHead(e)
+	if err != nil {
+		damageReports.Do(func() { slog.Error("a feed is neither served nor continued", "err", err) })
+		return Head{Rev: e.Rev, Damaged: true}
+	}
+	return h
+}
+
 // Heads returns the heads of any number of rooms, in the order of ids. Each
 // shows every commit that was acknowledged before the call.
 func Heads(ctx context.Context, kv KV, ids []room.ID) ([]Head, error) {
@@ -57,11 +75,7 @@ func Heads(ctx context.Context, kv KV, ids []room.ID) ([]Head, error) {
 			return nil, fmt.Errorf("read the heads of %d rooms: %w", len(batch), err)
 		}
 		for _, got := range res.Ops {
-			h, err := decodeHead(got.Entry())
-			if err != nil {
-				return nil, err
-			}
-			heads = append(heads, h)
+			heads = append(heads, headOf(got.Entry()))
 		}
 	}
 	return heads, nil
@@ -91,7 +105,7 @@ func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error
 		var open []int
 		var ops []Op
 		for i, bid := range bids {
-			if h := heads[i]; h.Rev != 0 && h.Epoch < bid.Epoch && !h.Ended {
+			if h := heads[i]; h.Rev != 0 && h.Epoch < bid.Epoch && !h.Ended && !h.Damaged {
 				open, ops = append(open, i), append(ops, claim(bid, h))
 			}
 		}
@@ -104,9 +118,7 @@ func Claim(ctx context.Context, kv KV, writer uint64, bids []Bid) ([]Head, error
 		}
 		for k, i := range open {
 			steps := res.Ops[k].Ops
-			if heads[i], err = decodeHead(steps[len(steps)-1].Entry()); err != nil {
-				return nil, err
-			}
+			heads[i] = headOf(steps[len(steps)-1].Entry())
 		}
 	}
 }
@@ -225,10 +237,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 			continue
 		}
 		found := res.Ops[i].Ops[0].Entry()
-		head, err := decodeHead(found)
-		if err != nil {
-			return nil, err
-		}
+		head := headOf(found)
 		// Finding the very head that we asked for means that an earlier try got through.
 		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, Exit: lastExit(res.Ops[i].Ops[1:])}
 	}

@@ -68,9 +68,8 @@ type Feed struct {
 // Feeds returns the feeds whose heads are in the ledger, the deleted ones too.
 func Feeds(ctx context.Context, kv KV) (feeds []Feed, err error) {
 	err = scan(ctx, kv, HeadsPrefix, func(e Entry) error {
-		h, err := decodeHead(e)
-		feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), h})
-		return err
+		feeds = append(feeds, Feed{room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)), headOf(e)})
+		return nil
 	})
 	return feeds, err
 }

@@ -99,6 +99,6 @@ func (n *Node) followMembers(ctx, runtime context.Context) error {
 
 // MemberStates asks each member of list what it is doing now. Only a control node with an
 // embedded ledger may call it.
-func (n *Node) MemberStates(ctx context.Context, list ledger.Members) map[string]member.State {
+func (n *Node) MemberStates(ctx context.Context, list ledger.Members) map[string]member.Health {
 	return n.member.States(ctx, list)
 }

@@ -73,10 +73,10 @@ func (l *lockedBuffer) Write(p []byte) (int, error) {
 	return l.b.Write(p)
 }
 
-func newCell(t testing.TB) *cell { return newCellOf(t, 3) }
+func newCell(t testing.TB) *cell { return newCellOf(t, 3, 3) }
 
-// newCellOf starts so many nodes, of which the first three are members and the rest stand by.
-func newCellOf(t testing.TB, nodes int) *cell {
+// newCellOf starts so many nodes, of which the first are members and the rest stand by.
+func newCellOf(t testing.TB, listed, nodes int) *cell {
 	c := &cell{TB: t, processes: make([]*exec.Cmd, nodes)}
 	var err error
 	c.identity, err = mesh.NewIdentity(mesh.Secret("a secret for the members' tests"), "member", "127.0.0.1")
@@ -90,7 +90,7 @@ func newCellOf(t testing.TB, nodes int) *cell {
 	}
 	for i := range members {
 		c.configs = append(c.configs, Config{
-			Seeds: members[:3], Self: members[i], Listen: "127.0.0.1", Dir: t.TempDir(),
+			Seeds: members[:listed], Self: members[i], Listen: "127.0.0.1", Dir: t.TempDir(),
 			CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
 		})
 	}
@@ -107,7 +107,7 @@ func newCellOf(t testing.TB, nodes int) *cell {
 		}
 	})
 	c.start(all...)
-	c.awaitVoting(0, 1, 2)
+	c.awaitVoting(all[:listed]...)
 	return c
 }
 

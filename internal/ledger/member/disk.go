@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -51,7 +50,7 @@ const (
 type disk struct {
 	dir       string
 	log       *slog.Logger
-	condemned []string // The folders from which a bootstrap has failed.
+	condemned []string // The folders whose database is damaged, or from which a bootstrap has failed.
 }
 
 // contents is what earlier incarnations have left on a disk.
@@ -163,7 +162,7 @@ func confirm(dir string) error {
 
 func (d *disk) read(dir string) (raftLog, error) {
 	if slices.Contains(d.condemned, dir) {
-		return raftLog{}, errors.New("a bootstrap from it has failed")
+		return raftLog{}, errors.New("its database is damaged, or a bootstrap from it has failed")
 	}
 	return readLog(dir)
 }
@@ -240,6 +239,7 @@ func reissue(from, to string, self membership.Member) (err error) {
 		return err
 	}
 	draft := to + draftSuffix
+	defer func() { _ = os.RemoveAll(draft) }() // It is gone if all went well.
 	applied, err := reissueDatabase(from, draft, log.start, self)
 	if err != nil {
 		return err
@@ -253,7 +253,7 @@ func reissue(from, to string, self membership.Member) (err error) {
 	return errors.Join(os.Rename(draft, to), syncDirs(filepath.Dir(to)))
 }
 
-// reissueDatabase copies the database, with self for its roster, and returns
+// reissueDatabase copies and verifies the database, with self for its roster, and returns
 // the last entry that has been applied to it.
 func reissueDatabase(from, to string, start position, self membership.Member) (position, error) {
 	if err := makeDurably(to); err != nil {
@@ -266,7 +266,7 @@ func reissueDatabase(from, to string, start position, self membership.Member) (p
 		if err != nil {
 			source = datadir.ToBackendFileName(from)
 		}
-		if err := copyFile(source, path); err != nil {
+		if err := copyDatabase(source, path); err != nil {
 			return position{}, err
 		}
 	}
@@ -279,9 +279,10 @@ func reissueDatabase(from, to string, start position, self membership.Member) (p
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
 	schema.UnsafeCreateMetaBucket(tx)
+	tx.UnsafeCreateBucket(schema.Key)
+	err = errors.Join(err, verifyCopy(tx))
 	var applied position
-	applied.Index, applied.Term = schema.UnsafeReadConsistentIndex(tx)
-	if applied.Index == 0 {
+	if applied.Index, applied.Term = schema.UnsafeReadConsistentIndex(tx); from == "" {
 		// etcd opens no database to which nothing has been applied. No log holds a
 		// first entry, since every cluster begins here.
 		applied = position{Term: 1, Index: 1}
@@ -324,20 +325,6 @@ func reissueLog(to string, old raftLog, applied position, self membership.Member
 func concernsRoster(e *raftpb.Entry) bool {
 	var request etcdserverpb.InternalRaftRequest
 	return e.GetType() != raftpb.EntryNormal || proto.Unmarshal(e.Data, &request) == nil && request.ClusterMemberAttrSet != nil
-}
-
-func copyFile(from, to string) error {
-	src, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = src.Close() }()
-	dst, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(dst, src)
-	return errors.Join(err, dst.Sync(), dst.Close())
 }
 
 // makeDurably makes the folders of an incarnation, whose names etcd would leave unsynced.

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,8 +60,11 @@ type etcd struct {
 	peerHandler http.Handler
 	clients     *grpc.Server
 	serving     atomic.Bool
-	tickPeriod  atomic.Int64  // A time.Duration; see paceTicks.
+	pacing      sync.Mutex
+	tickPeriod  time.Duration // See paceTicks.
 	unused      chan struct{} // Closed once neither we nor any client will read the database again.
+	verifying   sync.Mutex
+	corrupt     atomic.Bool // The database has failed its checksum.
 }
 
 // join starts an etcd with no data, which takes its ID and the log from a leader's cluster.
@@ -89,13 +93,16 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	if err != nil {
 		return nil, err
 	}
+	e := &etcd{EtcdServer: server, unused: make(chan struct{}), peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}
+	keepChecksum(server)
+	m.replaceDialers(server, e.verify)
 	server.PauseSending()
 	server.Start()
 	// An etcd that is removed from its cluster stops by itself, and a read of the database that
 	// it has closed would panic. It closes it only after its attached goroutines have ended.
-	unused := make(chan struct{})
-	server.GoAttach(func() { <-unused })
-	return &etcd{EtcdServer: server, unused: unused, peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}, nil
+	server.GoAttach(func() { <-e.unused })
+	server.GoAttach(e.scrub)
+	return e, nil
 }
 
 func (m *Member) serverConfig(id uint64) config.ServerConfig {
@@ -232,6 +239,8 @@ func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr 
 		learner := etcdMember(current, addr)
 		learner.IsLearner = true
 		_, err = e.AddMember(ctx, learner)
+	case pad:
+		_, err = e.AddMember(ctx, etcdMember(current, addr))
 	case promote:
 		_, err = e.PromoteMember(ctx, enrolled)
 	}
@@ -305,7 +314,9 @@ func (e *etcd) stop() {
 	if e.serving.Swap(false) {
 		e.clients.Stop()
 	}
+	e.verifying.Lock()
 	close(e.unused)
+	e.verifying.Unlock()
 	e.HardStop()
 }
 

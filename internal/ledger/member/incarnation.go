@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,6 +37,7 @@ type incarnation struct {
 	// While it runs:
 	etcd    *etcd
 	refused map[uint64]string
+	cutOff  bool
 }
 
 func (in *incarnation) leads() bool { return in != nil && in.etcd != nil && in.etcd.leads() }
@@ -57,6 +57,8 @@ func (m *Member) status(in *incarnation) status {
 		return s
 	}
 	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
+	s.Sync, s.Leader = time.Duration(m.synced.Load()), in.etcd.Lead()
+	s.CutOff, s.Unreached = in.cutOff && s.Leader == 0, m.streams.unreached(in.list.Addrs)
 	if in.leads() {
 		s.Roster, s.EtcdCluster, s.Refused = in.etcd.roster(), uint64(in.etcd.Cluster().ID()), in.refused
 	}
@@ -65,7 +67,7 @@ func (m *Member) status(in *incarnation) status {
 
 // incarnate runs one incarnation of the member.
 func (m *Member) incarnate(ctx context.Context) {
-	in := incarnation{id: 1 + rand.Uint64N(math.MaxUint64), disk: m.disk.examine()}
+	in := incarnation{id: newID(), disk: m.disk.examine()}
 	if in.list = in.disk.list; in.list.Version == 0 { // No list has been saved.
 		in.list.Addrs = slices.Compact(slices.Sorted(slices.Values(slices.Concat(in.list.Addrs, m.cfg.Seeds))))
 	}
@@ -80,7 +82,9 @@ func (m *Member) incarnate(ctx context.Context) {
 		m.forced.Store(nil)
 		m.disk.keepOnly(in.disk.freshest, e.Cfg.DataDir)
 		err = m.run(ctx, incarnation{id: in.id, list: list, etcd: e})
-		e.stop()
+		if e.stop(); e.corrupt.Load() {
+			m.disk.condemn(e.Cfg.DataDir)
+		}
 	}
 	if ctx.Err() == nil {
 		m.cfg.Log.Warn("the ledger's member starts over", "why", err)
@@ -192,12 +196,20 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 	m.publish(in)
 	e.ResumeSending()
 	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
-	for ; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+	for followed := led; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
+		if e.Leader() != 0 {
+			followed = time.Now()
+		}
+		in.cutOff = time.Since(followed) > 2*ledger.MaxElection && (poll{in.list, m.contacts.recent()}).led()
+		m.streams.reset(func(s stream) bool { return e.IsIDRemoved(s.reader) })
 		// A learner never forgets its leader, so the proof that there is one is a
 		// commit or, when all is idle, the leader's own word.
 		switch {
 		case e.stopped() || e.serving.Load() && !e.IsMemberExist(e.MemberID()):
 			return fmt.Errorf("its ID %x was removed from the cluster", in.id)
+		case e.corrupt.Load():
+			m.handOver(e, in.list)
+			return errCorrupt
 		case e.CommittedIndex() > committed:
 			led, committed = time.Now(), e.CommittedIndex()
 			m.forced.Store(nil)

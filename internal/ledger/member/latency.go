@@ -46,7 +46,7 @@ func estimate(took, lateness [latencySamples]time.Duration) latency {
 func (m *Member) SetLateness(d time.Duration) {
 	m.lateness.Store(int64(d))
 	if in := m.current.Load(); in.voting() {
-		in.etcd.paceTicks(d)
+		m.paceTicks(in)
 	}
 }
 
@@ -62,11 +62,20 @@ func (p poll) successor(self string) string {
 	own := p.of[self]
 	for _, addr := range p.list.Addrs {
 		peer := p.of[addr]
-		if addr != p.list.Leaving && peer.Latency.farBelow(own.Latency) && own.Roster.votes(addr, peer.ID) && own.Roster.hasMajority(p.list) {
+		follows := peer.Leader == own.ID // The last answer of the leader before may still be fresh.
+		if follows && addr != p.list.Leaving && peer.Latency.farBelow(own.Latency) && own.Roster.votes(addr, peer.ID) && own.Roster.hasMajority(p.list) {
 			return addr
 		}
 	}
 	return ""
+}
+
+// dispensable reports whether the voters that successor reaches could elect it without the leader, self.
+func (p poll) dispensable(self, successor string) bool {
+	r := p.of[self].Roster
+	return count(p.list.Addrs, func(addr string) bool {
+		return addr != self && r.votes(addr, r[addr].ID) && !slices.Contains(p.of[successor].Unreached, addr)
+	}) >= quorumOf(r.voters())
 }
 
 // A sample is one timing of a member.
@@ -98,7 +107,9 @@ func (m *Member) measureLatency(ctx context.Context) {
 			continue
 		}
 		s := &sample{synced: time.Since(start), lateness: time.Duration(m.lateness.Load()), asked: time.Now()}
-		go func() { s.heard.Store(new(m.timeMajority(ctx, in.list))) }()
+		m.synced.Store(int64(s.synced))
+		go func() { s.heard.Store(new(m.timeMajority(ctx, in.list, in.etcd.roster()))) }()
+		m.paceTicks(in)
 		clock.Sleep(ctx, sampleInterval-time.Since(start))
 
 		samples = append(samples[max(0, len(samples)+1-latencySamples):], s)
@@ -127,30 +138,30 @@ func (m *Member) syncOneByte() error {
 
 // stepAside has a far quicker member lead, and reports whether there was one.
 func (m *Member) stepAside(ctx context.Context, in *incarnation) bool {
-	p := poll{in.list, m.contacts.recent()}
+	p := poll{in.list, m.contacts.latest()}
 	p.of[m.cfg.Self] = m.status(in)
 	to := p.successor(m.cfg.Self)
 	if to == "" {
 		return false
 	}
 	m.cfg.Log.Warn("the ledger's leader hands over because its disk, its network or its CPU is slow", "commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
-	if in.etcd.passLead(p.of[to].ID); in.leads() {
+	if in.etcd.passLead(p.of[to].ID); in.leads() && p.dispensable(m.cfg.Self, to) {
 		// The handover is stuck behind all that the link has not yet carried. We drop
 		// that, and fall silent until the others have held an election.
 		in.etcd.PauseSending()
-		m.streams.resetAll()
+		m.streams.reset(func(stream) bool { return true })
 		clock.Sleep(ctx, passTimeout)
 		in.etcd.ResumeSending()
 	}
 	return true
 }
 
-// timeMajority returns how long it takes to hear from enough members to commit,
+// timeMajority returns how long it takes to hear from enough voters to commit,
 // or to learn that they do not answer.
-func (m *Member) timeMajority(ctx context.Context, list ledger.Members) time.Duration {
+func (m *Member) timeMajority(ctx context.Context, list ledger.Members, r roster) time.Duration {
 	start, answers := time.Now(), make(chan bool, len(list.Addrs))
 	for _, addr := range list.Addrs {
-		go func() { answers <- !m.ask(ctx, addr).silent() }()
+		go func() { answers <- r.votes(addr, m.ask(ctx, addr).ID) }()
 	}
 	needed := list.Majority()
 	for range list.Addrs {

@@ -14,9 +14,9 @@
 //     holds what a majority of the disks have seen (coldstart.go). The others join it.
 //
 // A member starts to answer clients only as a voter, and only when the voters are a majority
-// of the members. With three members or more, an acknowledged write is therefore on at least
-// two disks, and survives the loss or the rollback of any one. A member deletes nothing until
-// a leader has admitted it, or its own bootstrap has passed.
+// of the members. An acknowledged write is therefore on a majority of the disks (quorum.go),
+// and survives the loss, the rollback or the corruption (checksum.go) of any minority. A member
+// deletes nothing until a leader has admitted it, or its own bootstrap has passed.
 package member
 
 import (
@@ -100,6 +100,7 @@ type Member struct {
 	started    time.Time
 	tlsFiles   transport.TLSInfo
 	tls        *tls.Config
+	clientTLS  *tls.Config
 	disk       disk
 	reserves   *reserves
 	peerServer *http.Server
@@ -111,6 +112,7 @@ type Member struct {
 	forced   atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
 	latency  atomic.Pointer[latency]
 	lateness atomic.Int64 // A time.Duration.
+	synced   atomic.Int64 // Another: how long the last fsync took.
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 }
@@ -180,6 +182,8 @@ func (m *Member) Voting() bool { return m.current.Load().voting() }
 // NotVoting returns why the member does not vote and what to do about it, or nil if it votes.
 func (m *Member) NotVoting() error {
 	switch in := m.current.Load(); {
+	case in.voting() && in.cutOff:
+		return errors.New("it cannot reach the leader that the others follow; check the links between the control nodes' ports P+3")
 	case in.voting():
 		return nil
 	case in != nil && in.obstacle != "":

@@ -193,6 +193,74 @@ func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
 	t.Logf("%d writes were acknowledged", len(c.acked))
 }
 
+// Five members are to survive the loss or the rollback of two disks.
+func TestFiveMembersLoseNoAcknowledgedWriteToRandomFaults(t *testing.T) {
+	t.Parallel()
+	c, all := newCellOf(t, 5, 5), []int{0, 1, 2, 3, 4}
+	r := rand.New(rand.NewPCG(*seed, 2))
+	for range *rounds {
+		victims := r.Perm(5)[:2]
+		var damages []func()
+		for _, victim := range victims {
+			damages = append(damages, []func(){func() { c.wipe(victim) }, c.backUp(victim)}[r.IntN(2)])
+		}
+		c.writeFor(100*time.Millisecond, func() {
+			at := r.IntN(3)
+			for strike := range 4 {
+				some := r.Perm(5)[:1+r.IntN(5)]
+				if strike == at {
+					some = slices.Compact(slices.Sorted(slices.Values(append(some, victims...))))
+				}
+				if c.kill(some...); strike == at {
+					damages[0]()
+					damages[1]()
+				}
+				c.start(some...)
+				time.Sleep(time.Duration(r.IntN(900)) * time.Millisecond)
+			}
+			c.awaitVoting(all...)
+		})
+		c.write(1)
+		c.verify(all...)
+	}
+	t.Logf("%d writes were acknowledged", len(c.acked))
+}
+
+// crashWhileJoining restarts a member, and kills it once the leader has admitted it.
+func (c *cell) crashWhileJoining(i int) {
+	folders := func() []string { all, _ := (&disk{dir: c.configs[i].Dir}).folders(); return all }
+	c.kill(i)
+	before := folders()
+	c.start(i)
+	c.eventually("the member is admitted", func() bool { return !slices.Equal(folders(), before) })
+	c.kill(i)
+}
+
+func TestTwoMembersOfFiveAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 5, 5)
+	c.crashWhileJoining(4)
+	c.crashWhileJoining(3)
+	c.write(10)
+
+	// With one of them still away, the other can come back.
+	c.start(3)
+	c.awaitVoting(3)
+	c.crashWhileJoining(3)
+	c.write(10)
+	c.kill(2)
+	for end := time.Now().Add(3 * ledger.MaxElection); time.Now().Before(end); {
+		if c.tryWrite() {
+			t.Fatal("a write was acknowledged with three of five members dead")
+		}
+	}
+	c.kill(0, 1)
+	c.wipe(0)
+	c.wipe(1)
+	c.start(0, 1, 2, 3, 4)
+	c.verify(0, 1, 2, 3, 4)
+}
+
 // list returns the member list, once the ledger can be read.
 func (c *cell) list() (list ledger.Members) {
 	c.eventually("the member list is read", func() bool {
@@ -210,7 +278,7 @@ func (c *cell) list() (list ledger.Members) {
 // removed keep running on the disks that they had.
 func TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced(t *testing.T) {
 	t.Parallel()
-	c := newCellOf(t, 5)
+	c := newCellOf(t, 3, 5)
 	r := rand.New(rand.NewPCG(*seed, 1))
 	members, others := []int{0, 1, 2}, []int{3, 4}
 	for range *rounds {
@@ -255,7 +323,7 @@ func TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced(t *testing.T) {
 // The three disks of the old list all say that it is still in force, and the newest writes are on none of them.
 func TestAColdStartFindsANewerListInTheLog(t *testing.T) {
 	t.Parallel()
-	c := newCellOf(t, 4)
+	c := newCellOf(t, 3, 4)
 	const rewound, lagging, replaced, newcomer = 0, 1, 2, 3
 	c.write(10)
 	path := filepath.Join(c.configs[lagging].Dir, listFile)

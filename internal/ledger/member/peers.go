@@ -27,13 +27,12 @@ const (
 
 // openPeerPort serves the member's status for as long as the process lives,
 // and on the same port the peer traffic of whichever etcd is running.
-func (m *Member) openPeerPort() error {
-	clientTLS, err := m.tlsFiles.ClientConfig()
-	if err != nil {
+func (m *Member) openPeerPort() (err error) {
+	if m.clientTLS, err = m.tlsFiles.ClientConfig(); err != nil {
 		return err
 	}
-	clientTLS.VerifyConnection = m.tls.VerifyConnection
-	m.peerClient = newPeerClient(clientTLS)
+	m.clientTLS.VerifyConnection = m.tls.VerifyConnection
+	m.peerClient = newPeerClient(m.clientTLS)
 	l, err := m.listen(peerPortOffset)
 	if err != nil {
 		return err
@@ -88,7 +87,9 @@ func (m *Member) ask(ctx context.Context, addr string) status {
 	// A starved leader must not take its own lateness for its peers' silence, or it would find no successor.
 	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
 	defer cancel()
+	start := time.Now()
 	s := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
+	s.rtt = time.Since(start)
 	m.contacts.heard(addr, s)
 	m.streams.hear(time.Now(), addr, s.ID)
 	return s
@@ -180,6 +181,18 @@ func (c *contacts) recent() map[string]status {
 	return of
 }
 
+// latest is recent without the peers that have fallen silent while others still answer. When the
+// member's own link is congested, all answers are late alike.
+func (c *contacts) latest() map[string]status {
+	of := c.recent()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, newer := range c.answers {
+		maps.DeleteFunc(of, func(addr string, _ status) bool { return newer.at.Sub(c.answers[addr].at) > 2*sampleInterval })
+	}
+	return of
+}
+
 // State is what a member is doing, as the operator is told.
 type State string
 
@@ -187,6 +200,7 @@ type State string
 const (
 	Leader  State = "leader"
 	Voter   State = "voter"
+	CutOff  State = "cut-off" // It has a vote, but cannot reach the leader.
 	Learner State = "learner" // It is catching up.
 	Waiting State = "waiting" // It has not been admitted yet.
 	Refused State = "refused" // Its disk does not match the ledger.
@@ -196,24 +210,35 @@ const (
 // Votes reports whether a member in this state counts towards the quorum.
 func (s State) Votes() bool { return s == Leader || s == Voter }
 
+// Health is a member's state, and the addresses that have long given it no answer.
+type Health struct {
+	State
+	Unreached []string
+}
+
 // States asks each member of list, and the node that is joining them, what it is doing now.
-func (m *Member) States(ctx context.Context, list ledger.Members) map[string]State {
-	p, states := m.poll(ctx, list), map[string]State{}
+func (m *Member) States(ctx context.Context, list ledger.Members) map[string]Health {
+	p, states := m.poll(ctx, list), map[string]Health{}
 	for _, addr := range list.WithJoining() {
-		switch s := p.of[addr]; {
-		case s.silent():
-			states[addr] = Silent
-		case p.foreign(s) || p.refusal(addr) != "":
-			states[addr] = Refused
-		case s.Waiting:
-			states[addr] = Waiting
-		case !s.Voting:
-			states[addr] = Learner
-		case s.Roster != nil:
-			states[addr] = Leader
-		default:
-			states[addr] = Voter
-		}
+		states[addr] = Health{p.state(addr), p.of[addr].Unreached}
 	}
 	return states
+}
+
+func (p poll) state(addr string) State {
+	switch s := p.of[addr]; {
+	case s.silent():
+		return Silent
+	case p.foreign(s) || p.refusal(addr) != "":
+		return Refused
+	case s.Waiting:
+		return Waiting
+	case !s.Voting:
+		return Learner
+	case s.Roster != nil:
+		return Leader
+	case s.CutOff:
+		return CutOff
+	}
+	return Voter
 }

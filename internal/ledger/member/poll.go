@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -42,6 +43,14 @@ type status struct {
 	// Voting says that the member votes and answers clients.
 	Voting  bool
 	Latency latency
+	// Sync is how long the member's last fsync took.
+	Sync time.Duration
+	// Leader is the ID of the leader that the member follows, or 0.
+	Leader uint64
+	// CutOff says that it has long had none, while another member has.
+	CutOff bool
+	// Unreached holds the addresses that have long given the member no answer.
+	Unreached []string
 
 	// Roster is etcd's own membership, and EtcdCluster its cluster's ID, if this member leads.
 	// Each bootstrap draws a new ID.
@@ -49,6 +58,8 @@ type status struct {
 	EtcdCluster uint64
 	// Refused holds, by ID, why this leader does not admit a member.
 	Refused map[uint64]string
+
+	rtt time.Duration // How long this answer took to come.
 }
 
 func (s status) silent() bool { return s.ID == 0 }
@@ -84,10 +95,10 @@ type enrolment struct {
 // votes reports whether the incarnation id of the member at addr is a voter.
 func (r roster) votes(addr string, id uint64) bool { return id != 0 && r[addr] == enrolment{ID: id} }
 
-// hasMajority reports whether a majority of list's members vote, so that a commit
-// reaches more than one disk.
+// hasMajority reports whether a majority of list's members vote, and a commit reaches as many disks.
 func (r roster) hasMajority(list ledger.Members) bool {
-	return count(list.Addrs, func(addr string) bool { return r.votes(addr, r[addr].ID) }) >= list.Majority()
+	return count(list.Addrs, func(addr string) bool { return r.votes(addr, r[addr].ID) }) >= list.Majority() &&
+		quorumOf(r.voters()) >= list.Majority()
 }
 
 // A poll is one round of asking for statuses. Its methods, here and in coldstart.go and
@@ -167,6 +178,11 @@ func (p poll) claimed(self string, seeds []string) error {
 		return nil
 	}
 	return errors.New("this disk belongs to another cell than the control nodes of --join; restart this node on its own disk or on an empty one")
+}
+
+// led reports whether a member of this cell has a leader.
+func (p poll) led() bool {
+	return len(p.where(func(s status) bool { return s.Leader != 0 && s.Voting && !p.foreign(s) })) > 0
 }
 
 // stranded reports whether self, which runs but has long had no leader, should stop. Stopping

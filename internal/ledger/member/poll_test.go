@@ -221,7 +221,7 @@ func TestSuccessor(t *testing.T) {
 		{"it is slower, but fast enough", voters, latency{10 * ms, 10 * ms}, latency{ms, ms}, ""},
 		{"the fast one has no vote", rosterOf(enrolment{ID: 1}, enrolment{ID: 2}, enrolment{ID: 3, Learner: true}), latency{100 * ms, 110 * ms}, latency{ms, ms}, ""},
 	} {
-		p := pollOf(three, status{ID: 1, Latency: tc.own, Roster: tc.roster}, status{}, status{ID: 3, Latency: tc.peer})
+		p := pollOf(three, status{ID: 1, Latency: tc.own, Roster: tc.roster}, status{}, status{ID: 3, Leader: 1, Latency: tc.peer})
 		if got := p.successor("a"); got != tc.want {
 			t.Errorf("%s: member %q succeeds, want %q", tc.name, got, tc.want)
 		}
@@ -237,5 +237,29 @@ func TestAStarvedLeaderHandsOverOnlyToAMemberWithCPUToSpare(t *testing.T) {
 	}
 	if idle := estimate(three{2 * ms, 8 * ms, 2 * ms}, three{0, ms / 4, 0}); !idle.farBelow(leader) {
 		t.Errorf("an idle follower, at %v, would not take over from %v", idle, leader)
+	}
+}
+
+// Member a leads, c is far from both others, and b has died.
+func TestTheLeadGoesOnlyToAMemberThatStillAnswers(t *testing.T) {
+	const ms = time.Millisecond
+	slow, quick := latency{95 * ms, 99 * ms}, latency{ms, 2 * ms}
+	own := status{ID: 1, Leader: 1, Latency: slow, Roster: rosterOf(enrolment{ID: 1}, enrolment{ID: 2}, enrolment{ID: 3})}
+	for name, last := range map[string]answer{
+		"it was the leader": {status{ID: 2, Leader: 2, Latency: quick}, time.Now()},
+		"it was a follower": {status{ID: 2, Leader: 1, Latency: quick}, time.Now().Add(-latencySamples * sampleInterval)},
+	} {
+		c := contacts{answers: map[string]answer{"b": last}}
+		c.heard("c", status{ID: 3, Leader: 1, Latency: slow})
+		p := poll{three, c.latest()}
+		if p.of["a"] = own; p.successor("a") != "" {
+			t.Errorf("%s, and is handed the lead", name)
+		}
+	}
+	if pollOf(three, own, status{}, status{ID: 3, Unreached: []string{"b"}}).dispensable("a", "c") {
+		t.Error("the leader would fall silent, though nobody can be elected without it")
+	}
+	if !pollOf(three, own, status{}, status{ID: 3, Unreached: []string{"a"}}).dispensable("a", "c") {
+		t.Error("a leader on a narrow link would not fall silent")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -17,6 +18,7 @@ const (
 	remove
 	admit
 	promote
+	pad // Add a placeholder.
 )
 
 // actionFor compares the enrolment of the node at addr with its status. The roster must have
@@ -25,7 +27,7 @@ const (
 func (p poll) actionFor(addr string, r roster) action {
 	enrolled, s := r[addr], p.of[addr]
 	switch wanted := slices.Contains(p.list.WithJoining(), addr) && (addr != p.list.Leaving || !p.mayLeave(r)); {
-	case !wanted && enrolled.ID != 0:
+	case !wanted && enrolled.ID != 0 && !strings.HasPrefix(addr, placeholderPrefix):
 		return remove
 	case !wanted || s.silent():
 		return nothing
@@ -60,7 +62,7 @@ func (p poll) nextList(r roster) (next ledger.Members, due bool) {
 	switch {
 	case p.mayLeave(r):
 		return p.list.Changed(), r[p.list.Leaving].ID == 0
-	case p.list.Joining != "" && p.joinerIsReady(r):
+	case p.list.Joining != "" && p.joinerIsReady(r) && r.hasMajority(p.list):
 		next, next.Leaving = p.list, ""
 		next, next.Leaving = next.Changed(), p.list.Leaving
 		return next, true
@@ -105,7 +107,7 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 		}
 	}
 	next, due := p.nextList(r)
-	if len(actions) == 0 && !due {
+	if len(actions) == 0 && !due && p.balanced(r) {
 		return nil, p.isolated(r, nil)
 	}
 	// A leader's database can trail its log, and so lack a mark or a change of the list.
@@ -127,10 +129,14 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 		case a == remove && addr == m.cfg.Self:
 			m.handOver(e, list)
 		default:
-			if err := e.do(ctx, a, r[addr].ID, s.ID, addr); err != nil {
+			if err := m.carryOut(ctx, e, p, a, addr, r[addr].ID); err != nil {
 				m.cfg.Log.Debug("a change of etcd's members will be tried again", "member", addr, "err", err)
+				return refused, false // It may yet apply, and the next one would count on the roster as it is.
 			}
 		}
+	}
+	if err := e.balance(ctx, p); err != nil {
+		m.cfg.Log.Debug("a change of etcd's placeholders will be tried again", "err", err)
 	}
 	if due {
 		if _, err := e.setMembers(ctx, next); err != nil {
@@ -138,6 +144,19 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 		}
 	}
 	return refused, p.isolated(r, refused)
+}
+
+// carryOut takes an action for the member at addr, which was enrolled under an ID before the poll.
+func (m *Member) carryOut(ctx context.Context, e *etcd, p poll, a action, addr string, enrolled uint64) error {
+	if a == remove {
+		if err := e.makeWay(ctx, p, addr); err != nil {
+			return err
+		}
+		if enrolled != p.of[addr].ID {
+			m.streams.reset(func(s stream) bool { return s.reader == enrolled })
+		}
+	}
+	return e.do(ctx, a, enrolled, p.of[addr].ID, addr)
 }
 
 // handOver passes the lead, if this member has it, to a voter that answers, and

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -20,9 +21,10 @@ const stuckAfter = time.Second
 
 // streams are the connections on which peers fetch Raft's messages from us.
 //
-// A reader waits for ever, and TCP doubles its pause between tries, so a cut would
-// last up to twice as long for Raft as for the network. When a peer answers again
-// we therefore reset its streams, and it opens new ones at once.
+// A write to a peer that has gone silent blocks once the send buffer is full. Until it times out, etcd
+// neither takes that peer's new stream nor removes the peer, and while it tries to remove it, it sends
+// nothing to anyone. So we reset a stream whose reader has been removed, has opened another, or
+// answers again after a silence.
 type streams struct {
 	mu     sync.Mutex
 	open   map[peerConn]stream
@@ -31,6 +33,7 @@ type streams struct {
 
 type stream struct {
 	reader uint64
+	path   string
 	opened time.Time
 }
 
@@ -44,10 +47,11 @@ func (s *streams) add(r *http.Request) (remove func()) {
 	if err != nil || !strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
 		return func() {}
 	}
-	conn := r.Context().Value(peerConn{}).(peerConn)
+	conn, st := r.Context().Value(peerConn{}).(peerConn), stream{uint64(reader), r.URL.Path, time.Now()}
+	s.reset(func(old stream) bool { return old.reader == st.reader && old.path == st.path })
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open[conn] = stream{uint64(reader), time.Now()}
+	s.open[conn] = st
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -77,11 +81,23 @@ func (s *streams) hear(now time.Time, addr string, id uint64) {
 	}
 }
 
-func (s *streams) resetAll() {
+// unreached returns those of addrs that have not answered for stuckAfter.
+func (s *streams) unreached(addrs []string) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for conn := range s.open {
-		conn.reset()
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+		since, silent := s.silent[addr]
+		return !silent || time.Since(since) < stuckAfter
+	})
+}
+
+func (s *streams) reset(which func(stream) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for conn, st := range s.open {
+		if which(st) {
+			conn.reset()
+		}
 	}
 }
 
@@ -90,12 +106,12 @@ func (s *streams) resetAll() {
 type peerConn struct{ *connlimit.Conn }
 
 func (c peerConn) Read(b []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(rafthttp.ConnReadTimeout)) // If this fails, so does the read.
+	_ = c.SetReadDeadline(time.Now().Add(connTimeout)) // If this fails, so does the read.
 	return c.TCPConn.Read(b)
 }
 
 func (c peerConn) Write(b []byte) (int, error) {
-	_ = c.SetWriteDeadline(time.Now().Add(rafthttp.ConnWriteTimeout))
+	_ = c.SetWriteDeadline(time.Now().Add(connTimeout))
 	return c.TCPConn.Write(b)
 }
 

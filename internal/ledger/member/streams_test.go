@@ -15,7 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/connlimit"
 )
 
-func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
+func TestOnlyTheStreamsOfAPeerThatWasLongSilentOrHasOpenedOthersAreReset(t *testing.T) {
 	s, done := newStreams(), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer s.add(r)()
@@ -26,8 +26,8 @@ func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 
-	open := func(reader string) io.Reader {
-		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+rafthttp.RaftStreamPrefix+"/message/1", nil)
+	open := func(reader, kind string) io.Reader {
+		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+rafthttp.RaftStreamPrefix+kind, nil)
 		r.Header.Set("X-Server-From", reader)
 		answer, err := server.Client().Do(r)
 		if err != nil {
@@ -36,17 +36,17 @@ func TestOnlyTheStreamsOfAPeerThatWasLongSilentAreReset(t *testing.T) {
 		t.Cleanup(func() { answer.Body.Close() })
 		return answer.Body
 	}
-	stuck, brief, silent := open("2"), open("3"), time.Now()
+	stuck, brief, silent := open("2", "/message/1"), open("3", "/message/1"), time.Now()
 	s.hear(silent, "two", 0)
 	s.hear(silent, "three", 0)
-	fresh := open("2")
+	fresh, superseded, successor := open("2", "/msgapp/1"), open("4", "/message/1"), open("4", "/message/1")
 	s.hear(silent.Add(stuckAfter/2), "two", 0)
 	s.hear(silent.Add(stuckAfter/2), "three", 3)
 	s.hear(silent.Add(stuckAfter), "two", 2)
 	s.hear(silent.Add(stuckAfter), "three", 3)
 	close(done)
 
-	for stream, want := range map[io.Reader]error{stuck: syscall.ECONNRESET, brief: nil, fresh: nil} {
+	for stream, want := range map[io.Reader]error{stuck: syscall.ECONNRESET, brief: nil, fresh: nil, superseded: syscall.ECONNRESET, successor: nil} {
 		if _, err := io.ReadAll(stream); !errors.Is(err, want) {
 			t.Errorf("a stream ended with %v, want %v", err, want)
 		}

@@ -1,10 +1,8 @@
 package member
 
 import (
-	"reflect"
+	"slices"
 	"time"
-
-	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
 // maxTickStretch keeps a starved leader's heartbeats well within an idle follower's election timeout.
@@ -19,18 +17,41 @@ func tickFor(lateness time.Duration) time.Duration {
 	return min(max(tick, (wakeupsPerCommit*lateness).Truncate(tick)), maxTickStretch*tick)
 }
 
-// paceTicks sets the period of Raft's clock. Elections, once they are needed, run at full speed.
-func (e *etcd) paceTicks(lateness time.Duration) {
-	if e.Leader() == 0 {
-		lateness = 0
+// reply returns how long it takes until enough other voters have answered a message that they must
+// first write to their disks. It is 0 if too few of them answer at all.
+func (p poll) reply(self string, r roster) time.Duration {
+	delays := []time.Duration{0}
+	for addr, s := range p.of {
+		if addr != self && r.votes(addr, s.ID) {
+			delays = append(delays, s.rtt+s.Sync)
+		}
 	}
-	if period := tickFor(lateness); time.Duration(e.tickPeriod.Swap(int64(period))) != period {
-		raftTicker(e.EtcdServer).Reset(period)
+	if slices.Sort(delays); len(delays) < quorumOf(r.voters()) {
+		return 0
 	}
+	return delays[quorumOf(r.voters())-1]
 }
 
-// raftTicker returns the ticker that drives a server's Raft. etcd takes its period only at the start, and
-// does not export it. A test fails if a new version of etcd moves it.
-func raftTicker(server *etcdserver.EtcdServer) *time.Ticker {
-	return (*time.Ticker)(reflect.ValueOf(server).Elem().FieldByName("r").FieldByName("ticker").UnsafePointer())
+// tickToAwait returns the period of Raft's clock on a member whose majority takes this long to reply.
+//
+// A candidate gives up after an election timeout, and so does a leader that has heard from no majority. With one
+// member dead, a slow or distant one must be waited for, and its answer may queue behind two earlier writes.
+func tickToAwait(reply time.Duration) time.Duration {
+	return min(max(tick, (4*reply/electionTicks).Truncate(tick/2)), maxTickStretch*tick)
+}
+
+// paceTicks sets the period of Raft's clock. A lack of CPU does not slow an election that is needed.
+func (m *Member) paceTicks(in *incarnation) {
+	e := in.etcd
+	period := tickToAwait(poll{in.list, m.contacts.latest()}.reply(m.cfg.Self, e.roster()))
+	if e.Leader() != 0 {
+		period = max(period, tickFor(time.Duration(m.lateness.Load())))
+	}
+	e.pacing.Lock()
+	defer e.pacing.Unlock()
+	if e.tickPeriod != period && !e.stopped() {
+		e.tickPeriod = period
+		// etcd takes the period only at its start.
+		(*unexported[*time.Ticker](e.EtcdServer, "r", "ticker")).Reset(period)
+	}
 }

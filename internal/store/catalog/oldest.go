@@ -44,7 +44,7 @@ func (c *Catalog) Oldest(ctx context.Context, kv ledger.KV, limit int) ([]ledger
 			feeds, found = append(feeds, ledger.Feed{Room: id, Head: ledger.Head{Head: head}}), found+1
 		}
 	}
-	feeds = slices.DeleteFunc(feeds, func(f ledger.Feed) bool { return f.Deleted })
+	feeds = slices.DeleteFunc(feeds, func(f ledger.Feed) bool { return f.Deleted || f.Damaged })
 	slices.SortStableFunc(feeds, func(a, b ledger.Feed) int { return cmp.Compare(a.End(), b.End()) })
 	return feeds[:min(limit, len(feeds))], nil
 }

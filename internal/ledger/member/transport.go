@@ -1,0 +1,117 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"kiteline.dev/kiteline/internal/fetch"
+)
+
+const (
+	// streamTimeout is the silence after which a member opens a stream of Raft's messages anew.
+	streamTimeout = 1200 * time.Millisecond
+	// connTimeout bounds every other read and write between members.
+	connTimeout = rafthttp.DefaultConnReadTimeout
+)
+
+// etcd sends a heartbeat on each stream three times in this period.
+func init() { rafthttp.ConnReadTimeout = streamTimeout }
+
+// replaceDialers gives a server that has not started yet our own connections to its peers.
+//
+// etcd's have no timeouts, so a connection that a firewall has forgotten would hold up Raft
+// until TCP gave up, which takes minutes.
+func (m *Member) replaceDialers(server *etcdserver.EtcdServer, verify func() error) {
+	t := (*unexported[rafthttp.Transporter](server, "r", "transport")).(*rafthttp.Transport)
+	t.RemoveAllPeers() // Each has a goroutine that dials.
+	*unexported[http.RoundTripper](t, "streamRt") = m.raftTransport(streamTimeout)
+	*unexported[http.RoundTripper](t, "pipelineRt") = snapshotGuard{m.raftTransport(0), verify}
+	for _, peer := range server.Cluster().Members() {
+		if peer.ID != server.MemberID() {
+			t.AddPeer(peer.ID, peer.PeerURLs)
+		}
+	}
+}
+
+// unexported returns a field of etcd's, by its path from the struct that parent points to.
+// The tests fail if a new version of etcd moves it.
+func unexported[T any](parent any, path ...string) *T {
+	field := reflect.ValueOf(parent)
+	for _, name := range path {
+		field = reflect.Indirect(field).FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+}
+
+// raftTransport returns a transport whose reads give up after readTimeout, unless that is 0.
+func (m *Member) raftTransport(readTimeout time.Duration) *http.Transport {
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := (&net.Dialer{Timeout: fetch.PeerTimeout}).DialContext(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			return timedConn{conn, readTimeout}, nil
+		},
+		TLSClientConfig:       m.clientTLS,
+		TLSHandshakeTimeout:   answerTTL,
+		ResponseHeaderTimeout: 6 * connTimeout, // A peer syncs a whole snapshot before it answers.
+		IdleConnTimeout:       streamTimeout,
+		MaxIdleConnsPerHost:   8,
+	}
+}
+
+type timedConn struct {
+	net.Conn
+	readTimeout time.Duration
+}
+
+func (c timedConn) Read(b []byte) (int, error) {
+	if c.readTimeout > 0 {
+		_ = c.SetReadDeadline(time.Now().Add(c.readTimeout)) // If this fails, so does the read.
+	}
+	return c.Conn.Read(b)
+}
+
+func (c timedConn) Write(b []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(connTimeout))
+	return c.Conn.Write(b)
+}
+
+// A snapshotGuard breaks off a snapshot just before its end, unless the database that it was read
+// from passes verify. The peer then keeps what it has.
+type snapshotGuard struct {
+	http.RoundTripper
+	verify func() error
+}
+
+func (g snapshotGuard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == rafthttp.RaftSnapshotPrefix {
+		r = r.Clone(r.Context())
+		r.Body = verifiedBody{r.Body, g.verify}
+	}
+	return g.RoundTripper.RoundTrip(r)
+}
+
+type verifiedBody struct {
+	io.ReadCloser
+	verify func() error
+}
+
+func (b verifiedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		if err := b.verify(); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
