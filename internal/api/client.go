@@ -39,7 +39,7 @@ const (
 // that last answered, and learns to ask a room's own cell. It is safe for concurrent use.
 type Client struct {
 	urls  []string
-	token string
+	token *atomic.Pointer[string] // Signaling renews it.
 	http  *http.Client
 	cell  string        // See In.
 	homes *sync.Map     // From the name of a cell to its *home.
@@ -54,14 +54,15 @@ type Client struct {
 // be at least one. It starts at a random one. A nil hc is http.DefaultClient;
 // any other must have no timeout, since signaling is one long response.
 func NewClient(urls []string, token string, hc *http.Client) *Client {
-	c := &Client{urls: urls, token: token, http: cmp.Or(hc, http.DefaultClient)}
-	return c.Via(rand.IntN(len(urls)))
+	c := &Client{urls: urls, http: cmp.Or(hc, http.DefaultClient)}
+	return c.As(token).Via(rand.IntN(len(urls)))
 }
 
 // As returns a client with another token, which shares c's choice of node and its retry budget.
 func (c *Client) As(token string) *Client {
 	as := *c
-	as.token = token
+	as.token = new(atomic.Pointer[string])
+	as.token.Store(&token)
 	return &as
 }
 
@@ -258,7 +259,7 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 		r.Header = req.header.Clone()
 	}
 	SetTimeout(ctx, r.Header)
-	r.Header.Set("Authorization", "Bearer "+c.token)
+	r.Header.Set("Authorization", "Bearer "+*c.token.Load())
 	r.Header.Set("Content-Type", "application/json")
 	res, err := c.http.Do(r)
 	if err != nil {

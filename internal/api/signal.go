@@ -36,6 +36,7 @@ type Signal struct {
 	Relays   *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
 	Notice   *Notice     `json:"notice,omitempty" doc:"Sent to the speaker whom it is about, and to the host."`
 	Presence *Presence   `json:"presence,omitempty" doc:"Sent at the start, and whenever it changes."`
+	Token    string      `json:"token,omitempty" doc:"A new token, to use from now on. A seated speaker gets one when theirs has under 12 hours left. A stream ends when its client's newest token expires."`
 }
 
 // Presence says who has a seat but no media connection, and whose video codecs differ. It is an
@@ -81,7 +82,8 @@ func AppendSignal(b []byte, s Signal) []byte {
 
 // Follow calls hear with a room's signals, one at a time: first the Seats, then
 // every Event once and in order, whichever control nodes fail meanwhile. Seats
-// comes again only after a gap of more than room.Remembered changes.
+// comes again only after a gap of more than room.Remembered changes. The
+// client adopts any Token that comes.
 //
 // It returns nil after the event that ends the room or kicks the token's holder.
 // Otherwise it returns ctx's error, or a refusal that no other node would undo.
@@ -183,6 +185,8 @@ func (f *follower) receive(data []byte) error {
 		return nil
 	case s.Relays != nil:
 		f.relays = s.Relays.Version
+	case s.Token != "":
+		f.client.token.Store(&s.Token)
 	case s.Notice != nil:
 		f.late = slices.DeleteFunc(f.late, func(who room.Speaker) bool { return who == s.Notice.Speaker })
 		if s.Notice.Late {

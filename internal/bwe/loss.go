@@ -91,6 +91,7 @@ func (e *Estimator) observeFate(now clock.Time, p *sentPacket, size int64, first
 	l.excess = max(0, l.excess+lost-l.tolerated()-lossMargin)
 	if span := p.at.Sub(l.since); l.excess > minExcess+excessPerLoss*l.tolerated() && span >= Window && !queued {
 		e.congested, e.cutAt, e.transport.shortQueue = true, now, true
+		e.transport.queue.onset = onset{}
 		e.cut(now, min(e.Rate(), bitrate(l.delivered, span)/(1-l.explained())), 0)
 		l.restart()
 	}

@@ -1,6 +1,8 @@
 package bwe
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -13,10 +15,13 @@ const (
 	maxDrift = 1000
 	// A queue is draining if it shrinks by drainSlope seconds each second.
 	drainSlope = 0.1
+	// A backlog that arrives stallGain times as fast as the estimate was left by a stall, and not by a narrow link.
+	stallGain = 3
 )
 
 // A queueDetector finds a standing queue in one-way delays: a Window in which every packet waited. Jitter and our own
 // bursts make no such run, since some packet always gets through promptly. Nor does a stall, whose packets arrive together.
+// A stall in several pieces does, and the cut that it causes is undone when its backlog arrives.
 type queueDetector struct {
 	minDelay time.Duration // arrival less send time, so it includes the offset between the two clocks
 	jitter   time.Duration // the mean time by which a packet overtakes the one before it, when it does
@@ -26,7 +31,15 @@ type queueDetector struct {
 
 	run        run
 	measured   time.Duration // for how long the capacity has been, in the present congestion
-	rateBefore float64       // the estimate before that
+	rateBefore float64       // the estimate before that, or 0 for none
+	onset      onset
+}
+
+// An onset is the packet that showed the present congestion, and what has arrived since.
+type onset struct {
+	arrival, queue time.Duration
+	bytes          int64
+	cutBefore      clock.Time
 }
 
 // A run is consecutive packets that all waited in a queue.
@@ -74,10 +87,22 @@ func (r *run) add(sent clock.Time, arrival, queue time.Duration, size int64) tim
 	return time.Duration(r.delivery.slope() * float64(8*r.bytes) * float64(time.Second))
 }
 
+// refuted takes a packet that was sent before the cut, and reports whether the congestion was only a stall. Half of
+// the queue has then gone although we sent no less, and at a rate that a link of the estimate could not reach.
+func (o *onset) refuted(arrival, queue time.Duration, size int64, estimate float64) bool {
+	o.bytes += size
+	return queue < o.queue/2 && float64(8*o.bytes) > stallGain*estimate*(arrival-o.arrival).Seconds()
+}
+
 // observeDelay takes a packet that has arrived.
 func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, size int64) {
 	q := &e.transport.queue
 	queue := q.measure(sent, arrival)
+	if e.congested && sent <= e.cutAt && q.onset.refuted(arrival, queue, size, e.rate) {
+		e.rate, e.idle, e.congested, e.cutAt = q.rateBefore, now, false, q.onset.cutBefore
+		q.onset = onset{}
+		q.restart()
+	}
 	if queue < q.threshold() {
 		q.restart()
 		e.congested = e.congested && sent <= e.cutAt
@@ -94,14 +119,14 @@ func (e *Estimator) observeDelay(now, sent clock.Time, arrival time.Duration, si
 		return
 	}
 	if !e.congested {
+		q.measured, q.rateBefore, q.onset = 0, e.rate, onset{arrival: arrival, queue: queue, cutBefore: e.cutAt}
 		e.congested, e.cutAt, e.transport.shortQueue = true, now, false
-		q.measured, q.rateBefore = 0, e.Rate()
 	}
 	switch {
 	case sent <= e.cutAt:
 		// Packets that are lost at random may have passed the bottleneck first. Those without a number count as
 		// delivered although the queue may have dropped them, so congestion is not allowed to raise the estimate.
-		capacity := min(q.rateBefore, 1/q.run.delivery.slope()/(1-e.transport.loss.explained()))
+		capacity := min(cmp.Or(q.rateBefore, math.Inf(1)), 1/q.run.delivery.slope()/(1-e.transport.loss.explained()))
 		q.measured += busy
 		e.transport.loss.restart()
 		e.cut(now, e.rate+(capacity-e.rate)*float64(busy)/float64(q.measured), queue)

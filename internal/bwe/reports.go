@@ -38,15 +38,18 @@ type reports struct {
 	proven float64 // the estimate to go back to if the trial fails
 }
 
+func (r *reports) lossy() bool { return r.nacked*lostShare > r.packets }
+
 // Forwarded notes media packets that were sent for the first time.
 func (e *Estimator) Forwarded(packets int) { e.reports.packets += packets }
 
 // Nacked notes that the listener asked for a packet.
 func (e *Estimator) Nacked() { e.reports.nacked++ }
 
-// WantsReports reports whether the RTT should be sampled in every Window.
+// WantsReports reports whether the RTT should be sampled in every Window. Many NACKs call for
+// that too: the queue that they may come of would drop most of the few reports that could show it.
 func (e *Estimator) WantsReports() bool {
-	return (e.reports.firstSign != 0 || e.Limited()) && !e.perPacket()
+	return (e.reports.firstSign != 0 || e.Limited() || e.reports.lossy()) && !e.perPacket()
 }
 
 // Report takes how far the RTT of a receiver report is above the minimum, and reports whether that shows new congestion.
@@ -55,7 +58,7 @@ func (e *Estimator) Report(now clock.Time, queue time.Duration) (cut bool) {
 	if e.perPacket() || now.Sub(r.at) < Window/2 {
 		return false
 	}
-	onTrial, lossy := e.probeStart != 0, r.nacked*lostShare > r.packets
+	onTrial, lossy := e.probeStart != 0, r.lossy()
 	sign := r.at != 0 && (queue > deepQueues*fullQueue || queue > fullQueue && (lossy || onTrial))
 	r.at, e.congested = now, false
 	if sign && r.firstSign == 0 {

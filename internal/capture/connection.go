@@ -71,6 +71,7 @@ type Connection struct {
 	sendOnly bool       // it never will
 	deaf     bool       // it has reported on that media without an echo, so it does not read our reports
 	echoDue  clock.Time // no first echo is overdue before this
+	idleAt   clock.Time // when the sender was first heard in the latest silence of their audio
 }
 
 // An earlyReport came before any packet had shown which track its SSRC is.
@@ -130,8 +131,23 @@ func (c *Connection) mayYetEcho() bool {
 // NoEcho notes a reception report on our media that names none of our sender reports.
 func (c *Connection) NoEcho() { c.deaf = true }
 
+// Heard notes a datagram of the sender's that is not media.
+func (c *Connection) Heard(now clock.Time) {
+	if heard := c.tracks[rtc.Audio].heard; c.idleAt <= heard && now.Sub(heard) > MaxFrameGap {
+		c.idleAt = now
+	}
+}
+
+// paused reports whether the audio's timestamps have stood still through a silence, given the media time of the packet
+// that ends it. A browser's do while it sends to the other relay. A stalled path looks alike, but lets nothing else through.
+func (c *Connection) paused(now, media clock.Time) bool {
+	t := &c.tracks[rtc.Audio]
+	return !c.sendOnly && c.idleAt > t.heard && now.Sub(c.idleAt) > MaxFrameGap && c.idleAt.Sub(media+t.offset.hi) > maxJump
+}
+
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
 func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
+	c.Heard(now)
 	sent := interval{-unknown, unknown}
 	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
@@ -210,9 +226,11 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 	first := !t.started
 	if first {
 		c.start(now, t, h)
+	} else if ticks := t.widen(h.Time); t == &c.tracks[rtc.Audio] && h.Seq > t.seq && !retransmitted && c.paused(now, t.codec.Time(ticks)) {
+		t.resume(now)
 	}
 	ticks := t.widen(h.Time)
-	if h.Seq <= t.jumpedAfter {
+	if h.Seq <= max(t.jumpedAfter, t.pausedAfter) {
 		return ticks, Stamp{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
 	}
 	media := t.codec.Time(ticks)
@@ -238,8 +256,7 @@ func (c *Connection) layer(codec rtc.Codec, ssrc uint32) *track {
 
 func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 	t.started, t.ssrc, t.ticks, t.seq = true, h.SSRC, int64(h.Time), -unknown
-	t.restart()
-	t.updated, t.wideAt, t.senderBefore = now, now, interval{-unknown, unknown}
+	t.resume(now)
 	for _, r := range c.early {
 		if r.SSRC == h.SSRC && r.at != 0 {
 			t.updated = r.at
@@ -314,6 +331,9 @@ func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
 		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
 	}
 	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged}
+	if width < 0 || s.Capture > now {
+		return Stamp{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
+	}
 	if t.reported && (t.converged || t.keptSenderClock()) {
 		s.Sender = senderTimeAt(media + t.toSender)
 	}

@@ -33,6 +33,7 @@ type track struct {
 	wideAt      clock.Time // when offset was last too wide to be of any use
 	converged   bool
 	jumpedAfter rtc.Seq // the last packet before a discontinuity
+	pausedAfter rtc.Seq // and before a pause
 
 	reported       bool
 	exact          bool       // the last sender report came with an echo
@@ -96,6 +97,13 @@ func (t *track) senderOffset() interval {
 // a discontinuity it may have jumped too, so the new bounds on it must be narrow, and agree with the old.
 func (t *track) keptSenderClock() bool {
 	return t.jumpedAfter == -unknown || t.offset.width() <= longRTT && t.senderOffset().overlaps(t.senderBefore)
+}
+
+// resume starts the track as on a new connection. Unlike a discontinuity, a pause casts no doubt on the sender's clock.
+func (t *track) resume(now clock.Time) {
+	t.updated = now
+	t.restart()
+	t.pausedAfter, t.jumpedAfter, t.senderBefore = t.seq, -unknown, interval{-unknown, unknown}
 }
 
 // restart forgets all that was known of the track's timestamps.

@@ -73,11 +73,17 @@ func writeRefusal(ctx huma.Context, refusal *api.Error) {
 	_ = json.NewEncoder(ctx.BodyWriter()).Encode(refusal) // The client may have gone.
 }
 
-func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.Error) {
+// bearer returns the token of a request to a route that is meant for a role.
+func bearer(ctx huma.Context, meantFor token.Role) string {
 	text, ok := strings.CutPrefix(ctx.Header("Authorization"), "Bearer ")
 	if !ok && ctx.Method() == http.MethodGet && meantFor == token.Guest {
 		text = ctx.Query("access_token") // A browser's EventSource can set no header.
 	}
+	return text
+}
+
+func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.Error) {
+	text := bearer(ctx, meantFor)
 	if text == "" {
 		return client{}, refuse(api.Unauthorized, "this takes a token, in the header 'Authorization: Bearer TOKEN'")
 	}

@@ -203,6 +203,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if r.Seats.Admits(st.who) {
 				trust = connlimit.Authenticated
 			}
+			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
 			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.presenceIn(&r))
 		case due := <-ping.C:
 			if s.cutOff.Load() {
@@ -216,6 +217,11 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 		}
 		if s.isClosed() {
 			return // A select that is late finds both news and the close, and may take either.
+		}
+		if now := s.clock.Now().UTC(); !now.Before(st.lease.expires) {
+			return // With no farewell, since the client may resume with another token.
+		} else if !last {
+			text = st.lease.appendRenewal(text, now)
 		}
 		if len(text) == 0 {
 			continue
@@ -253,6 +259,7 @@ type stream struct {
 
 	operator bool // The operator's streams have no bound.
 	cancel   context.CancelFunc
+	lease    lease
 
 	seats    int64 // The version told, or -1.
 	relays   api.Relays

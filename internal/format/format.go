@@ -25,6 +25,7 @@ import "fmt"
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 //	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
 //	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
+//	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, and tokens in signaling.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -32,8 +32,9 @@ type Report struct {
 	// Relayed is a relay's room clock, and Composed how many parts a mixer has composed. See [room.Position].
 	Relayed  clock.Time `json:"relayed,omitempty"`
 	Composed uint64     `json:"composed,omitempty"`
-	// Shelters says that some room's speakers are using this relay, its standby.
-	Shelters bool `json:"shelters,omitempty"`
+	// Shelters holds the rooms in which a speaker may have no other relay than this one: an encoder, or anyone
+	// who uses it as the room's standby.
+	Shelters RoomSet `json:"shelters,omitempty"`
 	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them
 	// share their room with a stock client, which makes the room dearer to forward.
 	Listeners      int `json:"listeners,omitempty"`

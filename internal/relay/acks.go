@@ -17,8 +17,8 @@ const (
 	// logSize is how many packets may await feedback: half a second of 20 Mbit/s.
 	logSize = 1024
 	// A slot opens with a burst of up to openingBurst packets, and a browser never NACKs those before the first that it
-	// gets. So these count as lost unless they are acknowledged.
-	openingBurst = minQuota
+	// gets. So the first doubtedOpening count as lost unless they are acknowledged, even if only the feedback was lost.
+	openingBurst, doubtedOpening = minQuota, 2
 	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
 	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
 	marginGrowth, marginDecay = 16, 32
@@ -84,7 +84,7 @@ func (c *conn) number(now clock.Time, p outgoing) uint16 {
 			e.firstSentAt = l.entry(earlier).firstSentAt
 		}
 	}
-	if e.slot >= 0 && e.seq <= openingBurst {
+	if e.slot >= 0 && e.seq <= doubtedOpening {
 		e.status = missing
 	}
 	*l.entry(seq) = e
@@ -107,6 +107,11 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 	first, rtt := l.next.Widen(f.First), c.path.rtt()
 	if !l.holds(first) {
 		return
+	}
+	if l.interval == 0 && f.Number == 0 { // The listener has had nothing of what their first message leaves out.
+		for seq := l.judged; seq < first; seq++ {
+			l.entry(seq).status = missing
+		}
 	}
 	l.interval += (min(now.Sub(l.heard), rtc.Patience) - l.interval) / 16
 	l.heard, l.margin = now, l.margin-l.margin/marginDecay

@@ -59,7 +59,7 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 }
 
 func (s *audioSlot) header(p *trunk.Packet) rtc.Header {
-	return rtc.Header{Seq: rtc.Seq(p.Seq + s.seqOffset), Time: uint32(p.Time) + s.timeOffset, Marker: p.Marker}
+	return rtc.Header{Seq: rtc.Seq(p.Seq + s.seqOffset), Time: uint32(p.Time) + s.timeOffset, CSRC: uint32(s.from.speaker), Marker: p.Marker}
 }
 
 // get sets p to the packet with a sequence number, if it is of the present source and still held.

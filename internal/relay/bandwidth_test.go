@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -144,5 +145,59 @@ func TestWithoutTransportCCAFourfoldOverloadIsFoundInSeconds(t *testing.T) {
 	c.run(91 * time.Second)
 	if got := listener.share(talker, false, since, c.now.Add(-time.Second), 400*ms); got < 0.92 {
 		t.Errorf("%.1f%% of the audio came within 400 ms", 100*got)
+	}
+}
+
+// stall has a listener take in no media for one span after another. Between two spans they take a few packets,
+// and after the last all the rest. That is how a client that is short of CPU behaves, or a phone whose radio is busy.
+func stall(c *cell, g *guest, between int, spans ...time.Duration) {
+	var held []rtc.Header
+	e := g.active
+	for i, d := range spans {
+		e.stock.drop = func(p rtc.Packet) bool { held = append(held, rtc.Header{SSRC: p.SSRC, Seq: p.Seq}); return true }
+		c.run(d)
+		e.stock.drop = func(rtc.Packet) bool { return false }
+		n := min(between, len(held))
+		if i == len(spans)-1 {
+			n = len(held)
+		}
+		for _, key := range held[:n] {
+			e.receiveMedia(slices.Clone(e.seen[key]))
+		}
+		held = held[n:]
+	}
+}
+
+// A listener's link has no cap and loses nothing. They stall for 280 ms in all, which is too short for a move.
+// In one piece that is harmless.
+func TestAShortStallIsNotCongestion(t *testing.T) {
+	for _, test := range []struct {
+		between int
+		spans   []time.Duration
+	}{{0, []time.Duration{280 * ms}}, {4, []time.Duration{100 * ms, 180 * ms}}, {16, []time.Duration{140 * ms, 140 * ms}}} {
+		c := newCell(t)
+		c.offerFormats(rtc.StockFormats)
+		listener, guests := c.join(clean), []*guest{c.join(clean), c.join(clean), c.join(clean), c.join(clean), c.join(clean)}
+		c.run(5 * time.Second)
+		since, estimate := c.now, &c.relays[primary].core.byAddr[listener.active.addr].downlink.bandwidth
+		stall(c, listener, test.between, test.spans...)
+		least, freeze := estimate.Rate(), time.Duration(0)
+		for range 1500 {
+			c.run(10 * ms)
+			least = min(least, estimate.Rate())
+		}
+		for _, from := range guests {
+			last := since
+			for frame := range from.frames[rtc.Video] {
+				if at := listener.whole[frameID{from.id, true, frame}]; at > last {
+					freeze, last = max(freeze, at.Sub(last)), at
+				}
+			}
+			freeze = max(freeze, c.now.Sub(last))
+		}
+		t.Logf("stalls of %v with %d packets between: lowest estimate %.0f kbit/s, longest freeze %v", test.spans, test.between, least/1e3, freeze)
+		if freeze > 700*ms {
+			t.Error("the listener lost video for much longer than they had stalled")
+		}
 	}
 }

@@ -102,7 +102,9 @@ func (b *benchmark) connect(who trunk.Offer, socket *rtc.Socket) error {
 		return err
 	}
 	b.core.receive(b.now, rtc.Datagram{Addr: socket.Addr(), Data: rtc.Check(credentials, credentials, rtc.Transaction{})})
-	b.core.secure(b.now, b.core.byUfrag[credentials.Ufrag], ours)
+	conn := b.core.byUfrag[credentials.Ufrag]
+	conn.greeted = b.now
+	b.core.secure(b.now, conn, ours)
 	return nil
 }
 

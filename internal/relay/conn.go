@@ -17,7 +17,7 @@ const (
 	consentLife  = 30 * time.Second
 	deliveryLife = 10 * time.Second
 	// maxAddresses is how many addresses that have passed an ICE check a connection may send from.
-	// The oldest is forgotten first.
+	// The one that was checked longest ago is forgotten first, and never the one in use.
 	maxAddresses = 4
 
 	// moveOverlap is how long we go on delivering to a speaker who has moved to
@@ -26,6 +26,10 @@ const (
 	// standbyLife is how long after their last media a standby delivers to a speaker.
 	// A muted speaker sends only RTCP, once a second, so this allows for one lost report.
 	standbyLife = 2500 * time.Millisecond
+	// uplinkLife is how long we go on sending to a speaker whose media has stopped, and from whom nothing else has come.
+	// Speakers leave only a relay that is silent, so one that cannot hear them must fall silent too. It outlasts
+	// the wait for a report from a speaker who has merely turned off their devices.
+	uplinkLife = 1500 * time.Millisecond
 	// keysDoubt is how long we wait for SRTP from the speaker, which shows that their DTLS handshake has finished too.
 	// Keyframes that reach them before it has are discarded.
 	keysDoubt = 500 * time.Millisecond
@@ -48,7 +52,7 @@ type conn struct {
 	formats     rtc.Formats
 	passive     bool             // the speaker waits for us to start DTLS
 	addr        netip.AddrPort   // where we send
-	checked     []netip.AddrPort // the addresses that have passed an ICE check
+	checked     []netip.AddrPort // the addresses that have passed an ICE check, the latest last
 	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
 	early       []rtc.Datagram   // SRTP that has overtaken the end of the handshake
 	rank        int              // how many of the room's speakers were queued shortly before it
@@ -131,7 +135,11 @@ func (c *conn) logger() *slog.Logger {
 func (c *conn) listens(now clock.Time) bool {
 	ready := c.proven || now.Sub(c.secured) > keysDoubt
 	ours := c.stage.assignment.primary || now.Sub(c.mediaAt) < standbyLife
-	return ready && ours && !c.elsewhere && now.Sub(c.heard) < deliveryLife
+	life := deliveryLife
+	if c.stage.seats[c.seat].Live() && c.heard.Sub(c.mediaAt) < capture.MaxFrameGap {
+		life = uplinkLife
+	}
+	return ready && ours && !c.elsewhere && now.Sub(c.heard) < life
 }
 
 // authentic notes a datagram that has passed SRTP authentication. We send to the address
@@ -215,7 +223,7 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
 
 	seat := &c.stage.seats[c.seat]
-	if !seat.onAir(packet.Capture) {
+	if !seat.onAir(c.earliest(packet.Stamp)) {
 		c.core().counts[countMuted]++
 		return
 	}
@@ -227,6 +235,19 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()
 	}
+}
+
+// earliest returns the earliest time at which a packet may have been captured. A stamp alone does not say that if it is
+// Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took.
+func (c *conn) earliest(s capture.Stamp) clock.Time {
+	rtt := c.path.least
+	switch {
+	case c.path.samples == 0:
+		rtt = c.secured.Sub(c.greeted)
+	case s.Unbounded:
+		rtt = max(c.path.latest, c.path.smooth)
+	}
+	return min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
 }
 
 func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {

@@ -230,14 +230,14 @@ func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	if !conn.setupLimit.take(now, setupCost, connBurst) {
 		return countFlood
 	}
-	if !slices.Contains(conn.checked, d.Addr) {
-		if len(conn.checked) == maxAddresses {
-			c.release(conn.checked[0], conn)
-			conn.checked = slices.Delete(conn.checked, 0, 1)
-		}
-		conn.checked = append(conn.checked, d.Addr)
+	conn.checked = append(slices.DeleteFunc(conn.checked, func(a netip.AddrPort) bool { return a == d.Addr }), d.Addr)
+	if len(conn.checked) > maxAddresses {
+		i := slices.IndexFunc(conn.checked, func(a netip.AddrPort) bool { return a != conn.addr })
+		c.release(conn.checked[i], conn)
+		conn.checked = slices.Delete(conn.checked, i, i+1)
 	}
 	c.byAddr[d.Addr], conn.heard = conn, now
+	conn.capture.Heard(now)
 	if check.Nominates {
 		conn.moveTo(d.Addr)
 	}

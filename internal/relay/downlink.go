@@ -15,6 +15,9 @@ const (
 	// A layer that may be further behind than minCatchUp is sent more in proportion.
 	catchUpPace = 2 * time.Millisecond
 	minQuota    = 12
+	// parameterLead is how far a slot's first packet goes ahead of the rest, to a stock client. It is more than a good
+	// link's jitter: Chromium discards the H.264 slices that overtake a stream's first SPS and PPS.
+	parameterLead = 30 * time.Millisecond
 )
 
 // A downlink is the outward half of a connection: one listener's slots.
@@ -70,15 +73,18 @@ func (c *conn) deliverVideo(now clock.Time, slot, quota int) (sent int) {
 		c.downlink.videos[slot].playout = c.playoutDelay(slot)
 	}
 	var p trunk.Packet
-	if c.downlink.videos[slot].newest == 0 {
+	video := &c.downlink.videos[slot]
+	if video.newest < openingBurst {
 		quota = min(quota, openingBurst)
 	}
-	for ; sent < quota; sent++ {
-		h, record := c.downlink.videos[slot].take(now, &c.formats.SlotVideo, &p)
+	for ; sent < quota && now.Sub(video.firstSent) >= parameterLead; sent++ {
+		h, record := video.take(now, &c.formats.SlotVideo, &p)
 		if record == nil {
 			return sent
 		}
-		c.queueVideo(slot, h, &p, record)
+		if c.queueVideo(slot, h, &p, record); h.Seq == 1 && !p.VP8 && c.formats.FEC == 0 {
+			video.firstSent = now
+		}
 	}
 	c.stage.hurry()
 	return sent

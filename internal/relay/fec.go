@@ -48,9 +48,10 @@ func (c *conn) queueVideo(slot int, h rtc.Header, p *trunk.Packet, sent *sentPac
 //
 // A frame that was past its deadline when its slot opened gets none. Slots open with up to 2 s of those, and their FEC would
 // spend the budget just when their losses, which hold up every later frame, need it for retransmissions.
+// Nor does a frame that our own loop has made late, which would only add to the loop's work.
 func (c *conn) needsFEC(now clock.Time, f queuedFrame) bool {
 	d := c.downlink
-	if d.videos[f.slot].opened.Sub(f.capture) > repairDeadline {
+	if d.videos[f.slot].opened.Sub(f.capture) > repairDeadline || c.core().shedder.wasLate(now) {
 		return false
 	}
 	// The packet, the feedback and the retransmission take half an RTT each, and the wait for the feedback about as long.

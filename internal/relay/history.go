@@ -105,6 +105,14 @@ func (h *history) seek(t clock.Time) (at position) {
 	return at
 }
 
+// written returns when the page that holds a position was last written to, or never if it has been dropped.
+func (h *history) written(at position) clock.Time {
+	if i, _ := h.locate(at); i >= 0 {
+		return h.pages[i].written
+	}
+	return never
+}
+
 // forget drops the pages in which nothing has arrived since t.
 func (h *history) forget(t clock.Time) {
 	n := 0

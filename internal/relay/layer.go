@@ -16,10 +16,11 @@ const (
 	// keyframe before that, if there is one within keyframeReach.
 	replayTime    = 4 * time.Second
 	keyframeReach = 4 * time.Second
-	// reordering is how much earlier than its first packet the rest of a keyframe may arrive.
-	reordering = 200 * time.Millisecond
 	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
 	maxKeyframes = 32
+	// A keyframe is known by its SPS. Up to maxLeadIn packets of the frame may precede that, and the first
+	// that overtakes it is among the next maxOvertaking.
+	maxLeadIn, maxOvertaking = 4, 64
 
 	// skipAfter is how old a layer's last whole frame must be before we give up a gap
 	// for a later keyframe. It leaves time for three rounds of retransmission.
@@ -29,7 +30,7 @@ const (
 	bitrateWindow = 2 * time.Second
 	// udpOverhead is what UDP and IPv4 add to each datagram, in bytes. With RTP and SRTP, a payload gains wireOverhead.
 	udpOverhead  = 28
-	wireOverhead = rtc.Overhead + udpOverhead
+	wireOverhead = rtc.Overhead + rtc.CSRCSize + udpOverhead
 )
 
 // A layer is one encoding of a speaker's camera: a simulcast layer, or the only video of a speaker who sends no simulcast.
@@ -56,6 +57,7 @@ type keyframe struct {
 	seq int64
 	capture.Stamp
 	arrived clock.Time
+	from    position // no packet that is needed to decode from this frame on lies earlier in the history
 }
 
 // A chain is the frames that can be decoded from what we hold. Listeners get
@@ -90,9 +92,23 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 		if len(l.keyframes) == maxKeyframes {
 			l.keyframes = slices.Delete(l.keyframes, 0, 1)
 		}
-		l.keyframes = slices.Insert(l.keyframes, l.keyframeAfter(p.Seq), keyframe{p.Seq, p.Stamp, now})
+		l.keyframes = slices.Insert(l.keyframes, l.keyframeAfter(p.Seq), keyframe{p.Seq, p.Stamp, now, l.firstOfFrame(p)})
 	}
 	return true
+}
+
+// firstOfFrame returns the earliest position of any packet of p's frame or a later one. They may have overtaken p.
+func (l *layer) firstOfFrame(p *trunk.Packet) position {
+	seq, first := p.Seq, *l.entry(p.Seq)
+	for earlier := new(trunk.Packet); l.get(seq-1, earlier) && earlier.Time == p.Time && p.Seq-seq < maxLeadIn; {
+		seq--
+	}
+	for ; seq <= min(l.newest, p.Seq+maxOvertaking); seq++ {
+		if at := *l.entry(seq); at > forgotten {
+			first = min(first, at)
+		}
+	}
+	return first
 }
 
 // keyframeAfter returns the place in l.keyframes of the first that follows seq.
@@ -149,15 +165,19 @@ func (l *layer) scan() (grew bool) {
 	return grew
 }
 
-// replayFrom returns where a replay must begin for all that was captured since t to decode.
+// replayFrom returns where a replay must begin for all that was captured since t to decode. It goes by the keyframes'
+// positions, since the packets of one frame differ in capture time while a new stream's bounds narrow.
 func (l *layer) replayFrom(t clock.Time) position {
+	from := l.history.seek(t)
 	for _, key := range slices.Backward(l.keyframes) {
-		if key.Capture <= t {
-			// The packets of one frame differ a little in capture time while the bounds on it narrow.
-			return l.history.seek(key.Capture.Add(-captureError))
+		if from = min(from, key.from); key.Latest() <= t {
+			return from
 		}
 	}
-	return l.history.seek(t)
+	if l.stream.keyed == 0 {
+		return 0 // The packet that shows the first keyframe may be the one that is still missing.
+	}
+	return from
 }
 
 // forget drops what no replay can need.
@@ -166,7 +186,7 @@ func (l *layer) forget(now clock.Time) {
 	for len(l.keyframes) > 0 {
 		superseded := len(l.keyframes) > 1 && l.keyframes[1].arrived <= keep
 		if !superseded && keep.Sub(l.keyframes[0].arrived) < keyframeReach {
-			keep = min(keep, l.keyframes[0].arrived.Add(-reordering))
+			keep = min(keep, l.keyframes[0].arrived, l.history.written(l.keyframes[0].from))
 			break
 		}
 		l.keyframes = slices.Delete(l.keyframes, 0, 1)

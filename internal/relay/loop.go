@@ -60,7 +60,7 @@ type loop struct {
 
 	// For the heartbeat.
 	lateness latenessMeter
-	shelters atomic.Bool // see stage.shelters
+	shelters atomic.Pointer[heartbeat.RoomSet] // see stage.shelters
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
 
@@ -148,7 +148,13 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
-	l.shelters.Store(slices.ContainsFunc(l.core.stages, (*stage).shelters))
+	var shelters heartbeat.RoomSet
+	for _, s := range l.core.stages {
+		if s.shelters(now) {
+			shelters.Add(s.assignment.room)
+		}
+	}
+	l.shelters.Store(&shelters)
 	all, stock := l.core.listeners()
 	l.listeners.Store(int64(all))
 	l.stockListeners.Store(int64(stock))

@@ -45,7 +45,7 @@ func tickFor(tick time.Duration, stock bool) time.Duration {
 // A real room's price assumes that tick, so admission needs no count of those.
 func (c *core) listeners() (all, stock int) {
 	for _, s := range c.stages {
-		if _, n := s.attendance(); !s.assignment.real {
+		if n := s.listeners(); !s.assignment.real {
 			if all += n; s.stock {
 				stock += n
 			}

@@ -2,7 +2,7 @@
 // without decoding.
 //
 // It guarantees that only seated, unmuted speakers are passed on; that each of a
-// listener's slots is numbered without a break, whoever is behind it; that every
+// listener's slots is numbered without a break, and names whoever is behind it; that every
 // packet bears its capture time on the room clock; and that the last seconds of
 // each stream can be had again. It waits for no other node: with the ledger gone
 // it carries on with the seats that it last saw.
@@ -171,7 +171,9 @@ func (r *relay) report() (report heartbeat.Report) {
 	report.Relayed = r.node.Clock.Now()
 	for _, l := range r.loops {
 		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
-		report.Shelters = report.Shelters || l.shelters.Load()
+		if rooms := l.shelters.Load(); rooms != nil {
+			report.Shelters.Merge(*rooms)
+		}
 		report.Listeners += int(l.listeners.Load())
 		report.StockListeners += int(l.stockListeners.Load())
 	}
@@ -210,12 +212,15 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 	return addrs[0].Unmap(), nil
 }
 
+// drainNotice is how often a drain that cannot finish says why.
+const drainNotice = 10 * time.Second
+
 func (r *relay) followLedger() error {
 	changes := r.node.Mirror.Subscribe()
 	defer changes.Close()
 	sweep := time.NewTicker(tidyEvery)
 	defer sweep.Stop()
-	for {
+	for draining := time.Now(); ; {
 		select {
 		case <-r.ctx.Done():
 			return nil
@@ -228,8 +233,15 @@ func (r *relay) followLedger() error {
 				r.updatePeers()
 			}
 		case <-sweep.C:
-			if r.sweep() == 0 && r.node.IsDraining() {
+			switch left := r.sweep(); {
+			case !r.node.IsDraining():
+				draining = time.Now()
+			case left == 0:
 				return nil
+			case time.Since(draining) > drainNotice && r.report().Shelters != nil:
+				draining = time.Now()
+				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
+					"have them connect again, or stop the relay and take them off the air", "rooms", left)
 			}
 		}
 	}

@@ -43,11 +43,9 @@ type audio struct {
 	level uint8
 }
 
-// onAir reports whether something was captured since the seat's join or unmute.
-// Media that was captured while muted may still be in flight at an unmute.
-func (s *seat) onAir(capture clock.Time) bool {
-	return s.Live() && capture >= s.onAirSince.Add(captureError)
-}
+// onAir reports whether something that was captured no earlier than a time is sure to be from after the seat's
+// join or unmute. Media that was captured while muted may still be in flight at an unmute.
+func (s *seat) onAir(earliest clock.Time) bool { return s.Live() && earliest >= s.onAirSince }
 
 // accept takes a packet of one of the seat's streams, and reports whether
 // listeners have something new.
@@ -113,6 +111,9 @@ func (s *seat) endStreams(over func(*stream) bool) {
 		st.end()
 		if s.video == st {
 			s.video = nil
+		}
+		if s.audio == st {
+			s.audio, s.audioAt = nil, 0
 		}
 		return true
 	})

@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
@@ -17,4 +20,105 @@ func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
 	if !s.onAir(unmuted.Add(100 * time.Millisecond)) {
 		t.Error("what was captured after the unmute is not on air")
 	}
+}
+
+// A speaker goes on sending while muted, as an encoder does. Nothing that they said before the unmute may be passed on.
+func TestNothingSaidWhileMutedIsForwarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		up, down time.Duration
+		encoder  bool
+	}{
+		"a good link":   {40 * ms, 40 * ms, false},
+		"a slow link":   {400 * ms, 400 * ms, false},
+		"a slow uplink": {300 * ms, 20 * ms, false},
+		"an encoder":    {400 * ms, 400 * ms, true},
+	} {
+		c := newCell(t)
+		listener := c.join(clean)
+		if test.encoder {
+			c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
+		}
+		talker := c.join(wire{delay: test.up})
+		if talker.down.delay = test.down; test.encoder {
+			talker.down.loss = 1 // It echoes no report.
+		}
+		c.run(15 * time.Second)
+		c.change(room.Mute, talker.id)
+		muted := c.now
+		c.run(3 * time.Second)
+		c.change(room.Unmute, talker.id)
+		unmuted := c.now
+		c.run(3 * time.Second)
+		var leaked time.Duration
+		for _, p := range listener.active.got[rtc.Audio] {
+			if at := readStamp(p.Payload).Captured; at > muted && at < unmuted {
+				leaked += 20 * ms
+			}
+		}
+		heard := listener.share(talker, false, unmuted.Add(max(test.down, 2*captureError)+2*captureError), c.now.Add(-time.Second), time.Second)
+		if leaked > 0 || heard < 1 {
+			t.Errorf("%s: a listener got %v of muted speech, and %.0f%% of what followed", name, leaked, 100*heard)
+		}
+	}
+}
+
+func TestEveryPacketOfASlotNamesItsSpeaker(t *testing.T) {
+	c, guests := start(t, lossy, lossy, lossy)
+	c.change(room.Kick, guests[1].id)
+	c.join(lossy)
+	c.run(3 * time.Second)
+	named := map[room.Speaker]bool{}
+	for _, e := range guests[0].ends {
+		for key, sealed := range e.seen {
+			header := slices.Clone(sealed)
+			p, _ := e.cipher.OpenRTP(header)
+			who := room.Speaker(binary.BigEndian.Uint32(sealed[12:]))
+			if named[who] = true; sealed[0]&0x0f != 1 || who != readStamp(p.Payload).Speaker {
+				t.Fatalf("packet %d of SSRC %x is speaker %d's, and has the header %x", key.Seq, key.SSRC, readStamp(p.Payload).Speaker, sealed[:16])
+			}
+		}
+	}
+	if len(named) != 3 {
+		t.Errorf("the slots named %v", named)
+	}
+}
+
+// One-packet frames at the most that a real room allows are under a millisecond apart.
+func TestAFloodOfFramesLeavesNothingInTheSlotsTimestamps(t *testing.T) {
+	c := newCell(t)
+	c.real = true
+	listener, hostile := c.join(clean), c.join(clean)
+	c.run(time.Second)
+	for range 10_000 / 4 {
+		for range 5 {
+			hostile.sendFrame(rtc.Video, nalDelta, 40)
+		}
+		c.run(4 * ms)
+	}
+	slot := &c.relays[primary].core.byAddr[listener.active.addr].downlink.videos[0]
+	if ahead := rtc.H264.Time(slot.time).Sub(c.now); ahead > 100*ms {
+		t.Errorf("the slot's timestamps are %v ahead", ahead)
+	}
+}
+
+func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	expect := func(when string, want [2]bool) {
+		t.Helper()
+		c.run(standbyLife + time.Second)
+		for i, r := range c.relays {
+			if got := r.core.stages[0].shelters(c.now); got != want[i] {
+				t.Errorf("%s, the %s shelters the room: %v", when, relayNames[i], got)
+			}
+		}
+	}
+	expect("with everyone at the primary", [2]bool{})
+	guests[1].move(standby)
+	expect("with one speaker at the standby", [2]bool{standby: true})
+	guests[1].move(primary)
+	expect("after their return", [2]bool{})
+	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
+	guests[2].connect(primary)
+	guests[2].move(primary)
+	expect("with an encoder", [2]bool{primary: true})
 }

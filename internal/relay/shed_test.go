@@ -169,3 +169,31 @@ func TestALateLoopTakesItsOwnDelayForNoListenersQueue(t *testing.T) {
 		t.Error("the listener's bandwidth estimate was lowered")
 	}
 }
+
+// A loop that is late for 300 ms in every 400 must not answer its own lateness with FEC.
+func TestALateLoopSendsNoMoreFEC(t *testing.T) {
+	var sent [2]uint64
+	for i, late := range []bool{false, true} {
+		c := newCell(t)
+		c.offerFormats(rtc.StockFormats)
+		for range 6 {
+			c.join(lossy)
+		}
+		c.run(5 * time.Second)
+		r := c.relays[primary]
+		before := r.core.counts
+		for range 25 {
+			if late {
+				r.punctual = 0
+			}
+			c.run(300 * ms)
+			r.punctual = -1
+			c.run(100 * ms)
+		}
+		sent[i] = r.core.counts[countFEC] - before[countFEC]
+		t.Logf("late %v: %d FEC packets for %d forwarded", late, sent[i], r.core.counts[countForwarded]-before[countForwarded])
+	}
+	if sent[1] > sent[0]*5/4 {
+		t.Error("a loop that lacks CPU has given itself more work")
+	}
+}

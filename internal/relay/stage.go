@@ -147,22 +147,27 @@ func (s *stage) hurry() {
 
 func (s *stage) thin() bool { return s.assignment.thin }
 
-// attendance counts the speakers who are connected, and those of them who listen here.
-func (s *stage) attendance() (connected, listening int) {
+// listeners counts the speakers who listen here.
+func (s *stage) listeners() (n int) {
 	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil {
-			if connected++; c.listening {
-				listening++
+		if c := s.seats[i].conn; c != nil && c.listening {
+			n++
+		}
+	}
+	return n
+}
+
+// shelters reports whether the room has a speaker who may have no other relay: an encoder,
+// or anyone who stays with us although we are only the standby.
+func (s *stage) shelters(now clock.Time) bool {
+	for i := range s.seats {
+		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
+			if c != nil && c.sendOnly() && now.Sub(c.heard) < deliveryLife {
+				return true
 			}
 		}
 	}
-	return connected, listening
-}
-
-// shelters reports whether we are the standby, and most of the speakers have come to us.
-func (s *stage) shelters() bool {
-	connected, listening := s.attendance()
-	return !s.assignment.primary && 2*listening > connected
+	return !s.assignment.primary && s.listeners() > 0
 }
 
 // receiveRun takes packets from the other relay.

@@ -132,7 +132,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 			switch {
 			case !st.local && r.Scope == trunk.Local: // Its audio is replayed, since ours may be the last copy.
 				sub.cursors = append(sub.cursors, cursor{stream: st, at: st.history.seek(r.Since)})
-			case len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.captured() >= r.Since):
+			case len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.keyed == 0 || st.captured() >= r.Since):
 				sub.follow(st, st.layers[0].replayFrom(r.Since))
 			default: // Its own history has only audio, or another stream had taken over by then.
 				sub.follow(st, st.history.seek(r.Since))

@@ -38,6 +38,7 @@ type videoSlot struct {
 	notBefore clock.Time // no keyframe older than this will do for a start
 	opened    clock.Time // when from was last nil
 	rewound   clock.Time
+	firstSent clock.Time // of the slot's very first packet, if that was an SPS
 
 	midFrame bool
 	time     int64            // the timestamp of the newest frame
@@ -192,7 +193,8 @@ func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Pac
 			continue
 		}
 		if !s.midFrame {
-			s.time = max(s.time+frameStep, rtc.H264.Ticks(p.Capture))
+			// A flood of frames must not run the slot's timestamps ahead of the clock, for its next speaker to inherit.
+			s.time = max(s.time+1, min(s.time+frameStep, rtc.H264.Ticks(now)), rtc.H264.Ticks(p.Capture))
 		}
 		s.midFrame = !p.Marker
 		s.fitRing()
@@ -200,7 +202,7 @@ func (s *videoSlot) take(now clock.Time, formats *rtc.VideoFormats, p *trunk.Pac
 		s.note(now, s.newest, p)
 		sent := s.record(s.newest)
 		*sent = sentPacket{seq: uint32(p.Seq), time: uint32(s.time), playout: s.playout}
-		return rtc.Header{Seq: s.newest, Time: sent.time, Marker: p.Marker, Playout: sent.playout}, sent
+		return rtc.Header{Seq: s.newest, Time: sent.time, CSRC: uint32(s.from.stream.speaker), Marker: p.Marker, Playout: sent.playout}, sent
 	}
 	return rtc.Header{}, nil
 }
@@ -223,7 +225,7 @@ func (s *videoSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, sent *sen
 		return h, nil, false
 	}
 	ok = from.get(from.newest-int64(uint32(from.newest)-sent.seq), p)
-	return rtc.Header{Seq: seq, Time: sent.time, Marker: p.Marker, Playout: sent.playout}, sent, ok
+	return rtc.Header{Seq: seq, Time: sent.time, CSRC: uint32(from.stream.speaker), Marker: p.Marker, Playout: sent.playout}, sent, ok
 }
 
 // rewind answers a listener who has lost the chain, from what we hold if possible.

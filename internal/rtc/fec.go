@@ -45,7 +45,7 @@ func (f *FEC) Add(h Header, payload []byte, padding int) {
 	if f.count == 0 {
 		f.first, f.ssrc, f.payload = h.Seq, h.SSRC, f.payload[:0]
 	}
-	var space [headerSize + 4 + maxExtensionsSize]byte
+	var space [headerSize + CSRCSize + maxExtensionsSize]byte
 	h.TransportSeq = 0
 	header := h.append(space[:0], padding > 0)
 	length := len(header) - headerSize + len(payload) + padding

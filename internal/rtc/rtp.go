@@ -13,9 +13,11 @@ const (
 	MaxDatagram = 1500
 	// MaxPadding is the most that RTP can add to a packet.
 	MaxPadding = 255
-	// Overhead is the most that a sealed packet with no header extension has beside its payload and padding.
+	// Overhead is the most that a sealed packet with no CSRC or header extension has beside its payload and padding.
 	// See Header.Overhead and Cipher.Saving.
 	Overhead = headerSize + tagSize
+	// CSRCSize is what a CSRC adds.
+	CSRCSize = 4
 
 	headerSize = 12
 	version    = 2
@@ -30,7 +32,7 @@ type Header struct {
 	Seq    Seq
 	Time   uint32
 	SSRC   uint32
-	CSRC   uint32 // the SSRC that an FEC packet of RFC 8627 protects; 0 for none
+	CSRC   uint32 // in a slot, the speaker; in an FEC packet of RFC 8627, the SSRC that it protects; 0 for none
 	Type   uint8
 	Marker bool // in video, the last packet of a frame
 	// If TransportID is not 0, the header extension of that id carries TransportSeq, the transport-wide sequence number
@@ -42,9 +44,9 @@ type Header struct {
 	Playout   PlayoutDelay
 }
 
-// Overhead returns the most that a sealed packet with this header, and no CSRC, has beside its payload and padding.
+// Overhead returns the most that a sealed packet with this header has beside its payload and padding.
 func (h *Header) Overhead() int {
-	return Overhead + h.extensionsSize()
+	return Overhead + CSRCSize*int(min(1, h.CSRC)) + h.extensionsSize()
 }
 
 func (h Header) append(dst []byte, padded bool) []byte {

@@ -116,7 +116,7 @@ func (c *Cipher) Saving() int {
 // the same header, payload and padding.
 func (c *Cipher) SealRTP(dst []byte, h Header, payload []byte, padding int) []byte {
 	start := len(dst)
-	dst = h.append(slices.Grow(dst, h.Overhead()+4+len(payload)+padding), padding > 0)
+	dst = h.append(slices.Grow(dst, h.Overhead()+len(payload)+padding), padding > 0)
 	if padding > 0 {
 		// The padded payload is put where it will be encrypted in place.
 		payload = append(dst[len(dst):], payload...)

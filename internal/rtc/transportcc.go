@@ -8,6 +8,8 @@ type TransportFeedback struct {
 	// First is the sequence number of the first packet, and Count how many packets are left to read.
 	First uint16
 	Count int
+	// Number counts the receiver's messages, from 0.
+	Number uint8
 
 	chunks, deltas []byte
 	read           int // how many symbols of the first chunk have been read
@@ -30,7 +32,7 @@ func ParseTransportFeedback(body []byte) (f TransportFeedback, ok bool) {
 	if len(body) < fixed {
 		return f, false
 	}
-	f.First, f.Count = be.Uint16(body), int(be.Uint16(body[2:]))
+	f.First, f.Count, f.Number = be.Uint16(body), int(be.Uint16(body[2:])), body[7]
 	f.arrival = time.Duration(be.Uint32(body[4:])>>8) * time.Duration(referenceUnit)
 	f.chunks, f.deltas = body[fixed:], body[fixed:]
 	for symbols := 0; symbols < f.Count; f.deltas = f.deltas[2:] {

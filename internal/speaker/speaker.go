@@ -156,7 +156,7 @@ func (s *speaker) hear(signal api.Signal) {
 		}
 	}
 	if s.live() && !wasLive && s.active != nil {
-		s.studio.keyAt = s.loop.now.Add(airLead - s.active.rtt/2)
+		s.studio.keyAt = s.loop.now.Add(airLead)
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	// meanSpurt is how long someone talks before a pause, on average.
 	meanSpurt = 2 * time.Second
-	// airLead is how long after an unmute its keyframe is taken, counting the time that the
-	// news took to come. A relay drops what may have been captured before it knew.
+	// airLead is how long after an unmute its keyframe is taken, counted from the
+	// news of it. A relay drops what may have been captured before it knew.
 	airLead = 50 * time.Millisecond
 )
 

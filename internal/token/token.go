@@ -111,6 +111,15 @@ func (k Key) Check(text string, now time.Time) (Holder, error) {
 	return c.Holder, nil
 }
 
+// Expiry returns when a token expires. It checks nothing, so the token must have passed [Key.Check].
+func Expiry(text string) time.Time {
+	var c claims
+	if _, _, err := jwt.NewParser().ParseUnverified(text, &c); err != nil || c.ExpiresAt == nil {
+		return time.Time{}
+	}
+	return c.ExpiresAt.Time
+}
+
 func (k Key) find(t *jwt.Token) (any, error) {
 	id, _ := t.Header["kid"].(string)
 	if key, ok := k.accepted[id]; ok {

@@ -59,6 +59,7 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
 	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
+	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
 	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Relay, symptom: "its trunks to most mixers are silent or delayed", level: (*survey).trunksLate, wavers: true},
@@ -230,8 +231,8 @@ func (*survey) saveLatency(mixer *track) (float64, bool) {
 }
 
 // ledgerLost has half the limit of the other waits, since the ledger's client takes as long again to notice.
-func (*survey) ledgerLost(mixer *track) (float64, bool) {
-	return share(mixer.report.LedgerLost, maxFeedDelay/2), true
+func (*survey) ledgerLost(t *track) (float64, bool) {
+	return share(t.report.LedgerLost, maxFeedDelay/2), true
 }
 
 func (s *survey) delay(t *track) (float64, bool) {

@@ -37,10 +37,12 @@ func TestADegradedNodeLosesItsRoomsUntilItHeals(t *testing.T) {
 		{"a starved relay", "relay-0", late(200 * ms), true},
 		{"a mixer that saves slowly", "mixer-0", slowSaves, true},
 		{"a mixer that is cut off from the ledger", "mixer-0", noLedger, true},
+		{"a relay that is cut off from the ledger", "relay-0", noLedger, true},
 		{"not mixers with equally slow networks", "mixer-0 mixer-1", slowNetwork, false},
 		{"not relays that are all starved", "relay-0 relay-1", late(200 * ms), false},
 		{"not mixers whose stores are slow", "mixer-0 mixer-1", slowSaves, false},
 		{"not mixers in an outage of the ledger", "mixer-0 mixer-1", noLedger, false},
+		{"not relays in an outage of the ledger", "relay-0 relay-1", noLedger, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := NewWorld(t, Config{}, 2, 2)
@@ -230,7 +232,7 @@ func TestARoomWhosePrimaryDiesDoesNotWaitForADegradedStandby(t *testing.T) {
 	w := NewWorld(t, Config{}, 3, 1)
 	w.Open(1, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
 	slowNetwork(w.Node("relay-1"))
-	w.Node("relay-1").Report.Shelters = true
+	shelter(w, "relay-1")
 	w.Pass(2 * placement.SettleTime)
 	w.Node("relay-0").Dead = true
 	w.Pass(time.Second)

@@ -336,7 +336,10 @@ func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
 	w.Open(60, Pairs)
 	w.Start(ledger.Relay, 2, "z2")
 	for _, shelters := range []bool{true, false} {
-		w.Node("relay-0").Report.Shelters, w.Node("relay-1").Report.Shelters = shelters, shelters
+		w.Node("relay-0").Report.Shelters, w.Node("relay-1").Report.Shelters = nil, nil
+		if shelters {
+			shelter(w, "relay-0", "relay-1")
+		}
 		if w.Pass(2 * placement.FormerPrimaryTime); (w.Actions[placement.Rebalanced] == 0) != shelters {
 			t.Errorf("with shelter %v, the planner did %v", shelters, w.Actions)
 		}
@@ -452,4 +455,38 @@ func TestAFirstControlNodeThatHasLostTheLedgerHoldsUpNothing(t *testing.T) {
 	w.Drain("mixer-0")
 	w.Pass(5 * time.Second)
 	w.Want(ByMixer, Counts{"mixer-1": 2})
+}
+
+// shelter has relays report that every room has a speaker who depends on them.
+func shelter(w *World, relays ...string) {
+	for _, name := range relays {
+		for _, r := range w.Mirror.Rooms() {
+			w.Node(name).Report.Shelters.Add(r.ID)
+		}
+	}
+}
+
+func TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn(t *testing.T) {
+	for name, disturb := range map[string]func(*World){
+		"a drain":                 func(w *World) { w.Start(ledger.Relay, 1, "z2"); w.Drain("relay-0") },
+		"a drain with no spare":   func(w *World) { w.Drain("relay-0") },
+		"new relays in its zone":  func(w *World) { w.Start(ledger.Relay, 2, w.Cell.Node("relay-0").Zone) },
+		"new relays in a new one": func(w *World) { w.Start(ledger.Relay, 2, "z2") },
+		"a slow network":          func(w *World) { w.Start(ledger.Relay, 1, "z2"); slowNetwork(w.Node("relay-0")) },
+	} {
+		w := NewWorld(t, Config{}, 2, 1)
+		ids := w.Open(40, Pairs)
+		for _, id := range ids[:20] {
+			w.Node("relay-0").Report.Shelters.Add(id)
+		}
+		disturb(w)
+		w.Pass(time.Minute)
+		for i, id := range ids {
+			r, _ := w.Mirror.Room(id)
+			kept := r.Placement.Relay.Node == "relay-0" || r.Placement.Standby.Node == "relay-0"
+			if i < 20 && !kept || i >= 20 && kept && strings.HasPrefix(name, "a drain") && !w.Node("relay-0").Report.Shelters.Has(id) {
+				t.Fatalf("after %s, room %d is on %s", name, i, ByPair(r.Placement))
+			}
+		}
+	}
 }

@@ -53,7 +53,7 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 		return true
 	}
 	primary, standby := s.atRest(r)
-	if primary == nil || r.Placement.HandingOver() {
+	if primary == nil || r.Placement.HandingOver() || shelters(primary, r) { // An encoder would not follow.
 		return false
 	}
 	if to := s.betterAtSite(r, primary); to != nil {
@@ -83,8 +83,7 @@ func (s *sweep) rebalanceMixer(r *cell.Room) bool {
 // rebalanceStandby moves a room's standby to a relay that would be much less full after the primary's death.
 func (s *sweep) rebalanceStandby(r *cell.Room) bool {
 	primary, standby := s.atRest(r)
-	// Speakers who cannot reach their primary have nowhere to go if the standby is taken away.
-	if primary == nil || r.Placement.HandingOver() || standby.Report.Shelters {
+	if primary == nil || r.Placement.HandingOver() {
 		return false
 	}
 	to, weight := bestStandby(s.cell, r), s.cell.Capacity.Weight(r, ledger.Relay)
@@ -114,7 +113,7 @@ func (s *sweep) handOver(r *cell.Room, to *cell.Node) bool {
 	if to == standby {
 		return hears(c.Holder(p.Mixer), to) && s.swapRelays(r, to)
 	}
-	if standby.Report.Shelters || !s.moveStandby(r, to) {
+	if !s.moveStandby(r, to) {
 		return false
 	}
 	p.Successor = p.Standby.Epoch

@@ -65,13 +65,14 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	case standby == nil:
 		return s.settled(r, 0) && s.fillStandby(r) || mixed
 	case !s.settled(r, room.MoveTime):
+	case standby.State == ledger.Draining && shelters(standby, r):
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
 			return s.moveStandby(r, target) || mixed
 		}
 		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
 		return true
-	case standby.Health.Impaired && !standby.Report.Shelters:
+	case standby.Health.Impaired && !shelters(standby, r):
 		return s.moveStandby(r, bestStandby(c, r)) || mixed
 	case primary.State == ledger.Draining:
 		return s.swapRelays(r, standby) || mixed
@@ -96,8 +97,14 @@ func (s *sweep) moveMixer(r *cell.Room, to *cell.Node) bool {
 	return true
 }
 
+// shelters reports whether a speaker of the room may have no other relay than this one, which may be nil.
+func shelters(relay *cell.Node, r *cell.Room) bool {
+	return relay != nil && relay.Report.Shelters.Has(r.ID)
+}
+
+// moveStandby makes a move that can wait. It does wait while it would take a speaker off the air.
 func (s *sweep) moveStandby(r *cell.Room, to *cell.Node) bool {
-	if !s.spend(to) {
+	if shelters(s.cell.Holder(r.Placement.Standby), r) || !s.spend(to) {
 		return false
 	}
 	r.Placement.Standby = assignment(to, r.Placement.Version)

@@ -23,6 +23,8 @@ export class Connection {
   roundTripMs = 100;
   /** What each slot plays. @type {MediaStream[]} */
   slots = [];
+  /** The connection to the same relay that is to replace this one, whose network may have gone. @type {Connection | undefined} */
+  successor;
   /** Why the last attempt to connect failed, until one succeeds. @type {Failure | undefined} */
   failure;
   /** How many attempts in a row have failed for a reason that waiting is unlikely to cure. */
@@ -30,6 +32,11 @@ export class Connection {
 
   /** @type {RTCPeerConnection | undefined} */
   #peer;
+  /** What is pending on the peer. Firefox never settles that once the peer is closed. @type {Set<(value: undefined) => void>} */
+  #pending = new Set();
+  /** For each track of a slot, its receiver, and the speaker whom its last frame named. @type {Map<MediaStreamTrack, {receiver: RTCRtpReceiver, speaker?: number}>} */
+  #sources = new Map();
+  #openedAt = 0;
   #counts = { bytes: 0, answers: 0 };
   #lipSync = new LipSync();
   #closed = false;
@@ -54,6 +61,17 @@ export class Connection {
   /** For how long the relay has answered our offer and no check. @param {number} now */
   unreachedMs(now) {
     return ["new", "checking"].includes(this.#peer?.iceConnectionState ?? "") ? Math.max(0, now - this.#answeredAt) : 0;
+  }
+
+  /** For how long the present attempt has waited for the answer to its offer, or then for that to a check. @param {number} now */
+  waitedMs(now) {
+    if (["connected", "completed"].includes(this.#peer?.iceConnectionState ?? "")) return 0;
+    return now - (this.#answeredAt < Infinity ? this.#answeredAt : this.#openedAt);
+  }
+
+  /** Whether the relay has answered the present offer, and so may drop an earlier connection at any moment. */
+  get answered() {
+    return this.#answeredAt < Infinity;
   }
 
   /** Brings the first offer forward to so many milliseconds from now, if it is still waiting. @param {number} ms */
@@ -102,7 +120,7 @@ export class Connection {
         if (!PASSING.includes(this.failure.code)) this.strikes++;
         if (!this.#closed) console.warn(`kiteline: connecting to ${this.post.node}:`, error);
       }
-      this.#peer?.close();
+      this.#hangUp();
       lost();
     }
   }
@@ -112,10 +130,45 @@ export class Connection {
     const peer = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
     for (const kind of KINDS) add(peer, kind, { direction: "sendonly", sendEncodings: kind === "video" ? offeredEncodings() : [{ active: false }] });
     // All the slots are agreed now, so a change of seats needs no new offer.
-    this.slots = Array.from({ length: SLOTS }, () => new MediaStream(KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver.track)));
+    const receivers = Array.from({ length: SLOTS }, () => KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver));
+    this.slots = receivers.map((pair) => new MediaStream(pair.map(({ track }) => track)));
+    this.#sources = new Map(receivers.flat().map((receiver) => [receiver.track, { receiver }]));
     this.#counts = { bytes: 0, answers: 0 };
-    this.#answeredAt = Infinity;
+    [this.#openedAt, this.#answeredAt] = [performance.now(), Infinity];
     return (this.#peer = peer);
+  }
+
+  #hangUp() {
+    this.#peer?.close();
+    for (const abandon of this.#pending) abandon(undefined);
+    this.#pending.clear();
+  }
+
+  /** Waits for a call of the peer's. It gives undefined if that fails, or if the peer is closed first. @template T @param {() => Promise<T>} call @returns {Promise<T | undefined>} */
+  #whileOpen(call) {
+    return new Promise((done) => {
+      if (!this.#peer || this.#peer.signalingState === "closed") return done(undefined);
+      this.#pending.add(done);
+      call().then(done, () => done(undefined)).finally(() => this.#pending.delete(done));
+    });
+  }
+
+  /**
+   * Silences and blanks each slot's tracks unless they carry the speaker who is named for it. A relay that is out of touch
+   * with the ledger may have another in that seat, so each packet names its speaker as a CSRC. Reports whether anything changed.
+   * @param {(number | undefined)[]} speakers By slot.
+   */
+  playOnly(speakers) {
+    let changed = false;
+    this.slots.forEach((stream, slot) => {
+      for (const track of stream.getTracks()) {
+        const source = this.#sources.get(track);
+        if (source && speakers[slot]) source.speaker = latestSource(source.receiver) ?? source.speaker;
+        const plays = Boolean(speakers[slot]) && source?.speaker === speakers[slot];
+        if (track.enabled !== plays) [track.enabled, changed] = [plays, true];
+      }
+    });
+    return changed;
   }
 
   /** Starts to send, opening with a keyframe, or with null stops. @param {MediaStream | null} media */
@@ -155,7 +208,8 @@ export class Connection {
   /** A sender takes one change at a time. @param {(sender: RTCRtpSender, kind: string) => unknown} change */
   #configure(change) {
     const senders = this.#peer?.getSenders() ?? [];
-    this.#configuring = this.#configuring.then(() => Promise.allSettled(KINDS.map(async (kind, i) => change(senders[i], kind))));
+    const changeAll = () => Promise.allSettled(KINDS.map(async (kind, i) => change(senders[i], kind)));
+    this.#configuring = this.#configuring.then(async () => senders[0] === this.#peer?.getSenders()[0] && this.#whileOpen(changeAll));
   }
 
   /**
@@ -164,7 +218,7 @@ export class Connection {
    */
   async listen() {
     if (!this.ready) return;
-    const stats = await this.#peer?.getSenders()[0].getStats().catch(() => undefined);
+    const stats = await this.#whileOpen(async () => this.#peer?.getSenders()[0].getStats());
     const all = [...(stats?.values() ?? [])];
     // An older Firefox has no statistics of the transport, and marks the pair instead.
     const pair = stats?.get(all.find((s) => s.type === "transport")?.selectedCandidatePairId) ?? all.find((s) => s.selected);
@@ -182,7 +236,7 @@ export class Connection {
 
   /** The browser's own figures, with each section's mid giving its place in the offer. */
   async stats() {
-    return [...((await this.#peer?.getStats().catch(() => undefined))?.values() ?? [])];
+    return [...((await this.#whileOpen(async () => this.#peer?.getStats()))?.values() ?? [])];
   }
 
   /** @param {any[]} stats The result of `stats()`. */
@@ -192,8 +246,13 @@ export class Connection {
 
   close() {
     this.#closed = true;
-    this.#peer?.close();
+    this.#hangUp();
   }
+}
+
+/** Returns the CSRC of the last frame that a receiver has delivered, if that was within 10 s. @param {RTCRtpReceiver} receiver */
+function latestSource(receiver) {
+  return receiver.getContributingSources().sort((a, b) => b.timestamp - a.timestamp)[0]?.source;
 }
 
 /**

@@ -9,7 +9,7 @@
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
- * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[], codecs?: CodecChoice[]}}} Signal
+ * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[], codecs?: CodecChoice[]}, token?: string}} Signal
  */
 
 /** The speaker who hosts a room. */
@@ -158,7 +158,7 @@ export class Control {
   /**
    * Calls hear with the room's signals: first its seats, then every event once
    * and in order, whichever nodes fail. It returns when the room has ended, the
-   * token's holder is kicked, or stop is aborted.
+   * token's holder is kicked, or stop is aborted. Meanwhile a seated speaker's token is renewed.
    * @param {(signal: Signal) => void} hear @param {AbortSignal} stop
    */
   async follow(hear, stop) {
@@ -175,7 +175,8 @@ export class Control {
           const signal = JSON.parse(line.slice("data: ".length));
           const place = signal.event ?? signal.seats;
           if (place) resume["Last-Event-ID"] = String(place.version);
-          hear(signal);
+          if (signal.token) this.#token = signal.token;
+          else hear(signal);
         }
       } catch (error) {
         if (isFinal(error)) throw error;
@@ -214,6 +215,8 @@ export class Control {
     const response = await fetch(this.#urls[this.#node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
     if (response.ok) return response;
     const { code, reason } = await response.json();
+    // A proxy's error may be JSON too, and says nothing of the request.
+    if (typeof code !== "string" || typeof reason !== "string" || [502, 504].includes(response.status)) throw new Error(`HTTP ${response.status}`);
     throw new Refusal(code, reason, 1000 * (Number(response.headers.get("Retry-After")) || 0));
   }
 

@@ -33,6 +33,10 @@ const LISTEN_MS = 50;
 const ALIVE_MS = 7000;
 // The primary must answer for this long before we go back, as each move costs a keyframe.
 const PROBATION_MS = 3000;
+// When no relay has been heard for this long, our network may have changed. A browser finds a new one only for a new connection.
+const DEAF_MS = 1000;
+// Such a connection that has waited this long for an answer, beyond its round trips, may have been made before there was a network.
+const REDIAL_MS = 1500;
 // The longest that a joining speaker puts off the offer to the standby.
 const JOIN_SPREAD_MS = 1500;
 // A browser sends keyframes only on request. With one this often, a relay always
@@ -127,7 +131,9 @@ export class Speaker extends EventTarget {
     this.#every(LISTEN_MS, async () => {
       const asked = performance.now();
       await Promise.all(this.#connections.map((c) => c.listen()));
-      if (this.state === "seated") this.#chooseRelay(asked);
+      if (this.state !== "seated") return;
+      this.#chooseRelay(asked);
+      if (this.#guardSlots()) this.dispatchEvent(new Event("change"));
     });
     this.#every(KEYFRAME_MS, () => this.#active?.sendKeyframe());
     this.#every(ACTIVITY_MS, async () => {
@@ -164,18 +170,25 @@ export class Speaker extends EventTarget {
       const self = seat === own;
       const slot = self ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
       // Media that arrives outranks signaling, which may be down while a speaker returns or turns their camera on.
-      const disconnected = this.#disconnected.includes(speaker) && !this.#activity.receiving.has(slot);
+      const [audible, visible] = self ? [true, true] : ["audio", "video"].map((kind) => this.#active?.slots[slot]?.getTracks().some((track) => track.kind === kind && track.enabled) ?? false);
+      const disconnected = this.#disconnected.includes(speaker) && !((audible || visible) && this.#activity.receiving.has(slot));
       const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
       return {
         seat, speaker, name, mutedBy, self, micOff, video, disconnected, spotlit: speaker === this.#spotlight,
         undecodable: this.#unseen(speaker, this.#control.speaker), cannotSeeUs: this.#unseen(this.#control.speaker, speaker),
-        showsVideo: !mutedBy && (self ? video !== "off" : !disconnected && this.#hasVideo(seat, slot)),
-        talking: !mutedBy && this.#activity.talking.has(slot), late: this.#late.has(speaker),
+        showsVideo: !mutedBy && (self ? video !== "off" : visible && !disconnected && this.#hasVideo(seat, slot)),
+        talking: !mutedBy && audible && this.#activity.talking.has(slot), late: this.#late.has(speaker),
         poor: this.#activity.isPoor(slot) && (self || video !== "screen"), // A still screen counts as frozen.
         // A seat is discarded as soon as we are told, whatever a relay still sends.
         stream: mutedBy ? null : self ? this.#devices.stream : (this.#active?.slots[slot] ?? null),
       };
     });
+  }
+
+  /** Lets each slot play only the speaker whom we know to be in its seat, and reports whether that has changed anything. */
+  #guardSlots() {
+    const others = this.#seats.filter(({ speaker }) => speaker !== this.#control.speaker);
+    return this.#active?.playOnly(others.map(({ speaker }) => speaker));
   }
 
   /** Reports whether the last frame that a slot has decoded is fit to show. @param {number} seat @param {number} slot */
@@ -218,6 +231,7 @@ export class Speaker extends EventTarget {
     if (presence) [this.#disconnected, this.#codecs] = [presence.disconnected, presence.codecs ?? []];
     if (presence) this.#useCodec();
 
+    this.#guardSlots();
     const own = this.seats.find(({ self }) => self);
     this.#updateDevices();
     if (seats?.ended || event?.op === "end") this.#finish("ended", event?.reason);
@@ -288,6 +302,7 @@ export class Speaker extends EventTarget {
       const primary = post === relays.primary;
       const known = this.#connectionTo(post);
       const connection = known ?? this.#connect(post);
+      if (!known) this.#connections.push(connection);
       if (joining && primary) this.#firstChoice = connection;
       if (joining) connection.offerWithin(primary ? 0 : Math.random() * JOIN_SPREAD_MS);
       else if (!known) connection.offerInTurn(this.#rank(), relays.turn_ms ?? 0);
@@ -298,13 +313,13 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Post} post */
   #connect(post) {
     const connection = new Connection(post);
-    this.#connections.push(connection);
     connection.keep(this.#control, this.#configuration, () => this.#lost(connection));
     return connection;
   }
 
   /** Handles the end of a connection, or of an attempt at one. @param {Connection} connection */
   #lost(connection) {
+    if (connection.successor) connection.close(); // The two would replace each other's offers.
     if (this.#active === connection) this.#move(undefined);
     if (this.#active || this.state !== "seated" || !this.#connections.includes(connection)) return;
     this.error = connection.failure;
@@ -341,12 +356,13 @@ export class Speaker extends EventTarget {
 
   /** Moves if there is reason to. It needs no signaling and nobody's agreement. @param {number} now */
   #chooseRelay(now) {
+    this.#adoptSuccessors();
     const primary = this.#connectionTo(this.#relays.primary);
     const standby = this.#connectionTo(this.#relays.standby);
     const active = this.#active;
     // A relay that is no longer named serves until another can.
     const kept = this.#connections.filter((c) => c === primary || c === standby || c === active);
-    for (const c of this.#connections) if (!kept.includes(c)) c.close();
+    for (const c of this.#connections) if (!kept.includes(c)) [c, c.successor].forEach((each) => each?.close());
     this.#connections = kept;
 
     // A relay cannot know of a move before the encoder has started and its first packet has arrived.
@@ -365,6 +381,30 @@ export class Speaker extends EventTarget {
     const premature = (/** @type {Connection} */ c) => !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
     else if (standby && usable(standby) && stranded && !premature(standby)) this.#move(standby);
+    else if (silent && kept.every((c) => now - c.heardAt > DEAF_MS)) [primary, standby].forEach((c) => c?.heardAt && this.#redial(c, now));
+  }
+
+  /** Connects afresh, beside a connection that may yet come back. @param {Connection} connection @param {number} now */
+  #redial(connection, now) {
+    if (connection.successor && connection.successor.waitedMs(now) < REDIAL_MS + 3 * connection.roundTripMs) return;
+    connection.successor?.close();
+    connection.successor = this.#connect(connection.post);
+    connection.successor.offerWithin(0);
+  }
+
+  /** Puts each successor that is up in the place of its connection, and gives up those that are not needed after all. */
+  #adoptSuccessors() {
+    this.#connections.forEach((c, i) => {
+      const { successor } = c;
+      if (successor?.ready) {
+        this.#connections[i] = successor;
+        if (c === this.#active) this.#move(successor);
+        c.close();
+      } else if (successor && !successor.answered && c.ready && performance.now() - c.heardAt < DEAF_MS) {
+        successor.close();
+        c.successor = undefined;
+      }
+    });
   }
 
   /** @param {Connection | undefined} to */
@@ -378,6 +418,7 @@ export class Speaker extends EventTarget {
     from?.send(null);
     this.#useCodec();
     to?.send(this.#devices.stream);
+    this.#guardSlots();
     this.dispatchEvent(new Event("change"));
   }
 
@@ -387,7 +428,7 @@ export class Speaker extends EventTarget {
     this.state = /** @type {Speaker["state"]} */ (state);
     this.reason = reason;
     this.#stop.abort();
-    for (const c of this.#connections) c.close();
+    for (const c of this.#connections) [c, c.successor].forEach((each) => each?.close());
     this.#devices.close();
     this.#active = undefined;
     this.#seats = [];

@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// An encoderShow is a room of two ordinary speakers and a WHIP encoder.
+type encoderShow struct {
+	id             room.ID
+	encoder        *bareClient
+	whip, ordinary room.Speaker
+	token          string // the encoder's
+	listener       *ear
+}
+
+func (c *cell) openEncoderShow() *encoderShow {
+	s := &encoderShow{id: c.openRoomOfThree(room.Synthetic).ID}
+	s.listener = c.talkAs(s.id, c.seatNewGuest(s.id))
+	ordinary, guest := c.seatNewGuest(s.id), must(c.operator.Invite(c.t.Context(), s.id))
+	c.talkAs(s.id, ordinary)
+	s.whip, s.ordinary, s.encoder = guest.Speaker, ordinary.Speaker, c.connectBare(s.id, guest.Token, true)
+	s.token = guest.Token
+	go s.encoder.talk(c.t.Context(), s.id, s.whip)
+	eventually(c.t, "the encoder to be heard", func() bool { return s.listener.audioIn(s.whip, 500*time.Millisecond) > 20 })
+	return s
+}
+
+// expectEncoder fails unless the encoder is still heard.
+func (s *encoderShow) expectEncoder(c *cell) {
+	whip, ordinary := s.listener.audioIn(s.whip, time.Second), s.listener.audioIn(s.ordinary, time.Second)
+	r := must(c.operator.Room(c.t.Context(), s.id))
+	c.t.Logf("room at %s and %s: of 50 packets, %d of the encoder's and %d of an ordinary speaker's were heard; disconnected: %v",
+		r.Relay, r.Standby, whip, ordinary, r.Disconnected)
+	if whip < 25 {
+		c.t.Error("no node has failed, and the encoder is off the air")
+	}
+}
+
+// Two relays are added to a cell of two, and nothing fails.
+//
+//e2e:cores 3
+func TestAnEncoderOutlivesRebalancing(t *testing.T) {
+	c := planOpenCell(t)
+	c.add(ledger.Relay)
+	for _, n := range c.ofRole(ledger.Relay) {
+		n.flags = []string{"--zone", n.name, "--loops", "1", "--rooms-per-core", "100"}
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	var shows []*encoderShow
+	for range 10 {
+		shows = append(shows, c.openEncoderShow())
+	}
+	for range 2 {
+		n := c.add(ledger.Relay)
+		n.flags = []string{"--zone", n.name, "--loops", "1", "--rooms-per-core", "100"}
+		n.start()
+	}
+	time.Sleep(35 * time.Second)
+	for _, s := range shows {
+		s.expectEncoder(c.cell)
+	}
+}
+
+// The room's relay is drained, as for an upgrade. The drain ends when the encoder has posted again.
+//
+//e2e:cores 2
+func TestAnEncoderOutlivesADrain(t *testing.T) {
+	c := planOpenCell(t)
+	c.add(ledger.Relay)
+	c.add(ledger.Relay)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	s := c.openEncoderShow()
+	s.expectEncoder(c.cell)
+	drained := c.node(must(c.operator.Room(t.Context(), s.id)).Relay)
+	must(c.operator.Drain(t.Context(), drained.name))
+	time.Sleep(12 * time.Second)
+	s.expectEncoder(c.cell)
+	drained.awaitLog("the drain waits for encoders")
+
+	s.encoder.conn.Close()
+	go c.connectBare(s.id, s.token, true).talk(t.Context(), s.id, s.whip)
+	eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
+	s.expectEncoder(c.cell)
+}

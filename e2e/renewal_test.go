@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// A guest is on air when their token's day runs out, and talks on. Then the control node that they follow dies.
+//
+//e2e:cores 3
+func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
+	c := startOpenManualCell(t)
+	key := token.NewKey(must(mesh.ReadSecret(c.secretFile())))
+	id := c.openRoomOfThree(room.Synthetic).ID
+	other := c.connectBare(id, c.seatNewGuest(id).Token, false)
+	go other.talk(t.Context(), id, 2)
+	b, guest := c.openChromiumOr(false), must(c.operator.Invite(t.Context(), id))
+	expiry := time.Now().Add(15 * time.Second)
+	c.joinWith(b, key.Sign(token.Speaker(id, guest.Speaker), expiry))
+	app := c.seatNewGuest(id)
+	app.Token = key.Sign(token.Speaker(id, app.Speaker), expiry)
+	client := c.operator.As(app.Token)
+	go func() { _ = client.Follow(t.Context(), id, func(api.Signal) {}) }()
+	time.Sleep(time.Until(expiry) + 3*time.Second)
+	killNodes(c.ofRole(ledger.Control)[0])
+	time.Sleep(6 * time.Second)
+	if !eval[bool](b, "return Boolean(speaker.relay)") {
+		t.Errorf("the death of a control node has taken a speaker off the air: %s", eval[string](b, "return speaker.state"))
+	}
+	if _, err := client.Change(t.Context(), id, room.Mute, app.Speaker); err != nil {
+		t.Errorf("a client that follows the room has not renewed its token: %v", err)
+	}
+}
+
+// The host has no seat, so their token is not renewed.
+//
+//e2e:cores 2
+func TestAStreamEndsWithItsToken(t *testing.T) {
+	c := startOpenManualCell(t)
+	r, expiry := c.openRoomOfThree(room.Synthetic), time.Now().Add(3*time.Second)
+	short := token.NewKey(must(mesh.ReadSecret(c.secretFile()))).Sign(token.Speaker(r.ID, room.Host), expiry)
+	lines := c.openSignals(http.DefaultClient, c.API[0], r.ID, short)
+	time.Sleep(time.Until(expiry) + time.Second)
+	must(c.operator.As(r.AudienceToken).Ask(t.Context(), r.ID, "Ada"))
+	if hears(lines, "Ada") {
+		t.Error("after its token has expired, a stream still tells who asks for a seat")
+	}
+}
+
+// A proxy in front of one control node answers every request with an error of its own, in JSON.
+//
+//e2e:cores 3
+func TestAProxysErrorDoesNotEndASpeaker(t *testing.T) {
+	c := startOpenCell(t)
+	b := c.join(must(c.operator.Invite(t.Context(), c.demo)).Token)
+	b.until("speaker.relay")
+	eval[any](b, `
+		const real = fetch;
+		window.fetch = (...request) => (window.fetch = real, window.asked = true, Promise.resolve(Response.json({message: "bad gateway"}, {status: 502})));`)
+	c.kill("control-0")
+	b.until("window.asked")
+	guest := c.seatNewGuest(c.demo)
+	b.until(`speaker.state !== "seated" || speaker.seats.some((seat) => seat.speaker === %d)`, guest.Speaker)
+	if state := eval[string](b, "return speaker.state"); state != "seated" {
+		t.Errorf("the speaker is %s", state)
+	}
+}

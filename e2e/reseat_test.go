@@ -1,0 +1,157 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A guest runs their RTP timestamps two centuries ahead, sends one odd report, and is kicked.
+// The next guest in that seat must be heard.
+//
+//e2e:cores 2
+func TestAKickedGuestCannotSilenceTheNextInTheirSeat(t *testing.T) {
+	c := startOpenManualCell(t).cell
+	id := c.openRoomOfThree(room.Real).ID // A real room takes 1,500 packets a second, so this is quicker there.
+	listener := c.talkAs(id, c.seatNewGuest(id))
+	hostile := c.seatNewGuest(id)
+	a := c.connectBare(id, hostile.Token, false)
+
+	const bound = 1<<62 - 1<<58 // capture.unknown
+	const hour = 3600 * 8000    // in PCMU ticks
+	target, ticks := rtc.PCMU.Ticks(clock.Time(time.Now().UnixNano()+bound))+4*hour, int64(0)
+	for tick := time.Tick(8 * time.Millisecond); ticks < target; <-tick {
+		for range 10 {
+			a.sendAudio(uint32(ticks), []byte{0xff})
+			ticks = min(target, ticks+1<<31-1)
+		}
+	}
+	a.sendAudio(uint32(target), []byte{0xff})
+	// A sender report, in one datagram with a receiver report that shows an RTT of 8 hours.
+	asked := rtc.NTPAt(clock.Time(time.Now().Add(-8 * time.Hour).UnixNano()))
+	report := rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: asked, Time: uint32(target - 5*hour)})
+	a.sendRTCP(rtc.AppendReceiverReport(report, rtc.AudioSSRC, rtc.Reception{SSRC: rtc.SlotSSRC(0, rtc.Audio), LastReport: uint32(asked >> 16)}))
+	a.sendAudio(uint32(target), []byte{0xff})
+	time.Sleep(200 * time.Millisecond)
+	must(c.operator.Change(t.Context(), id, room.Kick, hostile.Speaker))
+
+	next := c.seatNewGuest(id)
+	c.talkAs(id, next)
+	eventually(t, "the next guest's video", func() bool { return listener.count(next.Speaker, media.Video) > 30 })
+	heard := listener.audioIn(next.Speaker, 10*time.Second)
+	if t.Logf("%d of the next guest's 500 audio packets were heard", heard); heard < 400 {
+		t.Error("the next guest in the seat is seen, and not heard")
+	}
+}
+
+// cutRelaysFromLedger drops the TCP connections from some relays to the control nodes, and any new one to the
+// same ports. The relays' heartbeats, which are datagrams, still arrive.
+func (c *manualCell) cutRelaysFromLedger(relays ...string) {
+	shell(c.t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'")
+	for _, control := range c.ofRole(ledger.Control) {
+		for _, relay := range relays {
+			shell(c.t, `ss -Htnp state established dport ge :%d and dport lt :%d | grep 'pid=%d,' | while read _ _ from to _; do
+				nft add rule ip cut in tcp dport ${to##*:} tcp flags syn drop
+				nft add rule ip cut in tcp sport ${from##*:} tcp dport ${to##*:} drop
+				nft add rule ip cut in tcp dport ${from##*:} tcp sport ${to##*:} drop
+			done`, control.port, control.port+portsPerNode, c.node(relay).cmd.Process.Pid)
+		}
+	}
+}
+
+// watchSeat is a script that measures for 2 s what a page would play in one speaker's seat.
+const watchSeat = `
+	const seat = () => speaker.seats.find((seat) => seat.speaker === %d), got = {};
+	const count = async () => [...await inbound("video"), ...await inbound("audio")].reduce((sum, s) => sum + s.packetsReceived, 0);
+	const audio = new AudioContext(), ear = audio.createMediaStreamSource(seat().stream).connect(audio.createAnalyser());
+	const video = document.querySelectorAll("video")[seat().seat], pen = new OffscreenCanvas(32, 18).getContext("2d");
+	const before = await count(), samples = new Float32Array(ear.fftSize);
+	for (const end = performance.now() + 2000; performance.now() < end; await new Promise((done) => setTimeout(done, 20))) {
+		ear.getFloatTimeDomainData(samples);
+		pen.drawImage(video, 0, 0, 32, 18);
+		got.sound ||= samples.some((sample) => Math.abs(sample) > 0.001);
+		got.picture ||= pen.getImageData(0, 0, 32, 18).data.some((value, i) => i %% 4 < 3 && value > 24);
+		got.enabled ||= seat().stream.getTracks().some((track) => track.enabled);
+		got.showsVideo ||= seat().showsVideo;
+		got.talking ||= seat().talking;
+	}
+	audio.close();
+	return {...got, packets: await count() - before};`
+
+type played struct {
+	Sound, Picture, Enabled, ShowsVideo, Talking bool
+	Packets                                      int // in any slot
+}
+
+// kickAndReseat has the host kick a guest who goes on sending, while some relays have lost the ledger. Another guest
+// takes the seat, and sends nothing. It returns what a browser plays there.
+func kickAndReseat(t *testing.T, firefox bool, cut ...string) played {
+	c := startOpenManualCell(t, ledger.Relay)
+	var id room.ID
+	eventually(t, "a room", func() bool {
+		r, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
+		id = r.ID
+		return err == nil
+	})
+	b := c.joinWith(c.openChromiumOr(firefox), must(c.operator.Invite(t.Context(), id)).Token)
+	kicked := c.seatNewGuest(id)
+	c.talkAs(id, kicked)
+	b.until(`speaker.seats.find((seat) => seat.speaker === %d)?.talking`, kicked.Speaker)
+	eventually(t, "the first guest to be played", func() bool {
+		got := eval[played](b, watchSeat, kicked.Speaker)
+		return got.Talking && got.Enabled && (got.Sound && got.Picture && got.ShowsVideo || firefox) // Firefox has no H.264, and may have no sound card.
+	})
+
+	c.cutRelaysFromLedger(cut...)
+	must(c.operator.Change(t.Context(), id, room.Kick, kicked.Speaker))
+	time.Sleep(5 * time.Second)
+	next := c.seatNewGuest(id)
+	b.until(`speaker.seats.some((seat) => seat.speaker === %d)`, next.Speaker)
+	if got := eval[played](b, watchSeat, next.Speaker); got != (played{Packets: got.Packets}) {
+		t.Errorf("the browser plays the kicked speaker under the name of the next guest: %+v", got)
+	}
+	time.Sleep(5 * time.Second)
+	return eval[played](b, watchSeat, next.Speaker)
+}
+
+// One relay is cut off, and the other is well.
+//
+//e2e:cores 3
+func TestARelayWithoutTheLedgerLosesItsRooms(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	if got := kickAndReseat(t, false, "relay-0"); got != (played{}) {
+		t.Errorf("12 s after the kick, the browser still gets the kicked speaker: %+v", got)
+	}
+}
+
+// Both relays are cut off, so the kicked speaker's packets go on coming.
+//
+//e2e:cores 3
+func TestChromiumPlaysNobodyUnderAnothersName(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	if got := kickAndReseat(t, false, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
+		t.Errorf("want packets that are not played, and got %+v", got)
+	}
+}
+
+// Both relays are cut off, so the kicked speaker's packets go on coming.
+//
+//e2e:cores 3
+func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	if got := kickAndReseat(t, true, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
+		t.Errorf("want packets that are not played, and got %+v", got)
+	}
+}

@@ -1,0 +1,25 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+)
+
+// A lease is how long a signaling stream may last, which is as long as its client's newest token.
+type lease struct {
+	expires time.Time
+	// renewable is set while the client has a seat. They would otherwise go off the air with their token.
+	renewable bool
+	sign      func() string
+}
+
+// appendRenewal appends a new token to a stream's text, once half of a token's life is left.
+func (l *lease) appendRenewal(text []byte, now time.Time) []byte {
+	if !l.renewable || l.expires.Sub(now) > tokenLife/2 {
+		return text
+	}
+	l.expires = now.Add(tokenLife)
+	return api.AppendSignal(slices.Clip(text), api.Signal{Token: l.sign()})
+}
