@@ -88,3 +88,25 @@ func TestAnEncoderOutlivesADrain(t *testing.T) {
 	eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
 	s.expectEncoder(c.cell)
 }
+
+// Of two relays, one can be drained only by doing without standbys. The operator must see when they are back.
+//
+//e2e:cores 2
+func TestTheListOfNodesShowsRoomsWithoutAStandby(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	c.openShow(2)
+	exposed := func() (rooms int) {
+		for _, n := range must(c.operator.Nodes(t.Context())) {
+			rooms += n.Exposed
+		}
+		return rooms
+	}
+	drained := c.node("relay-1")
+	must(c.operator.Drain(t.Context(), drained.name))
+	eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
+	if rooms := exposed(); rooms != 1 {
+		t.Errorf("with one relay, %d rooms are listed as exposed", rooms)
+	}
+	drained.start()
+	eventually(t, "the room to have a standby", func() bool { return exposed() == 0 })
+}

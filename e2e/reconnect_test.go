@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -212,5 +214,44 @@ func TestChecksFromOtherAddressesKeepTheOneInUse(t *testing.T) {
 	}
 	if t.Logf("with %d other addresses, %d of 500 audio packets were heard", others, heard); heard < 475 {
 		t.Error("the relay has dropped the media of the address in use")
+	}
+}
+
+// A speaker opens their link in a second browser, and leaves the first open.
+//
+//e2e:cores 3
+func TestTheNewerOfTwoClientsWithOneTokenKeepsTheSeat(t *testing.T) {
+	c := startOpenCell(t)
+	token := must(c.operator.Invite(t.Context(), c.demo)).Token
+	older := c.join(token)
+	older.until(`(await inbound("video")).some((s) => s.framesDecoded > 45)`)
+	newer := c.join(token)
+	older.until(`speaker.state === "replaced"`)
+	newer.until(`(await inbound("video")).some((s) => s.framesDecoded > 45)`)
+	if moves := eval[int](newer, "return speaker.moves"); moves > 1 {
+		t.Errorf("the newer client changed its connection %d times", moves)
+	}
+	if time.Sleep(3 * time.Second); !eval[bool](newer, `return speaker.state === "seated" && Boolean(speaker.relay)`) {
+		t.Error("the newer client has given way too")
+	}
+}
+
+// The first three of a browser's six control nodes are those of a cell that has fallen silent.
+//
+//e2e:cores 3
+func TestABrowserJoinsPromptlyPastADeadCell(t *testing.T) {
+	c := startOpenCell(t)
+	silent := must(net.Listen("tcp", "127.0.0.1:0")) // It accepts nothing.
+	defer silent.Close()
+	b, guest := c.openChromiumOr(false), must(c.operator.Invite(t.Context(), c.demo))
+	urls := slices.Concat(slices.Repeat([]string{"http://" + silent.Addr().String()}, 3), c.API)
+	for _, call := range []string{`change("join")`, `offer("", "v=0").catch((error) => { if (error.code !== "bad_request") throw error })`} {
+		took := eval[float64](b, `
+			const {Control} = await import(%q), began = performance.now();
+			await new Control(%s, %q).%s;
+			return performance.now() - began`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(urls)), guest.Token, call)
+		if took > 2000 {
+			t.Errorf("%s took %.0f ms", call, took)
+		}
 	}
 }

@@ -117,6 +117,9 @@ type Delivery struct {
 type Offer struct {
 	Relay string `json:"relay,omitempty" maxLength:"64" doc:"One of the two relays that signaling names. The default is the primary."`
 	SDP   string `json:"sdp" minLength:"1"`
+	// Client and Again keep two clients with one token from taking the connection from each other for ever.
+	Client string `json:"client,omitempty" maxLength:"64" doc:"Random text that is the same in all the offers of one client."`
+	Again  bool   `json:"again,omitempty" doc:"The client has been connected to this relay before. The offer is then refused as seated while another client has a live connection to this relay."`
 }
 
 // Answer is a relay's answer to an Offer.
@@ -136,6 +139,7 @@ type Node struct {
 	URL          string  `json:"url,omitempty"`
 	Rooms        int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
 	Standbys     int     `json:"standbys" doc:"The rooms for which a relay stands by."`
+	Exposed      int     `json:"exposed" doc:"Those of a relay's rooms that have no standby, or one to which their speakers are still connecting. The relay's death would keep these off the air for longer."`
 	Fill         float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
 	Machine      string  `json:"machine,omitempty" doc:"The same for all nodes that share a machine."`
 	Cores        float64 `json:"cores" doc:"The most cores that the node can keep busy."`

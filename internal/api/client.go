@@ -180,7 +180,7 @@ func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answ
 	ctx, cancel := context.WithTimeout(ctx, offerLimit)
 	defer cancel()
 	path := roomPath(id) + "/offers?" + url.Values{RelayParam: {relay}}.Encode()
-	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: Offer{relay, sdp}}, race[Answer]{hedgeAfter: offerPatience, once: true})
+	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: Offer{Relay: relay, SDP: sdp}}, race[Answer]{hedgeAfter: offerPatience, once: true})
 }
 
 func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(id)) }

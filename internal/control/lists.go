@@ -98,14 +98,25 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 	return respond(all, refusal)
 }
 
+// exposedRooms counts, for each relay, its rooms whose speakers may have no connection to a standby.
+func (s *server) exposedRooms() map[string]int {
+	exposed, now := map[string]int{}, s.clock.Now()
+	for _, r := range s.mirror.Rooms() {
+		if p := &r.Placement; !r.Seats.Ended && (p.Standby.Vacant() || p.ConnectBy > now) {
+			exposed[p.Relay.Node]++
+		}
+	}
+	return exposed
+}
+
 func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeList], error) {
 	lists, partial, refusal := gather(ctx, s, *in, "/v1/nodes", func() (api.NodeList, *api.Error) {
 		if refusal := s.catchUp(ctx); refusal != nil {
 			return api.NodeList{}, refusal
 		}
-		nodes := s.admission.Nodes()
+		nodes, exposed := s.admission.Nodes(), s.exposedRooms()
 		for i := range nodes {
-			nodes[i].Cell = s.cells.Name()
+			nodes[i].Cell, nodes[i].Exposed = s.cells.Name(), exposed[nodes[i].Name]
 		}
 		return api.NodeList{Nodes: nodes}, nil
 	})

@@ -39,6 +39,7 @@ var codes = []struct {
 	{room.ErrBadName, api.BadRequest},
 	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},
+	{trunk.ErrReplaced, api.Seated},
 	{trunk.ErrNotHere, api.Moved},
 	{trunk.ErrTooManyOffers, api.RateLimited},
 }

@@ -47,6 +47,7 @@ type conn struct {
 	seat  int
 
 	offerKey    string
+	client      string // see trunk.Offer
 	credentials rtc.Credentials
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats

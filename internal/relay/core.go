@@ -121,6 +121,9 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 		return none, trunk.ErrNotSeated
 	}
 	seat := &s.seats[i]
+	if conn := seat.conn; o.Again && conn != nil && conn.client != o.Client && now.Sub(conn.heard) < deliveryLife {
+		return none, trunk.ErrReplaced
+	}
 	s.noteOffer(i, offer)
 	for _, conn := range [...]*conn{seat.pending, seat.conn} {
 		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
@@ -132,7 +135,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 		return none, trunk.ErrBusy
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
-	seat.pending.offerKey, c.byUfrag[fresh.Ufrag] = o.Key, seat.pending
+	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil

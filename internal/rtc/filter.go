@@ -15,11 +15,11 @@ func (t *PayloadTypes) Add(f Formats) {
 	}
 }
 
-// videoOnly lists the payload types that can only be video, its FEC or its RTX. It leaves out 64 to 95, which can't be
-// told from RTCP (RFC 5761).
-func (t *PayloadTypes) videoOnly() (types []uint32) {
+// video lists the payload types of video, its FEC or its RTX: those that some connection has for audio, or the others.
+// It leaves out 64 to 95, which can't be told from RTCP (RFC 5761).
+func (t *PayloadTypes) video(alsoAudio bool) (types []uint32) {
 	for payloadType, kinds := range t {
-		if kinds[Video] && !kinds[Audio] && (payloadType < 64 || payloadType > 95) {
+		if kinds[Video] && kinds[Audio] == alsoAudio && (payloadType < 64 || payloadType > 95) {
 			types = append(types, uint32(payloadType))
 		}
 	}

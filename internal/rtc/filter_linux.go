@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -20,7 +21,7 @@ func (s *Socket) DropVideo(types *PayloadTypes, lots int, salt uint32) error {
 		}
 		return nil
 	}
-	program, err := bpf.Assemble(videoFilter(types.videoOnly(), uint32(lots), salt))
+	program, err := bpf.Assemble(videoFilter(types.video(false), types.video(true), uint32(lots), salt))
 	if err == nil {
 		filter := unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))}
 		err = unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter)
@@ -32,7 +33,8 @@ func (s *Socket) DropVideo(types *PayloadTypes, lots int, salt uint32) error {
 }
 
 // videoFilter returns the classic BPF program for DropVideo. The kernel runs it on a datagram from its UDP header on.
-func videoFilter(videoTypes []uint32, lots, salt uint32) []bpf.Instruction {
+// A payload type that is ambiguous counts as video by its size, or one offer could shield all video of that type.
+func videoFilter(videoTypes, ambiguous []uint32, lots, salt uint32) []bpf.Instruction {
 	const (
 		sourcePort, rtpHeader = 0, 8
 		// ipHeader is Linux's SKF_NET_OFF. The word 12 bytes in is an IPv4 source address, or part of an IPv6 one.
@@ -42,14 +44,20 @@ func videoFilter(videoTypes []uint32, lots, salt uint32) []bpf.Instruction {
 		versionAndType = 0xc07f
 		// golden spreads neighbouring addresses evenly over the high bits (Fibonacci hashing).
 		golden = 0x9e3779b1
+		// maxAudio, in bytes, is 20 ms at 256 kbit/s with its headers.
+		maxAudio = 720
 	)
 	keep, drop := bpf.RetConstant{Val: math.MaxUint32}, bpf.RetConstant{}
 	program := []bpf.Instruction{bpf.LoadAbsolute{Off: rtpHeader, Size: 2}, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: versionAndType}}
-	for i, payloadType := range videoTypes {
-		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: version<<14 | payloadType, SkipTrue: uint8(len(videoTypes) - i)})
+	bySize := []bpf.Instruction{bpf.LoadExtension{Num: bpf.ExtLen}, bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: maxAudio, SkipTrue: 1}, keep}
+	for i, payloadType := range slices.Concat(videoTypes, ambiguous) {
+		skip := len(videoTypes) + len(ambiguous) - i
+		if i < len(videoTypes) {
+			skip += len(bySize)
+		}
+		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: version<<14 | payloadType, SkipTrue: uint8(skip)})
 	}
-	return append(program,
-		keep,
+	return append(append(append(program, keep), bySize...),
 		bpf.LoadAbsolute{Off: sourcePort, Size: 2},
 		bpf.TAX{},
 		bpf.LoadAbsolute{Off: sourceAddress, Size: 4},

@@ -58,3 +58,28 @@ func TestTheKernelDropsTheVideoOfSomeSendersAndNothingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfferCannotShieldAPayloadTypeFromTheFilter(t *testing.T) {
+	s, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	var types PayloadTypes
+	types.Add(SpeakerFormats)
+	types.Add(Formats{Media: [Kinds]uint8{Audio: SpeakerFormats.Media[Video]}})
+	if err := s.DropVideo(&types, Lots, 0); err != nil {
+		t.Fatal(err)
+	}
+	const audio = 400
+	for _, size := range []int{MaxPayload, audio} {
+		s.Write([]Datagram{{Addr: s.Addr(), Data: append([]byte{0x80, SpeakerFormats.Media[Video]}, make([]byte, size-2)...)}})
+	}
+	var got []Datagram
+	for batch, deadline := NewBatch(2), time.Now().Add(5*time.Second); len(got) == 0 && time.Now().Before(deadline); {
+		got = s.Read(batch)
+	}
+	if len(got) != 1 || len(got[0].Data) != audio {
+		t.Errorf("%d datagrams arrived at first, want only the one of audio's size", len(got))
+	}
+}

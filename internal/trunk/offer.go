@@ -31,6 +31,9 @@ type Offer struct {
 	Speaker room.Speaker `json:"speaker"`
 	// Key is the same if the offer comes again, through another control node.
 	Key string `json:"key"`
+	// Client names the program that made it, and Again says that this has been connected to the relay before.
+	Client string `json:"client,omitempty"`
+	Again  bool   `json:"again,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far.
 	Revision int64  `json:"revision"`
@@ -43,6 +46,7 @@ var (
 	ErrNotSeated = room.ErrNotSeated
 	ErrNotHere   = errors.New("this relay does not carry the room; read its placement again")
 	ErrBusy      = errors.New("the relay has too many connections to set up; try again shortly")
+	ErrReplaced  = errors.New("the seat is now used from another device or window")
 	// ErrTooManyOffers is the speaker's own doing, where ErrBusy is not.
 	ErrTooManyOffers = errors.New("this speaker has made too many offers; wait a second before the next")
 )
@@ -52,6 +56,7 @@ var refusals = map[int]error{
 	http.StatusForbidden:          ErrNotSeated,
 	http.StatusMisdirectedRequest: ErrNotHere,
 	http.StatusTooManyRequests:    ErrBusy,
+	http.StatusGone:               ErrReplaced,
 	http.StatusConflict:           ErrTooManyOffers,
 }
 

@@ -22,6 +22,7 @@ const FAREWELLS = {
   disconnected: "Your connection was lost for too long, so your seat was freed.",
   empty: "The show has ended, as nobody was connected any more.",
   refused: "You have lost your seat, as this link no longer works.",
+  replaced: "Your seat is now used from another device or window.",
   failed: "You could not be connected, so your seat was given back.",
 };
 
@@ -208,7 +209,7 @@ function farewell(state) {
   closeDevices();
   ui.why.textContent = FAREWELLS[speaker.reason ?? state];
   ui.detail.textContent = state === "failed" || state === "refused" ? explain(speaker.error) : "";
-  ui.again.hidden = state !== "left" && state !== "failed";
+  ui.again.hidden = !["left", "failed", "replaced"].includes(state);
   if (state === "ended") Object.assign(ui.watch, { search: "?replay", textContent: "Watch the recording" });
   show(ui.over);
 }

@@ -96,10 +96,10 @@ export class Connection {
 
   /**
    * Connects when offerWithin says, and connects again whenever the connection fails, until close.
-   * @param {import("./control.js").Control} control @param {RTCConfiguration} configuration
+   * @param {(sdp: string) => Promise<{sdp: string}>} exchange Passes an offer to the relay. @param {RTCConfiguration} configuration
    * @param {() => void} lost Called when a connection is given up.
    */
-  async keep(control, configuration, lost) {
+  async keep(exchange, configuration, lost) {
     const turn = new Promise((done) => (this.#endWait = () => done(null)));
     for (let failures = 0; !this.#closed; await backOff(failures++, this.failure)) {
       try {
@@ -109,7 +109,7 @@ export class Connection {
         await peer.setLocalDescription({ type: "offer", sdp: offer });
         await turn; // The browser has made its certificate and its sockets meanwhile.
         if (this.#closed) break;
-        const { sdp } = await control.offer(this.post.node, peer.localDescription?.sdp ?? "");
+        const { sdp } = await exchange(peer.localDescription?.sdp ?? "");
         await peer.setRemoteDescription({ type: "answer", sdp });
         this.#answeredAt = performance.now();
         await connected(peer, sdp);

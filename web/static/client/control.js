@@ -17,6 +17,10 @@ export const HOST = 1;
 
 // A node that takes longer than this is passed over. The idempotency key makes that safe.
 const PATIENCE_MS = 3000;
+// After this long the next node is asked too, so that a join that meets a dead node still shows within 2 s.
+const HEDGE_MS = 600;
+// A longer list of nodes than this may be of several cells.
+const USUAL_NODES = 3;
 // Signaling is pinged every second, so this allows for one that TCP must send again.
 const SILENCE_MS = 2500;
 // A node that is short of CPU pings with the number of seconds that its next ping may take.
@@ -128,10 +132,11 @@ export class Control {
   /**
    * Passes an offer to a relay. It is tried once: after a failure, make a fresh one.
    * @param {string} relay @param {string} sdp
+   * @param {{client: string, again: boolean}} [from] Names the client, and says whether it has been connected to that relay before.
    * @returns {Promise<{relay: Post, sdp: string}>}
    */
-  offer(relay, sdp) {
-    return this.request("POST", `/v1/rooms/${this.room}/offers?relay=${encodeURIComponent(relay)}`, { relay, sdp }, 1);
+  offer(relay, sdp, from) {
+    return this.request("POST", `/v1/rooms/${this.room}/offers?relay=${encodeURIComponent(relay)}`, { relay, sdp, ...from }, 1);
   }
 
   /**
@@ -144,8 +149,7 @@ export class Control {
     for (let failures = 0; ; failures++) {
       const node = this.#node;
       try {
-        const response = await this.#fetch(path, headers, { method, body: JSON.stringify(body), signal: AbortSignal.timeout(PATIENCE_MS) });
-        return await response.json();
+        return await this.#hedge(path, headers, { method, body: JSON.stringify(body) });
       } catch (error) {
         if (isFinal(error)) throw error;
         this.#passOver(node);
@@ -153,6 +157,29 @@ export class Control {
         await backOff(failures, error);
       }
     }
+  }
+
+  /**
+   * Asks the present node, and the next too if that is silent for a while. The first definite answer counts.
+   * @param {string} path @param {Record<string, string>} headers @param {RequestInit} options
+   */
+  #hedge(path, headers, options) {
+    const first = this.#node;
+    let waiting = 0, timer = 0;
+    return new Promise((resolve, reject) => {
+      const ask = async (/** @type {number} */ node) => {
+        waiting++;
+        try {
+          resolve(await (await this.#fetch(node, path, headers, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) })).json());
+          if (waiting > 1 && this.#node === first) this.#node = node;
+        } catch (error) {
+          if (isFinal(error) || waiting === 1) reject(error);
+        }
+        waiting--;
+      };
+      ask(first);
+      if (this.#urls.length > 1) timer = setTimeout(() => ask(this.#after(first)), HEDGE_MS);
+    }).finally(() => clearTimeout(timer));
   }
 
   /**
@@ -194,7 +221,7 @@ export class Control {
     const silent = new AbortController();
     let watchdog = setTimeout(() => silent.abort(), 2 * SILENCE_MS);
     try {
-      const response = await this.#fetch(path, headers, { signal: AbortSignal.any([stop, silent.signal]) });
+      const response = await this.#fetch(this.#node, path, headers, { signal: AbortSignal.any([stop, silent.signal]) });
       const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
         clearTimeout(watchdog);
@@ -210,9 +237,9 @@ export class Control {
     }
   }
 
-  /** @param {string} path @param {Record<string, string>} headers @param {RequestInit} options */
-  async #fetch(path, headers, options) {
-    const response = await fetch(this.#urls[this.#node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
+  /** @param {number} node @param {string} path @param {Record<string, string>} headers @param {RequestInit} options */
+  async #fetch(node, path, headers, options) {
+    const response = await fetch(this.#urls[node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
     if (response.ok) return response;
     const { code, reason } = await response.json();
     // A proxy's error may be JSON too, and says nothing of the request.
@@ -222,11 +249,18 @@ export class Control {
 
   /** @param {number} node */
   #passOver(node) {
-    if (this.#node === node) this.#node = (node + 1) % this.#urls.length;
+    if (this.#node === node) this.#node = this.#after(node);
+  }
+
+  /** Returns the node to ask when one has failed. A cell can be lost whole, so a long list's halves take turns. @param {number} node */
+  #after(node) {
+    const [all, half] = [this.#urls.length, Math.ceil(this.#urls.length / 2)];
+    if (all <= USUAL_NODES) return (node + 1) % all;
+    return node < half ? (node + half) % all : (node - half + 1) % half;
   }
 }
 
 /** Returns 128 random bits as 32 hex digits. Unlike crypto.randomUUID, it also works on a page without HTTPS. */
-function randomText() {
+export function randomText() {
   return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

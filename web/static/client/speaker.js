@@ -2,7 +2,7 @@
 
 import { Activity, SELF } from "./activity.js";
 import { Connection } from "./connection.js";
-import { backOff, HOST, isFinal, Refusal } from "./control.js";
+import { backOff, HOST, isFinal, randomText, Refusal } from "./control.js";
 import { Devices } from "./devices.js";
 
 /**
@@ -55,10 +55,11 @@ const STRIKES = 2;
  * with a SeatEvent as its detail, for each change in the room's order.
  */
 export class Speaker extends EventTarget {
-  /** @type {"new" | "seated" | "left" | "kicked" | "ended" | "refused" | "failed"} */
+  /** @type {"new" | "seated" | "left" | "kicked" | "ended" | "refused" | "failed" | "replaced"} */
   state = "new";
   /**
    * Why the state is "refused", which is by signaling, or "failed", which is for want of a media connection.
+   * It is "replaced" once another client with our token has taken over our connections.
    * While the state is "seated", it is why we have none at the moment, and are trying again.
    * @type {import("./control.js").Failure | undefined}
    */
@@ -71,6 +72,7 @@ export class Speaker extends EventTarget {
   asking = [];
 
   #control;
+  #client = randomText();
   #devices = new Devices();
   /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
   #announced;
@@ -313,12 +315,17 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Post} post */
   #connect(post) {
     const connection = new Connection(post);
-    connection.keep(this.#control, this.#configuration, () => this.#lost(connection));
+    const exchange = (/** @type {string} */ sdp) => this.#control.offer(post.node, sdp, { client: this.#client, again: Boolean(this.#connectionTo(post)?.heardAt) });
+    connection.keep(exchange, this.#configuration, () => this.#lost(connection));
     return connection;
   }
 
   /** Handles the end of a connection, or of an attempt at one. @param {Connection} connection */
   #lost(connection) {
+    if (connection.failure?.code === "seated") {
+      this.error = connection.failure;
+      return this.#finish("replaced");
+    }
     if (connection.successor) connection.close(); // The two would replace each other's offers.
     if (this.#active === connection) this.#move(undefined);
     if (this.#active || this.state !== "seated" || !this.#connections.includes(connection)) return;
