@@ -79,7 +79,7 @@ func moveToAndFro(t *testing.T, firefox bool, engine room.Engine) {
 	c := startOpenManualCell(t, ledger.Relay).cell
 	id := c.openRoomOfThree(engine).ID
 	other := c.connectBare(id, c.seatNewGuest(id).Token, false)
-	go repeatEvery(t.Context(), 20*time.Millisecond, func() { other.sendAudio(uint32(time.Now().UnixMilli()*8), []byte(strings.Repeat("\xff", 160))) })
+	go keepCalling(t.Context(), 20*time.Millisecond, func() { other.sendAudio(uint32(time.Now().UnixMilli()*8), []byte(strings.Repeat("\xff", 160))) })
 
 	var out atomic.Bool
 	link := c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)

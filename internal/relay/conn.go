@@ -53,6 +53,7 @@ type conn struct {
 	formats     rtc.Formats
 	passive     bool             // the speaker waits for us to start DTLS
 	addr        netip.AddrPort   // where we send
+	source      netip.AddrPort   // where the last SRTP or SRTCP came from
 	checked     []netip.AddrPort // the addresses that have passed an ICE check, the latest last
 	hello       [][]byte         // the DTLS datagrams that have come while it is in the handshakeQueue
 	early       []rtc.Datagram   // SRTP that has overtaken the end of the handshake
@@ -147,7 +148,7 @@ func (c *conn) listens(now clock.Time) bool {
 // that the last one came from, so a change of network needs only an ICE check.
 func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
 	c.moveTo(from)
-	c.heard, c.proven = now, true
+	c.source, c.heard, c.proven = from, now, true
 	if c.handshake != nil {
 		c.handshake.Close()
 		c.handshake = nil

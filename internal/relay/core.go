@@ -235,7 +235,7 @@ func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	}
 	conn.checked = append(slices.DeleteFunc(conn.checked, func(a netip.AddrPort) bool { return a == d.Addr }), d.Addr)
 	if len(conn.checked) > maxAddresses {
-		i := slices.IndexFunc(conn.checked, func(a netip.AddrPort) bool { return a != conn.addr })
+		i := slices.IndexFunc(conn.checked, func(a netip.AddrPort) bool { return a != conn.addr && a != conn.source })
 		c.release(conn.checked[i], conn)
 		conn.checked = slices.Delete(conn.checked, i, i+1)
 	}
