@@ -20,6 +20,8 @@ func inOwnNetwork(t *testing.T) bool {
 		if _, err := labnet.Private(); err != nil {
 			t.Skip(err)
 		}
+		// There outgoing connections may have any port from 10,000 up, so they must be kept off those of freePorts.
+		check(os.WriteFile("/proc/sys/net/ipv4/ip_local_reserved_ports", []byte("17000-31499"), 0))
 		return true
 	}
 	for _, way := range labnet.Ways() {
