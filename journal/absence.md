@@ -47,7 +47,7 @@ the counts start again. With the default timeouts this delays nothing.
 
 - We first accepted that a cell cut off from speakers altogether, API included, could not be told from one that all had left. A cut of 100 s then
   freed every seat in four rooms. Now, if several rooms fall silent and no relay receives anybody, a control node waits for a request, or for its streams
-  to be closed. A cell with one room [still cannot tell](../docs/known-issues.md#a-cell-that-has-lost-its-uplink-may-still-time-speakers-out).
+  to be closed. A cell with one room cannot tell, and [now waits too](bugs/a-lost-uplink-ended-rooms.md).
 - Counts were kept by speaker. A guest who joined again at once was freed again 500 ms later, as no step had seen the seat empty. They are now kept by
   the version at which the seat was taken.
 - Each step used the reports of the poll before, which took the studio to 4.1 s. It now runs 100 ms after the poll.

@@ -51,7 +51,7 @@ func (s *server) guard(meantFor token.Role) func(huma.Context, func(huma.Context
 	return func(ctx huma.Context, next func(huma.Context)) {
 		c, refusal := s.authorize(ctx, meantFor)
 		if refusal == nil {
-			if !forwarded(ctx.Context()) { // Another cell's request shows nothing about this cell's uplink.
+			if c.Room != "" && !forwarded(ctx.Context()) { // Another cell's request shows nothing about this cell's uplink.
 				s.requested.Store(true)
 			}
 			connlimit.FromContext(ctx.Context()).Progress(connlimit.Anonymous)

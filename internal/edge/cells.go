@@ -33,7 +33,9 @@ type otherCells struct {
 	client *http.Client
 	known  atomic.Pointer[knownCells]
 	// files holds the answers that stay true. It forgets each soon after fetching it, so a deleted recording goes too.
-	files     *otter.Cache[string, answer]
+	files *otter.Cache[string, answer]
+	// windows holds the first segment of the live playlist that was last fetched for each room.
+	windows   *otter.Cache[room.ID, uint64]
 	playlists latestFetches
 	fetched   atomic.Int64
 }
@@ -49,6 +51,10 @@ func newOtherCells(bytes uint64, client *http.Client) *otherCells {
 		Weigher:          func(_ string, a answer) uint32 { return uint32(len(a.body[0])) },
 		ExpiryCalculator: otter.ExpiryWriting[string, answer](keepUnread),
 	})}
+	c.windows = otter.Must(&otter.Options[room.ID, uint64]{
+		MaximumSize:      maxUpstreamRequests,
+		ExpiryCalculator: otter.ExpiryWriting[room.ID, uint64](time.Minute),
+	})
 	c.known.Store(&knownCells{})
 	return c
 }
@@ -83,7 +89,10 @@ func (c *otherCells) upstreamOf(id room.ID) *upstream {
 }
 
 // A refusedUpstream carries an answer that must not be cached to all who waited for it.
-type refusedUpstream struct{ answer }
+type refusedUpstream struct {
+	answer
+	fetch int64 // which of otherCells.fetched it was
+}
 
 func (refusedUpstream) Error() string { return "the room's cell refused" }
 
@@ -91,34 +100,47 @@ func (refusedUpstream) Error() string { return "the room's cell refused" }
 // so a viewer cannot make us fetch the same thing twice.
 func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, error) {
 	path, due := string(r.room)+"/"+r.file, time.Duration(0)
+	first, live := c.windows.GetIfPresent(r.room)
+	listed := func(part feed.Part) bool { return part.Segment() >= first && part.Segment() <= first+2*window }
 	fetch := func() (answer, error) {
-		c.fetched.Add(1)
-		return u.fetch(path, due)
+		number := c.fetched.Add(1)
+		a, err := u.fetch(path, due, live)
+		if err == nil && a.status != http.StatusOK {
+			return a, refusedUpstream{a, number}
+		} else if err == nil && r.file == liveName {
+			c.windows.Set(r.room, mediaSequence(a.body[0]))
+		}
+		return a, err
 	}
-	switch _, _, isMedia := parseName(r.file); {
+	get := func() (answer, error) {
+		return c.files.Get(ctx, path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) { return fetch() }))
+	}
+	switch part, _, isMedia := parseName(r.file); {
 	case r.file == liveName && strings.Contains(r.query, "_HLS_"):
 		part, ok := parseReload(r.query)
 		if !ok {
 			return answer{}, errBadReload
 		}
 		path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
-		due = feed.SegmentDuration / feed.PartsPerSegment
+		due, live = feed.SegmentDuration/feed.PartsPerSegment, live && listed(part)
 	case r.file == liveName, r.file == replayName:
-		return c.playlists.get(path, fetch)
-	case !isMedia && r.file != initName:
+		get = func() (answer, error) { return c.playlists.get(path, fetch) }
+	case isMedia:
+		live = live && listed(part)
+	case r.file != initName:
 		return answer{}, errNoFile
 	}
-	a, err := c.files.Get(ctx, path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) {
-		a, err := fetch()
-		if err == nil && a.status != http.StatusOK {
-			err = refusedUpstream{a}
+	for before := c.fetched.Load(); ; {
+		a, err := get()
+		refused, ok := errors.AsType[refusedUpstream](err)
+		if !ok {
+			return a, err
 		}
-		return a, err
-	}))
-	if refused, ok := errors.AsType[refusedUpstream](err); ok {
-		return refused.answer, nil
+		// A fetch that began before this request may deny a file that has been announced since.
+		if refused.fetch > before || refused.status == http.StatusServiceUnavailable {
+			return refused.answer, nil
+		}
 	}
-	return a, err
 }
 
 // latestFetches shares the fetches of playlists that must be current. A fetch that is under way may return a

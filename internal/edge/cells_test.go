@@ -190,3 +190,54 @@ func TestALostCellsFeedsAreRefusedQuickly(t *testing.T) {
 		}
 	})
 }
+
+// delayAnswers holds up, on their way back, the answers to the URLs that have some text in them.
+func (o *origin) delayAnswers(homes map[string]*pipeListener, text string, delay time.Duration) {
+	mux := http.NewServeMux()
+	o.start(nil).serveOtherCells(mux, "1", func() error { return nil })
+	for _, l := range homes {
+		l.sick.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if mux.ServeHTTP(w, r); strings.Contains(r.URL.String(), text) {
+				time.Sleep(delay)
+			}
+		})))
+	}
+}
+
+func TestMadeUpRequestsForAnotherCellDelayNoLiveViewer(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, homes := twoCells(o)
+		u := far.others.upstreamOf("r")
+		u.live, u.other = make(chan struct{}, 32), make(chan struct{}, 16) // so that a small flood fills them
+		o.mix(4)
+		o.expect(get(far, "r/index.m3u8"), http.StatusOK, "1.1.m4s")
+		o.delayAnswers(homes, "9999", blockLimit) // as an edge holds misses in a flood
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range 40 {
+			for _, path := range []string{"guess9999-%d/index.m3u8", "r/9999%d.m4s", "r/index.m3u8?_HLS_msn=9999%d"} {
+				flood.Go(func() { get(far, fmt.Sprintf(path, i)) })
+			}
+		}
+		o.mix(2)
+		for _, path := range []string{"r/index.m3u8", "r/2.1.m4s", "r/index.m3u8?_HLS_msn=2"} {
+			if live := get(far, path); live.Code != http.StatusOK || live.took > 500*time.Millisecond {
+				t.Errorf("%s got %d after %v: %s", path, live.Code, live.took, live.Body)
+			}
+		}
+	})
+}
+
+func TestAnotherCellsEdgeNeverDeniesASegmentThatWasAnnounced(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, homes := twoCells(o)
+		o.mix(4)
+		o.delayAnswers(homes, "", 100*time.Millisecond)
+		go get(far, "r/2.m4s") // too early
+		time.Sleep(60 * time.Millisecond)
+		o.add()
+		o.add()
+		o.commit()
+		o.expect(get(far, "r/2.m4s"), http.StatusOK, "<4><5>")
+	})
+}

@@ -12,7 +12,6 @@ package edge
 import (
 	"context"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,12 +41,14 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.heads.leaderInReach = func() bool { return n.Ledger.Leader() != "" }
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
-	var serveOthers sync.Once
+	cellID := n.Stamp().Cell
+	feeds.serveOtherCells(n.Mesh.Mux, cellID, n.NotReady)
 	directoryRead, haveDirectory := context.WithCancel(ctx)
 	go ledger.WatchDirectory(ctx, n.Ledger, func(d ledger.Directory) {
-		defer haveDirectory()
-		if feeds.others.update(ctx, d); d.Self != "" {
-			serveOthers.Do(func() { feeds.serveOtherCells(n.Mesh.Mux, d.Self, n.NotReady) })
+		// After a recovery the ledger holds the directory of the empty cell that it was, until a control node replaces that.
+		if d.Self == cellID {
+			feeds.others.update(ctx, d)
+			haveDirectory()
 		}
 	})
 	go feeds.heads.follow(ctx)

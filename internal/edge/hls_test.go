@@ -119,6 +119,7 @@ func (o *origin) start(mesh *http.Client) *hls {
 		s.cache.saved.StopAllGoroutines()
 		s.downloads.layouts.known.StopAllGoroutines()
 		s.others.files.StopAllGoroutines()
+		s.others.windows.StopAllGoroutines()
 	})
 	return s
 }

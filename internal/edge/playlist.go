@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
+	"strconv"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -112,4 +114,12 @@ func appendPart(b []byte, profile feed.Profile, part feed.Part) []byte {
 
 func appendSegment(b []byte, segment uint64) []byte {
 	return fmt.Appendf(b, "#EXTINF:1.000,\n%d.m4s\n", segment)
+}
+
+// mediaSequence returns the first segment that a playlist of ours lists.
+func mediaSequence(playlist []byte) uint64 {
+	_, rest, _ := bytes.Cut(playlist, []byte("#EXT-X-MEDIA-SEQUENCE:"))
+	digits, _, _ := bytes.Cut(rest, []byte("\n"))
+	first, _ := strconv.ParseUint(string(digits), 10, 64) // Any number will do for one that is not ours.
+	return first
 }

@@ -22,7 +22,8 @@ const (
 	upstreamHeartbeat = 100 * time.Millisecond
 	upstreamSilence   = 3 * upstreamHeartbeat
 
-	// maxUpstreamRequests bounds the requests in flight to one cell. A watched room has two, whatever its audience.
+	// maxUpstreamRequests bounds the requests in flight to one cell for the live ends of its feeds. A watched room has two,
+	// whatever its audience. Anyone can make up other requests, so those have a bound of their own, of half that.
 	maxUpstreamRequests = 1 << 15
 	// upstreamRoutes is how many of a cell's edges we stay connected to: one in use, and a standby.
 	upstreamRoutes = 2
@@ -35,10 +36,10 @@ var errUpstreamBusy = errors.New("this edge has too many requests waiting at the
 // Our viewers cannot get away from a bad edge of that cell, since the next edge that they try may use it too. So we
 // leave it as a player would, but sooner: when it falls silent, answers 503, or is late.
 type upstream struct {
-	cell     ledger.Cell
-	client   *http.Client
-	inFlight chan struct{}
-	stop     context.CancelFunc
+	cell        ledger.Cell
+	client      *http.Client
+	live, other chan struct{} // the requests in flight
+	stop        context.CancelFunc
 
 	mu     sync.Mutex
 	routes []*route      // the one in use first
@@ -54,7 +55,8 @@ type route struct {
 
 // newUpstream keeps routes to a cell until ctx ends. It deals the cell's edges out to them at random, so no two use the same.
 func newUpstream(ctx context.Context, cell ledger.Cell, client *http.Client) *upstream {
-	u := &upstream{cell: cell, client: client, inFlight: make(chan struct{}, maxUpstreamRequests), added: make(chan struct{})}
+	u := &upstream{cell: cell, client: client, added: make(chan struct{})}
+	u.live, u.other = make(chan struct{}, maxUpstreamRequests), make(chan struct{}, maxUpstreamRequests/2)
 	ctx, u.stop = context.WithCancel(ctx)
 	var dealt [upstreamRoutes][]string
 	for i, edge := range rand.Perm(len(cell.Edges)) {
@@ -177,10 +179,14 @@ type attempt struct {
 
 // fetch returns the cell's answer for a path under /live/, which a healthy edge may hold back for up to due.
 // If the edge in use fails or is late, it asks the standby too. Whichever answers first is used from then on.
-func (u *upstream) fetch(path string, due time.Duration) (answer, error) {
+func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, error) {
+	inFlight := u.other
+	if live {
+		inFlight = u.live
+	}
 	select {
-	case u.inFlight <- struct{}{}:
-		defer func() { <-u.inFlight }()
+	case inFlight <- struct{}{}:
+		defer func() { <-inFlight }()
 	default:
 		return answer{}, errUpstreamBusy
 	}

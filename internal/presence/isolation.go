@@ -6,7 +6,8 @@ import "kiteline.dev/kiteline/internal/clock"
 type Conditions struct {
 	// LedgerAvailable says that the ledger's writes are reaching this node.
 	LedgerAvailable bool
-	// Requested says that an API request has arrived since the last step.
+	// Requested says that a request with a room's token has arrived since the last step. The operator's
+	// prove nothing, since a monitor or the application may be on our side of the uplink.
 	Requested bool
 	// Signaling says that some speaker has a signaling stream open at this node.
 	Signaling bool
@@ -20,9 +21,9 @@ type isolation struct {
 	received, requested, signaled clock.Time
 }
 
-// suspect takes one step's observations, and reports whether the speakers of several rooms are
+// suspect takes one step's observations, and reports whether some speakers are
 // disconnected, no relay receives anybody, and nothing else has come from outside since.
-func (i *isolation) suspect(now clock.Time, c Conditions, receiving bool, roomsAffected int) bool {
+func (i *isolation) suspect(now clock.Time, c Conditions, receiving, disconnected bool) bool {
 	if receiving || i.received == 0 {
 		i.received = now
 	}
@@ -33,7 +34,8 @@ func (i *isolation) suspect(now clock.Time, c Conditions, receiving bool, roomsA
 		i.signaled = now
 	}
 	// A client that exits closes its stream, which shows that it could reach us. The
-	// relays report the same exit up to Silence + MaxReportAge later.
-	closed := !c.Signaling && i.received.Sub(i.signaled) <= Silence+MaxReportAge
-	return roomsAffected > 1 && !receiving && i.requested < i.received && !closed
+	// relays report the same exit up to Silence + MaxReportAge later. A stream that closes
+	// long after the silence began may only have timed out.
+	closed := !c.Signaling && i.received.Sub(i.signaled).Abs() <= Silence+MaxReportAge
+	return disconnected && !receiving && i.requested < i.received && !closed
 }

@@ -125,7 +125,7 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 		}
 	}
 	t.rooms = rooms
-	if t.isolation.suspect(now, c, receiving, len(out.Disconnected)) || !c.LedgerAvailable {
+	if t.isolation.suspect(now, c, receiving, len(out.Disconnected) > 0) || !c.LedgerAvailable {
 		t.outage, out.Expired = now, nil
 	}
 	return out

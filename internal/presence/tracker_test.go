@@ -204,6 +204,21 @@ func TestWhenEveryRoomFallsSilentNothingCountsWithoutASignFromOutside(t *testing
 	}
 }
 
+func TestTheOnlyRoomWaitsForASignFromOutsideToo(t *testing.T) {
+	r := newRig(t, defaults)
+	r.conditions = Conditions{LedgerAvailable: true, Signaling: true}
+	r.expect(time.Minute)
+	r.silence(room.Host, guest)
+	for _, report := range r.reports {
+		report.Receiving, report.Expecting = false, false
+	}
+	r.expect(15 * time.Minute)
+	r.conditions.Signaling = false // The kernel has given the streams up.
+	r.expect(time.Hour)
+	r.conditions.Requested = true
+	r.expect(2*time.Minute, "leave 1 after 1m0s", "leave 2 after 1m0s")
+}
+
 // BenchmarkStep is one control node's work for one interval, decoding included, in a
 // cell of 20,000 rooms of which some have a disconnected speaker.
 func BenchmarkStep(b *testing.B) {
