@@ -34,8 +34,8 @@ export class Connection {
   #peer;
   /** What is pending on the peer. Firefox never settles that once the peer is closed. @type {Set<(value: undefined) => void>} */
   #pending = new Set();
-  /** For each track of a slot, its receiver, and the speaker whom its last frame named. @type {Map<MediaStreamTrack, {receiver: RTCRtpReceiver, speaker?: number}>} */
-  #sources = new Map();
+  /** The slots' receivers, each with the speaker whom its last frame named. @type {{slot: number, receiver: RTCRtpReceiver, speaker?: number, plays?: boolean}[]} */
+  #sources = [];
   #openedAt = 0;
   #counts = { bytes: 0, answers: 0 };
   #lipSync = new LipSync();
@@ -132,7 +132,7 @@ export class Connection {
     // All the slots are agreed now, so a change of seats needs no new offer.
     const receivers = Array.from({ length: SLOTS }, () => KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver));
     this.slots = receivers.map((pair) => new MediaStream(pair.map(({ track }) => track)));
-    this.#sources = new Map(receivers.flat().map((receiver) => [receiver.track, { receiver }]));
+    this.#sources = receivers.flatMap((pair, slot) => pair.map((receiver) => ({ slot, receiver })));
     this.#counts = { bytes: 0, answers: 0 };
     [this.#openedAt, this.#answeredAt] = [performance.now(), Infinity];
     return (this.#peer = peer);
@@ -154,21 +154,28 @@ export class Connection {
   }
 
   /**
-   * Silences and blanks each slot's tracks unless they carry the speaker who is named for it. A relay that is out of touch
-   * with the ledger may have another in that seat, so each packet names its speaker as a CSRC. Reports whether anything changed.
+   * Lets each slot play only the speaker who is named for it. A relay that is out of touch with the ledger may have
+   * another in that seat, so each packet names its speaker as a CSRC. Reports whether anything has changed.
    * @param {(number | undefined)[]} speakers By slot.
    */
   playOnly(speakers) {
     let changed = false;
-    this.slots.forEach((stream, slot) => {
-      for (const track of stream.getTracks()) {
-        const source = this.#sources.get(track);
-        if (source && speakers[slot]) source.speaker = latestSource(source.receiver) ?? source.speaker;
-        const plays = Boolean(speakers[slot]) && source?.speaker === speakers[slot];
-        if (track.enabled !== plays) [track.enabled, changed] = [plays, true];
-      }
-    });
+    for (const source of this.#sources) {
+      const { slot, receiver } = source, { track } = receiver;
+      if (speakers[slot]) source.speaker = latestSource(receiver) ?? source.speaker;
+      const plays = Boolean(speakers[slot]) && source.speaker === speakers[slot];
+      if (plays === source.plays) continue;
+      [source.plays, changed] = [plays, true];
+      // Audio names its speaker only while it is being played out, and video that is disabled would flash black.
+      if (track.kind === "audio") track.enabled = plays;
+      else this.slots[slot][plays ? "addTrack" : "removeTrack"](track);
+    }
     return changed;
+  }
+
+  /** Whether playOnly has let a slot's audio or video through. @param {number} slot @param {"audio" | "video"} kind */
+  plays(slot, kind) {
+    return this.#sources.some((source) => source.plays && source.slot === slot && source.receiver.track.kind === kind);
   }
 
   /** Starts to send, opening with a keyframe, or with null stops. @param {MediaStream | null} media */

@@ -22,7 +22,7 @@ import { Devices } from "./devices.js";
  * @property {boolean} disconnected Nothing has come from them for 3 s. They keep the seat for a minute.
  * @property {boolean} undecodable We get no video of them, as we have no codec in common.
  * @property {boolean} cannotSeeUs They get no video of us, for the same reason.
- * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
+ * @property {MediaStream | null} stream Null while the seat is muted or we are not connected. It has a video track once that is known to be theirs.
  */
 
 // The relay that we send to sends something at least every 60 to 90 ms. This is several
@@ -172,7 +172,7 @@ export class Speaker extends EventTarget {
       const self = seat === own;
       const slot = self ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
       // Media that arrives outranks signaling, which may be down while a speaker returns or turns their camera on.
-      const [audible, visible] = self ? [true, true] : ["audio", "video"].map((kind) => this.#active?.slots[slot]?.getTracks().some((track) => track.kind === kind && track.enabled) ?? false);
+      const [audible, visible] = [self || Boolean(this.#active?.plays(slot, "audio")), self || Boolean(this.#active?.plays(slot, "video"))];
       const disconnected = this.#disconnected.includes(speaker) && !((audible || visible) && this.#activity.receiving.has(slot));
       const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
       return {
