@@ -101,6 +101,10 @@ type Token struct {
 	Token string `json:"token"`
 }
 
+// RecoveredVersion is that of the State with which the webhook is told that a recovery has ended a room. The room's
+// own version was lost, so this is later than any. It is the largest whole number that JavaScript reads exactly.
+const RecoveredVersion = 1<<53 - 1
+
 // A Delivery is the body of a webhook: what has happened in one room since the
 // last that was accepted. One may come twice; versions tell which events are new.
 type Delivery struct {

@@ -208,6 +208,7 @@ func (s *server) work(ctx context.Context) {
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}
+	wg.Go(func() { s.tellOfRecovery(ctx) })
 	wg.Go(func() { s.passOnHealth(ctx) })
 	wg.Wait()
 }

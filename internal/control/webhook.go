@@ -11,10 +11,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -73,15 +75,25 @@ type backoff struct {
 	failures int
 }
 
-func (s *server) callWebhook(ctx context.Context) {
+func (s *server) newWebhook() *webhook {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxDeliveries, maxDeliveries
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	w := &webhook{
+	return &webhook{
 		server: s, client: &http.Client{Transport: transport, Timeout: deliveryTimeout, CheckRedirect: stay},
 		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
 	}
+}
+
+func (s *server) isFirst() bool {
+	s.cell.Open()
+	defer s.cell.Close()
+	return s.cell.IsFirst(s.name)
+}
+
+func (s *server) callWebhook(ctx context.Context) {
+	w := s.newWebhook()
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
 	for tick := time.Tick(deliveryInterval); ; {
@@ -97,17 +109,48 @@ func (s *server) callWebhook(ctx context.Context) {
 				w.behind[id] = backoff{}
 			}
 		}
-		s.cell.Open()
-		first := s.cell.IsFirst(s.name)
-		s.cell.Close()
 		err := w.finish(ctx)
-		if first {
+		if s.isFirst() {
 			err = cmp.Or(w.start(ctx), err)
 		}
 		if err != nil {
 			slog.Warn("the webhook is behind, and will be tried again", "err", err)
 		}
 	}
+}
+
+// tellOfRecovery tells of the rooms that a recovery has ended, until none is left or ctx ends.
+// A recovery restarts every node, so no more can come while this one runs.
+func (s *server) tellOfRecovery(ctx context.Context) {
+	w := s.newWebhook()
+	for passes := 0; clock.Sleep(ctx, retry.BackoffUpTo(maxDeliveryBackoff, passes)); passes++ {
+		untold, err := ledger.Untold(ctx, s.ledger)
+		if err == nil && len(untold) == 0 {
+			return
+		}
+		for ids := range slices.Chunk(slices.Collect(maps.Keys(untold)), ledger.RoomsPerTxn) {
+			if err == nil && s.isFirst() {
+				err = w.tellEnds(ctx, ids, untold)
+			}
+		}
+	}
+}
+
+// tellEnds tells of some rooms' ends, and strikes off those that were accepted. With no webhook, all are.
+func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[room.ID][]ledger.Op) error {
+	accepted := make([]ledger.Txn, len(ids))
+	var posts sync.WaitGroup
+	for i, id := range ids {
+		posts.Go(func() {
+			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
+			if w.config.Webhook == "" || w.deliver(ctx, ended, ledger.Told{Rev: 1}) == nil {
+				accepted[i].Then = strikeOff[id]
+			}
+		})
+	}
+	posts.Wait()
+	_, _, err := ledger.DoEach(ctx, w.ledger, accepted)
+	return err
 }
 
 // start begins a delivery for each room that is due, and forgets those that are up to date.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -236,6 +237,9 @@ func Vacate(r Room, seats room.Seats) Txn {
 func Retire(id room.ID, only ...Compare) Txn {
 	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id))}}
 }
+
+// TellFor is how long an ended room keeps its state while the webhook has not accepted its end.
+const TellFor = time.Hour
 
 // toldKey holds the version of a room's seats that the webhook has accepted.
 func toldKey(id room.ID) string { return "told/" + string(id) }

@@ -24,6 +24,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -67,6 +68,8 @@ type recovery struct {
 	force, dryRun bool
 	out           io.Writer
 
+	// untold are the rooms whose end the webhook is to be told of.
+	untold []room.ID
 	// rebuilt is the ledger's new identity, once run has succeeded.
 	rebuilt ledger.Identity
 }
@@ -98,6 +101,9 @@ func (r *recovery) run(ctx context.Context) error {
 
 	if err = r.listStores(ctx); err == nil {
 		err = r.closeWriters(ctx, inv)
+	}
+	if err == nil {
+		err = r.write(ctx, func(ctx context.Context) error { return ledger.ListUntold(ctx, r.kv, identity.Lineage, r.untold) })
 	}
 	if err == nil {
 		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, Salts: r.salts()}
@@ -133,11 +139,26 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 	case r.dryRun:
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
+		r.untold = untold(recordings)
 		if root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()))); err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
 		}
 	}
 	return inv, root, err
+}
+
+// untold returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying.
+func untold(recordings []*recording) (ids []room.ID) {
+	var lost clock.Time
+	for _, r := range recordings {
+		lost = max(lost, r.head.End())
+	}
+	for _, r := range recordings {
+		if !r.head.Ended || lost.Sub(r.head.End()) < ledger.TellFor {
+			ids = append(ids, r.room)
+		}
+	}
+	return ids
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

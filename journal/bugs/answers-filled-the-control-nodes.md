@@ -11,7 +11,8 @@ of disk, in 70 s.
 that is made also writes the seats, as before: usually 1 to 2 KB, and some tens of KB in a room that is filled with the longest names and
 1,000 invitations. Budgets count in fixed minutes, so that they need no list.
 
-**Cost.** Format 3. The lists of format 2 are still read. A change writes three keys where it wrote one. A caller can make two minutes'
+**Cost.** With the longest names asking and leaving 100 times a second in 25 rooms, a node levelled off at 560 MB of memory and about
+400 MB of disk, and another change took 10 to 50 ms (one run of 4 minutes). Format 3. The lists of format 2 are still read. A change writes three keys where it wrote one. A caller can make two minutes'
 budget of changes around the end of one minute. TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld writes its fixture in the new layout.
 
 **Test.** `TestOneRoomCannotFillTheControlNodes` in e2e. `TestARefusalWritesAFewHundredBytesWhateverItsRoomRemembers`,

@@ -22,8 +22,6 @@ const (
 	// EndedRetention is how long an ended room keeps its state, so that every speaker
 	// and every node hears of its end.
 	EndedRetention = 30 * time.Second
-	// webhookTimeout is how long it keeps that while the webhook has not accepted its end.
-	webhookTimeout = time.Hour
 )
 
 // A Planner records the nodes' states in the ledger, and keeps every room on nodes that are up.
@@ -187,7 +185,7 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
-			if p.webhook && now.Sub(e.at) < webhookTimeout {
+			if p.webhook && now.Sub(e.at) < ledger.TellFor {
 				only = append(only, ledger.IsTold(r.ID, r.SeatsVersion))
 			}
 			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)
