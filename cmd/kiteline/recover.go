@@ -23,6 +23,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	cell := up.Command{Dir: c.Dir, Port: c.Port, Flag: c.nodeFlags()}
 	return cell.Maintain(ctx, c.Cell, func(ctx context.Context, layout up.Layout) error {
 		c.SecretFile, c.Join, c.Store = layout.SecretFile, layout.Join, layout.Stores
+		c.S3 = up.S3Of(c.Cell, c.S3)
 		return c.Command.Run(ctx)
 	})
 }

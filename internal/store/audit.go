@@ -214,7 +214,12 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		return err // Fetching a pack only to refuse it would load the other stores for nothing.
 	}
 	data, err := a.peers.Fetch(ctx, id)
-	if err != nil {
+	if _, unreadable := pack.Contents(id, data); errors.Is(err, bucket.ErrNoCopy) && unreadable == nil && !a.stock.isDamaged(id) {
+		// The entries that are sound need their copies all the same.
+		defer a.eraser.invalidate(pack.ShelfOf(id))
+		defer a.check(id)
+		return errors.Join(err, save(id, data))
+	} else if err != nil {
 		return err
 	}
 	if err := save(id, data); err != nil {

@@ -113,35 +113,46 @@ func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *shelfSumma
 			return err
 		}
 	}
-	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool { return seq < from })
-	tables := make([][]room.ID, len(seqs))
-	unread := inParallel(len(seqs), func(i int) (err error) {
-		tables[i], err = e.roomsIn(ctx, shelf.Pack(seqs[i]))
+	var ids []feed.PackID
+	for _, seq := range seqs {
+		if seq >= from {
+			ids = append(ids, shelf.Pack(seq))
+		}
+	}
+	kept, err := e.erasePacks(ctx, ids, known)
+	if err == nil {
+		d.packs, d.rooms = packs, slices.Sorted(slices.Values(slices.Concat(known, kept)))
+	}
+	return err
+}
+
+// erasePacks takes the deleted rooms out of some packs, and returns the others that they hold, but for the known.
+func (e *eraser) erasePacks(ctx context.Context, ids []feed.PackID, known []room.ID) (kept []room.ID, _ error) {
+	tables := make([][]room.ID, len(ids))
+	unread := inParallel(len(ids), func(i int) (err error) {
+		tables[i], err = e.roomsIn(ctx, ids[i])
 		return err
 	})
 	rooms := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...))))
 	gone, kept, err := e.splitDeleted(ctx, slices.DeleteFunc(rooms, func(id room.ID) bool { return has(known, id) }))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isGone := func(id room.ID) bool { return gone[id] }
-	unerased := inParallel(len(seqs), func(i int) error {
+	unerased := inParallel(len(ids), func(i int) error {
 		if !slices.ContainsFunc(tables[i], isGone) {
 			return nil
 		}
-		size, err := e.storage.erase(ctx, shelf.Pack(seqs[i]), isGone)
+		size, err := e.storage.erase(ctx, ids[i], isGone)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("erase deleted recordings from pack %s: %w", shelf.Pack(seqs[i]), err)
+			return fmt.Errorf("erase deleted recordings from pack %s: %w", ids[i], err)
 		}
 		return e.pace.WaitN(ctx, size)
 	})
-	if err := cmp.Or(unread, unerased); err != nil {
-		return err
+	if err = cmp.Or(unread, unerased); err == nil && len(gone) > 0 {
+		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", ids[0])
 	}
-	if d.packs, d.rooms = packs, slices.Sorted(slices.Values(slices.Concat(known, kept))); len(gone) > 0 {
-		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", shelf.Pack(shelf.First))
-	}
-	return nil
+	return kept, err
 }
 
 func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error) {
@@ -191,10 +202,12 @@ func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool
 		return 0, err
 	}
 	defer buf.Release()
-	erased, _, err := pack.Erase(id, buf.Data, gone)
-	if err != nil {
-		d.check(id)
-		return len(buf.Data), err
+	erased, _, damage := pack.Erase(id, buf.Data, gone)
+	if damage != nil {
+		defer d.check(id)
+	}
+	if erased == nil {
+		return len(buf.Data), damage
 	}
 	return len(buf.Data), d.disk.Replace(id, erased)
 }

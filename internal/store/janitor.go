@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -20,6 +22,10 @@ import (
 // mixer sent after their time. S3 charges for each request, so it is seldom.
 const revisitAfter = time.Hour
 
+// lookAgainAfter is when a pack that was erased is read again. S3 may carry out a PUT of its
+// earlier bytes long after the sender has given that up.
+var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
+
 // A janitor is a store in a cell whose packs are in S3, which keeps copies and
 // finds rot by itself. What is left is to settle, collect and erase, and no feed
 // waits for that.
@@ -28,6 +34,9 @@ type janitor struct {
 	s3      *bucket.S3
 	visits  map[uint64]*visit
 	started time.Time
+
+	mu     sync.Mutex
+	erased map[time.Time][]feed.PackID // by when to read them again
 }
 
 // A visit is what a janitor knows of one writer.
@@ -42,12 +51,13 @@ func janitorDuties(n *node.Node) (duties, error) {
 	if err != nil {
 		return duties{}, err
 	}
-	j, recordings := &janitor{kv: n.Ledger, s3: s3}, catalog.New(s3.Read)
+	j, recordings := &janitor{kv: n.Ledger, s3: s3, erased: map[time.Time][]feed.PackID{}}, catalog.New(s3.Read)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
+	eraser := newEraser(n.Ledger, recordings, j, n.Log)
 	return duties{
-		chores: []chore{tidy, newEraser(n.Ledger, recordings, j, n.Log).erase},
+		chores: []chore{tidy, eraser.erase, func(ctx context.Context) error { return j.lookAgain(ctx, eraser) }},
 		bucket: s3, catalog: recordings,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
@@ -116,11 +126,37 @@ func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) 
 	}
 	erased, left, err := pack.Erase(id, data, gone)
 	switch {
-	case err != nil:
+	case erased == nil:
+		return len(data), err
 	case left:
 		err = j.s3.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{erased}})
 	default:
 		err = j.s3.Delete(ctx, id)
 	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, wait := range lookAgainAfter {
+		due := time.Now().Add(wait).Truncate(round)
+		j.erased[due] = append(j.erased[due], id)
+	}
 	return len(data), err
+}
+
+// lookAgain erases the packs that are due once more, if they have come back.
+func (j *janitor) lookAgain(ctx context.Context, e *eraser) error {
+	j.mu.Lock()
+	batches := maps.Clone(j.erased)
+	j.mu.Unlock()
+	for due, ids := range batches {
+		if time.Now().Before(due) {
+			continue
+		}
+		if _, err := e.erasePacks(ctx, ids, nil); err != nil {
+			return err
+		}
+		j.mu.Lock()
+		delete(j.erased, due)
+		j.mu.Unlock()
+	}
+	return nil
 }

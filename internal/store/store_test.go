@@ -268,6 +268,36 @@ func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
 	}
 }
 
+// A backup is a single copy, and nothing scrubs it.
+func TestAPackWhoseOnlyCopyIsDamagedIsCopiedAndErasedAllTheSame(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(1)
+	c.converge(three)
+	c.rot(0, 0, 0) // in the room "first"
+	for i := range c.stores {
+		c.start(i, []string{c.stores[0].dir, t.TempDir(), t.TempDir()}[i], Config{})
+	}
+	c.stores[0].check(c.refs[0].Pack)
+	holding := func() (count int) {
+		for _, m := range c.stores {
+			_, _ = m.auditor.audit(t.Context()), m.eraser.erase(t.Context())
+			if data, _ := os.ReadFile(m.disk.Path(c.refs[0].Pack)); bytes.Contains(data, []byte("part 0")) {
+				count++
+			}
+		}
+		return count
+	}
+	if count := holding(); count != 3 {
+		t.Errorf("the sound entry has %d copies", count)
+	}
+	if c.delete("last"); holding() > 0 || c.holders(c.refs[0].Pack) > 0 {
+		t.Error("the deleted room is still in the pack, or the damage no longer shows")
+	}
+	c.delete("first")
+	holding()
+	c.converge(three)
+}
+
 func TestAFullStoreRepairsADamagedPack(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(2)

@@ -216,11 +216,33 @@ func (c *Command) planCell(cl *cell, cellName string, peers []string) (join []st
 	}
 	for _, p := range cl.processes[first:] {
 		p.args = append(p.args, "--join", strings.Join(join, ","))
+		if bucket := S3Of(cellName, c.s3For(p.role)); bucket != "" {
+			p.args = append(p.args, "--s3", bucket)
+		}
 		if p.role == ledger.Control && len(peers) > 0 {
 			p.args = append(p.args, "--cell", cellName, "--peer", strings.Join(peers, ","))
 		}
 	}
 	return join
+}
+
+// s3For returns the bucket that a role's nodes were given, or "".
+func (c *Command) s3For(role ledger.Role) string {
+	bucket := os.Getenv("KITELINE_S3")
+	for _, flag := range flagsFor(role, c.Flag...) {
+		if value, ok := strings.CutPrefix(flag, "--s3="); ok {
+			bucket = value
+		}
+	}
+	return bucket
+}
+
+// S3Of returns a cell's own place in the bucket that all cells of a folder were given, if there is one.
+func S3Of(cellName, bucket string) string {
+	if bucket == "" || cellName == room.DefaultCell {
+		return bucket
+	}
+	return strings.TrimSuffix(bucket, "/") + "/cell-" + cellName
 }
 
 // flagsFor returns those of the given flags that go to a role.

@@ -35,7 +35,7 @@ func (d *Disks) List(ctx context.Context, store ledger.Node, shelf pack.Shelf) (
 var ErrNoCopy = errors.New("every store has answered")
 
 // Fetch returns a whole pack, verified. If every copy is damaged, it puts one
-// together from the entries that are sound in each.
+// together from the entries that are sound in each. If that fails too, it returns the best that it has beside the error.
 func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
 	line, _ := d.lineUp(id)
 	var best []byte
@@ -53,5 +53,5 @@ func (d *Disks) Fetch(ctx context.Context, id feed.PackID) ([]byte, error) {
 		}
 		failures = errors.Join(failures, err)
 	}
-	return nil, fmt.Errorf("no store has a sound copy of pack %s now: %w", id, errors.Join(failures, conclusion))
+	return best, fmt.Errorf("no store has a sound copy of pack %s now: %w", id, errors.Join(failures, conclusion))
 }

@@ -37,6 +37,7 @@ type S3 struct {
 	client         minio.Core
 	bucket, prefix string
 	writes, reads  *patience
+	watchdog       *watchdog
 }
 
 // OpenS3 returns a node's way to the bucket that its flags name.
@@ -68,7 +69,7 @@ func dialS3(n *node.Node) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--s3: %w", err)
 	}
-	s := &S3{client: *client}
+	s := &S3{client: *client, watchdog: newWatchdog()}
 	s.bucket, s.prefix, _ = strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
 	return s, nil
 }
@@ -91,10 +92,12 @@ func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
 			"X-Amz-Checksum-Crc32c": base64.StdEncoding.EncodeToString(order.AppendUint32(nil, feed.Checksum(data))),
 		},
 	}
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
-		_, err := s.client.PutObject(ctx, s.bucket, s.key(pk.ID), bytes.NewReader(data), int64(len(data)), "", "", options)
+		_, err := insist(ctx, s.watchdog, func(ctx context.Context) (minio.UploadInfo, error) {
+			return s.client.PutObject(ctx, s.bucket, s.key(pk.ID), bytes.NewReader(data), int64(len(data)), "", "", options)
+		})
 		return err == nil, err
 	})
 	return s.explain("write", pk.ID, err)
@@ -130,8 +133,10 @@ func (s *S3) Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 }
 
 func (s *S3) get(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
-	defer cancel()
+	return insist(ctx, s.watchdog, func(ctx context.Context) ([]byte, error) { return s.getOnce(ctx, id, span) })
+}
+
+func (s *S3) getOnce(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
 	var options minio.GetObjectOptions
 	options.Set("Range", span)
 	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(id), options)
@@ -182,6 +187,8 @@ func (s *S3) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
 		if after = key; err == nil && key == s.key(id) {
 			shelf := pack.ShelfOf(id)
 			shelves, after = append(shelves, shelf), s.key(shelf.Pack(shelf.First+pack.ShelfSize-1))
+		} else if folder, _, nested := strings.Cut(strings.TrimPrefix(key, root), "/"); nested && len(folder) != len("0123456789abcdef") {
+			after = root + folder + "0" // It is no writer's, and '0' follows '/'.
 		}
 	}
 }

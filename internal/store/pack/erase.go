@@ -8,27 +8,30 @@ import (
 // Erase returns a pack without the entries of the rooms that are gone. Each gives
 // way to as many zeros, with no label, so that the others' Refs still hold. It
 // also reports whether any entry is left; if none is, the pack is only an empty
-// table. It refuses a damaged pack, and changes data.
+// table. It changes data.
+//
+// An entry that is damaged and not erased stays damaged, and is reported beside the result. If the table is damaged, there is no result.
 func Erase(id feed.PackID, data []byte, gone func(room.ID) bool) (erased []byte, left bool, err error) {
-	if err := Verify(id, data); err != nil {
+	entries, err := Contents(id, data)
+	if err != nil {
 		return nil, false, err
 	}
-	entries, _ := Contents(id, data)
 	b := NewBuilder(id)
 	for _, e := range entries {
 		if e.Kind == Erased || gone(e.Room) {
 			clear(Slice(data, e.Ref))
-			e.Label = Label{Kind: Erased}
+			b.Add(Label{Kind: Erased}, Slice(data, e.Ref))
 		} else {
+			b.add(e.Label, Slice(data, e.Ref), e.Ref.CRC)
 			left = true
 		}
-		b.Add(e.Label, Slice(data, e.Ref))
 	}
 	if !left {
 		b = NewBuilder(id)
 	}
 	chunks := b.Finish().Chunks
-	return append(data[:b.Size()], chunks[len(chunks)-1]...), left, nil
+	erased = append(data[:b.Size()], chunks[len(chunks)-1]...)
+	return erased, left, Verify(id, erased)
 }
 
 // Holes returns the runs of a pack that have been erased, which need take no space.

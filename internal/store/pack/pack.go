@@ -87,7 +87,11 @@ func NewBuilder(id feed.PackID) *Builder {
 
 // Add appends an entry. The caller must not change data while the pack is in use.
 func (b *Builder) Add(label Label, data []byte) feed.Ref {
-	ref := feed.Ref{Pack: b.pack.ID, Offset: uint32(b.size), Size: uint32(len(data)), CRC: feed.Checksum(data)}
+	return b.add(label, data, feed.Checksum(data))
+}
+
+func (b *Builder) add(label Label, data []byte, crc uint32) feed.Ref {
+	ref := feed.Ref{Pack: b.pack.ID, Offset: uint32(b.size), Size: uint32(len(data)), CRC: crc}
 	b.pack.Chunks = append(b.pack.Chunks, data)
 	b.size += len(data)
 
