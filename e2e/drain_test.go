@@ -61,3 +61,14 @@ func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 	second.start()
 	c.node("edge-0").awaitUnready("has taken this node's name")
 }
+
+//e2e:cores 2
+func TestASecondStoreOfThreeIsNotDrainedBesideTheFirst(t *testing.T) {
+	c := startManualCell(t)
+	c.recordShow(1)
+	must(c.operator.Drain(t.Context(), "store-0"))
+	if _, err := c.operator.Drain(t.Context(), "store-1"); api.CodeOf(err) != api.Unsafe && c.node("store-0").running() {
+		t.Errorf("the second drain gives %v", err)
+	}
+	eventually(t, "store-0 to exit", func() bool { return !c.node("store-0").running() })
+}

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -93,5 +95,17 @@ func TestTheWatchPageDoesNotReplayAShowThatEndedWhileItsEdgeWasDown(t *testing.T
 	b.until(`badge.textContent === "ENDED" && feed.ended`)
 	if played := eval[float64](b, "return since"); played > 6 {
 		t.Errorf("the page played %.1f s more, though it was under 4 s from the show's end", played)
+	}
+}
+
+//e2e:cores 3
+func TestTheWatchPageOfAControlNodePlaysTheFeed(t *testing.T) {
+	c := startManualCell(t)
+	openBrowser(t, fmt.Sprintf("%s/watch/%s", c.API[0], c.openShow(1))).noteViewing()
+
+	page := must(http.Get(c.API[0] + "/static/studio.html"))
+	defer page.Body.Close()
+	if !strings.Contains(page.Header.Get("Content-Security-Policy"), "frame-ancestors") {
+		t.Error("the studio can be framed under its file's name")
 	}
 }

@@ -26,6 +26,7 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Dire
 	files := http.FileServerFS(embedded)
 	mux.HandleFunc("GET /static/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // other sites may import the client
+		w.Header().Set("Content-Security-Policy", policy)  // the pages are here too
 		files.ServeHTTP(w, r)
 	})
 	// A page learns from us where else to turn. Were that in its link, whoever

@@ -26,7 +26,9 @@ type setup struct {
 	Flag     []string `placeholder:"ROLE=FLAG" sep:"none" help:"Give every node of a role one more flag, as in control=--admission=off."`
 	Dir      string   `type:"path" help:"Where to put the nodes' disks while they run. By default, with the temporary files."`
 	Kiteline string   `type:"path" placeholder:"FILE" help:"The binary to test. By default, the one beside this one."`
-	Loopback bool     `help:"Do without network namespaces, and so without cut and degrade."`
+	// Loopback needs no namespaces, and saves 460 ns a send. It is off because no link can then be cut or degraded. Turn it on where the
+	// kernel grants no namespaces. See journal/faults-from-outside.md.
+	Loopback bool `help:"Do without network namespaces, and so without cut and degrade."`
 }
 
 func (s setup) options() (opts lab.Options, err error) {

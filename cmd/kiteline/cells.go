@@ -67,6 +67,9 @@ func (c *cellUndrainCmd) Run(ctx context.Context) error {
 
 type cellRemoveCmd struct {
 	namedCell
+	// AbandonRecordings and Force retire a cell without the checks. There is no gain to measure. They are off because the service then
+	// stops serving what the cell holds. Turn on the first for recordings that nobody needs, and the second for a cell that is lost.
+	// See journal/one-service.md.
 	AbandonRecordings bool `env:"-" help:"Remove it although it has recordings. Only its own edges will serve them."`
 	Force             bool `env:"-" help:"Remove it without asking it, as when it is lost. Whatever rooms and recordings it has leave the service."`
 }

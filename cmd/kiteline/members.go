@@ -129,7 +129,9 @@ type nodeForceQuorumCmd struct {
 	patiently
 	Join       []string `required:"" placeholder:"HOST:PORT" help:"The control nodes, as in their --join. One that is running is enough."`
 	SecretFile string   `required:"" type:"path" help:"The file with the cell's secret."`
-	Yes        bool     `env:"-" help:"Accept the risks without being asked."`
+	// Yes lets a script force a quorum. There is no gain to measure. It is off because that may lose the last writes. Turn it on only
+	// after a person has read the risks. See journal/changing-the-members.md.
+	Yes bool `env:"-" help:"Accept the risks without being asked."`
 }
 
 func (c *nodeForceQuorumCmd) Run(ctx context.Context) error {

@@ -55,15 +55,23 @@ type Config struct {
 	Cell string   `group:"Several cells" placeholder:"NAME" help:"The cell's name in its service, which begins its rooms' ids: up to 15 lowercase letters, digits and hyphens. By default, the name that it has already, or main."`
 	Peer []string `group:"Several cells" placeholder:"HOST:PORT" help:"A control node of the service that this cell is to join. It is needed until the cell has joined, and harmless afterwards."`
 
+	// NodeRooms makes admission the same on any hardware, which gains no capacity. It is off because one count fits neither rooms of
+	// different sizes nor unequal nodes. Turn it on for tests, or when all rooms are alike. journal/admission.md has the default's reasons.
 	NodeRooms int    `placeholder:"N" help:"The most rooms on any one relay or mixer. By default, that is worked out from their cores and what their rooms are seen to cost."`
 	Admission string `enum:"on,off" default:"on" help:"With off, nothing is refused for lack of capacity. That is only for finding out what a cell can carry."`
 
 	presence.Timeouts
 
-	Webhook    string   `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
+	// Webhook tells an application of every room's events without a stream for each. The gain was not measured. It is off because it needs
+	// a receiver, and ended rooms wait for that. Turn it on when there is one. See journal/signaling.md.
+	Webhook string `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
+	// TURN reaches speakers whose network blocks both UDP and TCP to the relays. How many that is was not measured, and no journal entry
+	// covers it. It is off because it needs servers of the operator's. Turn it on for speakers behind strict firewalls.
 	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
 	TURNSecret string   `name:"turn-secret" and:"turn" help:"The secret from which the TURN servers check credentials (coturn's static-auth-secret). Best given in the environment."`
 
+	// TrustedProxies gives each viewer behind a proxy limits of their own. The gain was not measured. It is off because anybody can
+	// forge the header. Turn it on when the API is behind proxies, and name only those. See journal/callers.md.
 	TrustedProxies []netip.Prefix `placeholder:"CIDR" help:"The proxies in front of the API, whose X-Forwarded-For is believed. Viewers who share the audience's token are told apart by their addresses."`
 }
 

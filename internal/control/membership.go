@@ -132,6 +132,25 @@ func (c nodeSnapshot) mayDrain(n ledger.Node) *api.Error {
 	return nil
 }
 
+// mayDrainStore refuses a drain that would wait for ever for another, which would wait for it.
+// Otherwise it returns the compares that keep that true.
+func (c nodeSnapshot) mayDrainStore(n ledger.Node) (unchanged []ledger.Compare, _ *api.Error) {
+	var draining []string
+	for _, store := range c.nodes {
+		if store.Role != ledger.Store {
+			continue
+		}
+		unchanged = append(unchanged, ledger.Unchanged(ledger.NodeKey(store.Name), store.Rev))
+		if store.State == ledger.Draining {
+			draining = append(draining, store.Name)
+		}
+	}
+	if others := len(unchanged) - 1; others-len(draining) < min(bucket.Quorum, others) {
+		return nil, refuse(api.Unsafe, "%s is draining, and too few stores would be left without %s too; drain one at a time, or add a store", draining[0], n.Name)
+	}
+	return unchanged, nil
+}
+
 func errChanging() *api.Error {
 	return refuse(api.Unsafe, "the ledger's members are being changed; wait until `kiteline node members` shows that done, "+
 		"or cancel it by demoting the node that is joining, or adding the one that is leaving")
@@ -268,8 +287,11 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], e
 		if n.Drain = true; n.State != ledger.Down {
 			n.State = ledger.Draining
 		}
-		if refusal = c.mayDrain(n); refusal == nil {
-			mark := ledger.SetState(n, n.State)
+		mark := ledger.SetState(n, n.State)
+		if refusal = c.mayDrain(n); n.Role == ledger.Store && !s.onS3 {
+			mark.If, refusal = c.mayDrainStore(n)
+		}
+		if refusal == nil {
 			refusal = s.commit(ctx, c, mark.If, mark.Then...)
 		}
 	}

@@ -38,6 +38,9 @@ const (
 
 // Config is a mixer's own settings.
 type Config struct {
+	// NoCodecSandbox lets real rooms run where there is no seccomp. Its gain in CPU was not measured: six cameras took 0.19 cores
+	// without the sandbox and 0.23 with it, in different runs. It is off because an exploit of the decoder could then read the
+	// cell's secret. Turn it on only for speakers whom you trust. See journal/codec-sandbox.md.
 	NoCodecSandbox bool `help:"Run the video codec without its sandbox, where there is none, as on macOS. Only for speakers whom you trust."`
 }
 

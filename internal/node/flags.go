@@ -16,26 +16,34 @@ import (
 
 // Flags are the settings that every role has.
 type Flags struct {
-	Name       string     `required:"" help:"This node's name, unique in the cell, such as relay-0."`
-	Zone       string     `help:"The failure domain that the node is in. By default, one of its own."`
-	Site       string     `placeholder:"NAME" help:"Where the node is, such as a city. A room that names a site gets a relay there."`
-	Dir        string     `type:"path" help:"The node's own folder. By default, data/NAME."`
-	Listen     string     `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
-	Advertise  string     `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
-	Port       int        `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P for heartbeats to a control node; P and up, one for each of a relay's cores."`
-	Join       []string   `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger. They are the members of a new cell; later, one current member is enough to find the rest. A control node that is not a member serves the API only."`
-	SecretFile string     `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
-	TLSCert    string     `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API or the feeds over HTTPS with this PEM certificate chain. A renewed file is picked up within a minute."`
-	TLSKey     string     `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
-	PublicURL  string     `placeholder:"URL" help:"Where the public reaches a control node or an edge, if that is not at its advertised address: its name in the certificate, a proxy, or a CDN."`
-	DebugAddr  string     `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz, /metrics and /debug/pprof here, in the clear. Keep it private."`
-	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
-	Seams      string     `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
+	Name       string   `required:"" help:"This node's name, unique in the cell, such as relay-0."`
+	Zone       string   `help:"The failure domain that the node is in. By default, one of its own."`
+	Site       string   `placeholder:"NAME" help:"Where the node is, such as a city. A room that names a site gets a relay there."`
+	Dir        string   `type:"path" help:"The node's own folder. By default, data/NAME."`
+	Listen     string   `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
+	Advertise  string   `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
+	Port       int      `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P for heartbeats to a control node; P and up, one for each of a relay's cores."`
+	Join       []string `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger. They are the members of a new cell; later, one current member is enough to find the rest. A control node that is not a member serves the API only."`
+	SecretFile string   `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
+	// TLSCert keeps tokens secret, and gives the HTTP/2 that Apple's players need. It is off because it needs a certificate. Turn it on
+	// unless a proxy ends TLS. Its cost was not measured; HTTP/2 does without the faster path of journal/edge-lane.md.
+	TLSCert   string `name:"tls-cert" type:"path" and:"tls" placeholder:"FILE" help:"Serve the API or the feeds over HTTPS with this PEM certificate chain. A renewed file is picked up within a minute."`
+	TLSKey    string `name:"tls-key" type:"path" and:"tls" placeholder:"FILE" help:"The certificate's private key."`
+	PublicURL string `placeholder:"URL" help:"Where the public reaches a control node or an edge, if that is not at its advertised address: its name in the certificate, a proxy, or a CDN."`
+	// DebugAddr gives metrics, profiles, and the readiness of every role. It is off because it has no authentication. Turn it on in
+	// production, at a private address. Its cost was not measured, and no journal entry covers it.
+	DebugAddr string     `placeholder:"HOST:PORT" help:"Serve /healthz, /readyz, /metrics and /debug/pprof here, in the clear. Keep it private."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	// Seams lets a test step the wall clock, which nothing outside the process can do. It gains a user nothing, so it is off, and is
+	// for the lab alone. See journal/faults-from-outside.md.
+	Seams string `type:"path" hidden:"" help:"For fault tests: a file that steps this node's wall clock."`
 
 	Machine      string  `group:"Capacity" placeholder:"NAME" help:"The machine that the node runs on. Nodes on one machine share its CPUs and its link, and fail together. By default, the kernel's boot ID."`
 	LinkMbps     float64 `group:"Capacity" placeholder:"N" help:"What the machine's network link carries in each direction, in Mbit/s. By default, the speed of the physical interface that the node listens on, or no limit if the kernel does not know it."`
 	RoomsPerCore float64 `group:"Capacity" placeholder:"N" help:"How many standard rooms of six keep one core of this relay or mixer completely busy. By default, it measures that at its first start."`
 
+	// S3 leaves copies and repair to the service. No gain was measured. It is off because it needs a service, and has been tried only
+	// against Ceph. Turn it on, before a cell's first start, if you have one and no disks to spare. See journal/cost-of-saving.md.
 	S3       string `name:"s3" env:"KITELINE_S3" group:"S3 in place of disks" placeholder:"URL" help:"Keep the feeds in this bucket, as in https://HOST/BUCKET/PREFIX. Give it to every node but the relays, with credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in ~/.aws, or by the machine's role."`
 	S3Region string `name:"s3-region" env:"KITELINE_S3_REGION" group:"S3 in place of disks" default:"us-east-1" help:"The bucket's region (${default})."`
 

@@ -15,6 +15,8 @@ import (
 
 // EtcdFlags name an etcd that the operator runs, in place of the embedded one.
 type EtcdFlags struct {
+	// Etcd uses a cluster that the operator already runs. No gain was measured. It is off because relays and mixers must then follow every
+	// room, which cost each 5.5 MB at 4,000 rooms. Turn it on, before a cell's first start, if policy demands it. See journal/shares.md.
 	Etcd       []string `placeholder:"HOST:PORT" help:"Keep the ledger in this etcd, and embed none. List every member. The control nodes of --join still keep the time."`
 	EtcdPrefix string   `default:"/kiteline/" help:"What all of the cell's keys start with in that etcd (${default}). Each cell needs its own."`
 	EtcdCA     string   `name:"etcd-ca" type:"path" placeholder:"FILE" help:"The PEM authority of that etcd's certificates. Without it, nodes speak to etcd in the clear."`

@@ -28,9 +28,13 @@ type Command struct {
 	S3         string   `name:"s3" env:"KITELINE_S3" placeholder:"URL" help:"The cell's bucket, in place of --store."`
 	S3Region   string   `name:"s3-region" env:"KITELINE_S3_REGION" default:"us-east-1" help:"The bucket's region (${default})."`
 
-	DryRun bool          `help:"Report what would be recovered, and change nothing."`
-	Force  bool          `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
-	Wait   time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
+	// DryRun shows what a recovery would keep and lose. It is off because the command's job is to rebuild. Turn it on for a first run,
+	// which reads as much as the real one. See journal/recovery.md.
+	DryRun bool `help:"Report what would be recovered, and change nothing."`
+	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
+	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
+	Force bool          `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
+	Wait  time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
 	node.EtcdFlags `group:"An etcd of your own"`
 }

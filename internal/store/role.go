@@ -31,7 +31,9 @@ import (
 
 // Config holds the store's own flags.
 type Config struct {
-	KeepFree  float64       `default:"2" placeholder:"PERCENT" help:"Refuse media once less than this much of the file system's bytes or inodes is free (${default})."`
+	KeepFree float64 `default:"2" placeholder:"PERCENT" help:"Refuse media once less than this much of the file system's bytes or inodes is free (${default})."`
+	// Retention frees 367 MB on each of three disks for every hour of a standard room. It is off because a deletion cannot be undone.
+	// Turn it on when recordings need not outlive a known time. See journal/deleting-recordings.md.
 	Retention time.Duration `placeholder:"DURATION" help:"Delete each recording this long after its room ended, such as 720h. By default nothing is deleted. The shortest setting of any store holds for the cell."`
 }
 

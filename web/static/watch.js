@@ -8,7 +8,8 @@ const replay = new URLSearchParams(location.search).has("replay");
 const source = `/live/${room}/${replay ? "replay" : "index"}.m3u8`;
 
 // Every edge serves the same URLs, so the player need not know when we change.
-const edges = [...new Set([location.origin, ...cell.edges])];
+// A control node serves this page too, but no feed.
+const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
 let edge = 0;
 
 // A blocked reload is answered within a second. The buffer allows for one more.

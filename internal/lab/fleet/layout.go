@@ -19,8 +19,10 @@ type Layout struct {
 	Stores int    `placeholder:"N" help:"Machines for stores in each cell."`
 	Edges  int    `placeholder:"N" help:"With --apart=viewers, machines for edges in each cell, and as many for their viewers."`
 	Apart  string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
-	Share  bool   `help:"If machines are short, let control nodes, mixers and stores share what the others leave. This is for rehearsals."`
-	Port   int    `default:"7000" help:"The first port to use on each machine (${default}). Each node takes 128."`
+	// Share fits a plan on fewer machines; the saving was not measured. It is off because shared machines spoil the figures. Turn it on
+	// for a rehearsal. See journal/one-command-a-machine.md.
+	Share bool `help:"If machines are short, let control nodes, mixers and stores share what the others leave. This is for rehearsals."`
+	Port  int  `default:"7000" help:"The first port to use on each machine (${default}). Each node takes 128."`
 }
 
 // What one machine is given, by profile. The network is the limit before the cores are: docs/lab.md has the figures.
