@@ -60,15 +60,20 @@ func (c *cell) wantServed(id room.ID, announced [][]byte) {
 	}
 }
 
-// wantKickHeld checks, for some seconds, that no control node shows a kicked speaker as invited.
-func (c *cell) wantKickHeld(id room.ID, who room.Speaker) {
-	c.t.Helper()
-	if within(8*time.Second, func() bool {
+// showsInvited reports whether a control node shows a speaker as invited, within some time.
+func (c *cell) showsInvited(id room.ID, who room.Speaker, limit time.Duration) bool {
+	return within(limit, func() bool {
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		defer cancel()
 		r, err := c.operator.Room(ctx, id)
 		return err == nil && r.State.Admits(who)
-	}) {
+	})
+}
+
+// wantKickHeld checks, for some seconds, that no control node shows a kicked speaker as invited.
+func (c *cell) wantKickHeld(id room.ID, who room.Speaker) {
+	c.t.Helper()
+	if c.showsInvited(id, who, 8*time.Second) {
 		c.t.Errorf("the API shows speaker %d as invited, after their kick was acknowledged", who)
 	}
 }

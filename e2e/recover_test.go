@@ -20,15 +20,13 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
-
-// mostSegmentsLost is the 2 s that a recovery may take from a room that was live.
-const mostSegmentsLost = 2
 
 // runRecover runs `kiteline recover`, and returns all that it printed.
 func runRecover(t *testing.T, args ...string) (string, error) {
@@ -49,12 +47,12 @@ func (c *manualCell) recover(flags ...string) (string, error) {
 type recordings map[room.ID][][]byte
 
 // checkRecovered checks that a room which was live has ended with the segments that were
-// announced, less 2 s at most, and returns them.
+// announced, and returns them.
 func (c *cell) checkRecovered(id room.ID, before [][]byte) [][]byte {
 	c.t.Helper()
 	c.awaitEnded(id)
 	after := c.announced(id)
-	if len(after) < len(before)-mostSegmentsLost {
+	if len(after) < len(before) {
 		c.t.Errorf("room %s had %d segments, and has %d after the recovery", id, len(before), len(after))
 	}
 	if common := min(len(before), len(after)); !slices.EqualFunc(before[:common], after[:common], bytes.Equal) {
@@ -62,6 +60,29 @@ func (c *cell) checkRecovered(id room.ID, before [][]byte) [][]byte {
 	}
 	c.checkRecording(id, len(after))
 	return after
+}
+
+// checkKickHolds checks that a recovered room has all the segments that were announced before a kick,
+// and that the guest is in no part that starts after it.
+func (c *cell) checkKickHolds(id room.ID, announced int, guest room.Speaker, kicked time.Time) {
+	c.t.Helper()
+	segments := c.announced(id)
+	if len(segments) < announced {
+		c.t.Errorf("%d segments were announced before the kick, and %d are recovered", announced, len(segments))
+	}
+	if half, ok := tryDownload(c.file(id, fmt.Sprint(len(segments), ".0.m4s"))); ok {
+		segments = append(segments, half)
+	}
+	var reader synthetic.Reader
+	for _, part := range synthetic.Split(slices.Concat(segments...)) {
+		frames := must(reader.Read(part)).Frames
+		for _, frame := range frames {
+			present := slices.ContainsFunc(frame.Inputs, func(in synthetic.Input) bool { return in.Seat == int(guest-room.Host) })
+			if late := frames[0].At.UTC().Sub(kicked); present && late >= 0 {
+				c.t.Fatalf("the guest is in a part that starts %v after their kick", late)
+			}
+		}
+	}
 }
 
 // checkWhole checks that rooms which had ended are exactly as they were.
@@ -201,10 +222,11 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 
 	before := c.announced(kicked)
 	kickBehindTheStores(2, stores[:2]...)
+	kickedAt := time.Now()
 	announced, _ := c.segments(kicked)
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
-	eventually(t, "a whole fenced segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })
+	eventually(t, "a whole uncommitted segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })
 	wipe(controls...)
 	startNodes(append(controls, stores[2])...)
 	stores[2].awaitLog("refusing the ledger")
@@ -218,9 +240,8 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	}
 	mustRecover()
 	awaitReady(c.nodes...)
-	if kept[kicked] = c.checkRecovered(kicked, before); len(kept[kicked]) > announced || len(kept[kicked]) < announced-mostSegmentsLost {
-		t.Errorf("%d segments were announced before the kick, and %d are recovered", announced, len(kept[kicked]))
-	}
+	kept[kicked] = c.checkRecovered(kicked, before)
+	c.checkKickHolds(kicked, announced, 2, kickedAt)
 	c.checkWhole(kept)
 	c.awaitUnserved(deleted)
 	eventually(t, "every store to erase the deleted recording", func() bool { return !c.onDisks([]byte(deleted)) })
@@ -298,12 +319,13 @@ func (c *cell) recoverOnS3(s3 ceph, kept recordings, deleted room.ID) {
 		check(s3.gateway.Signal(syscall.SIGSTOP))
 		time.Sleep(2 * time.Second)
 		must(c.operator.Change(t.Context(), live, room.Kick, 2))
+		kickedAt := time.Now()
 		announced, _ := c.segments(live)
 		for _, dir := range controls {
 			check(syscall.Kill(c.pid(filepath.Base(dir)), syscall.SIGSTOP))
 		}
 		check(s3.gateway.Signal(syscall.SIGCONT))
-		eventually(t, "a whole fenced segment to be saved", func() bool { return s3.savedParts(live).Segment() > uint64(announced) })
+		eventually(t, "a whole uncommitted segment to be saved", func() bool { return s3.savedParts(live).Segment() > uint64(announced) })
 		c.stop()
 		// On S3 no node needs its disk, so the bucket is the only witness.
 		for _, dir := range must(filepath.Glob(filepath.Join(c.dir, "*-?"))) {
@@ -317,9 +339,8 @@ func (c *cell) recoverOnS3(s3 ceph, kept recordings, deleted room.ID) {
 		}
 		c.start()
 		c.checkWhole(kept)
-		if kept[live] = c.checkRecovered(live, before); len(kept[live]) > announced {
-			t.Errorf("%d segments were announced before the kick, and %d are recovered", announced, len(kept[live]))
-		}
+		kept[live] = c.checkRecovered(live, before)
+		c.checkKickHolds(live, announced, 2, kickedAt)
 		c.awaitUnserved(deleted)
 	}
 	if out, err := runRecover(t, "--dir", c.dir); err == nil || !strings.Contains(out, "nothing to recover") {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -231,6 +232,7 @@ type application struct {
 	announced recordings // of the rooms that it has not tried to delete
 	deleted   []room.ID
 	rooms     int
+	since     time.Time // The shows that began before are forgotten.
 }
 
 func (c *cell) startApplication() *application {
@@ -251,6 +253,7 @@ func (c *cell) startApplication() *application {
 
 // runShow asks for a room under one key until it opens or a second has passed, since a refusal is remembered.
 func (a *application) runShow(ctx context.Context, key string, erase bool) {
+	began := time.Now()
 	var created api.CreatedRoom
 	if !within(time.Second, func() (ok bool) { created, ok = a.tryOpen(key); return ok }) {
 		return
@@ -268,6 +271,9 @@ func (a *application) runShow(ctx context.Context, key string, erase bool) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if began.Before(a.since) {
+		return
+	}
 	if a.rooms++; !erase {
 		a.announced[created.ID] = segments
 	} else if err == nil {
@@ -333,4 +339,69 @@ func TestAForcedLedgerThatTheStoresRefuseIsNotServed(t *testing.T) {
 	app := c.startApplication()
 	c.mustRecover("--wait", "8s")
 	app.told()
+}
+
+// The operator follows docs/operating.md: a backup, a recovery after the loss of the control disks, and one after the loss of all.
+//
+//e2e:cores 3
+func TestTheRunbooksRestoreACellUnderItsApplication(t *testing.T) {
+	c := startManualCell(t)
+	app := c.startApplication()
+	kept, deleted := recordings{}, []room.ID(nil)
+	hear := func() {
+		announced, gone := app.told()
+		maps.Copy(kept, announced)
+		deleted = append(deleted, gone...)
+	}
+	recoverAndCheck := func() {
+		c.node("control-0").awaitUnready("kiteline recover")
+		time.Sleep(3 * time.Second) // The application goes on asking.
+		must(c.recover("--dry-run"))
+		c.mustRecover()
+		hear()
+		for id, segments := range kept {
+			c.wantServed(id, segments)
+		}
+		for _, id := range deleted {
+			c.awaitUnserved(id)
+		}
+	}
+
+	hear()
+	c.loseLedger()
+	recoverAndCheck()
+
+	hear()
+	time.Sleep(3 * time.Second) // The third copies are made.
+	backup := c.backUpStore(c.node("store-0"))
+	c.restore(backup)
+	app.mu.Lock()
+	app.announced, app.deleted, app.rooms, app.since = recordings{}, nil, 0, time.Now() // A backup keeps nothing that came after it.
+	app.mu.Unlock()
+	recoverAndCheck()
+}
+
+// The control disks are lost and the mixer dies, just after a segment is announced. One room has no part yet.
+//
+//e2e:cores 2
+func TestARecoveryKeepsTheLastSegmentAndTheNewestRoom(t *testing.T) {
+	c := startManualCell(t)
+	id := c.openShow(1)
+	c.letRun(id, 3)
+	whole, _ := c.segments(id)
+	download(t, c.file(id, fmt.Sprintf("index.m3u8?_HLS_msn=%d&_HLS_part=1", whole+1)))
+	killNodes(c.node("mixer-0"))
+	newest, opened := c.tryOpen("newest") // Control has yet to miss the mixer.
+	killNodes(c.ofRole(ledger.Control)...)
+
+	c.loseLedger()
+	c.node("mixer-0").start()
+	c.mustRecover()
+	c.awaitEnded(id)
+	if len(c.announced(id)) < whole+2 {
+		t.Errorf("segment %d was announced, and is lost", whole+1)
+	}
+	if again := c.openWithKey("newest"); opened && again.Code != api.KeyReused {
+		t.Errorf("the key of room %s gives %+v", newest.ID, again)
+	}
 }

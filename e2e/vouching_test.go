@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -247,8 +249,52 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick(t *testing.T) {
 	c.wantKickHeld(id, 2)
 }
 
-// snapshotAndKick copies the control disks just after a witness has renewed its stamp, kicks speaker 2, and kills every node.
-func (c *manualCell) snapshotAndKick(id room.ID, witness *manualNode) (copies []string) {
+// The same, but the nodes that stood in for the stores come back on new folders.
+//
+//e2e:cores 3
+func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *testing.T) {
+	bug := knownbug.Expect(t, "A restore of the control disks can undo a change that was made while the stores were down")
+	c := startManualCell(t)
+	id, others := c.openShow(3), c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)
+	killNodes(c.ofRole(ledger.Store)...)
+	copies := c.snapshotAndKick(id, c.node("mixer-0"))
+	wipeNodes(others...)
+	startNodes(append(others, c.ofRole(ledger.Store)...)...)
+	coldStartOn(c.ofRole(ledger.Control), copies...)
+	if c.showsInvited(id, 2, 30*time.Second) {
+		bug.Errorf("the API shows the speaker as invited, after their kick was acknowledged")
+	}
+}
+
+// A snapshot of the control disks is a moment older than a part's commit, and the cell then loses power.
+//
+//e2e:cores 3
+func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A restore of the control disks to under a second before can change a feed's last parts")
+	c := startManualCell(t)
+	id := c.openShow(1)
+	c.letRun(id, 2)
+	stores := c.ofRole(ledger.Store)
+	killNodes(stores...) // They then renew their stamps at the same time.
+	startNodes(stores...)
+	awaitReady(c.nodes...)
+	c.letRun(id, 3)
+	copies := c.snapshot(stores[0])
+	hint := regexp.MustCompile(`PRELOAD-HINT:.*URI="(.*?)"`).FindSubmatch(download(t, c.file(id, "index.m3u8")))
+	next := c.file(id, string(hint[1]))
+	announced := download(t, next)
+	killNodes(c.nodes...)
+
+	startNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
+	coldStartOn(c.ofRole(ledger.Control), copies...)
+	var served []byte
+	if within(15*time.Second, func() (ok bool) { served, ok = tryDownload(next); return ok }) && !bytes.Equal(served, announced) {
+		bug.Errorf("%s is served with other bytes", hint[1])
+	}
+}
+
+// snapshot copies the control disks just after a witness has renewed its stamp.
+func (c *manualCell) snapshot(witness *manualNode) (copies []string) {
 	controls := c.ofRole(ledger.Control)
 	for _, n := range controls { // The reserves would only make the copies slow.
 		check(os.RemoveAll(filepath.Join(n.dir, "ledger", "reserve")))
@@ -264,6 +310,12 @@ func (c *manualCell) snapshotAndKick(id room.ID, witness *manualNode) (copies []
 		copies = append(copies, copyDir(c.t, n.dir))
 	}
 	signalNodes(syscall.SIGCONT, controls...)
+	return copies
+}
+
+// snapshotAndKick takes a snapshot, kicks speaker 2, and kills every node.
+func (c *manualCell) snapshotAndKick(id room.ID, witness *manualNode) (copies []string) {
+	copies = c.snapshot(witness)
 	must(c.operator.Change(c.t.Context(), id, room.Kick, 2))
 	killNodes(c.nodes...)
 	return copies

@@ -3,6 +3,7 @@
 **The rule.** Only a positive record counts. A recording is what its furthest *committed* head says, and mixers save a copy of
 that head, a *checkpoint*, with each room's next parts. A recording is deleted only if a *tombstone* says so, and that is in the
 stores before the deletion is acknowledged. Nothing is erased, collected or cut short because something else is absent.
+The last parts of a live room, which no checkpoint covers yet, come from [proposals](bugs/recover-dropped-the-last-announced-parts.md).
 
 ## The problem
 
@@ -30,12 +31,10 @@ room pays a larger share.
 
 `BenchmarkRecovery` recovers 5,000 rooms from 20,000 packs of 100 rooms each in 1.7 s, from the page cache, over TLS, on a shared
 machine. On real disks the seeks will set the pace: one for each pack, shared among the stores. We have not measured that. Memory
-follows the number of rooms, plus one bit for each part.
+follows the number of rooms.
 
 ## Choices within it
 
-- **The check that a recording is whole uses the tables alone.** Following each index would take one read for every 8 parts, where
-  the tables take one for up to 100. The price is that a lost part goes unreported if a refused part with its number survives.
 - **No pack is void after a recovery.** A restored ledger's voids cannot be trusted, since a store that was restored with it
   may have given up packs that were committed later. A pack that is on no store is listed as missing, which silences the alert
   and deletes nothing.

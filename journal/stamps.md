@@ -3,7 +3,7 @@
 **The rule.** Each process writes a ledger key that no other process ever writes, its *mark*, with every write and at
 least once a second. It saves the mark's revision in its folder, with the cell's name, the ledger's lineage and the
 format: its *stamp*. Every transaction compares the mark. A ledger that lacks it is another cell's or an older copy, and
-the node obeys nothing until its own ledger is back. A starting node also checks the stores' stamps, or the S3 bucket's.
+the node obeys nothing until its own ledger is back. After a cold start the stores, or the S3 bucket, must also [vouch](bugs/a-restored-ledger-was-served.md) for the ledger.
 
 ## The problem
 
@@ -54,6 +54,5 @@ proves that the room was opened, so a ledger that has never held it now answers 
 
 ## Where it ends
 
-- A running node notices the loss of any of its own writes. A restarted one has a mark that is up to a second old, and so does a
-  running edge, which only reads. A copy that is less than a second older than the ledger that it replaces can pass.
+- A running node notices the loss of any of its own writes, and the stores that of [any acknowledged change](bugs/a-short-rollback-undid-a-kick.md). Otherwise a mark is up to a second old.
 - If the stores' disks are restored together with the control disks, and every other node has a new folder, nothing remembers the later state.

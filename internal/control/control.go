@@ -112,6 +112,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
+	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: s.admission.Capacity, Opened: s.hasOpened,
@@ -170,7 +171,8 @@ type server struct {
 
 	catalog     *catalog.Catalog
 	deleter     *catalog.Deleter
-	lastCatalog atomic.Pointer[ledger.Catalog] // that the batcher has seen
+	register    func(context.Context, room.ID) error // See [catalog.Registrar].
+	lastCatalog atomic.Pointer[ledger.Catalog]       // that the batcher has seen
 
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
@@ -201,6 +203,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
+	s.register = func(context.Context, room.ID) error { return nil }
 	return s
 }
 

@@ -59,6 +59,9 @@ func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom) (ap
 	if refusal := s.open(ctx, r); refusal != nil {
 		return api.CreatedRoom{}, refusal
 	}
+	if err := s.register(ctx, r.Room); err != nil {
+		return api.CreatedRoom{}, refuse(api.Unavailable, "%v; ask again with the same %s", err, api.KeyHeader)
+	}
 	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})
 	return api.CreatedRoom{Room: described, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil
 }

@@ -27,6 +27,7 @@ import "fmt"
 //	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
 //	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
 //	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, and tokens in signaling.
+//	   - in packs, the head that each commit proposes.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -175,6 +175,24 @@ func LastExits(ctx context.Context, kv KV, ids []room.ID, known []int64) (exits 
 	return exits, nil
 }
 
+// ExitRevs is the revisions alone of [LastExits], which takes a plain read.
+func ExitRevs(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error) {
+	for batch := range slices.Chunk(ids, HeadsPerTxn) {
+		gets := make([]Op, len(batch))
+		for i, id := range batch {
+			gets[i] = Get(ExitKey(id))
+		}
+		res, err := kv.Do(ctx, Txn{Then: gets})
+		if err != nil {
+			return nil, fmt.Errorf("read the exits of %d rooms: %w", len(batch), err)
+		}
+		for _, got := range res.Ops {
+			revs = append(revs, got.Entry().Rev)
+		}
+	}
+	return revs, nil
+}
+
 // lastExit decodes the reads of a room's exit and seats, if they were made. Seats that do not decode permit no part.
 func lastExit(reads []Result) (exit LastExit) {
 	if len(reads) == 2 {

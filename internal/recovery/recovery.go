@@ -2,7 +2,7 @@
 // every control disk was lost or rolled back.
 //
 // It believes only positive records. A recording is what its furthest committed head
-// says, so a part that was saved and then refused stays out. A recording is deleted only
+// says, or the head that its mixer last proposed to commit. A recording is deleted only
 // if a tombstone says so. Recovery adds packs and never changes or removes one, and its
 // last step alone makes the ledger usable, so it can be interrupted and run again.
 package recovery

@@ -79,7 +79,7 @@ func (c *cell) Write(_ context.Context, p pack.Pack) error {
 	if c.format1 {
 		b := pack.NewBuilder(p.ID)
 		for _, e := range must(pack.Contents(p.ID, data)) {
-			if e.Kind == pack.Checkpoint || e.Kind == pack.Tombstone {
+			if e.Kind == pack.Checkpoint || e.Kind == pack.Proposal || e.Kind == pack.Tombstone {
 				e.Label = pack.Label{Kind: pack.Erased}
 			}
 			b.Add(e.Label, pack.Slice(data, e.Ref))
@@ -216,7 +216,7 @@ func eventful(t *testing.T) *cell {
 
 func (c *cell) wantEventful() {
 	c.Helper()
-	const want = "cataloged=abcdefghijklmnopqrst deleted=deleted ended=ab live=abcd kicked=abcd other=unknown"
+	const want = "cataloged=abcdefghijklmnopqrst deleted=deleted ended=ab live=abcdef kicked=abcd other=unknown"
 	if got := c.feeds("cataloged", "deleted", "ended", "live", "kicked", "other"); got != want {
 		c.Errorf("recovered %s\nwant      %s", got, want)
 	}
@@ -358,7 +358,7 @@ func TestRecordingsOfFormat1AreRecoveredWhereAHeadIsKnownAndNeverDeleted(t *test
 	c.replaceLedger(backup)
 
 	check(c.recovery().run(t.Context()))
-	const want = "cataloged=ab deleted-early=deleted deleted-late=deleted in-backup=abcd headless="
+	const want = "cataloged=ab deleted-early=deleted deleted-late=deleted in-backup=abcde headless="
 	if got := c.feeds("cataloged", "deleted-early", "deleted-late", "in-backup", "headless"); got != want {
 		t.Errorf("recovered %s\nwant      %s", got, want)
 	}
@@ -384,35 +384,107 @@ func TestNoPackFromBeforeARecoveryIsOrBecomesVoid(t *testing.T) {
 			t.Errorf("packs %v of writer %d are void", voids, w.ID)
 		}
 	}
-	if got := c.feeds("live"); got != "live=abcdef" {
+	if got := c.feeds("live"); got != "live=abcdefg" {
 		t.Errorf("recovered %s", got)
 	}
 }
 
-// A backlog's checkpoint follows its commit, so there is a moment in which a recovery loses it: see docs/known-issues.md.
-func TestABacklogIsRecoveredOnceItsCheckpointIsSaved(t *testing.T) {
-	const backlog = 20
-	for _, checkpointed := range []bool{false, true} {
-		c := newCell(t)
-		c.publish("live", "ab")
-		for i := range feed.Part(backlog) {
-			part := c.next["live"]
-			part.Number, part.Data = part.Number+i, []byte("x")
-			c.publisher.Add(part)
+// add queues a part for each letter, and commits none.
+func (c *cell) add(id room.ID, letters string) {
+	for _, letter := range letters {
+		part := c.next[id]
+		part.Data = []byte{byte(letter)}
+		c.publisher.Add(part)
+		part.Number++
+		c.next[id] = part
+	}
+}
+
+func (c *cell) announced(id room.ID) feed.Part {
+	return must(ledger.Heads(c.Context(), c.kv, []room.ID{id}))[0].Next
+}
+
+// recovered loses the ledger and the mixer, and returns what a recovery makes of a room.
+func (c *cell) recovered(id room.ID) string {
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(c.Context()))
+	return strings.TrimPrefix(c.feeds(id), string(id)+"=")
+}
+
+func TestEveryAnnouncedPartIsRecoveredWheneverTheLedgerIsLost(t *testing.T) {
+	for _, backlog := range []string{"c", "cd", "cdefghijklmnopqrstuvwxyz"} {
+		for steps, done := 0, false; !done; steps++ {
+			c := newCell(t)
+			c.publish("live", "ab")
+			c.add("live", backlog)
+			for range steps {
+				c.step()
+			}
+			all, announced := "ab"+backlog, c.announced("live")
+			if got := c.recovered("live"); len(got) < int(announced) || !strings.HasPrefix(all, got) {
+				t.Errorf("%q was announced, and %q is recovered", all[:announced], got)
+			}
+			done = int(announced) == len(all)
 		}
-		committed := func() feed.Part { return must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].Next }
-		for committed() < 2+backlog {
-			c.step()
+	}
+}
+
+// The capitals are composed after a kick, and in ignorance of it. Only the first of them starts before it, where
+// the last committed part ends, and that is taken back as soon as the mixer knows.
+func TestNoPartThatStartsAfterAKickIsRecovered(t *testing.T) {
+	for _, test := range []struct {
+		letters, mayLinger string
+		newMixer           bool
+	}{{"X", "abX", false}, {"XY", "", false}, {"XYZXYZXYZXYZ", "", false}, {"X", "", true}} {
+		for steps := range 5 {
+			c := newCell(t)
+			c.publish("live", "ab")
+			if c.kick("live"); test.newMixer {
+				c.publisher = publish.New(2)
+				c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
+				c.settle()
+			}
+			c.add("live", test.letters)
+			for range steps {
+				c.step()
+			}
+			if got := c.recovered("live"); got != "ab" && (got != test.mayLinger || steps > 2) {
+				t.Errorf("%+v: after %d steps %q is recovered", test, steps, got)
+			}
 		}
-		if checkpointed {
-			c.settle()
-		}
-		c.replaceLedger(memory.New())
-		check(c.recovery().run(t.Context()))
-		recovered := strings.Count(c.feeds("live"), "x")
-		if t.Logf("checkpoint saved: %v; %d of %d committed parts are recovered", checkpointed, recovered, backlog); checkpointed && recovered != backlog {
-			t.Fail()
-		}
+	}
+}
+
+func TestALostPartIsReportedThoughARefusedOneHasItsNumber(t *testing.T) {
+	c := newCell(t)
+	c.publish("live", "ab")
+	c.kick("live")
+	c.publish("live", "Xcdefghijklmnopqrstuvwxyz.")
+	head := must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].Head
+	third := must(feed.Locate(&head, 2, func(ref feed.Ref) ([]byte, error) { return c.Read(t.Context(), ref) }))
+	for _, d := range c.disks {
+		_ = os.Remove(d.Path(third.Pack)) // One of the three has no copy.
+	}
+	c.replaceLedger(memory.New())
+	if err := c.recovery().run(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot be read") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// A mixer saves a backlog that it never commits, and its successor announces less, with other bytes.
+func TestTheProposalOfTheLastMixerIsRecovered(t *testing.T) {
+	c := newCell(t)
+	c.publish("live", "ab")
+	c.add("live", "cdef")
+	c.step()
+	c.publisher = publish.New(2)
+	c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
+	c.settle()
+	for c.add("live", "C"); c.announced("live") < 3; {
+		c.step()
+	}
+	if got := c.recovered("live"); got != "abC" {
+		t.Errorf("recovered %q", got)
 	}
 }
 

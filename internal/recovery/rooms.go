@@ -14,12 +14,13 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // A recording is the outcome of a recovery for one room that was not deleted.
 type recording struct {
 	room room.ID
-	// head is the furthest that is known to have been committed. It may not have ended.
+	// head is the furthest that may have been committed. It may not have ended.
 	head feed.Head
 	// headless says that the room has parts but no head, as after a build of format 1.
 	headless bool
@@ -81,10 +82,93 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 			return err
 		}
 	}
-	// The init section and each index page share a pack with a part of the room, so they need no check of their own.
-	for part := range feed.FirstPart(r.head.Next.Segment()) {
-		if !traces.parts.has(uint64(part)) {
+	// An earlier recovery may have ended the feed without the store that has its last proposal.
+	if !r.head.Ended || slices.ContainsFunc(traces.proposals, func(e pack.Entry) bool { return e.Part > r.head.Next }) {
+		if err := inv.followProposals(ctx, r, traces.proposals); err != nil {
+			return fmt.Errorf("read a proposed head of room %s: %w", r.room, err)
+		}
+	}
+	return inv.countLost(ctx, r)
+}
+
+// countLost follows a recording's index to each of its parts. The packs' tables would not do, since a part
+// that was refused has the number of the one that took its place. The init section shares a pack with the first.
+func (inv *inventory) countLost(ctx context.Context, r *recording) error {
+	type page struct {
+		data []byte
+		err  error
+	}
+	pages := map[feed.Ref]page{}
+	read := func(ref feed.Ref) ([]byte, error) {
+		p, known := pages[ref]
+		if !known {
+			p.data, p.err = inv.read(ctx, ref)
+			pages[ref] = p
+		}
+		return p.data, p.err
+	}
+	for part := range r.head.Next {
+		switch ref, err := feed.Locate(&r.head, part, read); {
+		case errors.Is(err, errUnreadable), err == nil && !inv.holds(ref.Pack):
 			r.lostParts++
+		case err != nil:
+			return fmt.Errorf("read the index of room %s: %w", r.room, err)
+		}
+	}
+	return nil
+}
+
+// followProposals advances a recording to its latest proposal whose parts were saved. That is the last one
+// of the last epoch, whose packs have one writer. It includes all that was committed, and at most some parts that were about to be.
+func (inv *inventory) followProposals(ctx context.Context, r *recording, entries []pack.Entry) error {
+	type proposal struct {
+		feed.Head
+		seq uint64
+	}
+	var proposals []proposal
+	for _, e := range entries {
+		data, err := inv.read(ctx, e.Ref)
+		if errors.Is(err, errUnreadable) {
+			if err := inv.noteDamage(ctx, e.Ref.Pack); err != nil {
+				return err
+			}
+			continue
+		}
+		var head feed.Head
+		if err == nil {
+			head, err = feed.DecodeHead(data)
+		}
+		if err != nil {
+			return err
+		}
+		if head.Epoch >= r.head.Epoch && head.Next >= r.head.Next {
+			proposals = append(proposals, proposal{head, e.Ref.Pack.Seq})
+		}
+	}
+	slices.SortFunc(proposals, func(a, b proposal) int {
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.seq, a.seq), cmp.Compare(b.Next, a.Next))
+	})
+	for _, p := range proposals {
+		switch err := inv.checkParts(ctx, p.Head, r.head); {
+		case err == nil:
+			r.head, r.headless = p.Head, false
+			return nil
+		case !errors.Is(err, errUnreadable):
+			return err
+		}
+	}
+	return nil
+}
+
+// checkParts reads those of a proposal's last parts that a committed head lacks. A pack may be saved before the one that it follows.
+func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.Head) error {
+	first := proposal.Next - feed.Part(len(proposal.Recent))
+	for i, ref := range proposal.Recent {
+		// A part that was packed twice has two refs, and the pack that was not committed may be gone.
+		if first+feed.Part(i) >= committed.Next-feed.Part(len(committed.Recent)) && !slices.Contains(committed.Recent, ref) {
+			if _, err := inv.read(ctx, ref); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -95,15 +179,10 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 	return head, err
 }
 
-// record returns the recording as the catalog will hold it. A live feed is ended after its last whole segment.
+// record returns the recording as the catalog will hold it. A live feed is ended after its last part.
 // A room with no segment gets a record too, which keeps its id from being used again.
 func (r *recording) record(now clock.Time) catalog.Record {
 	head := r.head
-	if !head.Ended {
-		// Parts are folded out of Recent in whole segments, so those of an unfinished one are all there.
-		head.Recent = head.Recent[:len(head.Recent)-head.Next.Index()]
-		head.Next = feed.FirstPart(head.Next.Segment())
-	}
 	head.Ended, head.Cursors, head.Profile = true, nil, cmp.Or(head.Profile, feed.Standard)
 	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.End(), now)}
 }

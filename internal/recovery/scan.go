@@ -28,8 +28,7 @@ const (
 	keptCheckpoints = 3
 )
 
-// An inventory is what the tables of all the packs say. Its size follows the number of
-// rooms, plus one bit for each part.
+// An inventory is what the tables of all the packs say. Its size follows the number of rooms.
 type inventory struct {
 	sources []source
 
@@ -40,17 +39,19 @@ type inventory struct {
 	packs   int
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
 	damaged []feed.PackID
+	// unreadable holds the packs of which no table can be read, acknowledged or not.
+	unreadable map[feed.PackID]bool
 }
 
 // roomTraces is what the packs hold of one room.
 type roomTraces struct {
-	parts       bitset       // the numbers of its parts, committed or not
 	checkpoints []pack.Entry // the furthest first
+	proposals   []pack.Entry // those that no checkpoint has passed
 	cataloged   []feed.Ref   // its entries in any version of the catalog
 }
 
 func newInventory(sources []source) *inventory {
-	return &inventory{sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{}}
+	return &inventory{sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{}, unreadable: map[feed.PackID]bool{}}
 }
 
 // shelves returns the shelves of all the sources, in order.
@@ -107,8 +108,19 @@ func (inv *inventory) writer(id, end uint64) *ledger.Writer {
 	return w
 }
 
+// holds reports whether the scan has read a pack's table.
+func (inv *inventory) holds(id feed.PackID) bool {
+	w := inv.writers[id.Writer]
+	if w == nil || id.Seq >= w.Settled || inv.unreadable[id] {
+		return false
+	}
+	i, _ := slices.BinarySearchFunc(w.Missing, id.Seq+1, func(s ledger.Span, end uint64) int { return cmp.Compare(s.To, end) })
+	return i == len(w.Missing) || id.Seq < w.Missing[i].From
+}
+
 func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []source) error {
 	entries, err := firstSound(holders, func(s source) ([]pack.Entry, error) { return pack.ReadTable(ctx, id, s.Tail) })
+	unreadable := errors.Is(err, errUnreadable)
 	var deleted []catalog.Key
 	for _, e := range entries {
 		if e.Kind == pack.Tombstone || e.Kind == pack.CatalogPage {
@@ -128,6 +140,9 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
+	if unreadable {
+		inv.unreadable[id] = true
+	}
 	for _, key := range deleted {
 		inv.deleted[key] = true
 	}
@@ -176,8 +191,6 @@ func (inv *inventory) room(id room.ID) *roomTraces {
 
 func (t *roomTraces) note(e pack.Entry) {
 	switch {
-	case e.Kind == pack.Part && e.Ref.Size > 0:
-		t.parts.set(uint64(e.Part))
 	case e.Kind == pack.Head:
 		t.cataloged = append(t.cataloged, e.Ref)
 	case e.Kind == pack.Checkpoint:
@@ -185,7 +198,15 @@ func (t *roomTraces) note(e pack.Entry) {
 		t.checkpoints = append(t.checkpoints, e)
 		slices.SortFunc(t.checkpoints, func(a, b pack.Entry) int { return cmp.Compare(b.Part, a.Part) })
 		t.checkpoints = t.checkpoints[:min(len(t.checkpoints), keptCheckpoints)]
+		t.proposals = slices.DeleteFunc(t.proposals, t.passed)
+	case e.Kind == pack.Proposal && !t.passed(e):
+		e.Room = ""
+		t.proposals = append(t.proposals, e)
 	}
+}
+
+func (t *roomTraces) passed(proposal pack.Entry) bool {
+	return len(t.checkpoints) > 0 && t.checkpoints[0].Part > proposal.Part
 }
 
 // read returns the bytes that ref proves, from any source.
@@ -222,14 +243,3 @@ func inParallel[T any](ctx context.Context, items []T, do func(context.Context, 
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
-
-type bitset []uint64
-
-func (b *bitset) set(i uint64) {
-	if short := int(i/64) + 1 - len(*b); short > 0 {
-		*b = append(*b, make(bitset, short)...)
-	}
-	(*b)[i/64] |= 1 << (i % 64)
-}
-
-func (b bitset) has(i uint64) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }

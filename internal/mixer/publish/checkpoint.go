@@ -15,22 +15,23 @@ import (
 type checkpoint struct {
 	room room.ID
 	head feed.Head
+	// retracts is the room whose refused parts this head is to replace, or nil.
+	retracts *feedState
 }
 
 const (
 	// maxCheckpointLag is how many parts a live room's head may be ahead of its newest
-	// checkpoint. Recovery drops one more part to end on a whole segment, and must
-	// lose no more than 2 s.
+	// checkpoint. That bounds the loss if its last pack is damaged on every store.
 	maxCheckpointLag = 3
 	// maxCheckpointsPerPack keeps a pack within its format. A checkpoint takes about 250 bytes.
 	maxCheckpointsPerPack = 1000
 )
 
-func (f *feedState) checkpoint() checkpoint { return checkpoint{f.bid.Room, f.head.Head} }
+func (f *feedState) checkpoint() checkpoint { return checkpoint{room: f.bid.Room, head: f.head.Head} }
 
-func (c checkpoint) pack(b *pack.Builder) {
+func (c checkpoint) packAs(kind pack.Kind, b *pack.Builder) {
 	c.head.Cursors = nil // a recovered room is never resumed
-	b.Add(pack.Label{Room: c.room, Kind: pack.Checkpoint, Part: c.head.Next}, c.head.Encode())
+	b.Add(pack.Label{Room: c.room, Kind: kind, Part: c.head.Next}, c.head.Encode())
 }
 
 // checkpointIfBehind queues a checkpoint without waiting for the room's next part, if the
@@ -47,7 +48,9 @@ func (p *Publisher) packCheckpoints(b *pack.Builder) []checkpoint {
 	packed := p.checkpoints[:n:n]
 	p.checkpoints = p.checkpoints[n:]
 	for _, c := range packed {
-		c.pack(b)
+		if c.packAs(pack.Checkpoint, b); c.isLatestProposal() {
+			c.packAs(pack.Proposal, b)
+		}
 	}
 	return packed
 }

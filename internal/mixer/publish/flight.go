@@ -56,6 +56,8 @@ type share struct {
 	refs       []feed.Ref // of the parts from first on
 	init, page feed.Ref
 	checkpoint feed.Part // the Next of the committed head that was packed with the parts
+	// fence is the latest revision that the commit may compare. It is one that fails if the pack has no proposal.
+	fence int64
 }
 
 // stale reports whether the room has abandoned its flights since.
@@ -89,6 +91,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		jobs, p.adopting = append(jobs, p.adopting), nil
 	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
+	p.discountReads(now)
 	p.startDrains(now)
 	if p.gather(now); len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.flights) > 0 {
 		due(now.Add(packInterval))
@@ -123,6 +126,7 @@ func (p *Publisher) SaveLatency(now clock.Time) time.Duration {
 	if now.Sub(p.savedAt) > max(feed.SegmentDuration, p.lastSave) {
 		p.lastSave = 0
 	}
+	p.discountReads(now)
 	for _, fl := range p.flights {
 		if _, writing := fl.job.(*writeJob); writing {
 			return max(p.lastSave, now.Sub(fl.sealed))
@@ -164,8 +168,8 @@ func flightsAt[J Job](p *Publisher) (n int) {
 // seal makes a pack of the rooms that have waited longest.
 func (p *Publisher) seal(now clock.Time) {
 	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, sealed: now}
-	job := &writeJob{flight: fl}
 	b := pack.NewBuilder(fl.id)
+	job := &writeJob{flight: fl, builder: b}
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
 		f := p.waiting[0]
 		if p.waiting = p.waiting[1:]; f.backlogged() {
@@ -174,6 +178,7 @@ func (p *Publisher) seal(now clock.Time) {
 		}
 		if f.packed < len(f.parts) {
 			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
+			job.propose(len(fl.shares) - 1)
 		}
 		f.queued = false
 		p.enqueue(f)
@@ -184,7 +189,7 @@ func (p *Publisher) seal(now clock.Time) {
 	if len(p.waiting) == 0 {
 		p.sealAt = now.Add(packInterval)
 	}
-	job.pack, fl.job = b.Finish(), job
+	fl.job = job
 	p.flights = append(p.flights, fl)
 	p.nextSeq++
 	p.counts.Packs++
@@ -192,8 +197,8 @@ func (p *Publisher) seal(now clock.Time) {
 
 // pack puts the room's next parts into b, with whatever else its head needs saved.
 func (f *feedState) pack(b *pack.Builder) share {
-	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next}
-	f.checkpoint().pack(b)
+	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next, fence: ledger.AnySeats}
+	f.checkpoint().packAs(pack.Checkpoint, b)
 	if f.head.Init.Size == 0 && !f.initPacked {
 		s.init, f.initPacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Init}, f.init), true
 	}
@@ -227,7 +232,12 @@ func (fl *flight) commit() Job {
 }
 
 func (s share) advance() ledger.Advance {
-	h := s.feed.head.Head
+	f := s.feed
+	return ledger.Advance{Room: f.bid.Room, From: f.head.Rev, SeatsRev: min(s.fence, f.fence(len(s.refs))), Head: s.extend(f.head.Head, f.parts)}
+}
+
+// extend returns a head with the share added to it. parts begin with the share's.
+func (s share) extend(h feed.Head, parts []Part) feed.Head {
 	if s.init.Size > 0 {
 		h.Init = s.init
 	}
@@ -235,7 +245,7 @@ func (s share) advance() ledger.Advance {
 		h.Fold(s.page)
 	}
 	for i, ref := range s.refs {
-		part := s.feed.parts[i]
+		part := parts[i]
 		if h.Ended = part.Last; ref.Size > 0 {
 			h.Recent = append(slices.Clip(h.Recent), ref)
 			extend(&h, part)
@@ -244,7 +254,7 @@ func (s share) advance() ledger.Advance {
 	if h.Ended {
 		h.Cursors = nil // the head stays for the replay, and nobody will resume it
 	}
-	return ledger.Advance{Room: s.feed.bid.Room, From: s.feed.head.Rev, SeatsRev: s.feed.fence(len(s.refs)), Head: h}
+	return h
 }
 
 // land ends a flight with the ledger's verdict on each of its shares. With no verdicts the
@@ -261,7 +271,7 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 			f.head = verdicts[i].Head
 			p.committed(s)
 		case verdicts[i].Head.Rev != f.head.Rev:
-			f.head, f.cleared = verdicts[i].Head, 0 // None of the parts continues this head.
+			f.head, f.cleared, f.headSeatsRev = verdicts[i].Head, 0, unknownSeats // None of the parts continues this head.
 			p.refuse(f, verdicts[i].Exit.Rev)
 		case f.clear(s.first+feed.Part(len(s.refs)), &verdicts[i].Exit):
 			p.repack(f)
@@ -279,6 +289,7 @@ func (p *Publisher) committed(s share) {
 			recycle(part.Data)
 		}
 	}
+	f.headSeatsRev = f.parts[n-1].SeatsRev
 	f.parts, f.packed = slices.Delete(f.parts, 0, n), f.packed-n
 	f.pagePacked = f.pagePacked && s.page.Size == 0
 	p.counts.Committed += uint64(n)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -63,12 +64,21 @@ func (j *claimJob) finish(p *Publisher, now clock.Time) {
 
 type writeJob struct {
 	flight *flight
-	pack   pack.Pack
+	// The builder becomes the pack once the unproven proposals are settled.
+	builder  *pack.Builder
+	unproven []proposal
+	pack     pack.Pack
+	reading  atomic.Bool // it awaits the ledger, and not yet the stores
 
 	err error
 }
 
-func (j *writeJob) Run(ctx context.Context, _ ledger.KV, b bucket.Bucket) error {
+func (j *writeJob) Run(ctx context.Context, kv ledger.KV, b bucket.Bucket) error {
+	if j.builder != nil {
+		if j.err = j.finishPack(ctx, kv); j.err != nil {
+			return j.err
+		}
+	}
 	j.err = b.Write(ctx, j.pack)
 	return j.err
 }
@@ -80,6 +90,11 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 	}
 	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
 	p.savedAt = now
+	for _, proposal := range j.unproven {
+		if proposal.refuted {
+			j.flight.shares[proposal.share].fence = proposal.seatsRev
+		}
+	}
 	for _, s := range j.flight.shares {
 		s.feed.saved = s.feed.saved || !s.stale()
 	}

@@ -125,6 +125,9 @@ type feedState struct {
 	bid  ledger.Bid
 	init []byte
 	head ledger.Head // as last committed
+	// headSeatsRev is the SeatsRev of the head's last part, and proposed the head after all the packed ones. See proposal.go.
+	headSeatsRev int64
+	proposed     feed.Head
 	// turn is 0 until the room is claimed, and again once it is forgotten.
 	turn uint64
 
@@ -169,7 +172,7 @@ func New(writer uint64) *Publisher {
 // Resume or Deposed. The initialization section is saved if the feed has none.
 func (p *Publisher) Claim(bid ledger.Bid, init []byte) {
 	p.Release(bid.Room)
-	f := &feedState{bid: bid, init: init}
+	f := &feedState{bid: bid, init: init, headSeatsRev: unknownSeats}
 	p.feeds[bid.Room] = f
 	p.unclaimed = append(p.unclaimed, f)
 }
@@ -256,6 +259,9 @@ func extend(h *feed.Head, part Part) {
 // refuse drops the room's parts that have passed no seat check, and has it compose them again.
 func (p *Publisher) refuse(f *feedState, seatsRev int64) {
 	p.counts.Refused++
+	if f.packed > f.clearedParts() && f.head.Epoch == f.bid.Epoch {
+		p.retract(f)
+	}
 	f.parts = slices.Delete(f.parts, f.clearedParts(), len(f.parts))
 	p.repack(f)
 	p.resume(f, seatsRev)

@@ -43,13 +43,14 @@ const (
 	CatalogPage // which is no room's
 	Checkpoint  // a copy of a head that the ledger has committed
 	Tombstone   // the catalog's keys of deleted recordings; it is no room's, so it outlasts their erasure
+	Proposal    // the head that the commit of a pack asks for
 )
 
 // A Label says whose an entry is.
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, or the Next of a Checkpoint
+	Part feed.Part // the number of a Part, or the Next of a Checkpoint or a Proposal
 }
 
 // An Entry is one row of the table of contents.

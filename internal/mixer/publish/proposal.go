@@ -1,0 +1,102 @@
+package publish
+
+import (
+	"context"
+	"math"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A checkpoint follows its commit, so the ledger may be lost in between. Each pack therefore also
+// holds a proposal for each room: the head that its commit will ask for. Every announced part is then
+// under a proposal on two stores, and a recovery ends each feed at the latest.
+//
+// That may be one whose commit would have been refused. So a part is proposed only if it is known to
+// start before every exit that its seats lack. That is so for the parts that are committed or cleared,
+// since those ended before such exits, and for the one that starts where they end. In a steady feed that
+// is the only part in the pack. For any other, the write first reads the room's last exit.
+
+// unknownSeats is later than any revision.
+const unknownSeats = math.MaxInt64
+
+// A proposal is one that awaits the read of its room's last exit.
+type proposal struct {
+	checkpoint
+	share    int   // in the flight
+	seatsRev int64 // no exit may be later
+	refuted  bool
+}
+
+// proposable returns how many of the room's uncommitted parts may be proposed as they are.
+func (f *feedState) proposable() int {
+	n, seatsRev := min(f.clearedParts(), len(f.parts)), f.headSeatsRev
+	if n > 0 {
+		seatsRev = f.parts[n-1].SeatsRev
+	}
+	if n < len(f.parts) && f.parts[n].Anchor == 0 && f.parts[n].SeatsRev >= seatsRev {
+		n++
+	}
+	return n
+}
+
+// propose adds to the job the head that a room will have after its share, which is the last that it has packed.
+func (j *writeJob) propose(share int) {
+	s := j.flight.shares[share]
+	f := s.feed
+	if s.first == f.head.Next {
+		f.proposed = f.head.Head
+	}
+	f.proposed = s.extend(f.proposed, f.parts[s.first-f.head.Next:])
+	if c := (checkpoint{room: f.bid.Room, head: f.proposed}); f.packed <= f.proposable() {
+		c.packAs(pack.Proposal, j.builder)
+	} else {
+		j.unproven = append(j.unproven, proposal{checkpoint: c, share: share, seatsRev: f.fence(f.packed)})
+		j.reading.Store(true)
+	}
+}
+
+// finishPack adds the proposals that no exit refutes, and closes the pack. It may be called again after an error.
+func (j *writeJob) finishPack(ctx context.Context, kv ledger.KV) error {
+	rooms := make([]room.ID, len(j.unproven))
+	for i, p := range j.unproven {
+		rooms[i] = p.room
+	}
+	exits, err := ledger.ExitRevs(ctx, kv, rooms)
+	if err != nil {
+		return err
+	}
+	for i := range j.unproven {
+		p := &j.unproven[i]
+		if p.refuted = exits[i] > p.seatsRev; !p.refuted {
+			p.packAs(pack.Proposal, j.builder)
+		}
+	}
+	j.pack, j.builder = j.builder.Finish(), nil
+	j.reading.Store(false)
+	return nil
+}
+
+// discountReads keeps the time that writes wait for the ledger out of the save latency, which is to judge the way to the stores.
+func (p *Publisher) discountReads(now clock.Time) {
+	for _, fl := range p.flights {
+		if job, ok := fl.job.(*writeJob); ok && job.reading.Load() {
+			fl.sealed = now
+		}
+	}
+}
+
+// retract has the next pack take back the proposal of parts that were refused, unless it has a later one.
+func (p *Publisher) retract(f *feedState) {
+	c := f.checkpoint()
+	c.retracts = f
+	p.checkpoints = append(p.checkpoints, c)
+}
+
+// isLatestProposal reports whether the checkpoint is still all that its room proposes.
+func (c checkpoint) isLatestProposal() bool {
+	f := c.retracts
+	return f != nil && f.turn != 0 && f.packed == 0 && f.head.Next == c.head.Next
+}
