@@ -265,6 +265,8 @@ func (a *application) runShow(ctx context.Context, key string, erase bool) {
 		}
 		return len(segments) == 2 || ctx.Err() != nil
 	})
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
 	_, err := a.operator.EndRoom(ctx, created.ID)
 	if erase && err == nil {
 		_, err = a.operator.DeleteRecording(ctx, created.ID)
@@ -392,6 +394,7 @@ func TestARecoveryKeepsTheLastSegmentAndTheNewestRoom(t *testing.T) {
 	download(t, c.file(id, fmt.Sprintf("index.m3u8?_HLS_msn=%d&_HLS_part=1", whole+1)))
 	killNodes(c.node("mixer-0"))
 	newest, opened := c.tryOpen("newest") // Control has yet to miss the mixer.
+	must(c.operator.EndRoom(t.Context(), id))
 	killNodes(c.ofRole(ledger.Control)...)
 
 	c.loseLedger()
@@ -400,6 +403,9 @@ func TestARecoveryKeepsTheLastSegmentAndTheNewestRoom(t *testing.T) {
 	c.awaitEnded(id)
 	if len(c.announced(id)) < whole+2 {
 		t.Errorf("segment %d was announced, and is lost", whole+1)
+	}
+	if status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id), c.AdminToken, ""); status != http.StatusServiceUnavailable {
+		t.Errorf("a repeat of the room's end, whose answer is lost, gets %d: %s", status, body)
 	}
 	if again := c.openWithKey("newest"); opened && again.Code != api.KeyReused {
 		t.Errorf("the key of room %s gives %+v", newest.ID, again)

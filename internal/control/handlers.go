@@ -141,7 +141,7 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	id := r.Room
 	r.Caller = holder(ctx).caller()
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
-		return room.Event{}, s.recall(ctx, id, refusal)
+		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
 	return r.Event, nil
 }

@@ -2,8 +2,10 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/token"
@@ -49,6 +51,21 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 		return refuse(api.Unavailable, "this ledger has never held room %q, so the control nodes may be on the wrong disks; try again later", id)
 	}
 	return refusal
+}
+
+// forgotten returns the answer to a change of a room that the ledger does not hold, if it was rebuilt so lately
+// that the change may be a repeat of one whose answer was lost with the old ledger. Otherwise it returns nil.
+func (s *server) forgotten(ctx context.Context, id room.ID, refusal *api.Error) *api.Error {
+	if refusal.Code != api.NotFound {
+		return nil
+	}
+	switch at, err := ledger.RecoveredAt(ctx, s.ledger); {
+	case err != nil:
+		return refusalOf(id, err)
+	case at != 0 && s.clock.Now().Sub(at).Abs() < time.Minute:
+		return refuse(api.Unavailable, "a recovery has just ended every room, and has not kept the answers, so this change may or may not have happened before it")
+	}
+	return nil
 }
 
 func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, error) {

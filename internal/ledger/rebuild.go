@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -31,19 +33,65 @@ func NoteUnrecovered(ctx context.Context, kv KV, store string, holdsMore bool) e
 // haltKey is the objection of a recovery. No node can have that name on a command line by mistake.
 const haltKey = objectionsPrefix + "kiteline recover"
 
-// Halt keeps every node out of a ledger that is about to be rebuilt, so that nothing is announced or
-// acknowledged that the recovery would miss.
-func Halt(ctx context.Context, kv KV) error {
-	const why = "`kiteline recover` is rebuilding the ledger; if it was interrupted, run it again"
-	if _, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(haltKey, objection{Why: why}), PutJSON(doubtKey, Doubt{Why: why, Disputed: true})}}); err != nil {
+// recoveredKey holds when the ledger was last rebuilt.
+const recoveredKey = "recovered"
+
+// RecoveredAt returns when the ledger was last rebuilt, or 0.
+func RecoveredAt(ctx context.Context, kv KV) (clock.Time, error) {
+	e, err := read(ctx, kv, recoveredKey)
+	if err != nil {
+		return 0, err
+	}
+	return Decode[clock.Time](e)
+}
+
+// A Halt keeps every node out of a ledger that is about to be rebuilt, so that nothing is announced or acknowledged
+// that the recovery would miss. It is a [KV] that fails with [ErrChanged] on any other ledger, and once a later recovery has begun.
+type Halt struct {
+	kv        KV
+	objection Op
+}
+
+// NewHalt returns a halt that has not begun.
+func NewHalt(kv KV) *Halt {
+	why := fmt.Sprintf("`kiteline recover` (run %.8s) is rebuilding the ledger; if it was interrupted, run it again", rand.Text())
+	return &Halt{kv, PutJSON(haltKey, objection{Why: why})}
+}
+
+func (h *Halt) holds() Compare { return ValueIs(haltKey, Equal, h.objection.Value) }
+
+// Begin halts the ledger. One that had no rooms when from was read must still have none. It may be called again after an error.
+func (h *Halt) Begin(ctx context.Context, from Remains) error {
+	const why = "`kiteline recover` is rebuilding the ledger"
+	t := Txn{Then: []Op{h.objection, PutJSON(doubtKey, Doubt{Why: why, Disputed: true})}}
+	if !from.HasRooms() {
+		t.If = from.unchanged()
+	}
+	res, err := h.kv.Do(ctx, t)
+	if err == nil && !res.OK {
+		err = ErrChanged
+	}
+	if err != nil {
 		return fmt.Errorf("halt the ledger: %w", err)
 	}
 	return nil
 }
 
-// Resume undoes [Halt], for a recovery that has written nothing. The stores then vouch for the ledger afresh.
-func Resume(ctx context.Context, kv KV) error {
-	if _, err := kv.Do(ctx, Txn{If: []Compare{Present(haltKey)}, Then: append(RaiseDoubt().Then, Delete(haltKey))}); err != nil {
+// Do implements [KV].
+func (h *Halt) Do(ctx context.Context, t Txn) (Result, error) {
+	res, err := h.kv.Do(ctx, Txn{If: []Compare{h.holds()}, Then: []Op{Nest(t)}})
+	switch {
+	case err != nil:
+		return Result{}, err
+	case !res.OK:
+		return Result{}, ErrChanged
+	}
+	return res.Ops[0], nil
+}
+
+// Resume undoes the halt of a recovery that has written nothing else. The stores then vouch for the ledger afresh.
+func (h *Halt) Resume(ctx context.Context) error {
+	if _, err := h.kv.Do(ctx, Txn{If: []Compare{h.holds()}, Then: append(RaiseDoubt().Then, Delete(haltKey))}); err != nil {
 		return fmt.Errorf("resume the ledger: %w", err)
 	}
 	return nil
@@ -70,6 +118,11 @@ type Remains struct {
 
 // HasRooms reports whether a room was ever opened in the ledger.
 func (r *Remains) HasRooms() bool { return len(r.Feeds) > 0 || r.Catalog.Rev != 0 }
+
+// unchanged holds if no room has been opened or deleted since the reading.
+func (r *Remains) unchanged() []Compare {
+	return append(Warrant{Seen: r.rev}.txn().If, NotSince(deletionsKey, r.rev))
+}
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
@@ -122,7 +175,7 @@ func ListStore(ctx context.Context, kv KV, name, addr string) error {
 	return nil
 }
 
-// ErrChanged is the refusal of [Rebuild].
+// ErrChanged is the refusal of a [Halt].
 var ErrChanged = errors.New("it has changed since it was read")
 
 // Rebuilt is all that a ledger holds of its past after a recovery.
@@ -130,6 +183,7 @@ type Rebuilt struct {
 	Identity Identity
 	Catalog  feed.Ref
 	Storage  string
+	At       clock.Time
 	// Salts are those of every ledger that may have opened a room of the catalog.
 	Salts []Salts
 }
@@ -139,19 +193,19 @@ type Rebuilt struct {
 // Rebuild changes nothing if, since from was read, a room was opened or deleted or another
 // recovery has finished. The first control node may give an empty ledger an identity meanwhile.
 // It may be called again after an error.
-func Rebuild(ctx context.Context, kv KV, from Remains, to Rebuilt) error {
+func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 	t := Txn{
-		If: append(Warrant{Seen: from.rev}.txn().If, NotSince(deletionsKey, from.rev)),
+		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
-			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
+			PutJSON(recoveredKey, to.At), Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},
 	}
 	for _, prefix := range roomPrefixes {
 		t.Then = append(t.Then, deleteAll(prefix))
 	}
-	res, err := kv.Do(ctx, t)
+	res, err := h.kv.Do(ctx, t)
 	if err == nil && !res.OK {
 		// Only an earlier try can have written this catalog.
 		if found, _ := decodeCatalog(res.Ops[0].Entry()); found.Root != to.Catalog || found.Rev <= from.rev {

@@ -15,8 +15,8 @@ const (
 	// storesTimeout bounds a change's wait for the stores or S3, and standInTimeout that for other nodes in their place.
 	storesTimeout  = 400 * time.Millisecond
 	standInTimeout = 200 * time.Millisecond
-	// maxStandIns is how many such nodes are asked.
-	maxStandIns = 4
+	// maxWitnesses is how many of either are asked, since each makes a write to the ledger.
+	maxWitnesses = 4
 )
 
 // A StampBucket keeps stamps in S3. The nodes of a cell on S3 may all have new disks, and the
@@ -37,7 +37,7 @@ func (n *Node) AwaitWitnesses(ctx context.Context) { _ = n.witnessed.await(ctx) 
 func (n *Node) callWitnesses(ctx context.Context) error {
 	if !n.callStores(ctx) {
 		standIns := reachable(n.Mirror.Nodes(ledger.Mixer), n.Mirror.Nodes(ledger.Relay), n.Mirror.Nodes(ledger.Edge))
-		n.renewAt(ctx, standIns[:min(len(standIns), maxStandIns)], ledger.WitnessQuorum, standInTimeout)
+		n.renewAt(ctx, standIns[:min(len(standIns), maxWitnesses)], ledger.WitnessQuorum, standInTimeout)
 	}
 	return nil
 }
@@ -45,7 +45,8 @@ func (n *Node) callWitnesses(ctx context.Context) error {
 func (n *Node) callStores(ctx context.Context) (stamped bool) {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
-		return n.renewAt(ctx, reachable(stores), min(ledger.WitnessQuorum, len(stores)), storesTimeout)
+		up := reachable(stores)
+		return n.renewAt(ctx, up[:min(len(up), maxWitnesses)], min(ledger.WitnessQuorum, len(stores)), storesTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, storesTimeout)
 	defer cancel()

@@ -53,6 +53,7 @@ const lateBackup = "If this cell started empty and the backup came late, see \"A
 type recovery struct {
 	kv      ledger.KV
 	remains ledger.Remains
+	halt    *ledger.Halt // takes every write to the ledger
 	// sources are the stores that answer, or the bucket, and stamps are theirs.
 	sources []source
 	stamps  []ledger.Stamp
@@ -82,18 +83,17 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// An empty ledger needs no halt: Rebuild notices if it has opened a room.
-	halting, haltedBefore := r.remains.HasRooms() && !r.dryRun, r.remains.Halted
-	if halting {
-		err = r.halt(ctx)
+	haltedBefore := r.remains.Halted
+	if r.halt = ledger.NewHalt(r.kv); !r.dryRun {
+		identity, err = r.beginHalt(ctx, identity)
 	}
 	var inv *inventory
 	var root feed.Ref
 	if err == nil {
 		inv, root, err = r.survey(ctx)
 	}
-	if err != nil && halting && !haltedBefore {
-		err = errors.Join(err, r.write(context.WithoutCancel(ctx), func(ctx context.Context) error { return ledger.Resume(ctx, r.kv) }))
+	if err != nil && !r.dryRun && !haltedBefore {
+		err = errors.Join(err, r.write(context.WithoutCancel(ctx), r.halt.Resume))
 	}
 	if err != nil || r.dryRun {
 		return err
@@ -103,11 +103,11 @@ func (r *recovery) run(ctx context.Context) error {
 		err = r.closeWriters(ctx, inv)
 	}
 	if err == nil {
-		err = r.write(ctx, func(ctx context.Context) error { return ledger.ListUntold(ctx, r.kv, identity.Lineage, r.untold) })
+		err = r.write(ctx, func(ctx context.Context) error { return ledger.ListUntold(ctx, r.halt, identity.Lineage, r.untold) })
 	}
 	if err == nil {
-		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, Salts: r.salts()}
-		err = r.write(ctx, func(ctx context.Context) error { return ledger.Rebuild(ctx, r.kv, r.remains, to) })
+		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts()}
+		err = r.write(ctx, func(ctx context.Context) error { return r.halt.Rebuild(ctx, r.remains, to) })
 	}
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
@@ -117,12 +117,18 @@ func (r *recovery) run(ctx context.Context) error {
 	return nil
 }
 
-// halt stops a ledger that may be serving, and reads what it has come to.
-func (r *recovery) halt(ctx context.Context) (err error) {
-	if err = r.write(ctx, func(ctx context.Context) error { return ledger.Halt(ctx, r.kv) }); err == nil {
-		r.remains, err = await(ctx, r.wait, func(ctx context.Context) (ledger.Remains, error) { return ledger.ReadRemains(ctx, r.kv) })
+// beginHalt stops the ledger. One that has rooms may have been serving, or been replaced, so it is read and judged again.
+func (r *recovery) beginHalt(ctx context.Context, next ledger.Identity) (ledger.Identity, error) {
+	err := r.write(ctx, func(ctx context.Context) error { return r.halt.Begin(ctx, r.remains) })
+	if err != nil || !r.remains.HasRooms() {
+		return next, err
 	}
-	return err
+	disputed := r.remains.Disputed
+	r.remains, err = await(ctx, r.wait, func(ctx context.Context) (ledger.Remains, error) { return ledger.ReadRemains(ctx, r.kv) })
+	if r.remains.Disputed = disputed; err != nil { // The halt is no reason to go on.
+		return next, err
+	}
+	return r.nextIdentity(ctx)
 }
 
 // survey reads the packs and reports. Unless this is a dry run it saves the new catalog, and returns its root.
@@ -372,7 +378,7 @@ func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 func (r *recovery) listStores(ctx context.Context) error {
 	for i, stamp := range r.stamps {
 		if store, ok := r.sources[i].(storeSource); ok && stamp.Name != "" {
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.kv, stamp.Name, store.addr) }); err != nil {
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, stamp.Name, store.addr) }); err != nil {
 				return err
 			}
 		}
@@ -391,7 +397,7 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 		} else if n := len(w.Missing); n > maxSpans {
 			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
 		}
-		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.kv, *w) }); err != nil {
+		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.halt, *w) }); err != nil {
 			return err
 		}
 	}

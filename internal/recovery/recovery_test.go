@@ -597,6 +597,29 @@ func TestALedgerThatIsServingIsHaltedForItsRecoveryAndResumesAfterARefusal(t *te
 	}
 }
 
+// A replaceableLedger is whatever answers at the control nodes' addresses.
+type replaceableLedger struct{ ledger.KV }
+
+// The real control disks turn up while the packs are read, and nobody stops the command.
+func TestARecoveryThatOutlastsItsLedgerChangesNothing(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		c := newCell(t)
+		c.publish("live", "ab")
+		wrong, own := memory.New(), c.kv
+		if restored {
+			wrong = c.backUp()
+		}
+		c.publish("live", "cdef")
+		c.replaceLedger(wrong)
+		r, answering := c.recovery(), &replaceableLedger{wrong}
+		r.kv, r.sources[0] = answering, scanningSource{r.sources[0], func() { answering.KV = own }}
+		before := must(own.Do(t.Context(), ledger.Txn{})).Rev
+		if err := r.run(t.Context()); !errors.Is(err, ledger.ErrChanged) || must(own.Do(t.Context(), ledger.Txn{})).Rev != before {
+			t.Errorf("begun on a restored ledger: %v; the real one has been written to, or the outcome is %v", restored, err)
+		}
+	}
+}
+
 // BenchmarkRecovery recovers 5,000 rooms from 20,000 packs of 100 rooms each.
 func BenchmarkRecovery(b *testing.B) {
 	const packs, rooms, roomsPerPack = 20_000, 5000, 100

@@ -15,7 +15,7 @@ No node saves a mark of a ledger in doubt, so a wrong ledger spoils no folder. T
 
 Asking the stores at every node's start was the other design. It would have kept any restarted node out for as long as two stores were down.
 
-**Cost.** Availability: after a cold start with two stores down, or S3 out of reach, no seat changes until they are back. A cold start takes 1 s longer if a node that
+**Cost.** Availability: after a cold start with two stores down, however many the cell has, or S3 out of reach, no seat changes until they are back. A cold start takes 1 s longer if a node that
 is listed as up stays silent, and so does the first start of a cell. One node on the disk of a clone holds up a cold start until it is restarted on another. Each transaction has one more compare (not measured).
 
 **Test.** `TestARestoredLedgerIsNotServedWhileTheStoresAreDown` and `TestStoresOnEmptyDisksAreNoWitnesses` in `e2e`. Two older tests waited for a wrong ledger to

@@ -7,7 +7,7 @@ If a room opened meanwhile it failed instead, and left the live mixers' writers 
 
 **Cause.** It assumed that no node obeyed the ledger.
 
-**Fix.** It first puts a ledger that has rooms in doubt, with an objection of its own, and reads the heads after that. If it refuses to go on, it takes the objection back. If it is killed, the
+**Fix.** It first puts the ledger in doubt, with an objection of its own, and reads the heads after that. If it refuses to go on, it takes the objection back. If it is killed, the
 cell stays halted, and says to run it again.
 
 **Cost.** Such a cell is down for the whole scan.
