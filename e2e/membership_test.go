@@ -205,13 +205,16 @@ func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *test
 	killNodes(retired)
 	c.expectRefusal("node remove "+retired.name, "not safe without it")
 
-	t.Log("one control machine is gone, and a second restarts")
+	t.Log("one control machine is gone, and a second has stopped at the same moment")
 	killNodes(lost)
 	s.kickNext()
 	if out, err := force("yes\n"); err == nil || !strings.Contains(out, "the ledger is serving") {
 		t.Fatalf("a ledger that serves was forced: %v: %s", err, out)
 	}
-	b.restartOn(b.dir)
+	lost.start()
+	awaitReady(lost)
+	killNodes(lost, b)
+	b.start()
 	b.awaitLog("kiteline node force-quorum")
 	b.awaitUnready("no answer from [" + lost.addr())
 	for _, name := range []string{"control-0", "mixer-0", "store-0", "edge-0"} {

@@ -1,6 +1,6 @@
 # A member of the ledger never resumes
 
-The code now says *incarnation* for a life, *poll* for a survey and *bootstrap* for founding. Two later entries add to this one:
+The code now says *incarnation* for a life, *poll* for a survey and *bootstrap* for founding. Later entries add to this one: [a start without all members](bugs/two-of-three-did-not-serve.md),
 [wrong disks](wrong-control-disks.md), and [changes of the member list](changing-the-members.md).
 
 ## The problem

@@ -18,7 +18,8 @@ import "fmt"
 //	   - the spool in a mixer's folder, and its route between mixers.
 //	   - a room's exits with their positions, in its seats and in heartbeats.
 //	   - the third protocol of trunks, and the events of a speaker's own switches.
-//	   - a checksum in each member's database, and placeholders among Raft's voters.
+//	   - a checksum in each member's database, placeholders among Raft's voters, the key
+//	     `voters`, and the file `pledge` of members and stores.
 //	   - a ledger key for each answer to a change, and a tally for each room.
 //	   - the time of a room's end and who was there, in its seats, which hold up to 1,000 invitations.
 //	   - the list of the rooms that a recovery has ended, for the webhook.

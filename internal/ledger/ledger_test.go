@@ -79,10 +79,15 @@ func onBoth(t *testing.T, test func(*testing.T, ledger.Ledger)) {
 	t.Run("memory", func(t *testing.T) { test(t, newTwin(t)) })
 }
 
-// newTwin returns a ledger in memory at the revision of a new etcd, whose first write is its member list.
+// newRev is the revision of a new etcd, once its member has written the member list and who may vote.
+const newRev = 5
+
+// newTwin returns a ledger in memory at the revision of a new etcd.
 func newTwin(t *testing.T) ledger.Ledger {
 	twin := memory.New()
-	write(t, twin, ledger.Put(ledger.MembersKey, nil))
+	for write(t, twin, ledger.Put(ledger.MembersKey, nil)) < newRev {
+		continue
+	}
 	return twin
 }
 
@@ -101,10 +106,11 @@ func TestNestedComparesSeeThePastAndReadsThePresent(t *testing.T) {
 			ledger.Nest(ledger.Txn{If: []ledger.Compare{ledger.Present("a")}, Then: []ledger.Op{ledger.Put("b", nil)}}),
 		}})
 		must(t, err)
-		want := ledger.Result{Rev: 3, OK: true, Ops: []ledger.Result{
-			{Rev: 3},
-			{Rev: 3, OK: true, Ops: []ledger.Result{{Rev: 3, Entries: []ledger.Entry{{Key: "a", Value: []byte("1"), Rev: 3}}}}},
-			{Rev: 3},
+		const rev = newRev + 1
+		want := ledger.Result{Rev: rev, OK: true, Ops: []ledger.Result{
+			{Rev: rev},
+			{Rev: rev, OK: true, Ops: []ledger.Result{{Rev: rev, Entries: []ledger.Entry{{Key: "a", Value: []byte("1"), Rev: rev}}}}},
+			{Rev: rev},
 		}}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)

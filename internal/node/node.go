@@ -175,6 +175,9 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 		renewals: newRounds(), witnessed: newRounds(),
 	}
 	n.serveStamp()
+	if role == ledger.Store {
+		n.Mesh.Mux.Handle("POST "+member.PledgePath, member.Witness(flags.Dir, n.Stamp))
+	}
 	return n, identity, nil
 }
 

@@ -5,16 +5,21 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"io/fs"
+	"log"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +63,7 @@ type cell struct {
 	identity  *mesh.Identity
 	processes []*exec.Cmd
 	client    *ledger.Client
+	peers     *http.Client
 	acked     []int64 // The revision of each write that was acknowledged.
 	log       lockedBuffer
 }
@@ -71,6 +77,12 @@ func (l *lockedBuffer) Write(p []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.b.Write(p)
+}
+
+func (l *lockedBuffer) count(text string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return bytes.Count(l.b.Bytes(), []byte(text))
 }
 
 func newCell(t testing.TB) *cell { return newCellOf(t, 3, 3) }
@@ -96,7 +108,7 @@ func newCellOf(t testing.TB, listed, nodes int) *cell {
 	}
 	c.endpoints, err = Endpoints(members)
 	c.must(err)
-	c.client = c.dial(c.endpoints...)
+	c.client, c.peers = c.dial(c.endpoints...), newPeerClient(c.identity.TLS())
 	t.Cleanup(func() {
 		c.kill(all...)
 		if bytes.Contains(c.log.b.Bytes(), []byte("panic")) || bytes.Contains(c.log.b.Bytes(), []byte("DATA RACE")) {
@@ -109,6 +121,29 @@ func newCellOf(t testing.TB, listed, nodes int) *cell {
 	c.start(all...)
 	c.awaitVoting(all[:listed]...)
 	return c
+}
+
+// addStores gives the cell an identity, and three stores that do nothing but pledge. Each is down while its flag is set.
+func (c *cell) addStores() (down *[3]atomic.Bool) {
+	down = new([3]atomic.Bool)
+	stamp := ledger.Stamp{Identity: ledger.NewIdentity()}
+	steps := []ledger.Op{ledger.PutIdentity(stamp.Identity)}
+	for i := range down {
+		witness := Witness(c.TempDir(), func() ledger.Stamp { return stamp })
+		store := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if down[i].Load() {
+				panic(http.ErrAbortHandler)
+			}
+			witness.ServeHTTP(w, r)
+		}))
+		store.TLS, store.Config.ErrorLog = c.identity.TLS(), log.New(io.Discard, "", 0)
+		store.StartTLS()
+		c.Cleanup(store.Close)
+		name := fmt.Sprint("store-", i)
+		steps = append(steps, ledger.PutJSON(ledger.NodeKey(name), ledger.Node{Name: name, Role: ledger.Store, Addr: store.Listener.Addr().String()}))
+	}
+	c.eventually("the stores are listed", func() bool { _, err := c.client.Do(c.Context(), ledger.Txn{Then: steps}); return err == nil })
+	return down
 }
 
 // freeAddr returns a mesh address whose etcd ports are free. They are below the

@@ -1,12 +1,14 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -86,13 +88,18 @@ func (p poll) candidate(before poll, forced bool) (string, error) {
 		return "", fmt.Errorf("no majority of the members' disks hold one ledger (%s), so nothing on them is changed; "+
 			"restart the members on their right disks; if those are lost, run `%s`", p.describeDisks(), force)
 	}
+	return p.freshest(able), nil
+}
+
+// freshest returns the member with the freshest log. Of equal ones it prefers a disk with space.
+func (p poll) freshest(able []string) string {
 	best := able[0]
 	for _, addr := range able {
 		if order := p.of[addr].Log.compare(p.of[best].Log); order > 0 || order == 0 && p.of[best].Full {
 			best = addr
 		}
 	}
-	return best, nil
+	return best
 }
 
 func (p poll) describeDisks() string {
@@ -122,40 +129,72 @@ func (p poll) describe(s status) string {
 }
 
 // bootstrap starts an etcd that is the only member of a new cluster, from a copy of the
-// freshest log on this disk.
+// freshest log, which the member at source has.
 //
 // What a log holds is known only once etcd has applied its tail. So the copy is provisional
 // until it has been checked against the poll: it talks to nobody, no later cold start counts
 // it, and it is deleted if the check fails.
-func (m *Member) bootstrap(ctx context.Context, in incarnation, p poll, forced bool) (e *etcd, list ledger.Members, err error) {
-	cfg := m.serverConfig(in.id)
-	if err = reissue(in.disk.freshest, cfg.DataDir, etcdMember(in.id, m.cfg.Self)); err == nil {
+func (m *Member) bootstrap(ctx context.Context, in *incarnation, p poll, source string, forced bool) (e *etcd, list ledger.Members, err error) {
+	cfg, from, log := m.serverConfig(in.id), in.disk.freshest, p.of[source].Log
+	if source != m.cfg.Self {
+		from = filepath.Join(m.cfg.Dir, borrowedFolder)
+		defer func() { _ = os.RemoveAll(from) }() // The next bootstrap tries again.
+		if err := cmp.Or(os.RemoveAll(from), m.borrowLog(ctx, source, p.of[source], from)); err != nil {
+			return nil, list, fmt.Errorf("copy it from there: %w", err)
+		}
+	}
+	next := p.nextPledge(log, in.id)
+	if err = reissue(from, cfg.DataDir, etcdMember(in.id, m.cfg.Self), next.Era*era); err == nil {
 		e, err = m.start(cfg)
 	}
 	if err != nil {
-		if !space.IsFull(err) { // A full disk says nothing about the log.
-			m.disk.condemn(in.disk.freshest)
+		if !space.IsFull(err) && source == m.cfg.Self { // A full disk says nothing about the log.
+			m.disk.condemn(from)
 		}
 		_ = os.RemoveAll(cfg.DataDir) // It is only a copy.
-		return nil, list, fmt.Errorf("bootstrap the ledger from %s: %w", in.disk.freshest, err)
+		return nil, list, fmt.Errorf("bootstrap the ledger from %s: %w", from, err)
 	}
 	if list, err = m.check(ctx, e, p, forced); err == nil {
-		err = e.raiseDoubt(ctx)
-	}
-	if err == nil {
-		err = confirm(cfg.DataDir)
+		err = m.begin(ctx, e, in, p, next, forced)
 	}
 	if err != nil {
 		e.stop()
 		m.disk.delete(cfg.DataDir)
 		return nil, list, err
 	}
-	if in.disk.freshest == "" {
+	if from == "" {
 		m.cfg.Log.Warn("every member's disk is empty, so this is a new cell; if it should not be, stop the control nodes and mount their disks", "members", list.Addrs)
 	} else {
-		m.cfg.Log.Info("bootstrapped the ledger from this member's log, the freshest", "term", in.disk.end.Term, "index", in.disk.end.Index, "forced", forced)
+		m.cfg.Log.Info("bootstrapped the ledger from the freshest log", "of", source, "term", log.Term, "index", log.Index, "forced", forced, "absent", p.where(status.silent))
 	}
 	return e, list, nil
+}
+
+// begin makes the provisional etcd e the first of a new era, once all who must have pledged themselves to it.
+func (m *Member) begin(ctx context.Context, e *etcd, in *incarnation, p poll, next pledge, forced bool) error {
+	found, err := e.evidence()
+	if err != nil {
+		return err
+	}
+	how, partial := ifItSaves, len(p.where(status.silent)) > 0
+	if partial {
+		how, in.evidence = durable, found
+		if err := m.mayGoWithout(ctx, p, found, next); err != nil {
+			return err
+		}
+	}
+	alone := electorate{IDs: map[string]uint64{m.cfg.Self: in.id}, rev: found.voters.rev}
+	if err := cmp.Or(e.setElectorate(ctx, &alone), e.raiseDoubt(ctx)); err != nil {
+		return err
+	}
+	if !m.membersPledge(ctx, p, next, how) {
+		return errors.New("a member has restarted, or has pledged itself to another start")
+	}
+	// After a forced start, the stores' pledge keeps the members that were dropped from starting by themselves.
+	if (partial || forced) && !m.storesPledge(ctx, found, next, durable) && partial {
+		return errors.New("the stores have not pledged themselves to this start")
+	}
+	return confirm(e.Cfg.DataDir)
 }
 
 // check decides whether the provisional etcd e may become the cell's ledger. If so, it

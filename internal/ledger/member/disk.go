@@ -50,6 +50,7 @@ const (
 type disk struct {
 	dir       string
 	log       *slog.Logger
+	written   []string // The folders in which this process has run etcd.
 	condemned []string // The folders whose database is damaged, or from which a bootstrap has failed.
 }
 
@@ -57,6 +58,7 @@ type disk struct {
 type contents struct {
 	freshest string // The folder of the freshest log, or "" if there is none.
 	end      position
+	unbroken bool // This process has written it.
 	damaged  bool
 	list     ledger.Members
 }
@@ -88,7 +90,7 @@ func (d *disk) examine() contents {
 		case log.end() == position{}:
 			d.delete(dir)
 		case log.end().compare(found.end) > 0:
-			found.freshest, found.end = dir, log.end()
+			found.freshest, found.end, found.unbroken = dir, log.end(), slices.Contains(d.written, dir)
 		}
 	}
 	if found.freshest == "" && !found.damaged {
@@ -131,11 +133,19 @@ func (d *disk) loadList() (list ledger.Members, _ error) {
 	if err != nil {
 		return list, err
 	}
+	if err := decodeChecked(data, &list); err != nil {
+		return list, fmt.Errorf("read %s: %w", path, err)
+	}
+	return list, nil
+}
+
+// decodeChecked decodes JSON that was saved by withChecksum.
+func decodeChecked(data []byte, into any) error {
 	text, _, _ := bytes.Cut(data, []byte("\n"))
 	if !bytes.Equal(data, withChecksum(text)) {
-		return list, fmt.Errorf("%s fails its checksum", path)
+		return errors.New("it fails its checksum")
 	}
-	return list, json.Unmarshal(text, &list)
+	return json.Unmarshal(text, into)
 }
 
 // saveList replaces the list on the disk, atomically and durably.
@@ -232,7 +242,7 @@ func readLog(dir string) (_ raftLog, err error) {
 // It holds the whole log of the folder from, which is left as it is. Entries that
 // were not known to be committed are committed too, since any of them may have
 // been acknowledged.
-func reissue(from, to string, self membership.Member) (err error) {
+func reissue(from, to string, self membership.Member, term uint64) (err error) {
 	defer catch(&err)
 	log, err := readLog(from)
 	if err != nil {
@@ -244,7 +254,7 @@ func reissue(from, to string, self membership.Member) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := reissueLog(draft, log, applied, self); err != nil {
+	if err := reissueLog(draft, log, applied, self, term); err != nil {
 		return err
 	}
 	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600), syncDirs(datadir.ToSnapDir(draft), draft)); err != nil {
@@ -297,7 +307,7 @@ func reissueDatabase(from, to string, start position, self membership.Member) (p
 
 // reissueLog writes the entries of old that follow applied, under self's
 // identity. Changes to the old cluster's roster become empty entries.
-func reissueLog(to string, old raftLog, applied position, self membership.Member) error {
+func reissueLog(to string, old raftLog, applied position, self membership.Member, term uint64) error {
 	log := raftLog{start: applied}
 	for _, e := range old.entries {
 		if concernsRoster(e) {
@@ -316,7 +326,7 @@ func reissueLog(to string, old raftLog, applied position, self membership.Member
 		return err
 	}
 	start := &walpb.Snapshot{Term: &applied.Term, Index: &applied.Index, ConfState: &raftpb.ConfState{Voters: []uint64{uint64(self.ID)}}}
-	state := &raftpb.HardState{Term: new((log.end().Term/era + 1) * era), Commit: new(log.end().Index)}
+	state := &raftpb.HardState{Term: &term, Commit: new(log.end().Index)}
 	return errors.Join(w.SaveSnapshot(start), w.Save(state, log.entries), w.Close())
 }
 

@@ -29,6 +29,7 @@ import (
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/shed"
 )
@@ -166,6 +167,7 @@ func addrOf(m *membership.Member) string {
 
 // serve opens the clients' port.
 func (m *Member) serve(e *etcd) error {
+	m.releasePort()
 	l, err := m.listen(clientPortOffset)
 	if err != nil {
 		return err
@@ -227,10 +229,23 @@ func (e *etcd) roster() roster {
 	return r
 }
 
+// whileLeading bounds a leader's own request. Raft drops a proposal only when the leader changes, so
+// until then it is worth waiting for, even on slow disks.
+func (e *etcd) whileLeading(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, 5*ledger.MaxElection)
+	go func() {
+		defer cancel()
+		for clock.Sleep(ctx, tick) && e.leads() {
+			continue
+		}
+	}()
+	return ctx, cancel
+}
+
 // do carries out an action for the member at addr, which is enrolled under one ID and
-// runs under the same or another. Raft drops a proposal only at an election, so the wait is bounded by that.
+// runs under the same or another.
 func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
 	switch a {
 	case remove:
@@ -242,14 +257,16 @@ func (e *etcd) do(ctx context.Context, a action, enrolled, current uint64, addr 
 	case pad:
 		_, err = e.AddMember(ctx, etcdMember(current, addr))
 	case promote:
-		_, err = e.PromoteMember(ctx, enrolled)
+		if err = e.enfranchise(ctx, addr, enrolled); err == nil {
+			_, err = e.PromoteMember(ctx, enrolled)
+		}
 	}
 	return err
 }
 
 // sync returns once this etcd's database holds every write that had been acknowledged.
 func (e *etcd) sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
 	return e.linearize(ctx)
 }
@@ -285,7 +302,7 @@ func (e *etcd) members() (ledger.Members, error) {
 
 // setMembers writes list unless the record has changed since list.Rev, and returns the record.
 func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Members, error) {
-	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
 	if _, err := e.Txn(ctx, ledger.SetMembers(list).Request()); err != nil {
 		return list, fmt.Errorf("write the member list: %w", err)
@@ -295,7 +312,7 @@ func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Memb
 
 // raiseDoubt keeps every node out until the stores have vouched for the ledger, since its disks may all be old copies.
 func (e *etcd) raiseDoubt(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
 	if _, err := e.Txn(ctx, ledger.RaiseDoubt().Request()); err != nil {
 		return fmt.Errorf("put the ledger in doubt: %w", err)

@@ -65,7 +65,13 @@ func PlanForcedQuorum(ctx context.Context, seeds []string, config *tls.Config) (
 	}
 	logs := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) && (s.hasLog() || !s.Waiting) })
 	if len(logs) == 0 {
-		return nil, fmt.Errorf("no member has a usable log (%s); empty their folders, start them, and run `kiteline recover`", p.describeDisks())
+		moved := slices.DeleteFunc(slices.Sorted(maps.Keys(p.of)), func(addr string) bool { return !p.competes(p.of[addr]) })
+		if len(moved) > 0 {
+			return nil, fmt.Errorf("%v have this cell's log, but it lists its members as %v; if those are their old addresses, start them there again, "+
+				"and nothing is lost; then move them one by one with `kiteline node replace`", moved, p.list.Addrs)
+		}
+		return nil, fmt.Errorf("no member that answers has a usable log (%s); start those that may have one; if none has, "+
+			"move their folders aside, start them on empty ones, and run `kiteline recover`", p.describeDisks())
 	}
 	for _, addr := range p.list.Addrs {
 		f.Disks[addr] = p.describe(p.of[addr])
@@ -109,7 +115,7 @@ func prevailingList(of map[string]status) (ledger.Members, error) {
 }
 
 func (f *ForcedQuorum) askAll(ctx context.Context, addrs []string) map[string]status {
-	return askAll(addrs, func(addr string) status { return askStatus(ctx, f.client, addr, "") })
+	return askAll(addrs, func(addr string) status { s, _ := askStatus(ctx, f.client, addr, ""); return s })
 }
 
 // Apply gives the new list to its members, and returns once the ledger serves again.

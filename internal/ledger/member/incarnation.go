@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,11 @@ type incarnation struct {
 	full      bool // The disk had no space for etcd when the incarnation began.
 	withdrawn uint64
 	obstacle  string
+	// Of the last bootstrap that failed without ending the incarnation:
+	setback  error
+	evidence *evidence
+	triedIn  uint64 // The poll's fingerprint.
+	triedAt  time.Time
 
 	// While it runs:
 	etcd    *etcd
@@ -54,6 +60,7 @@ func (m *Member) status(in *incarnation) status {
 	s := status{ID: in.id, Members: in.list, Mark: stamp.Mark, Format: stamp.Format}
 	if in.etcd == nil {
 		s.Waiting, s.Log, s.Damaged, s.Full, s.Withdrawn = true, in.disk.end, in.disk.damaged, in.full, in.withdrawn
+		s.Unbroken, s.Pledged = in.disk.unbroken, m.pledges.era()
 		return s
 	}
 	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
@@ -74,6 +81,8 @@ func (m *Member) incarnate(ctx context.Context) {
 	if in.full = !m.reserves.suffice(in.disk.freshest); in.full {
 		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
 	}
+	m.pledges.unseal()
+	m.holdPort()
 	m.publish(in)
 	defer m.current.Store(nil)
 
@@ -81,6 +90,10 @@ func (m *Member) incarnate(ctx context.Context) {
 	if err == nil {
 		m.forced.Store(nil)
 		m.disk.keepOnly(in.disk.freshest, e.Cfg.DataDir)
+		m.disk.written = []string{e.Cfg.DataDir}
+		if in.disk.unbroken {
+			m.disk.written = append(m.disk.written, in.disk.freshest)
+		}
 		err = m.run(ctx, incarnation{id: in.id, list: list, etcd: e})
 		if e.stop(); e.corrupt.Load() {
 			m.disk.condemn(e.Cfg.DataDir)
@@ -108,6 +121,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 			list = p.newestList(m.cfg.Self)
 		}
 		candidate, obstacle := p.candidate(before, forced != nil)
+		if candidate == "" && forced == nil && time.Since(m.started) > fetch.PeerTimeout { // Members that start together are worth a moment.
+			candidate = p.candidateOfMajority(before)
+		}
 		before = p
 
 		switch leader, invited := p.invitation(m.cfg.Self); {
@@ -135,14 +151,15 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs", p.refusal(m.cfg.Self), m.cfg.Dir)
 		case p.claimed(m.cfg.Self, m.cfg.Seeds) != nil:
 			obstacle = p.claimed(m.cfg.Self, m.cfg.Seeds)
-		case candidate == m.cfg.Self && list.Version == p.list.Version && list.Cluster == p.list.Cluster && m.hasListened(list):
-			m.reserves.releaseToStart(in.disk.freshest)
-			e, list, err := m.bootstrap(ctx, in, p, forced != nil)
-			if !errors.Is(err, errWithdrawn) {
-				return e, list, err
+		case p.starter(candidate) == m.cfg.Self && list.Version == p.list.Version && list.Cluster == p.list.Cluster && m.hasListened(list):
+			if m.worthTrying(ctx, &in, p, candidate) {
+				m.reserves.releaseToStart(in.disk.freshest)
+				e, list, err := m.bootstrap(ctx, &in, p, candidate, forced != nil)
+				if in.triedIn, in.triedAt = p.fingerprint(), time.Now(); !m.takeSetback(&in, candidate, err) {
+					return e, list, err
+				}
 			}
-			m.cfg.Log.Warn("this member leaves the cold start to the others", "why", err)
-			in.withdrawn = p.fingerprint()
+			obstacle = both(obstacle, in.setback)
 		case !list.Has(m.cfg.Self) || removed && list.Version == in.list.Version:
 			// When the members of the newer list go silent, the list on this disk is not news.
 			obstacle, removed = errNotListed, list.Version > in.list.Version || removed
@@ -153,6 +170,45 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 		m.publish(in)
 	}
 	return nil, in.list, ctx.Err()
+}
+
+// worthTrying reports whether a bootstrap from the log of source may pass, though an earlier one has failed.
+// Each copies the database, and so is not tried at every poll.
+func (m *Member) worthTrying(ctx context.Context, in *incarnation, p poll, source string) bool {
+	if in.triedIn != p.fingerprint() {
+		in.evidence = nil
+		return true
+	}
+	if errors.Is(in.setback, errUnproved) {
+		in.setback = m.mayGoWithout(ctx, p, in.evidence, p.nextPledge(p.of[source].Log, in.id))
+	}
+	return in.setback == nil || !errors.Is(in.setback, errUnproved) && time.Since(in.triedAt) > retry.LogInterval
+}
+
+// takeSetback reports whether the incarnation goes on waiting after a bootstrap that ended with err.
+func (m *Member) takeSetback(in *incarnation, source string, err error) bool {
+	switch in.setback = err; {
+	case errors.Is(err, errUnproved):
+	case err == nil || errors.Is(err, errNewerList):
+		return false
+	case source != m.cfg.Self:
+		m.pledges.unseal()
+		in.setback = fmt.Errorf("%s has the freshest log, and no space on its disk to start from it; nor could this member: %w", source, err)
+	case errors.Is(err, errWithdrawn):
+		m.cfg.Log.Warn("this member leaves the cold start to the others", "why", err)
+		in.withdrawn, in.setback = in.triedIn, nil
+	default:
+		return false
+	}
+	return true
+}
+
+// both joins two errors, either of which may be nil, on one line.
+func both(first, second error) error {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
+	}
+	return fmt.Errorf("%w; %w", first, second)
 }
 
 // hasListened reports whether the member may act on list although no other disk confirms it,
@@ -217,7 +273,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			p := m.pollWidely(ctx, in.list)
 			if _, invited := p.invitation(m.cfg.Self); invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > ledger.MaxElection && (p.stranded(m.cfg.Self) || m.forced.Load() != nil) {
+			} else if time.Since(led) > ledger.MaxElection && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
@@ -247,7 +303,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			in.refused = refused
 		}
 		m.publish(in)
-		if r := e.roster(); !e.serving.Load() && caughtUp && r.votes(m.cfg.Self, in.id) && r.hasMajority(in.list) {
+		if r := e.roster(); !e.serving.Load() && caughtUp && r.votes(m.cfg.Self, in.id) && r.hasMajority(in.list) && e.commitsOnMajority() {
 			if err := m.serve(e); err != nil {
 				return err
 			}

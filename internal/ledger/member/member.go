@@ -12,6 +12,7 @@
 //   - If there is none, the members wait until all of them have stopped and can be heard. The
 //     one with the freshest log bootstraps a new etcd cluster from it, provided that the log
 //     holds what a majority of the disks have seen (coldstart.go). The others join it.
+//   - A majority start without the rest if they can prove that they lack nothing (absent.go).
 //
 // A member starts to answer clients only as a voter, and only when the voters are a majority
 // of the members. An acknowledged write is therefore on a majority of the disks (quorum.go),
@@ -24,6 +25,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -107,6 +109,8 @@ type Member struct {
 	peerClient *http.Client
 	streams    *streams
 	contacts   contacts
+	pledges    *pledges
+	heldPort   io.Closer // The clients' port, while it is closed.
 
 	current  atomic.Pointer[incarnation]    // It is nil until the disk has been read.
 	forced   atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
@@ -134,6 +138,7 @@ func Start(cfg Config) (*Member, error) {
 	m.running.Go(func() { m.measureLatency(ctx) })
 	m.running.Go(func() { m.keepReserves(ctx) })
 	m.running.Go(func() {
+		defer m.releasePort()
 		for ctx.Err() == nil {
 			m.incarnate(ctx)
 		}
@@ -148,6 +153,7 @@ func (m *Member) open() (err error) {
 	if err := os.MkdirAll(m.cfg.Dir, 0o700); err != nil {
 		return err
 	}
+	m.pledges = loadPledges(m.cfg.Dir)
 	m.tlsFiles = transport.TLSInfo{CertFile: m.cfg.CertFile, KeyFile: m.cfg.KeyFile, TrustedCAFile: m.cfg.CAFile, ClientCertAuth: true}
 	if m.tls, err = m.tlsFiles.ServerConfig(); err != nil {
 		return err
@@ -165,6 +171,35 @@ func (m *Member) open() (err error) {
 // listen opens the port at an offset from the member's mesh port.
 func (m *Member) listen(offset int) (net.Listener, error) {
 	return connlimit.Listen(m.listenAddr(offset))
+}
+
+// holdPort binds the clients' port without listening on it. Otherwise the kernel might give it to an outgoing
+// connection, and the member could not serve until that had ended. If this fails, so will listen.
+func (m *Member) holdPort() {
+	addr, err := net.ResolveTCPAddr("tcp", m.listenAddr(clientPortOffset))
+	if err != nil || m.heldPort != nil {
+		return
+	}
+	family, local := syscall.AF_INET6, syscall.Sockaddr(&syscall.SockaddrInet6{Port: addr.Port, Addr: addr.AddrPort().Addr().As16()})
+	if ip := addr.IP.To4(); ip != nil {
+		family, local = syscall.AF_INET, &syscall.SockaddrInet4{Port: addr.Port, Addr: [4]byte(ip)}
+	}
+	fd, err := syscall.Socket(family, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return
+	}
+	syscall.CloseOnExec(fd)
+	m.heldPort = os.NewFile(uintptr(fd), "the clients' port")
+	if syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) != nil || syscall.Bind(fd, local) != nil {
+		m.releasePort()
+	}
+}
+
+func (m *Member) releasePort() {
+	if m.heldPort != nil {
+		_ = m.heldPort.Close()
+		m.heldPort = nil
+	}
 }
 
 func (m *Member) listenAddr(offset int) string {

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"net"
@@ -48,6 +49,7 @@ func TestAMemberReturnsToAQuorumWithAnyDisk(t *testing.T) {
 func TestARolledBackMemberAndALaggingOneWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
+	c.addStores()
 	c.write(10)
 	_, _, lagging := c.roles()
 	rolledBack := (lagging + 1) % 3
@@ -171,6 +173,7 @@ func (c *cell) writeFor(d time.Duration, then func()) {
 func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
+	c.addStores()
 	r := rand.New(rand.NewPCG(*seed, 0))
 	for range *rounds {
 		victim := r.IntN(3)
@@ -197,6 +200,7 @@ func TestNoAcknowledgedWriteIsLostToRandomFaults(t *testing.T) {
 func TestFiveMembersLoseNoAcknowledgedWriteToRandomFaults(t *testing.T) {
 	t.Parallel()
 	c, all := newCellOf(t, 5, 5), []int{0, 1, 2, 3, 4}
+	c.addStores()
 	r := rand.New(rand.NewPCG(*seed, 2))
 	for range *rounds {
 		victims := r.Perm(5)[:2]
@@ -279,6 +283,7 @@ func (c *cell) list() (list ledger.Members) {
 func TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCellOf(t, 3, 5)
+	c.addStores()
 	r := rand.New(rand.NewPCG(*seed, 1))
 	members, others := []int{0, 1, 2}, []int{3, 4}
 	for range *rounds {
@@ -395,4 +400,40 @@ func TestAPortInUseIsReportedAtOnce(t *testing.T) {
 	if _, err := Start(cfg); err == nil || !strings.Contains(err.Error(), endpoints[0]) {
 		t.Errorf("got %v, want an error that names %s", err, endpoints[0])
 	}
+}
+
+func TestAWaitingMemberKeepsItsPortFromOthers(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.kill(0, 1, 2)
+	c.start(0)
+	c.eventually("the member waits", func() bool { s, _ := askStatus(c.Context(), c.peers, c.configs[0].Self, ""); return s.Waiting })
+	local, err := net.ResolveTCPAddr("tcp", c.endpoints[0])
+	c.must(err)
+	conn, err := (&net.Dialer{LocalAddr: local}).Dial("tcp", shiftPort(c.configs[0].Self, peerPortOffset))
+	if err == nil {
+		conn.Close()
+	}
+	if !errors.Is(err, syscall.EADDRINUSE) || c.answers(0) {
+		t.Errorf("a connection from the clients' port gets %v, or the port is open", err)
+	}
+}
+
+func TestForceQuorumNeverAdvisesDiscardingASoundLog(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.write(1)
+	c.kill(0, 1, 2)
+	moved := []string{freeAddr(), freeAddr(), freeAddr()}
+	for i := range moved {
+		c.configs[i].Self, c.configs[i].Seeds = moved[i], moved
+	}
+	c.start(0, 1, 2)
+	c.eventually("the operator is told to go back", func() bool {
+		_, err := PlanForcedQuorum(c.Context(), moved, c.identity.TLS())
+		if err == nil || strings.Contains(err.Error(), "kiteline recover") {
+			t.Fatalf("the advice is: %v", err)
+		}
+		return strings.Contains(err.Error(), "old addresses")
+	})
 }

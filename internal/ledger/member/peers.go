@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"log"
 	"maps"
@@ -12,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"kiteline.dev/kiteline/internal/fetch"
@@ -57,6 +60,8 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	switch in := m.current.Load(); {
 	case r.Method == http.MethodPost && r.URL.Path == forcePath:
 		m.serveForce(w, r)
+	case r.URL.Path == PledgePath || r.URL.Path == logPath:
+		m.serveColdStart(w, r, in)
 	case in != nil && r.URL.Path == statusPath:
 		m.contacts.askedBy(r.URL.Query().Get("from"))
 		_ = json.NewEncoder(w).Encode(m.status(in)) // The peer will ask again.
@@ -71,13 +76,25 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// serveColdStart answers a member that is starting the ledger, for as long as the incarnation that it has polled waits.
+func (m *Member) serveColdStart(w http.ResponseWriter, r *http.Request, in *incarnation) {
+	switch {
+	case in == nil || in.etcd != nil || r.FormValue("to") != fmt.Sprint(in.id):
+		w.WriteHeader(http.StatusConflict)
+	case r.URL.Path == logPath:
+		lendLog(w, in.disk.freshest)
+	default:
+		m.pledges.serve(w, r, "")
+	}
+}
+
 // askStatus returns the status of the member at addr. from is the asker's own address, if it has one.
-func askStatus(ctx context.Context, client *http.Client, addr, from string) (s status) {
+func askStatus(ctx context.Context, client *http.Client, addr, from string) (s status, closed bool) {
 	body, err := fetch.Get(ctx, client, urls(addr, peerPortOffset).String()+statusPath+"?from="+url.QueryEscape(from))
 	if err != nil || json.Unmarshal(body, &s) != nil {
-		return status{}
+		return status{}, errors.Is(err, syscall.ECONNREFUSED)
 	}
-	return s
+	return s, false
 }
 
 func (m *Member) ask(ctx context.Context, addr string) status {
@@ -88,9 +105,10 @@ func (m *Member) ask(ctx context.Context, addr string) status {
 	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
 	defer cancel()
 	start := time.Now()
-	s := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
+	s, closed := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
 	s.rtt = time.Since(start)
 	m.contacts.heard(addr, s)
+	m.streams.setClosed(addr, closed)
 	m.streams.hear(time.Now(), addr, s.ID)
 	return s
 }
@@ -110,9 +128,20 @@ func askAll(addrs []string, ask func(addr string) status) map[string]status {
 	return of
 }
 
-// poll asks the members of list, and the node that is joining them.
+// poll asks the members of list, and the node that is joining them. It does not wait for one that has
+// long been silent, whose answer will count from the next poll on.
 func (m *Member) poll(ctx context.Context, list ledger.Members) poll {
-	return poll{list, askAll(append(slices.Clone(list.WithJoining()), m.cfg.Self), func(addr string) status { return m.ask(ctx, addr) })}
+	return m.pollBy(list, func(addr string) status {
+		if silence, closed := m.streams.silence(addr); !closed && silence >= stuckAfter/2 && list.Has(addr) {
+			go m.ask(ctx, addr)
+			return status{}
+		}
+		return m.ask(ctx, addr)
+	})
+}
+
+func (m *Member) pollBy(list ledger.Members, ask func(addr string) status) poll {
+	return poll{list, askAll(append(slices.Clone(list.WithJoining()), m.cfg.Self), ask)}
 }
 
 // pollWidely is poll for a member whose list may be out of date. It also asks the seeds and
@@ -218,7 +247,7 @@ type Health struct {
 
 // States asks each member of list, and the node that is joining them, what it is doing now.
 func (m *Member) States(ctx context.Context, list ledger.Members) map[string]Health {
-	p, states := m.poll(ctx, list), map[string]Health{}
+	p, states := m.pollBy(list, func(addr string) status { return m.ask(ctx, addr) }), map[string]Health{}
 	for _, addr := range list.WithJoining() {
 		states[addr] = Health{p.state(addr), p.of[addr].Unreached}
 	}

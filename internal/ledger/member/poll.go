@@ -34,6 +34,10 @@ type status struct {
 	Damaged bool
 	// Full says that the disk has no space in which to start etcd. Its log is intact.
 	Full bool
+	// Unbroken says that the member's process has written that log itself, so that it cannot be an old copy.
+	Unbroken bool
+	// Pledged is the last era to which the member has pledged itself.
+	Pledged uint64
 	// Withdrawn is the fingerprint of a cold start in which the member's log proved to lack
 	// what a majority of the disks have seen.
 	Withdrawn uint64

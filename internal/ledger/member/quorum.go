@@ -52,8 +52,7 @@ func (p poll) mayShrink(r roster) bool {
 
 // needsPlaceholder reports whether the quorum is short of a majority that is there to be had.
 func (p poll) needsPlaceholder(r roster) bool {
-	answering := count(p.list.Addrs, func(addr string) bool { return r.votes(addr, p.of[addr].ID) })
-	return quorumOf(r.voters()) < p.majority(r) && answering >= p.majority(r)
+	return quorumOf(r.voters()) < p.majority(r) && p.answering(r) >= p.majority(r)
 }
 
 // balanced reports whether the roster has as many placeholders as it needs, and no more.

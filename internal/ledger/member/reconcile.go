@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -104,10 +105,12 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 	for _, addr := range slices.Concat(list.WithJoining(), slices.Collect(maps.Keys(r))) {
 		if a := p.actionFor(addr, r); a != nothing {
 			actions[addr] = a
+		} else if p.lost(addr, r) && m.streams.gone(addr) {
+			actions[addr] = remove
 		}
 	}
 	next, due := p.nextList(r)
-	if len(actions) == 0 && !due && p.balanced(r) {
+	if _, _, stale := e.narrowed(list); len(actions) == 0 && !due && p.balanced(r) && !stale {
 		return nil, p.isolated(r, nil)
 	}
 	// A leader's database can trail its log, and so lack a mark or a change of the list.
@@ -135,8 +138,8 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 			}
 		}
 	}
-	if err := e.balance(ctx, p); err != nil {
-		m.cfg.Log.Debug("a change of etcd's placeholders will be tried again", "err", err)
+	if err := errors.Join(e.balance(ctx, p), e.narrow(ctx, list)); err != nil {
+		m.cfg.Log.Debug("a change of etcd's voters will be tried again", "err", err)
 	}
 	if due {
 		if _, err := e.setMembers(ctx, next); err != nil {

@@ -29,6 +29,7 @@ type streams struct {
 	mu     sync.Mutex
 	open   map[peerConn]stream
 	silent map[string]time.Time // Since when each address has not answered.
+	closed map[string]bool      // Whether it refused the last connection.
 }
 
 type stream struct {
@@ -38,7 +39,7 @@ type stream struct {
 }
 
 func newStreams() *streams {
-	return &streams{open: map[peerConn]stream{}, silent: map[string]time.Time{}}
+	return &streams{open: map[peerConn]stream{}, silent: map[string]time.Time{}, closed: map[string]bool{}}
 }
 
 // add notes a request if it opens a stream, until remove is called.
@@ -81,14 +82,35 @@ func (s *streams) hear(now time.Time, addr string, id uint64) {
 	}
 }
 
-// unreached returns those of addrs that have not answered for stuckAfter.
-func (s *streams) unreached(addrs []string) []string {
+// setClosed takes note of whether the machine at addr has said that no process listens there.
+func (s *streams) setClosed(addr string, closed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.closed[addr] = closed
+}
+
+// silence returns for how long addr has not answered, and whether its port is closed.
+func (s *streams) silence(addr string) (_ time.Duration, closed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if since, silent := s.silent[addr]; silent {
+		return time.Since(since), s.closed[addr]
+	}
+	return 0, false
+}
+
+// unreached returns those of addrs that are closed, or have not answered for stuckAfter.
+func (s *streams) unreached(addrs []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
-		since, silent := s.silent[addr]
-		return !silent || time.Since(since) < stuckAfter
+		silence, closed := s.silence(addr)
+		return !closed && silence < stuckAfter
 	})
+}
+
+// gone reports whether the member at addr should lose its vote, as far as this one can tell.
+func (s *streams) gone(addr string) bool {
+	silence, closed := s.silence(addr)
+	return closed || silence >= evictAfter
 }
 
 func (s *streams) reset(which func(stream) bool) {

@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+// takesChange reports whether a seat change is acknowledged within some time.
+func (s *auditedShow) takesChange(patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := s.operator.Invite(ctx, s.id); err == nil {
+			return true
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return false
+}
+
+//e2e:cores 3
+func TestTwoControlNodesServeWhileTheThirdIsDead(t *testing.T) {
+	s := startManualCell(t).openAuditedShow(3)
+	controls := s.ofRole(ledger.Control)
+	killNodes(controls[2])
+	s.kickNext()
+	for _, fault := range []struct {
+		name string
+		do   func()
+	}{
+		{"one's restart", func() { stopNodes(controls[0]); controls[0].start() }},
+		{"the restart of both", func() { killNodes(controls[:2]...); startNodes(controls[:2]...) }},
+		{"a power cut", func() {
+			killNodes(s.nodes...)
+			startNodes(slices.DeleteFunc(slices.Clone(s.nodes), func(n *manualNode) bool { return n == controls[2] })...)
+		}},
+		{"a second death, and the return of the first", func() { killNodes(controls[1]); controls[2].start() }},
+	} {
+		if fault.do(); !s.takesChange(20 * time.Second) {
+			t.Fatalf("after %s, two of three control nodes are up on their own disks, and no seat changes", fault.name)
+		}
+		s.audit(fault.name)
+	}
+	controls[1].start()
+	awaitReady(controls...)
+	s.kickNext()
+}
+
+// A control node restarts, and the leader dies before the first has its vote back.
+//
+//e2e:cores 3
+func TestADeathJustAfterARestartHoldsNoFeedForLong(t *testing.T) {
+	s := startManualCell(t).openAuditedShow(2)
+	for _, gap := range []time.Duration{0, 200 * time.Millisecond, 400 * time.Millisecond} {
+		restarted := s.leader()
+		killNodes(restarted)
+		s.letRun(s.id, 2)
+		leader := s.leader()
+		s.expectNoHold(6*time.Second, "a death "+gap.String()+" after a restart", func() {
+			restarted.start()
+			time.Sleep(gap)
+			killNodes(leader)
+		})
+		leader.start()
+		awaitReady(s.ofRole(ledger.Control)...)
+	}
+	s.audit("the deaths")
+}
+
+// The one that comes back cannot prove that its disk has the last writes, and the one that ran on may not have been sent them.
+//
+//e2e:cores 2
+func TestOneOfTwoControlNodesThatStoppedTogetherComesBack(t *testing.T) {
+	bug := knownbug.Expect(t, "Two control nodes that stop at the same moment must both come back")
+	s := startManualCell(t).openAuditedShow(1)
+	controls := s.ofRole(ledger.Control)
+	killNodes(controls[1:]...)
+	if controls[1].start(); !s.takesChange(10 * time.Second) {
+		bug.Errorf("two of three control nodes have been up for 10 s on their own disks, and no seat changes")
+	}
+	controls[1].awaitUnready("kiteline node force-quorum")
+	controls[2].start()
+	s.audit("the third's return")
+}
+
+//e2e:cores 2
+func TestAColdStartBorrowsTheFreshestLogFromAFullDisk(t *testing.T) {
+	c := planCell(t)
+	controls := c.ofRole(ledger.Control)
+	disks := onSmallDisks(t, space.Amount{Bytes: 224 << 20, Inodes: 400}, controls)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	s := c.openAuditedShow(2)
+	s.kickNext()
+
+	full := c.leader()
+	killNodes(c.otherControls(full)...)
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, _ = api.NewClient([]string{full.url()}, c.AdminToken, nil).Invite(ctx, s.id) // It leaves one more entry in the leader's log.
+	killNodes(full)
+	disk := disks[slices.Index(controls, full)]
+	check(os.RemoveAll(filepath.Join(full.dir, "ledger", "reserve")))
+	disk.fillBytes(0)
+
+	if startNodes(controls...); !s.takesChange(15 * time.Second) {
+		t.Fatal("the two members with space do not serve")
+	}
+	s.audit("a cold start beside a full disk")
+	disk.clear()
+	awaitReady(controls...)
+}

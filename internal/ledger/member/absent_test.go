@@ -1,0 +1,230 @@
+package member
+
+import (
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// awaitElectorate waits until exactly these members may vote.
+func (c *cell) awaitElectorate(members ...int) {
+	c.Helper()
+	c.eventually("the electorate is up to date", func() bool {
+		res, err := c.client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(votersKey)}})
+		if err != nil {
+			return false
+		}
+		v, _ := ledger.Decode[electorate](res.Ops[0].Entry())
+		return v.Majority && len(v.IDs) == len(members) && !slices.ContainsFunc(members, func(i int) bool { return v.IDs[c.configs[i].Self] == 0 })
+	})
+}
+
+func TestTwoOfThreeServeWhateverRestartsWhileTheThirdIsAway(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.addStores()
+	c.kill(2)
+	for _, restarted := range [][]int{{0}, {1}, {0, 1}} {
+		c.awaitElectorate(0, 1)
+		c.write(10)
+		c.kill(restarted...)
+		c.start(restarted...)
+		c.write(10)
+		c.verify(0, 1)
+	}
+
+	t.Log("a second dies, and it is the first that comes back")
+	c.awaitElectorate(0, 1)
+	c.kill(1)
+	c.start(2)
+	c.write(10)
+	c.verify(0, 2)
+
+	t.Log("one comes back with an old disk")
+	c.awaitElectorate(0, 2)
+	rewind := c.backUp(0)
+	c.write(10)
+	c.kill(0, 2)
+	rewind()
+	c.start(0, 2)
+	c.verify(0, 2)
+	c.start(1)
+	c.verify(0, 1, 2)
+}
+
+func TestASilentMemberLosesItsVoteAndTakesItUpAgain(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	down := c.addStores()
+	c.signal(syscall.SIGSTOP, 2)
+	c.awaitElectorate(0, 1)
+	c.write(10)
+
+	down[0].Store(true)
+	down[1].Store(true)
+	c.kill(0, 1)
+	c.start(0, 1)
+	c.expectSilence(0, 1)
+	down[1].Store(false)
+	c.verify(0, 1)
+
+	c.signal(syscall.SIGCONT, 2)
+	c.awaitElectorate(0, 1, 2)
+	c.verify(0, 1, 2)
+}
+
+func TestThreeOfFiveServeAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newCellOf(t, 5, 5)
+	c.addStores()
+	c.kill(3, 4)
+	for _, restarted := range [][]int{{0}, {0, 1, 2}} {
+		c.awaitElectorate(0, 1, 2)
+		c.write(10)
+		c.kill(restarted...)
+		c.start(restarted...)
+		c.write(10)
+		c.verify(0, 1, 2)
+	}
+}
+
+// In each case two members are up, one of them on an old disk, and the last writes are only on the third.
+func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
+	t.Parallel()
+	const old, lagging, away = 0, 1, 2
+	for name, trap := range map[string]func(*cell){
+		"the other was paused": func(c *cell) {
+			rewind := c.backUp(old)
+			c.signal(syscall.SIGSTOP, lagging)
+			c.write(10)
+			c.kill(old, away)
+			rewind()
+			c.signal(syscall.SIGCONT, lagging)
+		},
+		"the copy is from when the third had no vote": func(c *cell) {
+			c.kill(away)
+			c.awaitElectorate(old, lagging)
+			rewind := c.backUp(old)
+			c.start(away)
+			c.awaitVoting(away)
+			c.kill(lagging)
+			c.write(10)
+			c.kill(old, away)
+			rewind()
+			c.start(lagging)
+		},
+		"the other has missed a start by the two": func(c *cell) {
+			c.kill(away)
+			c.awaitElectorate(old, lagging)
+			rewind := c.backUp(old)
+			c.signal(syscall.SIGSTOP, lagging)
+			c.start(away)
+			c.write(10)
+			c.kill(old, away)
+			rewind()
+			c.signal(syscall.SIGCONT, lagging)
+		},
+		"the other died in a start by all three": func(c *cell) {
+			c.kill(away)
+			c.awaitElectorate(old, lagging)
+			rewind := c.backUp(old)
+			c.kill(old, lagging)
+			c.start(old, lagging, away)
+			before := loadPledges(c.configs[lagging].Dir).era()
+			c.eventually("it has pledged itself", func() bool { return loadPledges(c.configs[lagging].Dir).era() > before })
+			c.kill(lagging)
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+				c.tryWrite() // They fail if it was starting the ledger itself.
+			}
+			c.kill(old, away)
+			rewind()
+			c.start(lagging)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCell(t)
+			c.addStores()
+			c.awaitElectorate(0, 1, 2)
+			c.write(10)
+			trap(c)
+			c.start(old)
+			c.expectSilence(old)
+			c.expectSilence(old)
+			c.start(away)
+			c.verify(0, 1, 2)
+		})
+	}
+}
+
+// Members stay away while others are killed, paused and restarted, and a minority of the disks are emptied or go back
+// to any earlier moment of the round. Whenever the ledger serves, it must hold every acknowledged write.
+func TestNoAcknowledgedWriteIsLostWhileMembersStayAway(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"three": 3, "five": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, r := newCellOf(t, size, size), rand.New(rand.NewPCG(*seed, 4))
+			c.addStores()
+			all := r.Perm(size)
+			for range *rounds {
+				damage, paused := map[int]func(){}, map[int]bool{}
+				victims := r.Perm(size)[:size/2]
+				c.writeFor(0, func() {
+					for range 7 {
+						i := r.IntN(size)
+						if v := victims[r.IntN(len(victims))]; c.processes[v] != nil && !paused[v] && (damage[v] == nil || r.IntN(3) == 0) {
+							damage[v] = []func(){func() { c.wipe(v) }, c.backUp(v), c.backUp(v)}[r.IntN(3)]
+						}
+						switch action := r.IntN(4); {
+						case paused[i]:
+							c.signal(syscall.SIGCONT, i)
+							paused[i] = false
+						case c.processes[i] == nil:
+							c.start(i)
+						case action == 0:
+							c.signal(syscall.SIGSTOP, i)
+							paused[i] = true
+						default:
+							if c.kill(i); damage[i] != nil && r.IntN(2) == 0 {
+								damage[i]()
+								delete(damage, i)
+							}
+							if action > 1 {
+								c.start(i)
+							}
+						}
+						time.Sleep(time.Duration(r.IntN(1800)) * time.Millisecond)
+					}
+					c.signal(syscall.SIGCONT, all...)
+					c.start(slices.DeleteFunc(slices.Clone(all), func(i int) bool { return c.processes[i] != nil })...)
+					c.eventually("all members vote", func() bool { return c.allVote(all) })
+				})
+				c.write(1)
+				c.verify(all...)
+			}
+			t.Logf("%d writes were acknowledged, and %d cold starts lacked a member", len(c.acked), c.log.count(`absent=[1`)+c.log.count(`absent="[1`))
+		})
+	}
+}
+
+// allVote reports whether the members all serve in one cluster. One that has been paused may not know yet that it has lost its vote.
+func (c *cell) allVote(members []int) bool {
+	of := askAll(c.configs[0].Seeds, func(addr string) status {
+		s, _ := askStatus(c.Context(), c.peers, addr, "")
+		return s
+	})
+	for _, leader := range of {
+		if !slices.ContainsFunc(members, func(i int) bool {
+			addr := c.configs[i].Self
+			return !of[addr].Voting || !leader.Roster.votes(addr, of[addr].ID)
+		}) {
+			return true
+		}
+	}
+	return false
+}

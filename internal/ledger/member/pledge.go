@@ -1,0 +1,179 @@
+package member
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// Each cold start begins an era, whose terms are above those of the eras before it. Before its log
+// counts, every member that takes part pledges to take part in no other start of that era or an earlier one.
+//
+// A start that lacks a member must begin the era that follows its log's. So it is refused by whoever has
+// been in a later one, and no two such starts go on from the same era. Two majorities of the members may
+// have only an old disk in common, so for such a start a majority of the stores pledge too.
+
+const (
+	// PledgePath is where a member serves its pledges on its peer port, and a store on its mesh port.
+	PledgePath = "/kiteline/pledge"
+	pledgeFile = "pledge"
+	// pledgeSize keeps the file within one sector, so that it is overwritten whole and needs no free space.
+	pledgeSize = 256
+)
+
+type pledge struct {
+	// Scope names the ledger, for a store. Eras start again in one that was rebuilt.
+	Scope string
+	Era   uint64
+	By    uint64 // The incarnation that starts the era.
+}
+
+func scopeOf(ledger ledger.Identity) string { return fmt.Sprint(ledger.Cell, "/", ledger.Lineage) }
+
+// A mode says how firm a pledge must be.
+type mode string
+
+const (
+	dryRun    mode = "dry-run"
+	durable   mode = "durable"
+	ifItSaves mode = "if-it-saves" // A start with all members goes on beside a disk that cannot be written.
+)
+
+var errPledged = errors.New("it has pledged itself to another start")
+
+// pledges is the last pledge of a member or a store.
+type pledges struct {
+	path string
+
+	mu     sync.Mutex
+	last   pledge
+	sealed bool // The member is starting the ledger itself.
+}
+
+// loadPledges takes a file that cannot be read for none: that disk is then one of the minority that may be old.
+func loadPledges(dir string) *pledges {
+	p := &pledges{path: filepath.Join(dir, pledgeFile)}
+	if data, err := os.ReadFile(p.path); err == nil && decodeChecked(data, &p.last) != nil {
+		p.last = pledge{}
+	}
+	return p
+}
+
+func (p *pledges) era() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last.Era
+}
+
+// give makes a pledge. With seal, it is the last until unseal is called.
+func (p *pledges) give(next pledge, how mode, seal bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sealed || next != p.last && next.Scope == p.last.Scope && next.Era <= p.last.Era {
+		return errPledged
+	}
+	if how == dryRun {
+		return nil
+	}
+	p.last = next
+	if err := p.save(); err != nil && how == durable {
+		return err
+	}
+	p.sealed = seal
+	return nil
+}
+
+func (p *pledges) unseal() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sealed = false
+}
+
+func (p *pledges) save() error {
+	text, err := json.Marshal(p.last)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(p.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(withChecksum(fmt.Appendf(nil, "%-*s", pledgeSize, text)))
+	return errors.Join(err, f.Sync(), f.Close(), syncDirs(filepath.Dir(p.path)))
+}
+
+// serve answers a request for a pledge of one scope.
+func (p *pledges) serve(w http.ResponseWriter, r *http.Request, scope string) {
+	era, eraErr := strconv.ParseUint(r.FormValue("era"), 10, 64)
+	by, byErr := strconv.ParseUint(r.FormValue("by"), 10, 64)
+	if eraErr != nil || byErr != nil || r.FormValue("scope") != scope || p.give(pledge{scope, era, by}, mode(r.FormValue("mode")), false) != nil {
+		w.WriteHeader(http.StatusConflict)
+	}
+}
+
+// Witness returns a store's handler of [PledgePath]. It keeps one small file in dir, and
+// speaks only for the ledger that the store has obeyed.
+func Witness(dir string, stamp func() ledger.Stamp) http.Handler {
+	p := loadPledges(dir)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, scopeOf(stamp().Identity)) })
+}
+
+// askPledge reports whether the node at a HOST:PORT gives the pledge. to is a member's ID.
+func (m *Member) askPledge(ctx context.Context, hostPort string, to uint64, p pledge, how mode) bool {
+	query := url.Values{"scope": {p.Scope}, "era": {fmt.Sprint(p.Era)}, "by": {fmt.Sprint(p.By)}, "to": {fmt.Sprint(to)}, "mode": {string(how)}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+hostPort+PledgePath+"?"+query.Encode(), nil)
+	if err != nil {
+		return false
+	}
+	response, err := m.peerClient.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+// enough reports, as soon as it knows, whether at least so many of the addresses agree.
+func enough(needed int, addrs []string, agrees func(addr string) bool) bool {
+	answers := make(chan bool, len(addrs))
+	for _, addr := range addrs {
+		go func() { answers <- agrees(addr) }()
+	}
+	for left := len(addrs); 0 < needed && needed <= left; left-- {
+		if <-answers {
+			needed--
+		}
+	}
+	return needed <= 0
+}
+
+// membersPledge reports whether every member of the poll that has a log gives the pledge, this one last.
+func (m *Member) membersPledge(ctx context.Context, p poll, next pledge, how mode) bool {
+	others := p.where(func(s status) bool { return p.competes(s) && s.ID != next.By })
+	return enough(len(others), others, func(addr string) bool {
+		return m.askPledge(ctx, shiftPort(addr, peerPortOffset), p.of[addr].ID, next, how)
+	}) &&
+		m.pledges.give(next, how, true) == nil
+}
+
+// storesPledge reports whether a majority of the stores give the pledge.
+func (m *Member) storesPledge(ctx context.Context, found *evidence, next pledge, how mode) bool {
+	next.Scope = found.scope
+	return enough(quorumOf(len(found.stores)), found.stores, func(addr string) bool { return m.askPledge(ctx, addr, 0, next, how) })
+}
+
+// nextPledge returns what a cold start from a log asks of those who take part.
+func (p poll) nextPledge(log position, by uint64) pledge {
+	latest := log.Term / era
+	if len(p.where(status.silent)) == 0 {
+		for _, addr := range p.where(func(s status) bool { return !p.foreign(s) }) {
+			latest = max(latest, p.of[addr].Pledged)
+		}
+	}
+	return pledge{Era: latest + 1, By: by}
+}

@@ -1,0 +1,42 @@
+# Two of three control nodes ran on sound disks, and the ledger stayed down
+
+**Found by** a tester of the ledger, and by a review of the fault tests.
+
+**How it showed.** One control node was dead and another restarted, or the leader died just after another's restart. Nothing was announced until the third was back.
+
+**Cause.** A member [never resumes](../members-never-resume.md), and a cold start waited for every member.
+
+**Fix.** A majority may start without the rest once they have proved two things. As before, any minority of the disks may be empty or old, and nobody knows which.
+
+*The freshest log has all that its own etcd cluster committed.*
+
+1. The leader removes a member that has gone: at once if its port is closed, after 5 s if it is silent, and only if no other voter reaches it.
+2. The key `voters` names every incarnation that may vote. One is entered before its promotion. It is struck off only after its removal has been applied and a further entry
+   has been committed, so that it can no longer be elected under the old configuration.
+3. Take the first committed entry that the freshest log lacks. Everything committed before it is in that log, so the voters who committed it are in that log's `voters`.
+4. So it is enough that each possible quorum of `voters` includes someone present whose disk is not old. A process that has written its log itself is one.
+   Of the restarted, all but a minority of the list are. With two voters of three members, that is one that kept running, or both.
+
+*No later cluster has served.* Each cold start begins a new era of terms.
+
+1. Before its log counts, every member that takes part pledges on its disk to take part in no other start of that era or an earlier one.
+2. A start that lacks a member must begin the very next era after its log's. Whoever has been in a later start therefore refuses it.
+3. Two majorities of three may share only the old disk. So a start that lacks a member also needs the pledge of a majority of the stores, and no two such starts follow one era.
+   That also keeps apart two starts at once, on either side of a broken link.
+
+No clock enters either proof. The stores' [vouching](../../docs/ledger.md#stamps) comes after it, as after any cold start.
+
+The simpler rule was to start from any majority, and to rely on the stores' stamps. A stamp is up to a second old, so one disk that had lost its last second would have lost announced parts.
+
+## What cannot be had
+
+Let A, B and C all vote. In one history B and C commit a write that has not reached A, both stop, and B comes back on a copy from just before it. In another
+that write was never made, and B comes back on its own disk. A and B see exactly the same in both. To serve in the second is to lose the write in the first, unless every commit
+waits for a witness outside the members. So when two voters stop before either has lost its vote, we keep the safety and wait. That is in the known issues.
+
+**Cost.** A member that was silent for over 5 s takes a new copy of the database when it returns. If a second fails before that one is back, the ledger goes on by a cold start and not by
+an election: the feed stood still for 1.9 s, against 0.7. A cold start syncs one more small file on each member, and a return takes up to three more writes.
+
+**Test.** `TestTwoControlNodesServeWhileTheThirdIsDead` and `TestADeathJustAfterARestartHoldsNoFeedForLong` in a whole cell. `TestAnOldDiskIsNoQuorumWhileTheThirdIsAway` sets a trap for each step
+of the argument, and `TestNoAcknowledgedWriteIsLostWhileMembersStayAway` draws faults at random. `TestOneOfTwoControlNodesThatStoppedTogetherComesBack` is expected to fail.
+`TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe` had relied on the old outage. It now kills its two members at once, and checks all that it did.
