@@ -284,6 +284,7 @@ func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
 	next := c.file(id, string(hint[1]))
 	announced := download(t, next)
 	killNodes(c.nodes...)
+	wipeNodes(c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)...)
 
 	startNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)

@@ -26,7 +26,7 @@ const (
 	// vouchersPrefix has a [voucher] for each node that has found no fault since the doubt was raised.
 	vouchersPrefix = "vouchers/"
 	// objectionsPrefix has an [objection] for each node that has refused the ledger. A node that falls
-	// silent has not changed its mind, so only a later process of the same name takes it back.
+	// silent has not changed its mind, so only a later process of the same name, or the node's removal, takes it back.
 	objectionsPrefix = "objections/"
 	// objectedKey has no value. Each objection writes it, so that the next one cannot miss it.
 	objectedKey = "objected"
@@ -69,6 +69,9 @@ func Refused(err error) bool {
 func RaiseDoubt() Txn {
 	return Txn{If: []Compare{Present(IdentityKey)}, Then: []Op{PutJSON(doubtKey, unheard), deleteAll(vouchersPrefix)}}
 }
+
+// DropObjection is the step that takes back what a node has said against the ledger.
+func DropObjection(name string) Op { return Delete(objectionsPrefix + name) }
 
 func deleteAll(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }
 
@@ -220,7 +223,7 @@ func (w *witness) vouch(ctx context.Context, kv KV, found inspection, stamp Stam
 		return err
 	}
 	v := voucher{stamp.Role, stamp.Storage, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
-	_, err := kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), Delete(objectionsPrefix + w.name)}})
+	_, err := kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
 	return err
 }
 

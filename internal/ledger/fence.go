@@ -55,7 +55,7 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		}
 		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
 		older := found.identity.Format < format.Version
-		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey)), Then: []Op{Put(key, []byte(f.name)), Delete(objectionsPrefix + f.name)}}
+		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey)), Then: []Op{Put(key, []byte(f.name)), DropObjection(f.name)}}
 		if older {
 			if stamp.Role != Control {
 				return errNoIdentity
