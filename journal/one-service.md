@@ -1,9 +1,8 @@
 # How do several cells act as one service, with nothing that they all depend on?
 
 **The rule.** A room's id names its cell, and any control node forwards a request to that cell over HTTP/2. Every ledger holds its own copy of
-the directory of cells, and control nodes merge copies when a poll shows that they differ. An idempotency key ranks the cells. Its room goes to the less full of two that are drawn
-by size from the first three, or elsewhere with a pointer, and each try looks only in the first five. The first records the order in which every try must ask the cells. A key may
-open two rooms only while a cell cannot be reached, or after several have been added or removed. [docs/cells.md](../docs/cells.md) has the details.
+the directory of cells, and control nodes merge copies when a poll shows that they differ. A new room goes to the less full of two cells that are drawn
+by size. The three oldest cells record each idempotency key first, which [replaced the rule](bugs/one-key-opened-rooms-in-two-cells.md) that is weighed below. [docs/cells.md](../docs/cells.md) has the details.
 
 ## The problem
 
@@ -93,6 +92,5 @@ in the handler. An empty cell's node used 6 s of CPU in 69 s for everything, its
 
 ## Where it ends
 
-- A silent cell delays the openings whose keys rank it among their first five, a fifth of them at 25 cells, by up to a second, until the polls give it up. One that answers just within a second goes on delaying them.
-- Pointers are never deleted. If most rooms name a site that few of many cells have, most rooms leave two ledger keys of about 70 bytes.
+- A silent registrar delays all openings with a key by up to a second, until the polls give it up. One that answers just within a second goes on delaying them.
 - A copy of a cell's disks, started with the service's secret, has that cell's identity, and the two then overwrite each other's addresses in the directory.

@@ -59,6 +59,8 @@ type Error struct {
 	Status int    `json:"status"`
 	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
+	// Instead is for a caller to whom one key is as good as another.
+	Instead string `json:"instead,omitempty" doc:"With unavailable, if an opening's idempotency key needs a cell that does not answer: a cell that would open a room under a new key, with ?cell=NAME."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`
 }
@@ -103,5 +105,14 @@ func CodeOf(err error) Code {
 	return Unavailable
 }
 
-// passing reports whether another try could have a different answer.
-func passing(err error) bool { return CodeOf(err) == Unavailable || CodeOf(err) == RateLimited }
+// passing reports whether another try could soon have a different answer.
+func passing(err error) bool {
+	return CodeOf(err) == Unavailable && instead(err) == "" || CodeOf(err) == RateLimited
+}
+
+func instead(err error) string {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Instead
+	}
+	return ""
+}

@@ -115,7 +115,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
-		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: s.admission.Capacity, Opened: s.hasOpened,
+		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: s.admission.Capacity, Opened: s.hasOpened, Known: s.isKnown,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
 	n.Unready = s.cells.Standing

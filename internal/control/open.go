@@ -32,6 +32,11 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 			return nil, reply(refusal)
 		}
 	}
+	if !forwarded(ctx) && in.Cell == "" && in.Key != "" && !s.cells.Several() {
+		if err := s.cells.CheckAlone(ctx, in.Key); err != nil {
+			return nil, reply(api.AsRefusal(err))
+		}
+	}
 	if forwarded(ctx) || !s.cells.Several() || in.Cell != "" && only.ID == s.cells.Directory().Self {
 		return respond(s.openHere(ctx, key, ask))
 	}
@@ -111,6 +116,11 @@ func (s *server) hasOpened(ctx context.Context, key string) (bool, error) {
 	}
 	opened, err := s.firstOpened(ctx, ids)
 	return opened != "", err
+}
+
+func (s *server) isKnown(ctx context.Context, id room.ID) (bool, error) {
+	status, err := s.statusOf(ctx, id)
+	return status != catalog.Unknown, err
 }
 
 // roomIDSalts reads the salts once.

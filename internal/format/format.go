@@ -29,6 +29,7 @@ import "fmt"
 //	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
 //	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, and tokens in signaling.
 //	   - in packs, the head that each commit proposes.
+//	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

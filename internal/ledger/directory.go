@@ -49,6 +49,9 @@ type Cell struct {
 	// Named is when the cell took its name, in Unix seconds. If two cells with one name join
 	// on different sides of a partition, the earlier keeps it.
 	Named int64 `json:"named"`
+	// Registrars has the sets of cells that may have recorded idempotency keys, as far as this cell took part, the current one last.
+	// It is empty until the cell has met another.
+	Registrars [][]string `json:"registrars,omitempty"`
 	// Term counts the times that the cell was added back after a removal, and Version its own writes.
 	Term    uint64 `json:"term,omitempty"`
 	Version uint64 `json:"version"`

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
@@ -15,43 +17,47 @@ const refusalsPrefix = "refusals/"
 
 func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
 
-// A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal.
+// A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal,
+// and leaves an empty head under the opening's name, which moves to the catalog as a deleted room's does.
 const plansPrefix = refusalsPrefix + "plans/"
 
-// A key under pointersOf names another cell that may have an opening's room. It is kept for good.
-func pointersOf(opening string) string { return "pointers/" + opening + "/" }
-
-// PutPointer records that a cell may have an opening's room.
-func PutPointer(ctx context.Context, kv KV, opening, cell string) error {
-	if _, err := kv.Do(ctx, Txn{Then: []Op{Put(pointersOf(opening)+cell, nil)}}); err != nil {
-		return fmt.Errorf("record the cell of an opening: %w", err)
-	}
-	return nil
+// A Plan lists the cells that every try of one opening asks, in order.
+type Plan struct {
+	Cells []string `json:"cells,omitempty"`
+	// Age is the time since the plan was first recorded, in any cell.
+	Age time.Duration `json:"age,omitempty"`
 }
 
-// Plan returns the cells that every try of one opening must ask, and those that [PutPointer] has recorded for it.
-// If there is no plan yet and one is proposed, it records that. It may be called again after an error.
-func Plan(ctx context.Context, kv KV, opening string, propose []string, now clock.Time) (cells, pointers []string, _ error) {
-	type plan struct {
+// RecordPlan returns the plan of an opening, or zero. If there is none yet and the proposal
+// has cells, it records that. It may be called again after an error.
+func RecordPlan(ctx context.Context, kv KV, opening room.ID, proposal Plan, now clock.Time) (Plan, error) {
+	type stored struct {
 		At    clock.Time `json:"at"` // as in a Refusal
 		Cells []string   `json:"cells"`
 	}
-	key, prefix := plansPrefix+opening, pointersOf(opening)
-	reads := []Op{GetRange(prefix, PrefixEnd(prefix), 0), Get(key)}
-	t := Txn{Then: reads}
-	if len(propose) > 0 {
-		t = Txn{If: []Compare{Absent(key)}, Then: append([]Op{PutJSON(key, plan{now, propose})}, reads...), Else: reads}
+	key := plansPrefix + string(opening)
+	t := Txn{Then: []Op{Get(key)}}
+	if len(proposal.Cells) > 0 {
+		t = Txn{If: []Compare{Absent(key)}, Then: []Op{PutJSON(key, stored{now.Add(-proposal.Age), proposal.Cells}), Get(key)}, Else: t.Then}
 	}
 	res, err := kv.Do(ctx, t)
 	if err != nil {
-		return nil, nil, fmt.Errorf("record the plan of an opening: %w", err)
+		return Plan{}, fmt.Errorf("record the plan of an opening: %w", err)
 	}
-	results := res.Ops[len(res.Ops)-len(reads):]
-	for _, e := range results[0].Entries {
-		pointers = append(pointers, e.Key[len(prefix):])
+	p, err := Decode[stored](res.Ops[len(res.Ops)-1].Entry())
+	if p.Cells == nil {
+		return Plan{}, err
 	}
-	p, err := Decode[plan](results[1].Entry())
-	return p.Cells, pointers, err
+	return Plan{p.Cells, now.Sub(p.At)}, err
+}
+
+// HasPlans reports whether the ledger holds the plan of any opening.
+func HasPlans(ctx context.Context, kv KV) (bool, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(plansPrefix, PrefixEnd(plansPrefix), 1)}})
+	if err != nil {
+		return false, fmt.Errorf("look for the plans of openings: %w", err)
+	}
+	return len(res.Ops[0].Entries) > 0, nil
 }
 
 // A Refusal is the answer to an opening that was refused.
@@ -66,7 +72,11 @@ func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {
 	err := scan(ctx, kv, refusalsPrefix, func(e Entry) error {
 		refusal, err := Decode[Refusal](e)
 		if err == nil && now.Sub(refusal.At) > room.AnswerLife {
-			old = append(old, Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{Delete(e.Key)}})
+			t := Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{Delete(e.Key)}}
+			if opening, isPlan := strings.CutPrefix(e.Key, plansPrefix); isPlan {
+				t.Then = append(t.Then, Put(HeadKey(room.ID(opening)), nil))
+			}
+			old = append(old, t)
 		}
 		return err
 	})

@@ -27,9 +27,9 @@ func byFill(a, b Member) int {
 
 // choose returns the IDs of the cells to ask for a new room, best first. It is empty if none may be asked.
 //
-// The first is the less full of two that are drawn by size, from the homes if any of those will do.
+// The first is the less full of two that are drawn by size.
 // Every node chooses from a status that is up to pollInterval old, so if each took the least full, all would send their rooms to the same cell.
-func choose(members []Member, ask api.NewRoom, homeIDs []string, random *rand.Rand) (ids []string) {
+func choose(members []Member, ask api.NewRoom, random *rand.Rand) (ids []string) {
 	for _, wish := range []string{ask.Relay, ask.Mixer} {
 		members = preferring(members, func(m Member) bool { return slices.Contains(m.Nodes, wish) })
 	}
@@ -42,15 +42,13 @@ func choose(members []Member, ask api.NewRoom, homeIDs []string, random *rand.Ra
 	near := preferring(members, func(m Member) bool {
 		return slices.ContainsFunc(m.Capacity.Sites, func(s api.Site) bool { return s.Name == ask.Site && s.RoomsLeft != 0 })
 	})
-	best := preferring(near, func(m Member) bool { return slices.Contains(homeIDs, m.ID) })
-	first := slices.MinFunc([]Member{draw(best, random), draw(best, random)}, byFill)
+	first := slices.MinFunc([]Member{draw(near, random), draw(near, random)}, byFill)
 	if ids = []string{first.ID}; !spacious(first) {
 		return ids // All are full, and one refusal says why.
 	}
-	slices.SortStableFunc(best, byFill)
 	slices.SortStableFunc(near, byFill)
 	slices.SortStableFunc(members, byFill)
-	for _, m := range slices.Concat(best, near, members) {
+	for _, m := range slices.Concat(near, members) {
 		if len(ids) < maxPlan && !slices.Contains(ids, m.ID) {
 			ids = append(ids, m.ID)
 		}

@@ -39,7 +39,7 @@ func TestChoose(t *testing.T) {
 	} {
 		var got []string
 		for seed := range uint64(100) {
-			got = append(got, strings.Join(choose(c.members, c.ask, nil, rand.New(rand.NewPCG(seed, 0))), " "))
+			got = append(got, strings.Join(choose(c.members, c.ask, rand.New(rand.NewPCG(seed, 0))), " "))
 		}
 		if got = slices.Compact(slices.Sorted(slices.Values(got))); !slices.Equal(got, c.want) {
 			t.Errorf("%+v gets the plans %q, want %q", c.ask, got, c.want)
@@ -53,16 +53,12 @@ func fill(cells []Member, random *rand.Rand) (gap float64, burst int) {
 	const rooms, nodes, period = 20_000, 15, 90 * time.Second
 	cells = slices.Clone(cells)
 	news, heard, perSecond := make([][]Member, nodes), make([]time.Duration, nodes), map[string]int{}
-	var ids []string
-	for _, c := range cells {
-		ids = append(ids, c.ID)
-	}
 	for i := range rooms {
 		now, node := period*time.Duration(i)/rooms, random.IntN(nodes)
 		if news[node] == nil || now-heard[node] >= pollInterval {
 			news[node], heard[node] = slices.Clone(cells), now
 		}
-		id := choose(news[node], api.NewRoom{}, rank(ids, fmt.Sprint(random.Uint64()))[:homes], random)[0]
+		id := choose(news[node], api.NewRoom{}, random)[0]
 		c := &cells[slices.IndexFunc(cells, func(m Member) bool { return m.ID == id })].Capacity
 		c.Rooms, c.RoomsLeft = c.Rooms+1, max(0, c.RoomsLeft-1)
 		second := fmt.Sprint(id, now/time.Second)

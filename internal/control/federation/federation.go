@@ -3,7 +3,7 @@
 // Cells share no state. Each ledger holds its own copy of the directory of cells, and each control node
 // polls the control nodes of every cell (link.go), merging directories when they differ (gossip.go). On that
 // rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go), and the
-// protocol by which one idempotency key opens one room (opening.go).
+// protocol by which one idempotency key opens one room (opening.go, registrars.go).
 //
 // A node reaches its own cell as it does any other, so all of this works while its own ledger is down.
 // A cell that is alone polls nobody.
@@ -53,6 +53,8 @@ type Config struct {
 	Capacity func() api.Capacity
 	// Opened reports whether an idempotency key has ever opened a room in the cell.
 	Opened func(ctx context.Context, key string) (bool, error)
+	// Known reports whether the cell's ledger or its catalog mentions an id.
+	Known func(context.Context, room.ID) (bool, error)
 }
 
 // A Federation is one control node's view of its service. It is safe for concurrent use.
@@ -67,9 +69,16 @@ type Federation struct {
 type view struct {
 	ledger.Directory
 	digest     uint64 // of the whole directory
-	membership uint64 // a digest of the members and their states
+	registrars registrars
+	membership uint64 // a digest of the members and the registrars
 	peers      []*peer
 	replaced   chan struct{} // is closed by the next version
+}
+
+// newView returns a view that has no peers yet.
+func newView(d ledger.Directory) *view {
+	r := registrarsOf(d)
+	return &view{Directory: d, digest: digestOf(d.Cells), registrars: r, membership: digestOf([]any{r.sets, r.members}), replaced: make(chan struct{})}
 }
 
 // New returns the federation of a cell that is alone, until it is started.
@@ -155,17 +164,17 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 	})
 }
 
-// keepRecord keeps the addresses in the cell's own record current.
+// keepRecord keeps the addresses and the registrars in the cell's own record current.
 func (f *Federation) keepRecord(ctx context.Context) {
 	for {
 		v := f.view.Load()
-		if _, changed := f.withAddresses(v.Directory); changed {
+		if _, changed := f.withAddresses(v.Directory); changed || hasOldRegistrars(v.Directory) {
 			_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 				d, _ = f.withAddresses(d)
-				return d, nil
+				return f.withRegistrars(ctx, d)
 			})
 			if err != nil {
-				slog.Debug("cannot update this cell's addresses in the directory", "err", err)
+				slog.Debug("cannot update this cell's record in the directory", "err", err)
 			}
 		}
 		if !clock.Sleep(ctx, pollInterval) {
@@ -200,13 +209,11 @@ func (f *Federation) endpoints(role ledger.Role) (endpoints []ledger.Endpoint) {
 // adopt makes d the node's view, starts polling the addresses that are new in it, and stops polling those that are gone.
 func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
 	old := f.view.Load()
-	next := &view{Directory: d, digest: digestOf(d.Cells), replaced: make(chan struct{})}
+	next := newView(d)
 	if members := d.Members(); len(members) > 1 {
-		var states []string
 		for _, c := range members {
-			next.peers, states = append(next.peers, f.connect(ctx, c, old.peer(c.ID))), append(states, c.ID+string(c.State))
+			next.peers = append(next.peers, f.connect(ctx, c, old.peer(c.ID)))
 		}
-		next.membership = digestOf(states)
 	}
 	f.view.Store(next)
 	close(old.replaced)

@@ -18,7 +18,7 @@ const (
 	statusPath   = "/status"
 	exchangePath = "/exchange"
 	lookupPath   = "/lookup"
-	pointerPath  = "/pointer"
+	probePath    = "/probe"
 	// cellHeader has the ID of the cell that a request is for, or that a response is from.
 	cellHeader = "Kiteline-Cell-Id"
 )
@@ -29,7 +29,7 @@ func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 	mux.HandleFunc("POST "+statusPath, func(w http.ResponseWriter, _ *http.Request) { respond(w, f.status(), nil) })
 	mux.Handle("POST "+exchangePath, serve(f.serveExchange))
 	mux.Handle("POST "+lookupPath, serve(f.serveLookup))
-	mux.Handle("POST "+pointerPath, serve(f.servePointer))
+	mux.HandleFunc("POST "+probePath, func(w http.ResponseWriter, _ *http.Request) { respond(w, struct{}{}, nil) })
 	mux.Handle("/v1/", forwarded)
 	return http.StripPrefix(Prefix, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		self := f.Directory().Self

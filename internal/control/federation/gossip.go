@@ -65,13 +65,16 @@ func (f *Federation) merge(ctx context.Context, theirs ledger.Directory) (ledger
 	})
 }
 
-// update changes the ledger's directory, with the cell's current addresses, and gives the node's view a moment to show it.
+// update changes the ledger's directory, with the cell's current addresses and registrars, and gives the node's view a moment to show it.
 func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
 	before := f.view.Load()
 	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 		d, err := change(d)
+		if err != nil {
+			return d, err
+		}
 		d, _ = f.withAddresses(d)
-		return d, err
+		return f.withRegistrars(ctx, d)
 	})
 	if err == nil && digestOf(d.Cells) != before.digest {
 		select {

@@ -4,41 +4,34 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
-// One idempotency key must open one room, though its tries reach nodes with different news of the cells' space,
+// One idempotency key must open one room, though its tries reach nodes with different news of the cells,
 // and an opening must cost the same in a service of any size.
 //
-// A key ranks the cells by rendezvous hashing. Its room opens in one of the first few, its homes, so a later try has
-// few cells to look in. If the room must go elsewhere, for space or for its site, pointers to that cell are written first.
+// A cell gives each key one answer, a room or a refusal, and records it. So tries open the same room if they
+// ask the same cells in the same order, and pass over none. That order is the key's plan. Each registrar keeps the first
+// plan that it is offered, and a try follows only one that a quorum holds. So that they seldom differ,
+// the first registrar that answers is the arbiter, and the others are offered what it holds.
 //
-// A cell gives each key one answer, a room or a refusal, and records it. So tries that run at once open the same
-// room if they ask the same cells in the same order. That order is the key's plan. The first cell in rank is the
-// key's arbiter, whose ledger keeps the first plan that any try proposes, for a minute or two.
-//
-// A cell that cannot be reached is passed over, as the arbiter and in a plan. Otherwise its loss would stop
-// openings everywhere. docs/cells.md lists the cases in which a key may open a second room.
+// Refusals are forgotten after a minute, and so is a plan, which leaves a mark for good. A key with a mark
+// is looked for in every cell, and opens a room only if all say that it has none.
 
 const (
-	// homes is how many of a key's first cells can take its room without a pointer.
-	homes = 3
-	// searched is how many of a key's first cells each try looks in. It exceeds homes because a new cell may outrank them.
-	searched = homes + 2
-	// pointerCopies is how many cells keep each pointer, so that one of them may be lost or removed.
-	pointerCopies = 2
 	// maxPlan is how many cells are asked for one room before it is refused.
-	maxPlan = homes + 2
+	maxPlan = 5
+	// planLife is how long a plan is followed. Its last try ends well before it, or a refusal in it, is forgotten.
+	planLife = room.AnswerLife - 10*time.Second
 )
 
 // endOfPlan is the ID of no cell. With it, a plan that has no cells is recorded too, so that refusal is final like any other.
@@ -47,67 +40,66 @@ const endOfPlan = ""
 // A lookup asks a cell what it knows of an idempotency key.
 type lookup struct {
 	Key []byte `json:"key"` // A header need not be UTF-8.
-	// Membership is the caller's digest of the members. Nodes that disagree on it might disagree on the arbiter.
-	Membership uint64 `json:"membership"`
-	// Propose is set for the arbiter.
-	Propose []string `json:"propose,omitempty"`
+	// Membership is the caller's digest of the members and registrars. Nodes that disagree on it might have no quorum in common.
+	Membership uint64      `json:"membership"`
+	Proposal   ledger.Plan `json:"proposal"`
 }
 
 // A finding answers a lookup.
 type finding struct {
-	OtherMembership bool     `json:"other_membership,omitempty"`
-	Opened          bool     `json:"opened,omitempty"`
-	Plan            []string `json:"plan,omitempty"`
-	// Pointers has the IDs of the cells, other than the key's homes, that have been asked for its room.
-	Pointers []string `json:"pointers,omitempty"`
+	OtherMembership bool        `json:"other_membership,omitempty"`
+	Opened          bool        `json:"opened,omitempty"`
+	Plan            ledger.Plan `json:"plan"`
+	// Marked says that the key has had an earlier plan.
+	Marked bool `json:"marked,omitempty"`
 
 	peer *peer
 	err  error
 }
 
-func (f *Federation) serveLookup(ctx context.Context, in lookup) (found finding, err error) {
-	if in.Membership != f.view.Load().membership {
-		return finding{OtherMembership: true}, nil
-	}
+func (f *Federation) serveLookup(ctx context.Context, in lookup) (finding, error) {
 	if err := f.config.Turn(ctx); err != nil {
 		return finding{}, err
 	}
-	err = persist(ctx, func() (err error) {
-		found.Plan, found.Pointers, err = ledger.Plan(ctx, f.config.Ledger, ledgerName(in.Key), in.Propose, f.config.Clock.Now())
-		return err
-	})
-	if err != nil {
-		return found, err
+	if in.Membership != f.view.Load().membership {
+		return finding{OtherMembership: true}, nil
 	}
-	// A cell that cannot read its catalog has only ended rooms there, and must not stop the keys that it arbitrates.
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout/2)
-	defer cancel()
-	found.Opened, _ = f.config.Opened(ctx, string(in.Key))
-	return found, nil
-}
-
-// A pointer says that a key's room may be in the cell with that ID.
-type pointer struct {
-	Key  []byte `json:"key"`
-	Cell string `json:"cell"`
-}
-
-func (f *Federation) servePointer(ctx context.Context, in pointer) (struct{}, error) {
-	return struct{}{}, persist(ctx, func() error { return ledger.PutPointer(ctx, f.config.Ledger, ledgerName(in.Key), in.Cell) })
-}
-
-// persist repeats a write until it succeeds or ctx ends, since a change of the ledger's leader fails those under way.
-func persist(ctx context.Context, write func() error) error {
-	for {
-		if err := write(); err == nil || !clock.Sleep(ctx, pollInterval/10) {
-			return err
+	for { // A change of the ledger's leader fails what is under way.
+		if found, err := f.find(ctx, in.Key, in.Proposal); err == nil || !clock.Sleep(ctx, pollInterval/10) {
+			return found, err
 		}
 	}
 }
 
-func ledgerName(key []byte) string {
+// find looks a key up in this cell. The plan is read before the mark that it turns into.
+func (f *Federation) find(ctx context.Context, key []byte, proposal ledger.Plan) (found finding, err error) {
 	hash := sha256.Sum256(key)
-	return hex.EncodeToString(hash[:16])
+	name := "key-" + room.IDFrom(hash[:])
+	if found.Plan, err = ledger.RecordPlan(ctx, f.config.Ledger, name, proposal, f.config.Clock.Now()); err != nil {
+		return found, err
+	}
+	if found.Opened, err = f.config.Opened(ctx, string(key)); err != nil || found.Opened {
+		return found, err
+	}
+	if found.Plan.Age > room.AnswerLife {
+		return finding{Marked: true}, nil
+	}
+	found.Marked, err = f.config.Known(ctx, name)
+	return found, err
+}
+
+var errRemoved error = api.Refusal(api.KeyReused, "that idempotency key was used before, and may have opened a room in a cell that has been removed; use a new one")
+
+// CheckAlone refuses a key that may have opened a room in one of the cells that have left this one alone.
+func (f *Federation) CheckAlone(ctx context.Context, key string) error {
+	if len(f.Directory().Cells) <= 1 {
+		return nil
+	}
+	found, err := f.find(ctx, []byte(key), ledger.Plan{})
+	if err == nil && !found.Opened && (found.Marked || found.Plan.Cells != nil) {
+		return errRemoved
+	}
+	return err
 }
 
 // An Opening asks for a room in some cell.
@@ -119,167 +111,171 @@ type Opening struct {
 	Request Request
 }
 
+var errMembership = errors.New("the directory of cells is changing")
+
 // Open opens the room of an idempotency key, or finds it.
 func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, error) {
 	if o.Key == "" { // No other try can exist, so there is nothing to agree on or to find again.
-		return f.follow(ctx, o, propose(f.view.Load().members(), o.Ask, nil), func(*peer) error { return nil })
+		return f.follow(ctx, o, f.propose(o.Ask))
 	}
-	findings, homeIDs, err := f.lookUp(ctx, o)
+	patience, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	plan, err := f.agree(ctx, o)
+	for errors.Is(err, errMembership) && clock.Sleep(patience, pollInterval/10) {
+		plan, err = f.agree(ctx, o)
+	}
 	if err != nil {
 		return api.CreatedRoom{}, err
 	}
-	// A cell that has just come, or come back, may be the new arbiter of a key that has a plan elsewhere.
-	// That plan is the older one, and its cell ranks lower.
-	var plan []string
-	for _, found := range findings {
-		if found.Plan != nil {
-			plan = found.Plan
-		}
-	}
-	pointedAt, err := f.followPointers(ctx, o.Key, findings)
-	if err != nil {
-		return api.CreatedRoom{}, err
-	}
-	// If two cells have opened the key, the later in the plan did so when the earlier could not answer.
-	opened := slices.DeleteFunc(slices.Concat(findings, pointedAt), func(found finding) bool { return !found.Opened })
-	if len(opened) > 0 {
-		last := slices.MaxFunc(opened, func(a, b finding) int { return slices.Index(plan, a.peer.ID) - slices.Index(plan, b.peer.ID) })
-		return Ask[api.CreatedRoom](ctx, f, last.peer.Cell, o.Request)
-	}
-	return f.follow(ctx, o, plan, func(p *peer) error {
-		if slices.Contains(homeIDs, p.ID) {
-			return nil
-		}
-		return f.writePointer(ctx, findings, pointer{Key: []byte(o.Key), Cell: p.ID})
-	})
+	return f.follow(ctx, o, plan)
 }
 
-// follow asks the cells of a plan in turn, until one has space. It calls prepare before it asks each.
-func (f *Federation) follow(ctx context.Context, o Opening, plan []string, prepare func(*peer) error) (api.CreatedRoom, error) {
-	var full, passedOver error
+// follow asks the cells of a plan in turn, until one has space.
+func (f *Federation) follow(ctx context.Context, o Opening, plan []string) (api.CreatedRoom, error) {
+	var full error
 	for _, id := range plan {
-		switch p := f.view.Load().peer(id); {
+		v := f.view.Load()
+		_, listed := v.ByID(id)
+		switch p := v.peer(id); {
+		case id == endOfPlan, p == nil && o.Key == "":
+		case p == nil && listed:
+			return api.CreatedRoom{}, errRemoved
 		case p == nil:
-		case !p.reachable():
-			passedOver = api.Refusal(api.Unavailable, "cell %s, which may have opened the room, cannot be reached, and no other can take it", p.Name)
+			return api.CreatedRoom{}, errMembership
 		default:
-			if err := prepare(p); err != nil {
-				return api.CreatedRoom{}, err
-			}
 			created, err := Ask[api.CreatedRoom](ctx, f, p.Cell, o.Request)
+			if api.CodeOf(err) == api.Unavailable && !p.reachable() {
+				err = f.inDoubt(o, p, err)
+			}
 			if api.CodeOf(err) != api.AtCapacity {
 				return created, err
 			}
 			full = cmp.Or(full, err)
 		}
 	}
-	return api.CreatedRoom{}, cmp.Or(full, passedOver, errNoCell)
+	return api.CreatedRoom{}, cmp.Or(full, errNoCell)
 }
 
 var errNoCell error = api.Refusal(api.AtCapacity, "every cell that could take the room is draining or cannot be reached; `kiteline cell list` shows them")
 
-func propose(members []Member, ask api.NewRoom, homeIDs []string) []string {
-	return append(choose(members, ask, homeIDs, rand.New(rand.NewPCG(rand.Uint64(), 0))), endOfPlan)
-}
-
-// rank orders the IDs of cells for a key. A cell that is added or removed leaves the others in their order.
-func rank(ids []string, key string) []string {
-	return slices.SortedFunc(slices.Values(ids), func(a, b string) int { return cmp.Compare(xxhash.Sum64String(a+key), xxhash.Sum64String(b+key)) })
-}
-
-// search returns the IDs of a key's homes, and an empty finding for each cell to look in, the arbiter's first.
-func (v *view) search(key string) (homeIDs []string, findings []finding) {
-	var ids []string
-	for _, p := range v.peers {
-		ids = append(ids, p.ID)
+// inDoubt is the refusal of a key that needs the word of a cell which has not given it.
+func (f *Federation) inDoubt(o Opening, p *peer, why error) error {
+	if errors.Is(why, errMembership) {
+		return why
 	}
-	ids = rank(ids, key)
-	for _, id := range ids {
-		if p := v.peer(id); len(findings) < searched && p.reachable() {
-			findings = append(findings, finding{peer: p})
-		}
-	}
-	// A draining cell comes last, so it has no plan that matters when it is removed.
-	slices.SortStableFunc(findings, func(a, b finding) int { return cmp.Compare(a.peer.State, b.peer.State) })
-	return ids[:min(homes, len(ids))], findings
+	refusal := api.Refusal(api.Unavailable, "whether that idempotency key has opened a room cannot be told without cell %s (%v); ask again with the same key", p.Name, why)
+	others := slices.DeleteFunc(f.propose(o.Ask), func(id string) bool { return id == p.ID })
+	other, _ := f.Directory().ByID(others[0])
+	refusal.Instead = other.Name
+	return refusal
 }
 
-// lookUp asks a key's first cells about it. It returns their findings, the arbiter's first, and the IDs of the key's homes.
-func (f *Federation) lookUp(ctx context.Context, o Opening) ([]finding, []string, error) {
-	patience, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
+func (f *Federation) propose(ask api.NewRoom) []string {
+	return append(choose(f.view.Load().members(), ask, rand.New(rand.NewPCG(rand.Uint64(), 0))), endOfPlan)
+}
+
+// proposeProbed is propose with a first cell that has just answered. The polls take over a second to give
+// a silent cell up, and a key whose plan begins with that cell must wait for its return.
+func (f *Federation) proposeProbed(ctx context.Context, ask api.NewRoom) []string {
 	for {
-		v := f.view.Load()
-		homeIDs, findings := v.search(o.Key)
-		if len(findings) == 0 {
-			return nil, nil, api.Refusal(api.Unavailable, "this node can reach no cell; try another")
+		plan := f.propose(ask)
+		p := f.view.Load().peer(plan[0])
+		if p == nil {
+			return plan
 		}
-		f.askEach(ctx, findings, lookup{Key: []byte(o.Key), Membership: v.membership, Propose: propose(v.members(), o.Ask, homeIDs)})
-		arbiter := findings[0]
-		settled := !slices.ContainsFunc(findings, func(found finding) bool { return found.OtherMembership })
-		switch answered := arbiter.err == nil && !arbiter.OtherMembership; {
-		case answered && (settled || patience.Err() != nil):
-			return findings, homeIDs, nil
-		case !arbiter.peer.reachable() && ctx.Err() == nil: // It has just failed, so the next in rank takes over.
-		case !clock.Sleep(patience, pollInterval/10) && !answered:
-			return nil, nil, api.Refusal(api.Unavailable, "cell %s, which arbitrates that idempotency key, has not answered (%v); ask again with the same key",
-				arbiter.peer.Name, cmp.Or(arbiter.err, errMembership))
+		if _, err := Ask[struct{}](ctx, f, p.Cell, post(probePath, nil)); err == nil || p.reachable() || ctx.Err() != nil {
+			return plan
 		}
 	}
 }
 
-var errMembership = errors.New("the directory of cells is changing")
+// agree returns the cell that has a key's room, or else the plan that all its tries follow.
+func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
+	proposal := ledger.Plan{Cells: f.proposeProbed(ctx, o.Ask)}
+	v := f.view.Load()
+	if len(v.peers) == 0 {
+		return nil, errMembership
+	}
+	findings := f.register(ctx, v, o.Key, proposal)
+	plan := v.agreed(findings)
+	marked := slices.ContainsFunc(findings, func(found finding) bool { return found.Marked })
+	ending := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Age > planLife })
+	opened := func(found finding) bool { return found.Opened }
+	if !slices.ContainsFunc(findings, opened) {
+		if plan != nil && !marked && !ending && !v.registrars.lostKeys() {
+			return plan, nil
+		}
+		asked := len(findings)
+		for _, p := range v.peers {
+			if !slices.Contains(v.registrars.ids(), p.ID) {
+				findings = append(findings, finding{peer: p})
+			}
+		}
+		f.askEach(ctx, findings[asked:], lookup{Key: []byte(o.Key), Membership: v.membership})
+	}
+	if i := slices.IndexFunc(findings, opened); i >= 0 {
+		return []string{findings[i].peer.ID}, nil
+	}
+	if i := slices.IndexFunc(findings, func(found finding) bool { return found.err != nil }); i >= 0 {
+		return nil, f.inDoubt(o, findings[i].peer, findings[i].err)
+	}
+	switch {
+	case marked && len(v.Cells) > len(v.peers):
+		return nil, errRemoved
+	case plan == nil || ending:
+		return nil, api.Refusal(api.Unavailable, "earlier tries of that idempotency key may be under way; ask again with the same key")
+	}
+	return plan, nil
+}
 
-// askEach fills in the findings of their cells, in parallel. Only the first cell gets the lookup's proposal.
+// register offers a plan to the registrars, unless too few can be reached, and returns their findings.
+func (f *Federation) register(ctx context.Context, v *view, key string, proposal ledger.Plan) (findings []finding) {
+	for _, id := range v.registrars.ids() {
+		findings = append(findings, finding{peer: v.peer(id)})
+	}
+	mayAnswer := func(id string) bool {
+		return slices.ContainsFunc(findings, func(found finding) bool { return found.peer.ID == id && found.err == nil && found.peer.reachable() })
+	}
+	in, next := lookup{Key: []byte(key), Membership: v.membership}, 0
+	for ; next < len(findings) && in.Proposal.Cells == nil && v.registrars.quorum(mayAnswer); next++ {
+		f.askEach(ctx, findings[next:next+1], lookup{Key: in.Key, Membership: v.membership, Proposal: proposal})
+		in.Proposal = findings[next].Plan
+	}
+	f.askEach(ctx, findings[next:], in)
+	return findings
+}
+
+// agreed returns the plan that a quorum of the registrars holds, or nil.
+func (v *view) agreed(findings []finding) []string {
+	for _, one := range findings {
+		holds := func(id string) bool {
+			return slices.ContainsFunc(findings, func(found finding) bool { return found.peer.ID == id && slices.Equal(found.Plan.Cells, one.Plan.Cells) })
+		}
+		if one.Plan.Cells != nil && v.registrars.quorum(holds) {
+			return one.Plan.Cells
+		}
+	}
+	return nil
+}
+
+// askEach fills in the findings of their cells, in parallel.
 func (f *Federation) askEach(ctx context.Context, findings []finding, in lookup) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	request := post(lookupPath, in)
 	var all sync.WaitGroup
-	for i, found := range findings {
-		request := post(lookupPath, in)
+	for i, asked := range findings {
 		all.Go(func() {
-			findings[i], found.err = Ask[finding](ctx, f, found.peer.Cell, request)
-			findings[i].peer, findings[i].err = found.peer, found.err
-		})
-		in.Propose = nil
-	}
-	all.Wait()
-}
-
-// followPointers looks a key up in the reachable cells that the findings point at. A new key has no pointers.
-func (f *Federation) followPointers(ctx context.Context, key string, findings []finding) (more []finding, _ error) {
-	v := f.view.Load()
-	for _, found := range findings {
-		for _, id := range found.Pointers {
-			p := v.peer(id)
-			if p != nil && p.reachable() && !slices.ContainsFunc(more, func(m finding) bool { return m.peer == p }) {
-				more = append(more, finding{peer: p})
+			found, err := finding{}, errors.New("it cannot be reached")
+			if asked.peer.reachable() {
+				found, err = Ask[finding](ctx, f, asked.peer.Cell, request)
 			}
-		}
-	}
-	f.askEach(ctx, more, lookup{Key: []byte(key), Membership: v.membership})
-	for _, found := range more {
-		if found.OtherMembership || found.err != nil && found.peer.reachable() {
-			return nil, api.Refusal(api.Unavailable, "cell %s, which may have opened the room, has not answered (%v); ask again with the same key",
-				found.peer.Name, cmp.Or(found.err, errMembership))
-		}
-	}
-	return more, nil
-}
-
-// writePointer records a pointer in the first cells that answered the key's lookup. It fails if none has taken it.
-func (f *Federation) writePointer(ctx context.Context, findings []finding, in pointer) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	answered := slices.DeleteFunc(slices.Clone(findings), func(found finding) bool { return found.err != nil })
-	errs := make([]error, min(pointerCopies, len(answered)))
-	var all sync.WaitGroup
-	for i := range errs {
-		all.Go(func() { _, errs[i] = Ask[struct{}](ctx, f, answered[i].peer.Cell, post(pointerPath, in)) })
+			if found.OtherMembership {
+				err = errMembership
+			}
+			found.peer, found.err = asked.peer, err
+			findings[i] = found
+		})
 	}
 	all.Wait()
-	if slices.Contains(errs, nil) {
-		return nil
-	}
-	return api.Refusal(api.Unavailable, "no cell has recorded where the room goes (%v); ask again with the same key", errs[0])
 }

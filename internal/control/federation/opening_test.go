@@ -2,13 +2,16 @@ package federation
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
@@ -26,8 +29,10 @@ type testService struct {
 
 type testCell struct {
 	*Federation
-	keys sync.Map // those that have opened a room
-	down bool
+	keys      sync.Map // those that have opened a room
+	record    ledger.Cell
+	down      bool
+	noCatalog bool
 }
 
 func (s *testService) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -49,29 +54,51 @@ func newTestService(t *testing.T, cells int) *testService {
 // grow adds cells, each at a site of its own name.
 func (s *testService) grow(by int) {
 	for range by {
-		c := &testCell{}
-		c.Federation = New(Config{Ledger: memory.New(), Clock: clock.New(), HTTP: &http.Client{Transport: s},
+		id, kv := fmt.Sprint("c", len(s.cells)), memory.New()
+		c := &testCell{record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells))}}
+		c.Federation = New(Config{Ledger: kv, Clock: clock.New(), HTTP: &http.Client{Transport: s},
 			Turn: func(context.Context) error { return nil },
 			Opened: func(_ context.Context, key string) (bool, error) {
+				if c.noCatalog {
+					return false, errors.New("the stores are down")
+				}
 				_, opened := c.keys.Load(key)
 				return opened, nil
+			},
+			Known: func(ctx context.Context, id room.ID) (bool, error) {
+				heads, err := ledger.Heads(ctx, kv, []room.ID{id})
+				return err == nil && heads[0].Rev != 0, err
 			}})
-		s.cells[fmt.Sprint("c", len(s.cells))] = c
+		s.cells[id] = c
 	}
 	s.connect()
 }
 
-func (s *testService) connect() {
-	var peers []*peer
-	for id, c := range s.cells {
-		l := &link{cell: id, addr: id, status: &Status{Capacity: api.Capacity{RoomsLeft: 100, Sites: []api.Site{{Name: id, RoomsLeft: 100}}}}}
-		if l.open, l.close = context.WithCancelCause(s.t.Context()); c.down {
-			l.close(nil)
-		}
-		peers = append(peers, &peer{Cell: ledger.Cell{ID: id, Name: id, State: ledger.CellActive}, links: []*link{l}, limits: &limits{slots: make(chan struct{}, maxInFlight)}})
+// connect has the cells exchange their records, and gives each node links to those that are up, but for the pairs that are cut.
+func (s *testService) connect(cuts ...[2]string) {
+	var d ledger.Directory
+	for _, c := range s.cells {
+		d = d.With(c.record)
 	}
 	for id, c := range s.cells {
-		c.view.Store(&view{Directory: ledger.Directory{Self: id}, peers: peers})
+		var err error
+		d.Self = id
+		if d, err = c.withRegistrars(s.t.Context(), d); err != nil {
+			s.t.Fatal(err)
+		}
+		c.record = d.Own()
+	}
+	for from, c := range s.cells {
+		d.Self = from
+		v := newView(d)
+		for _, to := range d.Members() {
+			l := &link{cell: to.ID, addr: to.ID, status: &Status{Capacity: api.Capacity{RoomsLeft: 100, Sites: []api.Site{{Name: to.ID, RoomsLeft: 100}}}}}
+			if l.open, l.close = context.WithCancelCause(s.t.Context()); s.cells[to.ID].down || slices.Contains(cuts, [2]string{from, to.ID}) {
+				l.close(nil)
+			}
+			v.peers = append(v.peers, &peer{Cell: to, links: []*link{l}, limits: &limits{slots: make(chan struct{}, maxInFlight)}})
+		}
+		c.view.Store(v)
 	}
 }
 
@@ -83,14 +110,20 @@ func (s *testService) forgetPlans() {
 	}
 }
 
-// open returns the cell of a key's room.
-func (s *testService) open(via int, key, site string) string {
+// try returns the cell of a key's room, or why there is none.
+func (s *testService) try(via int, key, site string) (string, error) {
 	request := Request{Method: http.MethodPost, Path: "/v1/rooms", Header: http.Header{api.KeyHeader: {key}}}
 	created, err := s.cells[fmt.Sprint("c", via)].Open(s.t.Context(), Opening{Key: key, Ask: api.NewRoom{Site: site}, Request: request})
+	return created.Cell, err
+}
+
+// open is try where a refusal is an error.
+func (s *testService) open(via int, key, site string) string {
+	cell, err := s.try(via, key, site)
 	if err != nil {
 		s.t.Error(err)
 	}
-	return created.Cell
+	return cell
 }
 
 func TestAnOpeningCostsTheSameInAServiceOfAnySize(t *testing.T) {
@@ -110,7 +143,7 @@ func TestAnOpeningCostsTheSameInAServiceOfAnySize(t *testing.T) {
 	}
 }
 
-func TestAKeyFindsItsRoomLongAfterAndWithTwoMoreCells(t *testing.T) {
+func TestAKeyFindsItsRoomLongAfterAndWithMoreCells(t *testing.T) {
 	s, first := newTestService(t, 25), map[string]string{}
 	for i := range 200 {
 		key, tries := fmt.Sprint("key ", i), make([]string, 4)
@@ -127,15 +160,109 @@ func TestAKeyFindsItsRoomLongAfterAndWithTwoMoreCells(t *testing.T) {
 		s.forgetPlans()
 		for key, cell := range first {
 			// The retry prefers another cell, as it would if the first had filled.
-			if again := s.open(9, key, "c8"); again != cell && !s.cells[cell].down {
-				t.Fatalf("%s, %s has rooms in %s and %s", when, key, cell, again)
+			if again, err := s.try(9, key, "c8"); again != cell && (!s.cells[cell].down || api.CodeOf(err) != api.Unavailable) {
+				t.Fatalf("%s, %s has a room in %s, and gets %q (%v)", when, key, cell, again, err)
 			}
 		}
 	}
 	retry("once the plans are forgotten")
 	s.grow(2)
 	retry("with two more cells")
+	s.grow(23)
+	retry("with twice as many cells")
 	s.cells["c3"].down = true
 	s.connect()
 	retry("with a cell unreachable")
+}
+
+func TestNewKeysOpenRoomsWhileAnyOneCellIsDown(t *testing.T) {
+	s := newTestService(t, 4)
+	for id, c := range s.cells {
+		c.down = true
+		s.connect()
+		for i := range 20 {
+			s.open(i%4, fmt.Sprint("without ", id, i), "")
+		}
+		c.down = false
+	}
+}
+
+// Two cells that cannot hear each other cannot both take new keys, so the second leaves them to the first.
+func TestOfTwoCellsOnlyTheFirstTakesKeysAlone(t *testing.T) {
+	s := newTestService(t, 2)
+	s.connect([2]string{"c0", "c1"}, [2]string{"c1", "c0"})
+	if _, err := s.try(1, "key", ""); api.CodeOf(err) != api.Unavailable || api.AsRefusal(err).Instead != "c1" {
+		t.Errorf("the second cell answers %+v", api.AsRefusal(err))
+	}
+	s.open(0, "key", "")
+}
+
+func TestAKeyOpensNoSecondRoomWhileItsCellCannotReadItsCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestService(t, 2)
+		s.open(0, "old", "c1")
+		s.forgetPlans()
+		s.cells["c1"].noCatalog = true
+		if cell, err := s.try(0, "old", "c0"); api.CodeOf(err) != api.Unavailable {
+			t.Errorf("the key gets %q (%v)", cell, err)
+		}
+		s.open(0, "new", "c0")
+	})
+}
+
+// Cells are added, removed, lost and cut off from each other, while keys are tried at several nodes at once.
+func TestNoKeyOpensTwoRoomsWhateverHappensToTheCells(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		s, opened := newTestService(t, 2+int(seed%3)), 0
+		members := func() []int {
+			var all []int
+			for i := range len(s.cells) {
+				if s.cells[fmt.Sprint("c", i)].record.State != ledger.CellRemoved {
+					all = append(all, i)
+				}
+			}
+			return all
+		}
+		pick := func() int { all := members(); return all[random.IntN(len(all))] }
+		name := func() string { return fmt.Sprint("c", pick()) }
+		for step, removed := 0, false; step < 30; step++ {
+			switch random.IntN(8) {
+			case 0:
+				s.grow(1)
+			case 1:
+				s.forgetPlans()
+			case 2:
+				if !removed && len(members()) > 2 {
+					s.cells[fmt.Sprint("c", members()[1+random.IntN(len(members())-1)])].record.State, removed = ledger.CellRemoved, true
+				}
+			}
+			var cuts [][2]string
+			for range random.IntN(2 * len(s.cells)) {
+				cuts = append(cuts, [2]string{name(), name()})
+			}
+			s.connect(cuts...)
+			var all sync.WaitGroup
+			for range 3 {
+				key := fmt.Sprint("key ", random.IntN(step+1))
+				for range 3 {
+					via, site := pick(), name()
+					all.Go(func() { _, _ = s.try(via, key, site) })
+				}
+			}
+			all.Wait()
+		}
+		rooms := map[any]string{}
+		for id, c := range s.cells {
+			for key := range c.keys.Range {
+				if other, twice := rooms[key]; twice {
+					t.Fatalf("seed %d: %s has rooms in %s and %s", seed, key, id, other)
+				}
+				rooms[key], opened = id, opened+1
+			}
+		}
+		if opened < 5 {
+			t.Errorf("seed %d: only %d rooms opened", seed, opened)
+		}
+	}
 }

@@ -40,9 +40,11 @@ export class Failure extends Error {
 /** A request that the cell refused. */
 export class Refusal extends Failure {
   /** @param {string} code One of the codes in the API's description. @param {string} reason */
-  constructor(code, reason, retryAfterMs = 0) {
+  constructor(code, reason, retryAfterMs = 0, instead = "") {
     super(code, reason);
     this.retryAfterMs = retryAfterMs;
+    /** A cell that would open a room under a new key, if this opening's key needs one that does not answer. */
+    this.instead = instead;
   }
 }
 
@@ -152,6 +154,7 @@ export class Control {
         return await this.#hedge(path, headers, { method, body: JSON.stringify(body) });
       } catch (error) {
         if (isFinal(error)) throw error;
+        if (error instanceof Refusal && error.instead) return this.request(method, `${path}?cell=${error.instead}`, body, tries);
         this.#passOver(node);
         if (failures + 1 >= tries) throw error instanceof Refusal ? error : new Refusal("unavailable", "the service cannot be reached; check your connection");
         await backOff(failures, error);
@@ -241,10 +244,10 @@ export class Control {
   async #fetch(node, path, headers, options) {
     const response = await fetch(this.#urls[node] + path, { ...options, headers: { ...headers, Authorization: `Bearer ${this.#token}` } });
     if (response.ok) return response;
-    const { code, reason } = await response.json();
+    const { code, reason, instead } = await response.json();
     // A proxy's error may be JSON too, and says nothing of the request.
     if (typeof code !== "string" || typeof reason !== "string" || [502, 504].includes(response.status)) throw new Error(`HTTP ${response.status}`);
-    throw new Refusal(code, reason, 1000 * (Number(response.headers.get("Retry-After")) || 0));
+    throw new Refusal(code, reason, 1000 * (Number(response.headers.get("Retry-After")) || 0), instead);
   }
 
   /** @param {number} node */

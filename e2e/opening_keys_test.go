@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// tryKey asks c's first control node once for a room.
+func (c *manualCell) tryKey(key string) singleReply {
+	return singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms", token: c.AdminToken, key: key, body: smallRoom}.send()
+}
+
+func (c *manualCell) expectKeyRefused(key string, want api.Code) {
+	c.t.Helper()
+	if again := c.tryKey(key); again.Code != want {
+		c.t.Errorf("a key that has opened a room gets %v, want %s", again, want)
+	}
+}
+
+//e2e:cores 3
+func TestAKeyOpensNoSecondRoomWhileItsCellIsUnreachableOrRemoved(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	far, farKey := main.openIn("b")
+	_, nearKey := b.openIn("main")
+
+	signalNodes(syscall.SIGSTOP, main.ofRole(ledger.Control)...)
+	b.awaitCells("b active, main unreachable")
+	b.expectKeyRefused(nearKey, api.Unavailable)
+	if again := b.open(b.API[0], farKey); again.ID != far.ID {
+		t.Errorf("the key of room %s now gives %+v", far.ID, again)
+	}
+	patience, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := b.operator.CreateRoom(patience, api.NewRoom{Engine: room.Synthetic, Profile: "thin", Speakers: 1}); err != nil {
+		t.Errorf("our client opens no room without the first cell: %v", err)
+	}
+	signalNodes(syscall.SIGCONT, main.ofRole(ledger.Control)...)
+	main.awaitCells("b active, main active")
+
+	signalNodes(syscall.SIGSTOP, b.ofRole(ledger.Control)...)
+	main.awaitCells("b unreachable, main active")
+	main.expectKeyRefused(farKey, api.Unavailable)
+	main.openIn("main")
+
+	main.run("cell remove b --force")
+	main.awaitCells("main active")
+	main.expectKeyRefused(farKey, api.KeyReused)
+	main.openIn("main")
+}
+
+//e2e:cores 3
+func TestOfThreeCellsAnyTwoOpenRoomsForNewKeys(t *testing.T) {
+	main := planCell(t)
+	b, c := main.planPeer("b"), main.planPeer("c")
+	for _, cell := range []*manualCell{main, b, c} {
+		startUnlimited(cell)
+	}
+	b.awaitCells("b active, c active, main active")
+	_, key := b.openIn("main")
+	time.Sleep(2 * time.Second) // Each cell hears of the others' registrars.
+	killNodes(main.nodes...)
+	b.awaitCells("b active, c active, main unreachable")
+	b.expectKeyRefused(key, api.Unavailable)
+	for i := range 4 {
+		if r := b.open(b.API[i%3], fmt.Sprint("new ", i)); r.ID == "" {
+			t.Errorf("a new key gets %+v", r)
+		}
+	}
+}
+
+//e2e:cores 3
+func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	first, key := main.openIn("b")
+	live, liveKey := main.openIn("b")
+	must(main.operator.As(live.HostToken).Change(t.Context(), live.ID, room.Join, room.Host))
+	must(main.operator.EndRoom(t.Context(), first.ID))
+	time.Sleep(130 * time.Second) // The ended room and the keys' marks move to the catalogs.
+	if again := main.open(main.API[1], liveKey); again.ID != live.ID {
+		t.Errorf("the key of room %s now gives %+v", live.ID, again)
+	}
+	if recordings := must(main.operator.In("main").Recordings(t.Context(), 100)); len(recordings) > 0 && recordings[0].ID.Cell() != "main" {
+		t.Errorf("the list of recordings has %s", recordings[0].ID)
+	}
+	main.run("cell drain b") // Otherwise a new plan would name b half of the time.
+	main.awaitCells("b draining, main active")
+
+	killNodes(b.ofRole(ledger.Store)...)
+	if again := main.tryKey(key); again.ID != "" {
+		t.Errorf("one key opened room %s, and then room %s", first.ID, again.ID)
+	}
+	main.openIn("main")
+	killNodes(b.nodes...)
+	main.awaitCells("b unreachable, main active")
+	main.expectKeyRefused(key, api.Unavailable)
+	main.run("cell remove b --force")
+	main.awaitCells("main active")
+	main.expectKeyRefused(key, api.KeyReused)
+}
