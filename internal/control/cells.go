@@ -34,6 +34,9 @@ func describeCell(m federation.Member) api.Cell {
 }
 
 func (s *server) listCells(context.Context, *struct{}) (*output[api.CellList], error) {
+	if s.cells.Directory().Unjoined() {
+		return nil, reply(refuse(api.Unavailable, "cell %s has not joined its service yet; ask another cell", s.cells.Name()))
+	}
 	var list api.CellList
 	for _, m := range s.cells.Members() {
 		list.Cells = append(list.Cells, describeCell(m))
@@ -92,11 +95,13 @@ type cellRemoval struct {
 
 // removeCell succeeds for a cell that is not there, so that it can be asked again.
 func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.Removal], error) {
+	d := s.cells.Directory()
 	c, refusal := s.cellNamed(in.Name)
-	own := c.ID == s.cells.Directory().Self
+	own := c.ID == d.Self
 	switch {
+	case refusal != nil && refusal.Code != api.NotFound:
 	case refusal != nil || c.State == ledger.CellRemoved:
-		return respond(api.Removal{}, nil)
+		return respond(api.Removal{}, api.AsRefusal(s.cells.Confirm(ctx, d)))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
 	case in.Force:

@@ -87,6 +87,9 @@ func (s *server) cellNamed(name string) (ledger.Cell, *api.Error) {
 	if c, ok := d.Named(name); ok {
 		return c, nil
 	}
+	if err := s.cells.Standing(); err != nil {
+		return ledger.Cell{}, refuse(api.Unavailable, "%v", err)
+	}
 	return ledger.Cell{}, refuse(api.NotFound, "there is no cell %q; `kiteline cell list` shows them", name)
 }
 
@@ -157,13 +160,34 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	return nil
 }
 
+// maxUnsent is how far the client of a forwarded signaling stream may fall behind, in bytes. It must then resume.
+const maxUnsent = 64 << 10
+
 // relayStream passes on a signaling stream until either end closes it. It adds no pings of its own, so
-// the client hears the silence of the room's cell. A slow client slows only its own HTTP/2 stream.
-func relayStream(w http.ResponseWriter, stream io.Reader, slot *connlimit.Slot, trust connlimit.Trust) {
-	for text := make([]byte, 1024); ; slot.Progress(trust) {
-		n, err := stream.Read(text)
-		if send(w, text[:n]) != nil || err != nil {
+// the client hears the silence of the room's cell.
+//
+// All that comes from that cell's node shares one HTTP/2 window, in which unread bytes stay. So the stream is read whether or not the client reads.
+func relayStream(w http.ResponseWriter, stream io.ReadCloser, slot *connlimit.Slot, trust connlimit.Trust) {
+	unsent := make(chan []byte, 1)
+	go func() {
+		defer close(unsent)
+		defer stream.Close()
+		for text := make([]byte, 1024); ; {
+			n, err := stream.Read(text)
+			var earlier []byte
+			select {
+			case earlier = <-unsent:
+			default:
+			}
+			if unsent <- append(earlier, text[:n]...); err != nil || len(earlier) > maxUnsent {
+				return
+			}
+		}
+	}()
+	for text := range unsent {
+		if send(w, text) != nil {
 			return
 		}
+		slot.Progress(trust)
 	}
 }

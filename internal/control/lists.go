@@ -20,12 +20,19 @@ type InCell struct {
 	Cell string `query:"cell" doc:"The cell that is meant, in a service of several. A dot is that of the node that is asked."`
 }
 
+// allOthers stands for the cells of a service that this cell is not in.
+const allOthers = "*"
+
 // gather returns the answers of all cells to GET path, in order of their names. own gives this cell's.
 // It fails only if no cell answers.
 func gather[T any](ctx context.Context, s *server, in InCell, path string, own func() (T, *api.Error)) (answers []T, _ api.Partial, _ *api.Error) {
 	if in.Cell != "" || forwarded(ctx) || !s.cells.Several() {
 		answer, refusal := own()
-		return []T{answer}, api.Partial{}, refusal
+		var partial api.Partial
+		if err := s.cells.Standing(); err != nil && in.Cell == "" && !forwarded(ctx) {
+			partial.Unreachable = []api.UnreachableCell{{Cell: allOthers, Reason: err.Error()}}
+		}
+		return []T{answer}, partial, refusal
 	}
 	if deadline, ok := ctx.Deadline(); ok { // A slow cell must leave time to answer without it.
 		var cancel context.CancelFunc

@@ -83,7 +83,7 @@ func (s *server) idsOf(ctx context.Context, key string) (ids []room.ID, _ error)
 		mac := hmac.New(sha256.New, salt)
 		mac.Write([]byte(key))
 		switch bare := room.IDFrom(mac.Sum(nil)); {
-		case name == room.DefaultCell && len(d.Cells) <= 1:
+		case name == room.DefaultCell && len(d.Cells) <= 1 && len(ids) == 0:
 			ids = append(ids, bare)
 		case d.Own().HasBareIDs():
 			ids = append(ids, bare.In(name), bare)

@@ -40,11 +40,15 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 		return refusal
 	}
 	status, err := s.statusOf(ctx, id)
+	d := s.cells.Directory()
+	removed, abandoned := d.RemovedHolder(id)
 	switch role := holder(ctx).Role; {
 	case err != nil:
 		return refusalOf(id, err)
-	case status == catalog.Unknown && s.cells.Directory().Removed(id.Cell()):
-		return refuse(api.NotFound, "room %s is of cell %s, which was removed from the service", id, id.Cell())
+	case status == catalog.Unknown && d.MayBeElsewhere(id) != nil:
+		return api.AsRefusal(d.MayBeElsewhere(id))
+	case status == catalog.Unknown && abandoned && id.Cell() != s.cells.Name():
+		return refuse(api.NotFound, "room %s is of cell %s, which was removed from the service", id, removed.Name)
 	case status == catalog.Recorded:
 		return refusalOf(id, room.ErrEnded)
 	case status == catalog.Unknown && (role == token.Host || role == token.Guest):
@@ -79,6 +83,15 @@ func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, erro
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
 func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
 	status, err := s.statusOf(ctx, in.Room)
+	if d := s.cells.Directory(); err == nil && status == catalog.Unknown {
+		if err := d.MayBeElsewhere(in.Room); err != nil {
+			return nil, reply(api.AsRefusal(err))
+		}
+		if c, removed := d.RemovedHolder(in.Room); removed {
+			return nil, reply(refuse(api.Forbidden, "room %s may be of cell %s, which was removed from the service with its recordings; "+
+				"delete it at that cell's own control nodes, or `kiteline cell add` the cell first", in.Room, c.Name))
+		}
+	}
 	recorded := status == catalog.Recorded
 	if recorded {
 		err = s.deleter.Delete(ctx, in.Room)

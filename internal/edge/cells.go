@@ -1,11 +1,11 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httputil"
 	"slices"
 	"strings"
 	"sync"
@@ -15,7 +15,6 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -77,6 +76,14 @@ func (c *otherCells) update(ctx context.Context, d ledger.Directory) {
 			time.AfterFunc(blockLimit+fetchTimeout, u.stop) // By then its last request has ended.
 		}
 	}
+}
+
+// doubt replaces the denial of a room that may be in a cell which we do not ask, since a player believes a 404.
+func (c *otherCells) doubt(id room.ID, err error) error {
+	if errors.Is(err, errNoRoom) && id.Valid() {
+		return cmp.Or(c.known.Load().directory.MayBeElsewhere(id), err)
+	}
+	return err
 }
 
 // upstreamOf returns the way to a room's cell, or nil if the room is ours to answer for.
@@ -190,48 +197,11 @@ func (l *latestFetches) run(path string, fetch func() (answer, error)) {
 	}
 }
 
-// forward streams a download from the room's cell. It has a connection of its own, so that no live part waits behind it.
-func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream) {
-	route, err := u.route()
-	if err != nil {
-		d.hls.refusal(err).writeTo(w)
-		return
-	}
-	ctx, cancel := context.WithCancel(r.Context())
-	defer cancel()
-	progress, release := d.admit(w, r)
-	defer release()
-	proxy := httputil.ReverseProxy{
-		Transport: d.mesh,
-		Rewrite: func(p *httputil.ProxyRequest) {
-			p.Out.URL.Scheme, p.Out.URL.Host, p.Out.URL.Path = "https", route.addr, meshPrefix(u.cell.ID)+r.URL.Path
-			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", ""
-		},
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { d.hls.refusal(err).writeTo(w) },
-	}
-	// An edge that dies in mid-download is silent. The client can resume with a range.
-	stalled := time.AfterFunc(connlimit.WriteTimeout, cancel)
-	defer stalled.Stop()
-	proxy.ServeHTTP(observedWriter{w, func() { progress(); stalled.Reset(connlimit.WriteTimeout) }}, r.WithContext(ctx))
-}
-
-// An observedWriter calls wrote before each write.
-type observedWriter struct {
-	http.ResponseWriter
-	wrote func()
-}
-
-func (w observedWriter) Write(b []byte) (int, error) {
-	w.wrote()
-	return w.ResponseWriter.Write(b)
-}
-
 // serveOtherCells adds the routes by which other cells' edges fetch our feeds. They never lead on to a third cell.
 func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func() error) {
 	prefix := "GET " + meshPrefix(cellID)
 	mux.HandleFunc(prefix+"/live/{room}/{file}", func(w http.ResponseWriter, r *http.Request) {
-		a, err := s.find(r.Context(), room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery)
-		s.outcome(r.Context(), a, err).writeTo(w)
+		s.answerOwn(r.Context(), request{room: room.ID(r.PathValue("room")), file: r.PathValue("file"), query: r.URL.RawQuery}).writeTo(w)
 	})
 	mux.HandleFunc(prefix+"/live/{room}/"+recordingName, s.downloads.serveOwn)
 	mux.HandleFunc(prefix+heartbeatPath, func(w http.ResponseWriter, r *http.Request) {

@@ -108,8 +108,12 @@ func (s *hls) answer(ctx context.Context, r request) answer {
 		a, err := s.others.find(ctx, u, r)
 		return s.outcome(ctx, a, err)
 	}
+	return s.answerOwn(ctx, r)
+}
+
+func (s *hls) answerOwn(ctx context.Context, r request) answer {
 	a, err := s.find(ctx, r.room, r.file, r.query)
-	return s.outcome(ctx, a, err)
+	return s.outcome(ctx, a, s.others.doubt(r.room, err))
 }
 
 // outcome counts an answer, or turns an error into one.

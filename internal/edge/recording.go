@@ -53,7 +53,7 @@ func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 	id := room.ID(r.PathValue("room"))
 	l, err := d.layoutOf(r.Context(), id)
 	if err != nil {
-		d.hls.refusal(err).writeTo(w)
+		d.hls.refusal(d.hls.others.doubt(id, err)).writeTo(w)
 		return
 	}
 	// Each range costs the stores a whole part, and one header can name a thousand.

@@ -30,6 +30,7 @@ import "fmt"
 //	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, and tokens in signaling.
 //	   - in packs, the head that each commit proposes.
 //	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
+//	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.
 const Version = 3
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

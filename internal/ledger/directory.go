@@ -69,6 +69,11 @@ func (c Cell) URLs(role Role) []string {
 // HasBareIDs reports whether the cell may have rooms whose ids name no cell.
 func (c Cell) HasBareIDs() bool { return c.BareIDs || c.Name == room.DefaultCell }
 
+func (c Cell) mayHold(id room.ID) bool {
+	name := id.Cell()
+	return c.Name == name || name == "" && c.HasBareIDs()
+}
+
 // supersedes is a total order on the records of one cell, so merging gives the same result in any order.
 func (c Cell) supersedes(old Cell) bool {
 	if removed := c.State == CellRemoved; c.Term == old.Term && removed != (old.State == CellRemoved) {
@@ -90,7 +95,14 @@ type Directory struct {
 	Self string `json:"self"`
 	// Cells is ordered by name, and then by who has the better claim to the name.
 	Cells []Cell `json:"cells"`
+	// Joining says that the cell was told to join a service. It matters only while no other cell is listed.
+	Joining bool `json:"joining,omitempty"`
+	// Recalled says that a recovery has made this copy from a [Service], and that it has met no other since.
+	Recalled bool `json:"recalled,omitempty"`
 }
+
+// Unjoined reports whether the cell belongs to a service of which it knows nothing yet.
+func (d Directory) Unjoined() bool { return d.Joining && len(d.Cells) == 1 }
 
 // ByID returns the record of a cell, whatever its state.
 func (d Directory) ByID(id string) (Cell, bool) {
@@ -135,18 +147,32 @@ func (d Directory) Others() []Cell {
 // Elsewhere returns the other cell that a room belongs to. It reports false if the room is this
 // cell's to answer for: it is its own, or of no cell that is known. It allocates nothing.
 func (d Directory) Elsewhere(id room.ID) (Cell, bool) {
-	name := id.Cell()
-	holds := func(c Cell) bool { return c.Name == name || name == "" && c.HasBareIDs() }
-	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return holds(c) && c.State != CellRemoved }); i >= 0 && !holds(d.Own()) {
+	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return c.mayHold(id) && c.State != CellRemoved }); i >= 0 && !d.Own().mayHold(id) {
 		return d.Cells[i], true
 	}
 	return Cell{}, false
 }
 
-// Removed reports whether a cell of that name was removed, and no member has the name now.
-func (d Directory) Removed(name string) bool {
-	_, member := d.Named(name)
-	return !member && slices.ContainsFunc(d.Cells, func(c Cell) bool { return c.Name == name })
+// MayBeElsewhere returns why a room that this cell lacks may still be in its service, or nil.
+func (d Directory) MayBeElsewhere(id room.ID) error {
+	name := id.Cell()
+	switch other := slices.IndexFunc(d.Cells, func(c Cell) bool { return c.ID != d.Self && c.State != CellRemoved && c.mayHold(id) }); {
+	case other >= 0:
+		return fmt.Errorf("room %s is not in cell %s, but may be in cell %s; ask there", id, d.Own().Name, d.Cells[other].Name)
+	case d.Unjoined() && name != d.Own().Name:
+		return fmt.Errorf("cell %s has not joined its service yet, and does not know where room %s is; ask another cell", d.Own().Name, id)
+	case len(d.Cells) > 1 && name != "" && !slices.ContainsFunc(d.Cells, func(c Cell) bool { return c.Name == name }):
+		return fmt.Errorf("cell %s has not heard of a cell %s, which may have joined the service just now", d.Own().Name, name)
+	}
+	return nil
+}
+
+// RemovedHolder returns another cell that may have a room, and was removed from the service.
+func (d Directory) RemovedHolder(id room.ID) (Cell, bool) {
+	if i := slices.IndexFunc(d.Cells, func(c Cell) bool { return c.ID != d.Self && c.State == CellRemoved && c.mayHold(id) }); i >= 0 {
+		return d.Cells[i], true
+	}
+	return Cell{}, false
 }
 
 // With returns the directory with c in place of that cell's record, whatever their versions.
@@ -184,11 +210,7 @@ func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directo
 		if err != nil || reflect.DeepEqual(next, old) {
 			return old, err
 		}
-		fence := Put(closedToRoomsKey, nil)
-		if next.IsMember(next.Self) && next.Own().State == CellActive {
-			fence = Delete(closedToRoomsKey)
-		}
-		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: []Op{PutJSON(directoryKey, next), fence}})
+		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: putDirectory(next)})
 		if err != nil {
 			return old, fmt.Errorf("write the directory of cells: %w", err)
 		}
@@ -196,6 +218,13 @@ func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directo
 			return next, nil
 		}
 	}
+}
+
+func putDirectory(d Directory) []Op {
+	if d.IsMember(d.Self) && d.Own().State == CellActive {
+		return []Op{PutJSON(directoryKey, d), Delete(closedToRoomsKey)}
+	}
+	return []Op{PutJSON(directoryKey, d), Put(closedToRoomsKey, nil)}
 }
 
 // WatchDirectory calls apply with the directory, zero if there is none yet, and then with each later version, until ctx is done.

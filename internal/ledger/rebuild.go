@@ -110,6 +110,7 @@ type Remains struct {
 	// Unrecovered names the stores that have turned up with more than the last recovery found.
 	Unrecovered []string
 	Salts       Salts
+	Directory   Directory
 	// Halted says that an earlier recovery was interrupted, and may have closed the writers of packs.
 	Halted bool
 
@@ -126,12 +127,12 @@ func (r *Remains) unchanged() []Compare {
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
 	r.rev = res.Rev
-	var errs [6]error
+	var errs [7]error
 	r.Identity, errs[0] = Decode[Identity](res.Ops[0].Entry())
 	r.Stores, errs[1] = Nodes(ctx, kv, Store)
 	r.Writers, errs[2] = Writers(ctx, kv)
@@ -143,6 +144,7 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 	r.Catalog, errs[4] = ReadCatalog(ctx, kv)
 	var doubt Doubt
 	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
+	r.Directory, errs[6] = Decode[Directory](res.Ops[5].Entry())
 	r.Disputed, r.Halted, r.Salts = doubt.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
 	for _, e := range res.Ops[3].Entries {
 		r.Unrecovered = append(r.Unrecovered, strings.TrimPrefix(e.Key, unrecoveredPrefix))
@@ -186,6 +188,8 @@ type Rebuilt struct {
 	At       clock.Time
 	// Salts are those of every ledger that may have opened a room of the catalog.
 	Salts []Salts
+	// Directory replaces the ledger's, unless it is zero.
+	Directory Directory
 }
 
 // Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
@@ -201,6 +205,9 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 			PutJSON(recoveredKey, to.At), Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},
+	}
+	if to.Directory.Self != "" {
+		t.Then = append(t.Then, putDirectory(to.Directory)...)
 	}
 	for _, prefix := range roomPrefixes {
 		t.Then = append(t.Then, deleteAll(prefix))

@@ -77,9 +77,10 @@ type Stamp struct {
 	// Name and Storage are from the node's flags. Storage says where the packs are: [OnDisks], or in a bucket. A relay has none.
 	Name    string `json:"name,omitempty"`
 	Storage string `json:"storage,omitempty"`
-	// Salts and Stores, the number of the cell's stores, are what a recovery must know of a ledger that is lost.
-	Salts  Salts `json:"salts,omitempty"`
-	Stores int   `json:"stores,omitempty"`
+	// Salts, Service and Stores, the number of the cell's stores, are what a recovery must know of a ledger that is lost.
+	Service Service `json:"service,omitempty"`
+	Salts   Salts   `json:"salts,omitempty"`
+	Stores  int     `json:"stores,omitempty"`
 }
 
 // Check returns the ledger's identity. The error is a [*Mismatch] if the node that

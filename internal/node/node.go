@@ -223,6 +223,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	if err := n.bind(ctx); err != nil {
 		return err
 	}
+	go n.Ledger.FollowService(runtime)
 	go n.keepStamp(runtime)
 	go n.witnessed.serve(runtime, nil, n.callWitnesses)
 	if n.bucket != nil && n.Role != ledger.Edge {

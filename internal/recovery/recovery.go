@@ -106,7 +106,7 @@ func (r *recovery) run(ctx context.Context) error {
 		err = r.write(ctx, func(ctx context.Context) error { return ledger.ListUntold(ctx, r.halt, identity.Lineage, r.untold) })
 	}
 	if err == nil {
-		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts()}
+		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell)}
 		err = r.write(ctx, func(ctx context.Context) error { return r.halt.Rebuild(ctx, r.remains, to) })
 	}
 	if err != nil {
@@ -225,6 +225,17 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 		return []ledger.Salts{r.firstSalt}
 	}
 	return salts
+}
+
+// directory returns what the latest stamp remembers of the cell's service, if the ledger knows less.
+func (r *recovery) directory(cell string) ledger.Directory {
+	var latest ledger.Stamp
+	for _, stamp := range r.stamps {
+		if stamp.Cell == cell && stamp.Service != "" && cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
+			latest = stamp
+		}
+	}
+	return latest.Service.Recall(cell, r.remains.Directory)
 }
 
 // write repeats an idempotent write to the ledger, so that an election does not waste a long scan.

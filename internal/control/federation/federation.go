@@ -147,6 +147,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		if d.Self != identity.Cell { // There is none, or `kiteline recover` has put another cell into this ledger.
 			d = ledger.Directory{Self: identity.Cell}
 		}
+		d.Joining = len(f.config.Peers) > 0
 		own := d.Own()
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
@@ -185,10 +186,10 @@ func (f *Federation) keepRecord(ctx context.Context) {
 
 // withAddresses returns d with the addresses of the cell's nodes, as the mirror has them.
 //
-// A record's version stays 0 until there is another cell to hold a copy. So when a ledger
-// that `kiteline recover` has emptied meets its service again, the service's record wins.
+// A record's version stays 0 until the directory has met another. So when a ledger
+// that `kiteline recover` has rebuilt meets its service again, the service's record wins.
 func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, changed bool) {
-	own, shared := d.Own(), len(d.Cells) > 1
+	own, shared := d.Own(), isShared(d)
 	control, edges := f.endpoints(ledger.Control), f.endpoints(ledger.Edge)
 	if own.ID == "" || slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges) && (own.Version > 0 || !shared) {
 		return d, false
@@ -198,6 +199,8 @@ func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, chan
 	}
 	return d.With(own), true
 }
+
+func isShared(d ledger.Directory) bool { return len(d.Cells) > 1 && !d.Recalled }
 
 func (f *Federation) endpoints(role ledger.Role) (endpoints []ledger.Endpoint) {
 	for _, n := range f.config.Mirror.Nodes(role) {

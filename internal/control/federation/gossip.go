@@ -21,6 +21,7 @@ import (
 // accept returns d with what a cell that holds theirs has to add, or refuses that cell.
 func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	sender, merged := theirs.Own(), d.Merge(theirs.Cells...)
+	merged.Recalled = false
 	if known, ok := d.ByID(sender.ID); ok {
 		// A cell that was removed may have stayed behind a partition and removed the others, so nothing that it says counts.
 		if !d.IsMember(sender.ID) && sender.Term <= known.Term {
@@ -41,18 +42,31 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	return merged, nil
 }
 
+type exchangeRequest struct {
+	Directory ledger.Directory `json:"directory"`
+	From      string           `json:"from"` // the caller's mesh address
+}
+
 // An exchangeReply has the directory also when the caller is refused, which is how a cell learns of its removal.
 type exchangeReply struct {
 	Directory ledger.Directory `json:"directory"`
 	Refusal   *api.Error       `json:"refusal,omitempty"`
 }
 
-func (f *Federation) serveExchange(ctx context.Context, theirs ledger.Directory) (exchangeReply, error) {
-	d, err := f.merge(ctx, theirs)
+func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exchangeReply, error) {
+	// A copy of a cell's disks has that cell's ID. So while a cell answers at its listed addresses, only those speak for it.
+	if p := f.view.Load().peer(in.Directory.Self); p != nil && !hasControl(p.Cell, in.From) && p.reachable() {
+		return exchangeReply{}, api.Refusal(api.Unavailable, "cell %s answers at other addresses than %s; a copy of a cell needs a secret of its own", p.Name, in.From)
+	}
+	d, err := f.merge(ctx, in.Directory)
 	if api.CodeOf(err) == api.Unavailable {
 		return exchangeReply{}, err
 	}
 	return exchangeReply{d, api.AsRefusal(err)}, nil
+}
+
+func hasControl(c ledger.Cell, addr string) bool {
+	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
 }
 
 // merge writes what accept makes of another cell's directory. A cell's own directory changes nothing.
@@ -91,7 +105,7 @@ func (f *Federation) exchange(ctx context.Context, addr string) (ledger.Director
 	defer cancel()
 	ours, _ := f.withAddresses(f.Directory())
 	var reply exchangeReply
-	if err := f.call(ctx, addr, "", exchangePath, ours, &reply); err != nil {
+	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr}, &reply); err != nil {
 		return ledger.Directory{}, err
 	}
 	if _, listed := reply.Directory.ByID(ours.Self); reply.Refusal != nil && !listed {
@@ -103,9 +117,7 @@ func (f *Federation) exchange(ctx context.Context, addr string) (ledger.Director
 
 // join exchanges directories with a --peer, until that has worked or the directory lists the address.
 func (f *Federation) join(ctx context.Context, addr string) {
-	listed := func(c ledger.Cell) bool {
-		return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
-	}
+	listed := func(c ledger.Cell) bool { return hasControl(c, addr) }
 	warnings := rate.Sometimes{Interval: retry.LogInterval}
 	for !slices.ContainsFunc(f.Directory().Cells, listed) {
 		_, err := f.exchange(ctx, addr)
@@ -122,6 +134,16 @@ func (f *Federation) join(ctx context.Context, addr string) {
 		warnings.Do(func() { slog.Warn("cannot join the service", "err", err) })
 		if !clock.Sleep(ctx, pollInterval) {
 			return
+		}
+	}
+	// The --peer may be of this very cell, which then has no other to wait for.
+	for f.Directory().Unjoined() {
+		_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+			d.Joining = false
+			return d, nil
+		})
+		if err == nil || !clock.Sleep(ctx, pollInterval) {
+			break
 		}
 	}
 	f.unjoined.Store(nil)
@@ -151,6 +173,17 @@ func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) 
 	return c, nil
 }
 
+// Confirm returns an error unless d lists the cells as the ledger does now.
+func (f *Federation) Confirm(ctx context.Context, d ledger.Directory) error {
+	_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(now ledger.Directory) (ledger.Directory, error) {
+		if digestOf(now.Cells) != digestOf(d.Cells) {
+			return now, errMembership
+		}
+		return now, nil
+	})
+	return err
+}
+
 // Amend changes a cell's record, and tells the cells that can be reached before it returns. The others learn of it by polling.
 func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Directory, *ledger.Cell) error) (ledger.Cell, error) {
 	peers := f.view.Load().peers // A cell that removes itself has none afterwards.
@@ -159,6 +192,9 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		state := c.State
 		if err := change(d, &c); err != nil || c.State == state {
 			return d, err
+		}
+		if id == d.Self && d.Recalled && len(d.Others()) > 0 { // The service's record would undo the change.
+			return d, api.Refusal(api.Unavailable, "cell %s has heard from no other cell since its recovery", c.Name)
 		}
 		c.Version++
 		return d.With(c), nil

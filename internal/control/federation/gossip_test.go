@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -96,5 +97,36 @@ func TestDirectoriesConvergeAfterAnyPartition(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// copyIsBelieved has a copy of a cell offer its addresses to another cell.
+func copyIsBelieved(t *testing.T, originalDown bool) bool {
+	s := newTestService(t, 2)
+	s.cells["c1"].down = originalDown
+	s.connect()
+	here := s.cells["c0"]
+	here.config.Mirror = ledger.NewMirror()
+	close(here.view.Load().replaced) // No watch follows the ledger.
+	if _, err := ledger.UpdateDirectory(t.Context(), here.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return here.Directory(), nil }); err != nil {
+		t.Fatal(err)
+	}
+	copied := s.cells["c1"].Directory()
+	own := copied.Own()
+	own.Control, own.Version = []ledger.Endpoint{{Addr: "copy"}}, own.Version+1
+	reply, _ := here.serveExchange(t.Context(), exchangeRequest{copied.With(own), "copy"})
+	c, _ := reply.Directory.ByID("c1")
+	return hasControl(c, "copy")
+}
+
+func TestACopyOfACellDoesNotDisplaceIt(t *testing.T) {
+	if copyIsBelieved(t, false) {
+		t.Error("the directory has the copy's addresses")
+	}
+}
+
+func TestACopyOfAnUnreachableCellDoesNotDisplaceIt(t *testing.T) {
+	if bug := knownbug.Expect(t, "A copy of a cell can take its place"); copyIsBelieved(t, true) {
+		bug.Errorf("the directory has the copy's addresses")
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -264,5 +265,47 @@ func TestNoKeyOpensTwoRoomsWhateverHappensToTheCells(t *testing.T) {
 		if opened < 5 {
 			t.Errorf("seed %d: only %d rooms opened", seed, opened)
 		}
+	}
+}
+
+// grownFromOne returns a service of three cells, whose first opened a room under that key while it was alone.
+func grownFromOne(t *testing.T, key string) *testService {
+	s := newTestService(t, 1)
+	s.cells["c0"].keys.Store(key, true)
+	if _, err := s.cells["c0"].config.Ledger.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("room"), nil)}}); err != nil {
+		t.Fatal(err)
+	}
+	s.grow(2)
+	return s
+}
+
+func TestAKeyFromWhenItsCellWasAloneOpensNoSecondRoom(t *testing.T) {
+	s := grownFromOne(t, "old")
+	for _, down := range []bool{true, false} {
+		s.cells["c0"].down = down
+		s.connect()
+		if cell, err := s.try(1, "old", "c1"); down && api.CodeOf(err) != api.Unavailable || !down && cell != "c0" {
+			t.Errorf("with its cell down: %v, the key gets %q (%v)", down, cell, err)
+		}
+	}
+}
+
+func TestAKeyOutlivesTheCellThatKnewIt(t *testing.T) {
+	bug := knownbug.Expect(t, "A key can be forgotten with the cell that knew it")
+	s := grownFromOne(t, "old")
+	s.cells["c0"].record.State = ledger.CellRemoved
+	s.connect()
+	if cell, err := s.try(1, "old", ""); err == nil {
+		bug.Errorf("the key has rooms in c0 and %s", cell)
+	}
+}
+
+func TestNewKeysOpenRoomsWithoutTheFirstCell(t *testing.T) {
+	bug := knownbug.Expect(t, "New keys wait for a service's first cell")
+	s := grownFromOne(t, "old")
+	s.cells["c0"].down = true
+	s.connect()
+	if _, err := s.try(1, "new", ""); err != nil {
+		bug.Errorf("a new key gets: %v", err)
 	}
 }

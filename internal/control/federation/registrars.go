@@ -88,7 +88,7 @@ func (r registrars) lostKeys() bool {
 // hasOldRegistrars reports whether the cell's own record lacks the current set.
 func hasOldRegistrars(d ledger.Directory) bool {
 	sets := d.Own().Registrars
-	return len(d.Cells) > 1 && d.IsMember(d.Self) && (len(sets) == 0 || !slices.Equal(sets[len(sets)-1], currentRegistrars(d)))
+	return isShared(d) && d.IsMember(d.Self) && (len(sets) == 0 || !slices.Equal(sets[len(sets)-1], currentRegistrars(d)))
 }
 
 // withRegistrars returns d with the current set in the cell's own record. The earlier ones stay, unless the cell has never seen a key.
