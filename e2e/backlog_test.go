@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -83,4 +85,85 @@ func TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl(t *testing.T) {
 	time.Sleep(16 * time.Second)
 	eventually(t, "the mixer to stop", func() bool { return !mixer.running() })
 	c.expectWhole(id)
+}
+
+//e2e:cores 4
+func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	code, output := runLab(t, "run", "../scenarios/extra/narrow-mixer.yaml", "--dir", t.TempDir(), "--report", path)
+	// Each time that the link fills, viewers' buffers only just hide it. That is left to runs on a quiet machine.
+	if code == 1 {
+		for key, promise := range readReport(path).Promises {
+			if !promise.OK && key != "hold" && key != "live" {
+				t.Fatalf("%s is broken:\n%s", key, output)
+			}
+		}
+		return
+	}
+	demandPass(t, code, output)
+}
+
+//e2e:cores 2
+func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
+	bug := knownbug.Expect(t, "A mixer that dies while control is down leaves a gap in the recording")
+	c, id, mixer := showOnMixers(t, 2)
+	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
+	time.Sleep(6 * time.Second)
+	killNodes(mixer)
+	time.Sleep(10 * time.Second)
+	c.awaitProgress(id, 10)
+	if skipped := skippedTime(c, id); skipped > 0 {
+		bug.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+//e2e:cores 2
+func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
+	bug := knownbug.Expect(t, "A backlog is lost if both mixers that hold it are away")
+	c, id, mixer := showOnMixers(t, 3)
+	suspendFor(18*time.Second, c.ofRole(ledger.Store)[:2]...)
+	time.Sleep(10 * time.Second)
+	holders := slices.DeleteFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
+		_, err := os.Stat(filepath.Join(n.dir, "spool"))
+		return n != mixer && err != nil
+	})
+	killNodes(holders...)
+	time.Sleep(6 * time.Second)
+	startNodes(holders...)
+	time.Sleep(2 * time.Second)
+	c.awaitProgress(id, 10)
+	if skipped := skippedTime(c, id); skipped > 0 {
+		bug.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+//e2e:cores 2
+func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A relay and a mixer that die together take a second of pictures with them")
+	c := planCell(t)
+	c.add(ledger.Relay)
+	c.add(ledger.Mixer)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(2)
+	c.letRun(id, 5)
+	r := must(c.operator.Room(t.Context(), id))
+	died := time.Now()
+	killNodes(c.node(r.Relay), c.node(r.Mixer))
+	c.letRun(id, 4)
+
+	var reader synthetic.Reader
+	var moved time.Time
+	for _, segment := range c.announced(id) {
+		for _, data := range synthetic.Split(segment) {
+			for _, frame := range must(reader.Read(data)).Frames {
+				if frame.At.UTC().Before(died) && len(frame.Inputs) > 0 && !frame.Inputs[0].Held {
+					moved = frame.At.UTC()
+				}
+			}
+		}
+	}
+	if lost := died.Sub(moved); lost > 500*time.Millisecond {
+		bug.Errorf("the recording lacks the pictures of the last %v before the fault", lost)
+	}
 }

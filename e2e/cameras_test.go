@@ -240,3 +240,23 @@ func TestARealRoomLeavesAMixerThatIsShortOfCPU(t *testing.T) {
 			behind, skipped, must(c.operator.Room(t.Context(), r.ID)).Mixer, starved.name, states[starved.name], idle.name, states[idle.name])
 	}
 }
+
+// Firefox is such a sender. A successor needs a keyframe that the relay still holds.
+//
+//e2e:cores 3
+func TestACameraThatSendsKeyframesOnRequestOutlastsItsMixer(t *testing.T) {
+	film, c := greyFilm(t, "640x360", 900), planCell(t)
+	c.add(ledger.Mixer)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	r := openRealRoom(c, api.NewRoom{Speakers: 2})
+	startFilmCamera(c, r.ID, film)
+	awaitMotion(c, r.ID)
+	c.letRun(r.ID, 10)
+	from, _ := c.segments(r.ID)
+	killNodes(c.node(must(c.operator.Room(t.Context(), r.ID)).Mixer))
+	c.letRun(r.ID, 6)
+	if longest, _ := stillness(middleGreys(c, r.ID, from, from+6)); longest > 500*time.Millisecond {
+		t.Errorf("the camera is frozen or missing for %v", longest)
+	}
+}

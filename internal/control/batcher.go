@@ -237,6 +237,11 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {
 		return room.Event{}, tooSoon(u.ID, wait)
 	}
+	if err == nil && next.Silences(&u.Seats) {
+		if unheard := u.unplaceable(); unheard != nil {
+			return room.Event{}, unheard
+		}
+	}
 	if refusal == nil {
 		var takes bool
 		takes, refusal = u.admission.AdmitGuest(u.Room, next)

@@ -54,6 +54,8 @@ type Report struct {
 	Covers []string `json:"covers,omitempty"`
 	// Unreachable names the stores that do not answer a mixer, and the relays whose trunks are silent or delayed.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Delayed names the relays whose trunks bring a mixer packets, but old ones. Unlike Unreachable, it counts the delay of a replay.
+	Delayed []string `json:"delayed,omitempty"`
 	// SaveLatency is how long a mixer's last pack took to become durable, or how long its oldest has
 	// been waiting for that if this is more. It is zero on a mixer that has nothing to save.
 	SaveLatency time.Duration `json:"save_latency,omitempty"`

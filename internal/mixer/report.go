@@ -76,9 +76,13 @@ func (m *mixer) report() {
 		r.CopiedTo = m.spool.Holder()
 	}
 	for name, relay := range m.relays {
-		// A replay has no ticks, so the delay of its trunk is unknown.
-		if relay.silent() || relay.heard != 0 && !replaying[relay] && now.Sub(relay.heard) > 2*silence {
+		// Ticks wait behind a replay, so their delay then says nothing against the relay.
+		late := relay.heard != 0 && now.Sub(relay.heard) > 2*silence
+		if relay.silent() || late && !replaying[relay] {
 			r.Unreachable = append(r.Unreachable, name)
+		}
+		if late && now.Sub(relay.heard) > relay.quiet+silence {
+			r.Delayed = append(r.Delayed, name)
 		}
 	}
 	m.metrics.rooms.Set(float64(len(m.posts)))

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
@@ -428,19 +429,32 @@ func TestAMoveJustBeforeAnOutageKeepsAFastCamera(t *testing.T) {
 	}
 }
 
-// The mixer gets every packet while it cuts 20 s of refused parts again, at half of its speed.
-func TestCuttingABacklogAgainSkipsNothing(t *testing.T) {
-	s := started(t)
+// cutAgain has 20 s of parts refused, which the mixer cuts again at twice their speed. It returns how long that takes.
+func (s *show) cutAgain() time.Duration {
 	s.standStill(20 * time.Second)
 	s.change(room.Kick, 2)
 	s.refuse()
+	refused := s.now
 	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
 		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
 		s.wait(250 * time.Millisecond)
 		s.commit()
 	}
+	return s.now.Sub(refused)
+}
+
+func TestCuttingABacklogAgainSkipsNothing(t *testing.T) {
+	s := started(t)
+	s.cutAgain()
 	if skipped := s.catchUp(); skipped != 0 {
 		t.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+func TestAFeedWhoseBacklogIsRefusedIsSoonLiveAgain(t *testing.T) {
+	bug := knownbug.Expect(t, "A very slow ledger can make a room cut its backlog again")
+	if took := started(t).cutAgain(); took > 10*time.Second {
+		bug.Errorf("the feed is live again after %v", took)
 	}
 }
 

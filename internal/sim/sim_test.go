@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 var (
@@ -73,4 +75,14 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// Any change to the simulated code gives these seeds other stories. About one overload in a thousand shows the bug.
+func TestNoOverloadGetsAHealthyNodeDegraded(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "Catching up after an overload can get a healthy node degraded")
+	for _, seed := range []uint64{200420, 201262, 202346, 702398} {
+		if b := Run(Overloads, seed, nil).Breach; b != nil && b.Promise == Containment {
+			bug.Errorf("seed %d breaks %v", seed, b)
+		}
+	}
 }

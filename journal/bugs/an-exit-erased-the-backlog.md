@@ -13,9 +13,12 @@ told the control node that writes it. Both precede the exit by causality. Parts 
 keep the speaker, also when they are composed later, or by a successor. The relays' clocks are the ones that date the packets, so no two clocks have to agree; control's
 and the mixer's can only lower the position. An exit with no position refuses everything, as before. The wait of 500 ms is gone.
 
-**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long. Speed was not measured.
+The audit then showed that control, when cut off from all of a room's nodes but not from its clients, has no position to give. Adding the time that has passed on its own clock would rest the absence on a clock.
+So it answers `unavailable`, for up to 40 s. What happens after that is a known issue.
 
-**Test.** `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer,
+**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused for up to 40 s while none of the room's nodes is heard. Speed was not measured.
+
+**Test.** `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard` in control,
 and `TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition` in the publisher.
 
 **Tests that changed.** `TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse` demanded the loss. Its successor, `...KeepsEveryoneUpToTheExit`, demands the same of an exit with no position,

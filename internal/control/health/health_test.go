@@ -324,6 +324,16 @@ func TestAMixerIsNotDegradedForTheWorkOfCommittingItsBacklog(t *testing.T) {
 	r.want(time.Second, "mixer-0 degraded")
 }
 
+func TestAMixerIsDegradedForATrunkThatIsDelayedOnlyToIt(t *testing.T) {
+	r := newRig(t, 3, 3, 3)
+	r.reports["mixer-0"].Delayed, r.reports["mixer-1"].Delayed = []string{"relay-0"}, []string{"relay-0"}
+	r.want(10 * time.Second)
+	r.reports["mixer-0"].Delayed, r.reports["mixer-1"].Delayed = nil, nil
+	r.want(Recovery + time.Second)
+	r.reports["mixer-0"].Delayed = []string{"relay-0"}
+	r.want(time.Second, "mixer-0 degraded")
+}
+
 func TestABacklogOfAMixersOwnMakingExcusesNothing(t *testing.T) {
 	r := newRig(t, 3, 2, 3)
 	r.reports["mixer-1"].SaveLatency = 5 * ms

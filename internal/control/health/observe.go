@@ -57,6 +57,7 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "its trunks from the relays are silent or delayed", level: (*survey).trunksLost, cutOff: true},
 	{role: ledger.Mixer, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Mixer, symptom: "its link is too narrow for its trunks", level: (*survey).trunkQueued, wavers: true},
 	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
 	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
@@ -267,6 +268,20 @@ func (s *survey) trunksLost(mixer *track) (float64, bool) {
 		}
 	}
 	return over(lost > 0 && lost >= min(2, len(relays))), true
+}
+
+// trunkQueued finds a mixer that gets a relay's packets late, while every other gets them on time. The room's other
+// relay is no help then, as the packets would come over the same link. A delay that others share is only raised.
+func (s *survey) trunkQueued(mixer *track) (level float64, _ bool) {
+	for _, relay := range mixer.report.Delayed {
+		if !slices.ContainsFunc(s.current[ledger.Mixer], func(other *track) bool {
+			return other != mixer && (slices.Contains(other.report.Delayed, relay) || slices.Contains(other.report.Unreachable, relay))
+		}) {
+			return over(true), true
+		}
+		level = 1
+	}
+	return level, true
 }
 
 // trunksLate finds a relay of which most mixers complain, not counting those that are strained themselves.

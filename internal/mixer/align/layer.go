@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
@@ -22,11 +23,16 @@ type layer struct {
 	// follows is the number of the packet that opens the next delta frame. It is
 	// noChain while only a keyframe will do.
 	follows  int64
-	blocked  bool // at the last part, frames that were due could not be decoded
+	keyed    clock.Time // the capture time of its last keyframe
+	blocked  bool       // at the last part, frames that were due could not be decoded
 	payloads [][]byte
 }
 
-const noChain = math.MinInt64
+const (
+	noChain = math.MinInt64
+	// oldKeyframe is the age from which a real camera is asked for a new one. A relay keeps one for 8 s, and a successor needs it.
+	oldKeyframe = 5 * time.Second
+)
 
 // continuesWithin reports whether the next frame to be decoded has begun to arrive, and was captured between two times.
 func (l *layer) continuesWithin(from, to clock.Time) bool {
@@ -123,6 +129,9 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 	}
 	report.Decoded++
 	first := &packets[0]
+	if first.Key {
+		l.keyed = first.placed.Capture
+	}
 	if first.Key && l.Layer != trunk.OnlyLayer {
 		size := rtc.FrameSize(first.Codec(), first.Payload)
 		l.area = size.X * size.Y
@@ -138,12 +147,12 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 
 // askForKeyframe asks once a gap has outlasted a whole part, which is longer
 // than any retransmission takes, while the speaker still sends and no keyframe is on its way.
-// It also asks when the decoder's chain has grown long, and again with each part. The relay merges the requests, and limits their rate.
+// It also asks when the decoder's chain has grown long or old, and again with each part. The relay merges the requests, and limits their rate.
 func (l *layer) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := l.blocked && stood && waiting
 	l.blocked = waiting
 	keeper, keeps := l.decoder.(media.ChainKeeper)
-	if long := keeps && !stood && keeper.WantsKeyframe(); !stuck && !long || l.latest < at.Add(-stale) {
+	if long := keeps && !stood && (keeper.WantsKeyframe() || at.Sub(l.keyed) > oldKeyframe); !stuck && !long || l.latest < at.Add(-stale) {
 		return
 	}
 	if !slices.ContainsFunc(l.packets, func(p packet) bool { return p.Key && p.placed.Capture > at }) {

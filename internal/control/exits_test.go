@@ -1,0 +1,85 @@
+package control_test
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/control"
+	. "kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A cutRoom is a room whose relays and mixer last reported a position at the start of a cut.
+type cutRoom struct {
+	*World
+	id  room.ID
+	end *control.Request
+}
+
+func newCutRoom(t *testing.T) *cutRoom {
+	c := &cutRoom{World: NewWorld(t, Config{}, 2, 1)}
+	c.id = c.Open(1, Pairs)[0]
+	c.Ask(c.Changing(c.id, room.Join, room.Host))
+	c.end = c.Changing(c.id, room.End, 0)
+	c.hear("relay-0", "relay-1", "mixer-0")
+	for _, name := range []string{"relay-0", "relay-1", "mixer-0"} {
+		c.Node(name).Dead = true
+	}
+	return c
+}
+
+func (c *cutRoom) hear(names ...string) {
+	c.Pass(PlanInterval)
+	for _, name := range names {
+		n := c.Node(name)
+		n.Dead, n.Report = false, heartbeat.Report{Relayed: c.Now, Composed: uint64(c.Now)}
+		c.Beat(n)
+	}
+}
+
+// askToEnd returns the position that the end was given, unless it was refused.
+func (c *cutRoom) askToEnd() (room.Position, api.Code) {
+	r := *c.end
+	for ; !r.Answered; c.Pass(PlanInterval) {
+		if err := c.Batcher.Decide(c.Context(), c.KV, c.Now, []*control.Request{&r}); err != nil {
+			c.Fatal(err)
+		}
+	}
+	if r.Refusal != nil {
+		return room.Position{}, r.Refusal.Code
+	}
+	state, _ := c.Mirror.Room(c.id)
+	return state.Seats.Exits.Latest[0].Position, ""
+}
+
+func TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard(t *testing.T) {
+	for _, heard := range [][]string{{"relay-0", "relay-1"}, {"mixer-0"}} {
+		c := newCutRoom(t)
+		c.Pass(20 * time.Second)
+		if _, code := c.askToEnd(); code != api.Unavailable {
+			t.Fatalf("20 s into the cut, an end that would erase those 20 s gets %q", code)
+		}
+		c.hear(heard...)
+		healed := c.Now
+		if at, code := c.askToEnd(); code != "" || at.Relayed < healed && at.Composed < uint64(healed) {
+			t.Errorf("with %v heard again, the same request gets %q and the position %+v", heard, code, at)
+		}
+	}
+}
+
+func TestAnExitInALongCutKeepsWhatWasSaid(t *testing.T) {
+	bug := knownbug.Expect(t, "An exit while control hears none of a room's nodes can erase that time")
+	c := newCutRoom(t)
+	cut := c.Now
+	c.Pass(feed.MaxBacklog + time.Second)
+	switch at, code := c.askToEnd(); {
+	case code != "":
+		t.Fatalf("a room whose nodes may be dead for good cannot be ended: %s", code)
+	case at.Relayed <= cut:
+		bug.Errorf("the end has the position from before the cut, so the mixer's backlog is refused")
+	}
+}

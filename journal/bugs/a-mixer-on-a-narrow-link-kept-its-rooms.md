@@ -1,0 +1,15 @@
+# A mixer on a narrow link kept its rooms, and the recordings lost speech
+
+**Found by** a review of the fault tests.
+
+**How it showed.** The link of one mixer of three was capped below what its rooms needed. Feeds held for 5 to 7 s, and up to a tenth of that time's frames was missing.
+
+**Cause.** The rooms did leave, within a second. But the empty mixer looked well, and rebalancing gave them back. Their replays then filled its downlink, which its heartbeats do not use, and a trunk's
+delay was not reported while a replay was under way. So it took over 3 s to be degraded again, and by then the relay had forgotten what the next mixer needed.
+
+**Fix.** A mixer names the relays whose packets reach it over 600 ms late, replay or not. It is degraded for that if no other mixer has trouble with the same relay. In `narrow-mixer.yaml` the rooms now leave about 1.2 s after they came back.
+Three seeds passed, with no frame missing and no stall; before, two runs of two had failed. We also tried giving such a mixer no rooms for a minute. That only put the trouble off.
+
+**Cost.** Rooms still go back to such a mixer and leave again, at longer and longer intervals. The run at full size, on 12 cores, was not repeated.
+
+**Test.** `TestAMixerOnANarrowLinkLosesNoSpeech` in e2e, and `TestAMixerIsDegradedForATrunkThatIsDelayedOnlyToIt` in health.
