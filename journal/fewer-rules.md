@@ -84,7 +84,7 @@ On a virtual machine of 8 cores, one run each, the small ones three at a time.
 |---|---|
 | `small-failover`, `small-zombies`, `small-outage`, `small-disks`, `dominoes`, `frozen`, `splits`, `stores`, `unwell`, `relay-restarts`, `unmutes-and-drains`, `odd-links`, `narrow-leader`, `narrow-relay`, `degraded-control`, `degraded-badly`, `outage-of-ledger`, `outage-with-exits` | passed, before the last two changes of behaviour (e9db127, 06aaae4) |
 | `starved`, `starved-relay`, `small-cold` | passed. In the last, announcements were at most 1,399 ms apart; a run from before these changes had 1,307, and was invalid. |
-| 1,000 fresh seeds of the simulation | Three overloads failed, which is the [known rate](../docs/known-issues.md#a-very-slow-ledger-can-make-a-room-cut-its-backlog-again). Seeds 50197 and 50766 fail at b9da481 too. Seed 50333 passes there, and now meets that known defect. |
+| 1,000 fresh seeds of the simulation | Three overloads failed, which is the [known rate](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). Seeds 50197 and 50766 fail at b9da481 too. Seed 50333 passes there, and now meets that known defect. |
 | The end-to-end tests, without S3 | 48 passed. One [failed](watch-page-offline.md), and does so at b9da481 too. |
 
 ## What is left

@@ -93,7 +93,7 @@ None broke a never-excused promise. In 2 of the 29, a healthy mixer was marked d
 each, may be the cause; that is not shown. In the other 27 the ledger had under 6% of its speed, and a feed was late or skipped. In three of those the room had changed mixers meanwhile.
 One seed of the first run lost video for 520 ms after a rebalancing move, where 400 ms are allowed.
 
-The other 24 are one [known issue](../docs/known-issues.md#a-very-slow-ledger-can-make-a-room-cut-its-backlog-again). The ledger needs seconds for each transaction, a kick or a mute
+The other 24 are one [known issue](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). The ledger needs seconds for each transaction, a kick or a mute
 gets through before the room's seat check does, and 10 s or more of parts are refused. A half-busy mixer needs as long again to cut them anew. It is then either still behind after 10 s, or skips the time that this took.
 The simulation makes that far likelier than a real cell does: its rooms have over ten times the scenarios' seat changes, one of them is half or all of a mixer's load, and
 its control does not wait 500 ms for the mixers after an outage.

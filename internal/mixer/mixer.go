@@ -260,6 +260,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	}
 	p.placement = placement
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
+	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }
 
 func (m *mixer) take(id room.ID, placement room.Placement) *post {

@@ -452,7 +452,7 @@ func TestCuttingABacklogAgainSkipsNothing(t *testing.T) {
 }
 
 func TestAFeedWhoseBacklogIsRefusedIsSoonLiveAgain(t *testing.T) {
-	bug := knownbug.Expect(t, "A very slow ledger can make a room cut its backlog again")
+	bug := knownbug.Expect(t, "A feed that has fallen far behind takes as long again to be live")
 	if took := started(t).cutAgain(); took > 10*time.Second {
 		bug.Errorf("the feed is live again after %v", took)
 	}

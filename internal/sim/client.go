@@ -54,7 +54,7 @@ func budgetedClient(s *show, a *ask) {
 func (s *show) try(a *ask, to *host, hungUp func() bool) {
 	c, r := s.cell, new(a.request)
 	reply := func() {
-		if r.Refusal != nil && r.Refusal.Code == api.RateLimited {
+		if r.Refusal != nil && (r.Refusal.Code == api.RateLimited || r.Refusal.Code == api.Unavailable) {
 			return // That is no answer, and the client asks again.
 		}
 		a.answers = append(a.answers, r)

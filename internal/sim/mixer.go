@@ -177,6 +177,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	}
 	p.placement = state.Placement
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
+	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }
 
 func (m *mixerNode) hear(o publish.Outcome) {

@@ -137,6 +137,9 @@ type feedState struct {
 	// The parts before cleared have passed a seat check, and those before overdue were
 	// already waiting at the last one. See seatcheck.go.
 	cleared, overdue feed.Part
+	// seats are the latest that the mixer has heard of, as of seatsRev.
+	seats    room.Seats
+	seatsRev int64
 
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
@@ -199,6 +202,7 @@ func (p *Publisher) Add(part Part) {
 	}
 	f.parts = append(f.parts, part)
 	p.enqueue(f)
+	p.dropRefused(f)
 }
 
 // Backlog returns the bytes of memory taken by the parts that await their commit.

@@ -227,6 +227,19 @@ func TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition(t *testin
 	}
 }
 
+func TestAKickThatTheMixerHearsOfDoesNotWaitForASlowCommit(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	slow := m.poll()
+	m.add("red", "bc")
+	m.Seat("red", room.Seats{Version: 1, Exits: room.Exits{Latest: []room.Exit{{Version: 1, Position: room.Position{Mixer: 1, Composed: 2}}}}}, 1)
+	m.want("red resume 2")
+	m.run(slow...)
+	m.want("red committed 1, red committed 2")
+	w.wantFeed("red", "^ab")
+}
+
 func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
 	w := newWorld(t)
 	m := w.mixer(1, 1, "red", "green", "blue", "live")

@@ -115,3 +115,28 @@ func (f *feedState) clear(before feed.Part, exit *ledger.LastExit) bool {
 	}
 	return true
 }
+
+// Seat takes a room's seats as the mixer has just learned them. A part that they would refuse is composed again at once.
+// If it waited for a slow commit or seat check to say so, all the parts behind it would have to be composed again too.
+func (p *Publisher) Seat(id room.ID, seats room.Seats, rev int64) {
+	if f := p.feeds[id]; f != nil && rev > f.seatsRev {
+		f.seats, f.seatsRev = seats, rev
+		p.dropRefused(f)
+	}
+}
+
+// dropRefused goes back to the first part that the latest known seats refuse, unless a commit of it may have applied before they changed.
+func (p *Publisher) dropRefused(f *feedState) {
+	for i := f.clearedParts(); i < len(f.parts); i++ {
+		if part := &f.parts[i]; part.SeatsVersion >= f.seats.Version || f.seats.Permits(part.SeatsVersion, part.Position) || f.committing && i < f.packed {
+			continue
+		}
+		p.counts.Refused++
+		if f.parts = slices.Delete(f.parts, i, len(f.parts)); i < f.packed {
+			p.retract(f)
+			p.repack(f)
+		}
+		p.resume(f, f.seatsRev)
+		return
+	}
+}

@@ -69,6 +69,11 @@ func (s *Service) Claim(bid ledger.Bid, init []byte) {
 // Add is [Publisher.Add].
 func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) }
 
+// Seat is [Publisher.Seat].
+func (s *Service) Seat(id room.ID, seats room.Seats, rev int64) {
+	s.change(func(p *Publisher) { p.Seat(id, seats, rev) })
+}
+
 // HandOver is [Publisher.HandOver].
 func (s *Service) HandOver(id room.ID) { s.change(func(p *Publisher) { p.HandOver(id) }) }
 
