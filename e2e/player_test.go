@@ -129,10 +129,13 @@ func TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork(t *testing.T) {
 	reached := eval[float64](replay, "return feed.currentTime")
 	killNodes(edges[1])
 	replay.until(`document.body.innerText.includes("cannot be reached")`)
-	eval[any](replay, `feed.addEventListener("playing", () => window.resumedAt ??= feed.currentTime)`)
+	buffered := eval[float64](replay, `
+		window.earliest = feed.currentTime;
+		for (const event of ["timeupdate", "playing"]) feed.addEventListener(event, () => (earliest = Math.min(earliest, feed.currentTime)));
+		return feed.buffered.length ? feed.buffered.end(feed.buffered.length - 1) : feed.currentTime;`)
 	startNodes(edges[0])
-	replay.until("window.resumedAt !== undefined")
-	if resumed := eval[float64](replay, "return resumedAt"); resumed < reached {
+	replay.until("feed.currentTime > %f", max(reached, buffered)+1)
+	if resumed := eval[float64](replay, "return earliest"); resumed < reached {
 		t.Errorf("the replay had reached %.1f s, and resumed at %.1f s", reached, resumed)
 	}
 	live.until(`!feed.paused && feed.readyState > 2 && feed.currentTime > %f && parseFloat(behind.textContent) < 4`, reached)

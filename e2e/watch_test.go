@@ -109,3 +109,32 @@ func TestTheWatchPageOfAControlNodePlaysTheFeed(t *testing.T) {
 		t.Error("the studio can be framed under its file's name")
 	}
 }
+
+// openReplayInAnOutage opens a show's replay while no segment can be read, and wants it played from its start afterwards.
+func openReplayInAnOutage(t *testing.T, ended bool) {
+	c := startManualCell(t)
+	id := c.openShow(1)
+	c.letRun(id, 14)
+	if ended {
+		c.end(id)
+	}
+	killNodes(c.ofRole(ledger.Store)...)
+	b := openBrowser(t, fmt.Sprintf("%s/watch/%s?replay", c.Edges[0], id))
+	eval[any](b, `feed.addEventListener("playing", () => (window.began ??= feed.currentTime));`)
+	b.until(`document.body.innerText.includes("cannot be reached")`)
+	time.Sleep(4 * time.Second)
+	startNodes(c.ofRole(ledger.Store)...)
+	awaitReady(c.ofRole(ledger.Store)...)
+	if !within(20*time.Second, func() bool { return eval[bool](b, "return window.began !== undefined") }) {
+		t.Fatalf("the replay has not begun 20 s after the outage; the page says %q", eval[string](b, "return document.body.innerText"))
+	}
+	if began := eval[float64](b, "return began"); began > 1 {
+		t.Errorf("the replay began at %.1f s", began)
+	}
+}
+
+//e2e:cores 3
+func TestALiveShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplayInAnOutage(t, false) }
+
+//e2e:cores 3
+func TestAnEndedShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplayInAnOutage(t, true) }

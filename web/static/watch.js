@@ -61,16 +61,20 @@ function play() {
   let retrying;
 
   // A new player would start a hold-back before the playlist's end, which may be behind what was shown.
-  // So this one goes on from where it is, with its buffer.
+  // So once this one has shown anything, it goes on from where it is, with its buffer.
   function resume(error) {
-    if (!hls.levels.some((level) => level.details)) hls.loadSource(source);
-    else if (error.type === Hls.ErrorTypes.NETWORK_ERROR) hls.startLoad(ui.feed.played.length ? ui.feed.currentTime : -1, true);
+    if (!ui.feed.played.length) {
+      hls.destroy();
+      play();
+    } else if (error.type === Hls.ErrorTypes.NETWORK_ERROR) hls.startLoad(ui.feed.currentTime, true);
     else hls.recoverMediaError();
   }
 
-  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+  hls.on(Hls.Events.FRAG_BUFFERED, () => {
     if (retrying) sayIfMuted();
     retrying = undefined;
+  });
+  hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
     live = details.live && !replay;
     ui.badge.hidden = false;
     ui.badge.classList.toggle("live", live);
