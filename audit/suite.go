@@ -114,10 +114,15 @@ func (r *run) summary() string {
 	for _, name := range slices.Sorted(maps.Keys(r.Results)) {
 		if v := r.Results[name]; len(v.Broken) > 0 {
 			faults = append(faults, fmt.Sprintf("**%s** %d of %d: %.200s", name, len(v.Broken), v.Checked, v.Broken[0]))
+		} else if v.Checked == 0 && r.name == "rounds" {
+			faults = append(faults, fmt.Sprintf("**%s** had nothing to look at", name))
 		}
 	}
 	if faults == nil {
-		return "no check failed"
+		faults = append(faults, "no check failed")
+	}
+	if r.Lag > maxLag {
+		faults = append(faults, "the machine was starved")
 	}
 	return strings.NewReplacer("\n", " ", "|", "/").Replace(strings.Join(faults, "; "))
 }
