@@ -49,8 +49,9 @@ func (s *trial) addresses(role string) string {
 	return strings.Join(list, ",")
 }
 
-// recovery returns the arguments of `kiteline recover`.
+// recovery returns the arguments of `kiteline recover`, and notes that it is run.
 func (s *trial) recovery() []string {
+	s.rec.Recovered = true
 	return []string{"recover", "--join", s.addresses("control"), "--store", s.addresses("store")}
 }
 

@@ -78,6 +78,9 @@ func (r *room) compareEnd(ctx context.Context, edge, whole int) {
 	}
 	for n := max(0, whole-1); ; n++ {
 		segment := get(ctx, r.feed(edge, fmt.Sprint(n, ".m4s")))
+		if segment.status == 404 { // A feed that was cut short may end with its first part.
+			segment = get(ctx, r.feed(edge, partName(2*n)))
+		}
 		if found := segment.status == 200 && (bytes.HasSuffix(segment.body, tail) || bytes.HasSuffix(tail, segment.body)); found || segment.status == 404 {
 			r.expect("download", found, "the download of room %s at %s ends with no segment from %d on", r.log.ID, r.nth("edge", edge).name, whole-1)
 			return

@@ -18,11 +18,16 @@ type delivery struct {
 	Room   struct{ ID string }
 	Opened bool
 	Events []event
-	State  *struct {
-		Version int
-		Ended   bool
-	}
+	State  *hookedState
 }
+
+type hookedState struct {
+	Version int
+	Ended   bool
+}
+
+// endedByRecovery is what a recovery tells of a room whose last version it cannot know.
+var endedByRecovery = hookedState{Version: 1<<53 - 1, Ended: true}
 
 func (d delivery) ends() bool {
 	return d.State != nil && d.State.Ended || slices.ContainsFunc(d.Events, func(e event) bool { return e.Op == "end" })
@@ -71,10 +76,13 @@ func (s *trial) receiveHooks() error {
 }
 
 // checkHooked wants the webhooks to tell just the acknowledged changes, in order, to the last. They may repeat.
-func checkHooked(_ *record, room *roomRecord, v *result) {
+func checkHooked(rec *record, room *roomRecord, v *result) {
 	acknowledged := room.acknowledged()
 	at := 0
 	for i, d := range room.Hooked {
+		if rec.Recovered && d.State != nil && *d.State == endedByRecovery {
+			continue
+		}
 		if v.require(i > 0 || d.Opened, "the first webhook does not say that it opened"); d.State != nil {
 			at = max(at, d.State.Version)
 		}

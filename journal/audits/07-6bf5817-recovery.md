@@ -1,0 +1,96 @@
+# Run 7, on 6bf5817
+
+`go run ./audit --runs 'recover-interrupted,backup,recover-rewind' --jobs 1 --seed 4801 --duration 40s`, on three cores. We stopped it during its last drill.
+
+- These failures are the audit's. A recovered replay now ends with its last announced part, even if that is half a segment, and the audit asked for the other half. A recovery now tells the webhook that rooms have ended, under a version of its own. Run 8 has the same seed, and an audit that knows both.
+
+| | promise | result | evidence | not checked by any run |
+|---|---|---|---|---|
+| P1 | Announced parts are never lost | **broken** | `readable` in `recover-interrupted`, `saved` in `recover-interrupted` |  |
+| P2 | Nor changed | **broken** | `saved` in `recover-interrupted` |  |
+| P3 | Numbers are contiguous | held | 567 cases |  |
+| P4 | Timestamps run on | held | 238 cases |  |
+| P5 | The replay and the download are whole | **broken** | `download` in `recover-interrupted` |  |
+| P6 | What was said on air is recorded | held | 12 cases |  |
+| P7 | Drains and upgrades lose nothing | not checked |  |  |
+| P8 | One bad store loses nothing | not checked |  |  |
+| P9 | A store refills itself | held | 16 cases |  |
+| P10 | Acknowledged changes survive | not checked |  |  |
+| P11 | An old or empty disk catches up first | not checked |  | another cell's disk |
+| P12 | A deletion is for good | held | 39 cases |  |
+| P13 | A deleted recording leaves edges and disks | held | 117 cases |  |
+| P14 | Nothing else is deleted | held | 23 cases |  |
+| P15 | An ended room's recording is served | held | 23 cases |  |
+| P16 | A full disk loses nothing | not checked |  |  |
+| P17 | A loss of power loses nothing | not checked |  |  |
+| P18 | Seats are linearizable | held | 180 cases |  |
+| P19 | Followers are told the order | held | 56 cases | over 64 events behind |
+| P20 | A kicked or muted speaker is absent | not checked |  |  |
+| P21 | Their earlier words are kept | not checked |  |  |
+| P22 | Relays stop forwarding them | not checked |  |  |
+| P23 | One key, one answer | held | 93 cases |  |
+| P24 | Refusals have a code, and change nothing | held | 175 cases |  |
+| P25 | A key opens one room | held | 349 cases |  |
+| P26 | An ended room stays ended | held | 39 cases |  |
+| P27 | A kick is for good | not checked |  |  |
+| P28 | Nine seats | held | 24 cases |  |
+| P29 | The lists tell the truth | held | 349 cases |  |
+| P30 | Changes are quick | not checked |  | the 4 s of every request |
+| P31 | Outages free no seat | not checked |  | a lost uplink |
+| P32 | Webhooks | **broken** | `hooked` in `backup` |  |
+| P33 | The queue of asks | not checked |  | the shares of addresses |
+| P34 | Any cell answers for any room | not checked |  | the 1.5 s |
+| P35 | One key, one room, in several cells | not checked |  | cells that are added or removed |
+| P36 | Within 4 s of live | not checked |  |  |
+| P37 | Holds of 3 s at most | not checked |  |  |
+| P38 | Never backward | held | 2088 cases |  |
+| P39 | No stale playlist, no denial | held | 3951 cases |  |
+| P40 | The feed decodes, and is on time | held | 1375 cases | the 80 ms |
+| P41 | Speakers are in the feed | not checked |  |  |
+| P42 | A lossy speaker delays nobody | not checked |  | a late speaker |
+| P43 | Feeds start and end | held | 66 cases | the 5 s and the 2 s |
+| P44 | All comes back by itself | held | 64 cases |  |
+| P45 | Any edge serves any cell | not checked |  | headers, and the 600 ms |
+| P46 | 400 ms under 5% loss | not checked |  | links with delay and jitter; browsers |
+| P47 | Speakers talk through outages | not checked |  |  |
+| P48 | A relay's death is short | not checked |  | the half second |
+| P49 | No storm | not checked |  | signaling; 2,000 rooms |
+| P50 | A join shows in 2 s | not checked |  |  |
+| P51 | Other addresses, transports and codecs | not checked |  | all |
+| P52 | Existing rooms are not degraded | not checked |  | all |
+| P53 | Refusals are clear and quick | not checked |  |  |
+| P54 | The limit is not overshot | not checked |  |  |
+| P55 | A full cell survives a loss | not checked |  | all |
+| P56 | Admission closes before a disk is full | not checked |  |  |
+| P57 | 20,000 rooms, 50,000 viewers | not checked |  | all |
+| P58 | Tokens are needed, and expire | not checked |  |  |
+| P59 | Tokens keep to their role | not checked |  |  |
+| P60 | Budgets are each caller's own | not checked |  | all |
+| P61 | Strangers get nothing | not checked |  | all |
+| P62 | Hostile media harms nobody | not checked |  | all |
+| P63 | Rotation | not checked |  |  |
+| P64 | A drained node exits | held | 1 cases |  |
+| P65 | Members can be changed | not checked |  | that no room is interrupted |
+| P66 | force-quorum loses nothing | not checked |  |  |
+| P67 | Recovery | **broken** | `readable` in `recover-interrupted`, `saved` in `recover-interrupted` |  |
+| P68 | A backup restores | held | 1907 cases |  |
+| P69 | A mistake destroys nothing | not checked |  | another cell's ledger; a newer format |
+| P70 | A draining cell opens no room | not checked |  | cell remove |
+| P71 | Readiness tells the truth | not checked |  | node list, capacity |
+| P72 | kiteline up restarts nodes | not checked |  |  |
+| P73 | Resources are bounded | not checked |  | all |
+| P74 | Timeouts do fire | not checked |  | the listing as disconnected |
+| P75 | The retention deletes | not checked |  |  |
+| P76 | An older build's data is served unchanged | not checked |  |  |
+| P77 | Devices and the layout | not checked |  | all |
+| P78 | Slots run on | not checked |  | all |
+| P79 | Offers and WHIP | not checked |  | all |
+| P80 | Rooms leave a degraded node | not checked |  | all |
+| P81 | Speakers are told of trouble | not checked |  | all |
+| P82 | S3 and an outside etcd | not checked |  | all |
+
+| run (seed 4801) | own lag at p99 | what failed |
+|---|---|---|
+| `recover-interrupted` | 47ms | **did not finish**: reading back http://127.0.0.1:13201/live/tmdg6qzt7qixya3l/35.1.m4s: 404 this feed has no such segment or part ; **download** 207 of 584: 69.70s: the download of room myhas6oggu2ckpas at edge-1 ends with no segment from 5 on; **readable** 4 of 11: 180.61s: reading back http://127.0.0.1:13201/live/tmdg6qzt7qixya3l/35.1.m4s: 404 this feed has no such segment or part ; **saved** 4 of 6324: room n27zdllwtuxmsgco: 41.0.m4s was announced, and the recording has lost its last 1 parts (live when the ledger was lost) |
+| `backup` | 6ms | **hooked** 4 of 47: room e7xc2vultpqtboyb: the webhooks stopped at version 9007199254740991 of 6 |
+| `recover-rewind` | 0s | **did not finish**: it left no outcome: signal: killed |
