@@ -52,6 +52,8 @@ type Cell struct {
 	// Registrars has the sets of cells that may have recorded idempotency keys, as far as this cell took part, the current one last.
 	// It is empty until the cell has met another.
 	Registrars [][]string `json:"registrars,omitempty"`
+	// Lineage is the cell's [Identity.Lineage] when it last wrote Registrars.
+	Lineage uint64 `json:"lineage,omitempty"`
 	// Term counts the times that the cell was added back after a removal, and Version its own writes.
 	Term    uint64 `json:"term,omitempty"`
 	Version uint64 `json:"version"`

@@ -61,6 +61,8 @@ type Config struct {
 type Federation struct {
 	config Config
 	view   atomic.Pointer[view]
+	// lineage is the ledger's. It is set before the node starts, which it does afresh after a recovery.
+	lineage uint64
 	// unjoined is why no --peer has taken the cell in yet.
 	unjoined atomic.Pointer[error]
 }
@@ -143,6 +145,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 	if err != nil {
 		return ledger.Directory{}, err
 	}
+	f.lineage = identity.Lineage
 	return ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 		if d.Self != identity.Cell { // There is none, or `kiteline recover` has put another cell into this ledger.
 			d = ledger.Directory{Self: identity.Cell}
@@ -151,7 +154,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		own := d.Own()
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
-			return d, nil
+			return f.withRegistrars(ctx, d)
 		}
 		hasRooms, err := ledger.HasRooms(ctx, f.config.Ledger)
 		switch {
@@ -169,7 +172,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 func (f *Federation) keepRecord(ctx context.Context) {
 	for {
 		v := f.view.Load()
-		if _, changed := f.withAddresses(v.Directory); changed || hasOldRegistrars(v.Directory) {
+		if _, changed := f.withAddresses(v.Directory); changed || f.hasOldRegistrars(v.Directory) {
 			_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 				d, _ = f.withAddresses(d)
 				return f.withRegistrars(ctx, d)

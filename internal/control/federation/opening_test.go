@@ -268,6 +268,23 @@ func TestNoKeyOpensTwoRoomsWhateverHappensToTheCells(t *testing.T) {
 	}
 }
 
+func TestAKeyThatARecoveredRegistrarHasLostOpensNoSecondRoom(t *testing.T) {
+	for _, cells := range []int{2, 3} {
+		s := newTestService(t, cells)
+		s.connect([2]string{"c0", "c2"})
+		s.open(0, "old", "c1")
+		first := s.cells["c0"]
+		first.config.Ledger, first.lineage = memory.New(), first.lineage+1
+		s.connect()
+		s.open(0, "new", "")
+		s.cells["c1"].down = true
+		s.connect()
+		if cell, err := s.try(0, "old", "c0"); api.CodeOf(err) != api.Unavailable {
+			t.Errorf("in a service of %d cells, the key gets %q (%v)", cells, cell, err)
+		}
+	}
+}
+
 // grownFromOne returns a service of three cells, whose first opened a room under that key while it was alone.
 func grownFromOne(t *testing.T, key string) *testService {
 	s := newTestService(t, 1)

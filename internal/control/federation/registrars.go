@@ -13,7 +13,8 @@ import (
 //
 // The set changes as a service gets its second and third cell, and when a registrar is removed. Keys are not handed over.
 // Instead each cell's record keeps the sets under which the cell has had rooms or keys, and a quorum is one of each such set.
-// A cell that opened rooms while it was alone is a set of its own, since only it knows their keys.
+// A cell that opened rooms while it was alone is a set of its own, since only it knows their keys. So is each
+// cell that shared a set with one that has lost its ledger, and its latest keys with that.
 
 const registrarCount = 3
 
@@ -33,9 +34,14 @@ func registrarsOf(d ledger.Directory) registrars {
 			}
 		}
 	}
-	slices.SortFunc(r.sets, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b)) })
-	r.sets = slices.CompactFunc(r.sets, slices.Equal)
+	r.sets = distinct(r.sets)
 	return r
+}
+
+// distinct returns a copy with each set once, the smallest first.
+func distinct(sets [][]string) [][]string {
+	bySize := func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b)) }
+	return slices.CompactFunc(slices.SortedFunc(slices.Values(sets), bySize), slices.Equal)
 }
 
 // currentRegistrars puts a service's first cell first, whatever the others' clocks said when they were named.
@@ -85,15 +91,31 @@ func (r registrars) lostKeys() bool {
 	return slices.ContainsFunc(r.sets, func(set []string) bool { return len(set) == registrarCount && len(r.left(set)) < 2 })
 }
 
-// hasOldRegistrars reports whether the cell's own record lacks the current set.
-func hasOldRegistrars(d ledger.Directory) bool {
-	sets := d.Own().Registrars
-	return isShared(d) && d.IsMember(d.Self) && (len(sets) == 0 || !slices.Equal(sets[len(sets)-1], currentRegistrars(d)))
+// hasOldRegistrars reports whether the cell's own record lacks the current set, or is from before a recovery.
+func (f *Federation) hasOldRegistrars(d ledger.Directory) bool {
+	own := d.Own()
+	sets := own.Registrars
+	return isShared(d) && d.IsMember(d.Self) && (len(sets) == 0 || !slices.Equal(sets[len(sets)-1], currentRegistrars(d)) || own.Lineage != f.lineage)
+}
+
+// witnessesOf returns, each as a set of its own, the cells that may be alone in knowing a key that one registrar has lost.
+func witnessesOf(lost string, sets [][]string) (witnesses [][]string) {
+	for _, set := range sets {
+		if set[0] != lost && (len(set) < registrarCount || !slices.Contains(set, lost)) {
+			continue
+		}
+		for _, id := range set {
+			if id != lost {
+				witnesses = append(witnesses, []string{id})
+			}
+		}
+	}
+	return witnesses
 }
 
 // withRegistrars returns d with the current set in the cell's own record. The earlier ones stay, unless the cell has never seen a key.
 func (f *Federation) withRegistrars(ctx context.Context, d ledger.Directory) (ledger.Directory, error) {
-	if !hasOldRegistrars(d) {
+	if !f.hasOldRegistrars(d) {
 		return d, nil
 	}
 	used, err := ledger.HasPlans(ctx, f.config.Ledger) // A plan leaves a head, so the plans are read first.
@@ -102,11 +124,15 @@ func (f *Federation) withRegistrars(ctx context.Context, d ledger.Directory) (le
 	}
 	own := d.Own()
 	switch {
+	case len(own.Registrars) > 0 && own.Lineage != f.lineage:
+		own.Registrars = slices.Concat(own.Registrars, witnessesOf(own.ID, own.Registrars))
 	case !used:
 		own.Registrars = nil
 	case len(own.Registrars) == 0:
 		own.Registrars = [][]string{{own.ID}}
 	}
-	own.Registrars, own.Version = append(slices.Clone(own.Registrars), currentRegistrars(d)), own.Version+1
+	current := currentRegistrars(d)
+	earlier := slices.DeleteFunc(distinct(own.Registrars), func(set []string) bool { return slices.Equal(set, current) })
+	own.Registrars, own.Lineage, own.Version = append(earlier, current), f.lineage, own.Version+1
 	return d.With(own), err
 }
