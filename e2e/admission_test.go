@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -24,4 +27,31 @@ func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
 	}
 	c.awaitRefusal(`the link of relay-0 and 5 more on its machine is booked up \(100 Mbit/s\)`)
 	c.awaitOutput("capacity", `network 9\d%`)
+}
+
+// The relays are twice as slow as their benchmark says, and the cell is filled by that. Then one of the two dies.
+//
+//e2e:cores 4
+func TestAFullCellOnASlowHostKeepsItsVideoAfterARelaysDeath(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A full cell on a slow host sheds video after a relay's death")
+	path := filepath.Join(t.TempDir(), "report.json")
+	_, output := runLab(t, "run", writeScenario(t, `
+ramp: 4s
+duration: 22s
+cluster: {control: 1, relay: 2, mixer: 1, store: 3, edge: 1}
+cpus: {relay: 1}
+flags: {relay: [--rooms-per-core=40], mixer: [--rooms-per-core=1000]}
+rooms: [{count: 30, may_be_refused: true, client: stock, speakers: {6: 1}, link: {loss: 0.05, delay: 40ms, jitter: 20ms}}]
+faults: [{at: 1s, do: kill, node: "relay:0"}, {at: 6s, do: starve, node: "relay:1", share: 0.9, for: 14s}]
+`), "--dir", t.TempDir(), "--report", path)
+	if _, err := os.Stat(path); err != nil {
+		t.Logf("the lab cannot starve a node here:\n%s", output)
+		return
+	}
+	for _, d := range readReport(path).Groups[0].Delivery {
+		if late := float64(d.Missed+d.Excused) / float64(d.Due+d.Excused); d.Path == "good to good" && d.Kind == "video" && late > 0.2 {
+			bug.Errorf("%.0f%% of the video was late or missing", 100*late)
+		}
+	}
+	t.Log(output)
 }

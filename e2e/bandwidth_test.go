@@ -12,17 +12,42 @@ import (
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
-// Chromium reports on every packet, and Firefox on video alone. The cap has room for the audio and the lower layer.
+// noisyCamera makes the page's `media` a 360p camera whose two layers use all the bits that they are allowed.
+const noisyCamera = `
+	const canvas = Object.assign(document.createElement("canvas"), {width: 640, height: 360}), pen = canvas.getContext("2d");
+	setInterval(() => {
+		for (let i = 0; i < 12; i++) {
+			pen.fillStyle = "hsl(" + 360 * Math.random() + " 60%% 50%%)";
+			pen.fillRect(600 * Math.random(), 320 * Math.random(), 40, 40);
+			pen.fillStyle = "white";
+			pen.fillText(Math.random(), 600 * Math.random(), 360 * Math.random());
+		}
+	}, 33);
+	window.media = await navigator.mediaDevices.getUserMedia({audio: true});
+	media.addTrack(canvas.captureStream().getVideoTracks()[0]);`
+
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
+	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});`, 330)
+}
+
+// The camera fills its layers.
+//
+//e2e:cores 4
+func TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries(t *testing.T) {
+	capDownlinks(t, noisyCamera, 420)
+}
+
+// capDownlinks caps two listeners' links for a while, with room for the audio and a camera's lower layer.
+// Chromium reports on every packet, and Firefox on video alone.
+func capDownlinks(t *testing.T, camera string, kbps float64) {
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
 	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html>") }))
 	t.Cleanup(page.Close)
 	blank, client := page.URL, c.Edges[0]+"/static/client/kiteline.js"
 	sender := openBrowser(t, blank)
-	eval[any](sender, `
-		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});
+	eval[any](sender, camera+`
 		const {Control, Speaker} = await import(%q);
 		await new Speaker(new Control(%s, %q), media).join();`, client, must(json.Marshal(c.API)), r.HostToken)
 
@@ -48,7 +73,7 @@ func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	for _, step := range []struct {
 		kbps   float64
 		height int
-	}{{0, 360}, {330, 180}, {0, 360}} {
+	}{{0, 360}, {kbps, 180}, {0, 360}} {
 		began := time.Now()
 		for _, n := range listeners {
 			n.mu.Lock()

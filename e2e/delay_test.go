@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/browsers"
 )
 
@@ -15,19 +16,33 @@ import (
 func TestTheBrowserBenchmarkMeasuresTheDelayOfItsLinks(t *testing.T) {
 	t.Parallel()
 	const linksMs = 2 * 200
-	path := filepath.Join(t.TempDir(), "report.json")
-	// A busy machine makes the run invalid and the command fail, but the report is still written.
-	output, _ := exec.CommandContext(t.Context(), kitelab, "browsers", "two", "--camera=320x180@15", "--warmup=3s", "--for=8s",
-		"--delay=200ms", "--loss=0", "--jitter=0s", "--report", path).CombinedOutput()
-	t.Logf("%s", output)
-	var report browsers.Report
-	if err := json.Unmarshal(must(os.ReadFile(path)), &report); err != nil {
-		t.Fatal(err)
-	}
+	report := measureBrowsers(t, "--camera=320x180@15", "--warmup=3s", "--for=8s", "--delay=200ms", "--loss=0", "--jitter=0s")
 	for _, l := range report.Phases[0].Listeners {
 		// A median of "never" is null in JSON, and so zero here.
 		if l.MouthToEar.P50 < linksMs || l.GlassToGlass.P50 < linksMs {
 			t.Errorf("speaker %d: want medians of at least the links' %d ms", l.Speaker, linksMs)
 		}
 	}
+}
+
+//e2e:cores 6
+func TestChromiumsVideoIsInTimeAtFivePercentLoss(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A browser's video misses its targets at 5% loss")
+	for _, l := range measureBrowsers(t, "--seed=21", "--for=20s").Phases[0].Listeners {
+		if l.GlassToGlass.P99 > 400 || l.FrozenPerMinute > 1 {
+			bug.Errorf("speaker %d saw video %.0f ms late at p99, frozen for %.1f s a minute", l.Speaker, l.GlassToGlass.P99, l.FrozenPerMinute)
+		}
+	}
+}
+
+// measureBrowsers runs the benchmark of two Chromiums.
+func measureBrowsers(t *testing.T, flags ...string) (report browsers.Report) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	// A busy machine makes the run invalid and the command fail, but the report is still written.
+	output, _ := exec.CommandContext(t.Context(), kitelab, append([]string{"browsers", "two", "--report", path}, flags...)...).CombinedOutput()
+	t.Logf("%s", output)
+	if err := json.Unmarshal(must(os.ReadFile(path)), &report); err != nil {
+		t.Fatal(err)
+	}
+	return report
 }

@@ -76,18 +76,31 @@ func (f *fecTrap) enter(datagram []byte) (arrives func() bool) {
 // The RTT is too long for retransmissions, so the relay sends FEC.
 func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 	t.Parallel()
-	c, trap := startCell(t), new(fecTrap)
+	recoverFromFEC(t, new(fecTrap), trapFrames*3/2)
+}
+
+// The slots' opening GOPs count too.
+//
+//e2e:cores 3
+func TestChromiumRecoversVideoFromFECFromTheJoinOn(t *testing.T) {
+	recoverFromFEC(t, &fecTrap{frames: map[frameKey]*trappedFrame{}}, 2*trapFrames)
+}
+
+// recoverFromFEC fails if a Chromium behind a trap lacks so many frames. A trap that is not set is set once the slots have opened.
+func recoverFromFEC(t *testing.T, trap *fecTrap, allowance int) {
+	c, set := startCell(t), trap.frames != nil
 	link := c.newNetwork(scenario.Link{Delay: 100 * time.Millisecond}, 1)
 	link.downlink = trap.enter
 	b := c.joinWith(c.through(link, false), must(c.operator.Invite(t.Context(), c.demo)).Token)
-	// Chromium sometimes misses a slot's opening GOP (docs/known-issues.md), which says nothing about FEC.
-	b.until(`(await inbound("video")).filter((s) => s.keyFramesDecoded >= 3).length == 4`)
-	trap.mu.Lock()
-	trap.frames = map[frameKey]*trappedFrame{}
-	trap.mu.Unlock()
 	const received = `(await inbound("video")).reduce((sum, s) => sum + s.framesReceived, 0)`
-	before := eval[int](b, "return "+received)
-	var sent int
+	var before, sent int
+	if !set {
+		b.until(`(await inbound("video")).filter((s) => s.keyFramesDecoded >= 3).length == 4`)
+		trap.mu.Lock()
+		trap.frames = map[frameKey]*trappedFrame{}
+		trap.mu.Unlock()
+		before = eval[int](b, "return "+received)
+	}
 	eventually(t, "enough frames with FEC", func() bool {
 		trap.mu.Lock()
 		defer trap.mu.Unlock()
@@ -95,5 +108,6 @@ func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 		return trap.done()
 	})
 	// A frame that is not recovered takes with it all those up to the next keyframe, which are 15 on average.
-	b.until(received+" > %d", before+sent-trapFrames*3/2)
+	b.until(received+" > %d", before+sent-allowance)
+	t.Logf("of %d frames, %d were received", sent, eval[int](b, "return "+received)-before)
 }

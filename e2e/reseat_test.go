@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
@@ -139,8 +140,13 @@ func TestChromiumPlaysNobodyUnderAnothersName(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	if got := kickAndReseat(t, false, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
-		t.Errorf("want packets that are not played, and got %+v", got)
+	bug := knownbug.Expect(t, "Relays that have all lost the ledger forward a kicked speaker")
+	got := kickAndReseat(t, false, "relay-0", "relay-1")
+	if got != (played{Packets: got.Packets}) {
+		t.Errorf("the browser plays the kicked speaker: %+v", got)
+	}
+	if got.Packets > 0 {
+		bug.Errorf("12 s after the kick, %d of their packets came in 2 s", got.Packets)
 	}
 }
 
@@ -153,5 +159,38 @@ func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
 	}
 	if got := kickAndReseat(t, true, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
 		t.Errorf("want packets that are not played, and got %+v", got)
+	}
+}
+
+// The page has lost its signaling, so it is the relay that knows better who has a seat.
+//
+//e2e:cores 3
+func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A browser without signaling may play a seat's next speaker for a moment")
+	c := startOpenManualCell(t, ledger.Relay)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	b := c.openChromiumOr(false)
+	eval[any](b, `
+		const real = fetch, cut = (window.cut = new AbortController()), add = RTCPeerConnection.prototype.addTransceiver;
+		window.fetch = (url, options) => real(url, url.endsWith("/signals") ? {...options, signal: cut.signal} : options);
+		window.receivers = [];
+		RTCPeerConnection.prototype.addTransceiver = function (...kind) { const t = add.call(this, ...kind); return receivers.push(t.receiver), t; };`)
+	c.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)
+	first := c.seatNewGuest(id)
+	c.talkAs(id, first)
+	b.until(`speaker.seats.find((seat) => seat.speaker === %d)?.talking`, first.Speaker)
+	eval[any](b, `
+		cut.abort();
+		const [track] = speaker.seats.find((seat) => seat.speaker === %d).stream.getAudioTracks(), receiver = receivers.find((r) => r.track === track);
+		window.mistaken = [];
+		setInterval(() => receiver.getContributingSources().some(({source}) => source !== %[1]d) && mistaken.push(track.enabled), 5);`, first.Speaker)
+	must(c.operator.Change(t.Context(), id, room.Kick, first.Speaker))
+	c.talkAs(id, c.seatNewGuest(id))
+	b.until("mistaken.length > 200")
+	switch looks := eval[int](b, "return mistaken.filter(Boolean).length"); {
+	case looks > 100:
+		t.Errorf("the next speaker was played as the first for over 500 ms")
+	case looks > 0:
+		bug.Errorf("the next speaker was played as the first for about %d ms", 5*looks)
 	}
 }

@@ -126,6 +126,19 @@ func TestFirefoxsLayersReachAListener(t *testing.T) {
 	listener.expectNoBadFrames()
 }
 
+// Firefox may take half a minute to find the bandwidth for its top layer.
+//
+//e2e:cores 4
+func TestFirefoxsTopLayerReachesAListener(t *testing.T) {
+	c := startCell(t)
+	sender := openFirefox(t, c.Edges[0]+"/static/client/kiteline.js", nil)
+	_, listener := c.startSimulcast(sender)
+	listener.until(`height === 720`)
+	eval[any](sender, `sendLayers(2)`)
+	listener.until(`height === 360`)
+	listener.expectNoBadFrames()
+}
+
 func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

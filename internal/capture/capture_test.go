@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -460,4 +461,18 @@ func TestAnEncodersRareAndWrongReportsMisplaceNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAListenerThatSendsNoReportsIsSoonMixed(t *testing.T) {
+	bug := knownbug.Expect(t, "A client that sends no receiver reports is missing from the feed for half a minute")
+	line := newPipeline()
+	for age := time.Duration(0); age < 3*time.Second; age += 20 * ms {
+		if age%(40*ms) == 0 {
+			line.SentReport(true)
+		}
+		if !line.packet(epoch.Add(age+40*ms), rtc.Audio, rtc.Seq(age/ms), uint32(rtc.PCMU.Ticks(epoch.Add(age)))).Unbounded {
+			return
+		}
+	}
+	bug.Errorf("on a perfect link, nothing of the first 3 s is placed")
 }

@@ -27,7 +27,8 @@ import "fmt"
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 //	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
 //	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
-//	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, and tokens in signaling.
+//	   - the rooms that a relay shelters in its heartbeat, the speaker in each packet of a slot, tokens in signaling,
+//	     the client of an offer, and the numbers of a relay's heartbeats.
 //	   - in packs, the head that each commit proposes.
 //	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
 //	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.

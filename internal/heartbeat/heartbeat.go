@@ -27,6 +27,8 @@ type Heartbeat struct {
 	Run  uint64 `json:"run"`
 	// Sent is the time on the sender's monotonic clock, whose origin is arbitrary.
 	Sent time.Duration `json:"sent"`
+	// Seq counts the datagrams that a relay has sent to this control node, from 1. Other roles leave it 0.
+	Seq uint64 `json:"seq,omitempty"`
 	Report
 }
 
@@ -43,6 +45,10 @@ func Interval(r ledger.Role) time.Duration {
 		return 500 * time.Millisecond
 	}
 }
+
+// RelayCopies is how many times a relay sends each heartbeat. That makes enough datagrams to measure their loss
+// within a second. A relay's link that only loses packets stalls its trunks, and delays no heartbeat.
+const RelayCopies = 4
 
 // maxDatagram, in bytes, keeps a heartbeat from being fragmented on any usual network.
 const maxDatagram = 1380

@@ -77,7 +77,7 @@ func (r *Report) SetDisk(free, size space.Amount, full bool) {
 
 // A View is what one control node tells the others, so that none has to trust its own ears alone.
 type View struct {
-	// Overdue names the nodes whose heartbeats are missing here, or arrive with a delay.
+	// Overdue names the nodes whose heartbeats are missing here, arrive with a delay, or are often lost.
 	Overdue []string `json:"overdue,omitempty"`
 	// Rev is the revision of the last change to the ledger's state that has arrived here.
 	Rev int64 `json:"rev"`

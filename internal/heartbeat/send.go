@@ -82,6 +82,7 @@ func (s *sender) follow(ctx context.Context, controls []ledger.Node) {
 // serve sends each of reports to addr. After an error it looks the address up again.
 func (s *sender) serve(ctx context.Context, addr string, reports <-chan Report) {
 	var conn net.Conn
+	var seq uint64
 	hangUp := func() {
 		if conn != nil {
 			conn.Close()
@@ -99,7 +100,7 @@ func (s *sender) serve(ctx context.Context, addr string, reports <-chan Report) 
 				conn, err = new(net.Dialer).DialContext(ctx, "udp", addr)
 			}
 			if err == nil {
-				err = s.write(conn, report)
+				err = s.write(conn, report, &seq)
 			}
 			if err != nil {
 				slog.Debug("cannot send a heartbeat", "to", addr, "err", err)
@@ -109,10 +110,18 @@ func (s *sender) serve(ctx context.Context, addr string, reports <-chan Report) 
 	}
 }
 
-func (s *sender) write(conn net.Conn, report Report) error {
-	datagram, err := s.keys.seal(Heartbeat{Node: s.self.Name, Run: s.self.Run, Sent: time.Since(s.born), Report: report})
-	if err == nil {
-		_, err = conn.Write(datagram)
+// write sends one heartbeat. seq counts the copies of a relay's.
+func (s *sender) write(conn net.Conn, report Report, seq *uint64) error {
+	for copies := 1; ; copies++ {
+		if s.self.Role == ledger.Relay {
+			*seq++
+		}
+		datagram, err := s.keys.seal(Heartbeat{Node: s.self.Name, Run: s.self.Run, Sent: time.Since(s.born), Seq: *seq, Report: report})
+		if err == nil {
+			_, err = conn.Write(datagram)
+		}
+		if err != nil || *seq == 0 || copies == RelayCopies {
+			return err
+		}
 	}
-	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -143,6 +144,7 @@ func newAbusedRoom(t testing.TB) *abusedRoom {
 		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id)})
 		_, _ = n.core.admit(epoch, trunk.Offer{Room: testRoom, Speaker: g.id}, testOffer, a.ours)
 		n.core.receive(epoch, rtc.Datagram{Addr: a.addr, Data: rtc.Check(a.ours, a.ours, rtc.Transaction{})})
+		n.core.byUfrag[a.ours.Ufrag].greeted = epoch
 		n.core.secure(epoch, n.core.byUfrag[a.ours.Ufrag], server)
 		a.cipher, n.speakers = client, append(n.speakers, a)
 	}
@@ -150,6 +152,7 @@ func newAbusedRoom(t testing.TB) *abusedRoom {
 }
 
 func (n *abusedRoom) write(datagrams []rtc.Datagram) { n.socket.Write(datagrams) }
+func (n *abusedRoom) late() bool                     { return false }
 
 // suffer returns the cores that the loop uses while that many speakers send.
 func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.Duration) float64 {
@@ -173,4 +176,38 @@ func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.D
 		spent += machine.ThreadTime() - began
 	}
 	return spent.Seconds() / length.Seconds()
+}
+
+// The work of a relay is mostly the packets that it sends.
+func TestAHostileRoomCostsAboutItsPrice(t *testing.T) {
+	bug := knownbug.Expect(t, "A hostile room can cost more than its price")
+	honest, hostile := forwardedInASecond(t, nil), forwardedInASecond(t, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
+	if hostile > 2*honest {
+		bug.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
+	}
+}
+
+func TestAFloodOfAudioIsNotPassedOn(t *testing.T) {
+	honest, hostile := forwardedInASecond(t, nil), forwardedInASecond(t, func(g *guest) { g.sendFrame(rtc.Audio, nalDelta, 40) })
+	if hostile > 2*honest {
+		t.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
+	}
+}
+
+// forwardedInASecond returns how many packets a room of three takes, if each speaker also sends something every 3 ms.
+func forwardedInASecond(t *testing.T, also func(*guest)) uint64 {
+	c, guests := start(t, clean, clean, clean)
+	counts := &c.relays[primary].core.counts
+	for range 4 {
+		counts[countForwarded] = 0
+		for range time.Second / (3 * ms) {
+			for _, g := range guests {
+				if also != nil {
+					also(g)
+				}
+			}
+			c.run(3 * ms)
+		}
+	}
+	return counts[countForwarded]
 }

@@ -121,7 +121,8 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 			e.status = max(e.status, missing)
 			continue
 		}
-		if e.status == lost {
+		// Without RTX, it may be the retransmission that has arrived under this number.
+		if e.status == lost && (c.paddingType() != 0 || e.sentAt.age(now) < 2*rtt) {
 			l.margin = min(l.margin+rtt/marginGrowth, rtt)
 		}
 		e.status = acknowledged

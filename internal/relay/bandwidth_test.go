@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -199,5 +200,16 @@ func TestAShortStallIsNotCongestion(t *testing.T) {
 		if freeze > 700*ms {
 			t.Error("the listener lost video for much longer than they had stalled")
 		}
+	}
+}
+
+func TestADownlinkThatNarrowsKeepsItsAudio(t *testing.T) {
+	bug := knownbug.Expect(t, "A downlink that suddenly narrows costs a moment of audio")
+	c, cams, listener := startCameras(t, 3, clean, chromiumIDs)
+	since := c.now
+	listener.down.kbps = 300
+	c.run(3 * time.Second)
+	if got := listener.share(cams[0].guest, false, since, since.Add(2*time.Second), 400*ms); got < 0.99 {
+		bug.Errorf("%.0f%% of the next 2 s of audio came within 400 ms", 100*got)
 	}
 }

@@ -229,6 +229,10 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 		c.core().counts[countMuted]++
 		return
 	}
+	if kind == rtc.Audio && !c.admitAudio(now) {
+		c.core().counts[countFlood]++
+		return
+	}
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)

@@ -104,6 +104,7 @@ func newBench(b *testing.B, tapes []*tape, tick time.Duration) *bench {
 			_, cipher := rtc.NewCiphers(rtc.Secret{byte(who), primary})
 			_, _ = n.core.admit(epoch, trunk.Offer{Room: id, Speaker: who}, testOffer, ours)
 			n.core.receive(epoch, rtc.Datagram{Addr: socket.Addr(), Data: rtc.Check(ours, ours, rtc.Transaction{})})
+			n.core.byUfrag[ours.Ufrag].greeted = epoch
 			n.core.secure(epoch, n.core.byUfrag[ours.Ufrag], cipher)
 			n.speakers[i][who] = socket
 		}

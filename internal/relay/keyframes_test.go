@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -168,5 +169,37 @@ func TestAfterASwapALostRequestIsMadeGoodWithinASecond(t *testing.T) {
 		if c.insist(time.Second-c.now.Sub(swapped), standby); len(g.keyRequests) == 0 || g.active.firCopies == firCopies {
 			t.Errorf("after %v of requests by the old primary, %d of the new one's reached the speaker, in %d datagrams", before, len(g.keyRequests), g.active.firCopies)
 		}
+	}
+}
+
+func TestAfterASwapASecondRequestTakesUnderASecond(t *testing.T) {
+	bug := knownbug.Expect(t, "A second keyframe request waits 1.55 s")
+	c, guests := start(t, clean, clean)
+	c.run(4 * time.Second)
+	g := guests[1]
+	g.keyRequests = nil
+	c.appoint(primary, false, relayNames[standby])
+	c.appoint(standby, true, relayNames[primary])
+	g.move(standby)
+	swapped := c.now
+	c.insist(4*time.Second, standby)
+	if second := g.keyRequests[1].Sub(swapped); second > time.Second {
+		bug.Errorf("the new primary's second request took %v", second)
+	}
+}
+
+// The way down stands still for 7 s, and then delivers all that it held.
+func TestAQueueDoesNotBunchKeyframeRequests(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker on a queueing path can get four keyframe requests in 3 s")
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	g.keyRequests = nil
+	for left := 7 * time.Second; left > 0; left -= 10 * ms {
+		g.down.delay = clean.delay + left
+		c.insist(10*ms, primary)
+	}
+	c.run(time.Second)
+	if asked := g.keyRequests; len(asked) > 3 && asked[3].Sub(asked[0]) <= 3*time.Second {
+		bug.Errorf("four requests came within %v", asked[3].Sub(asked[0]))
 	}
 }

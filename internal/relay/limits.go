@@ -13,6 +13,8 @@ const (
 	// the standard profile, which leaves room for repair and for a browser's keyframes.
 	mediaPacketCost = 2 * time.Millisecond
 	mediaByteCost   = 6 * time.Microsecond
+	// Audio may come at 125 frames a second, those in RED included, which fits frames of 10 ms. Each costs us a datagram to every listener.
+	audioFrameCost = 8 * time.Millisecond
 	// A listener in a full room, losing 15%, sends about 150 NACKs a second.
 	feedbackCost = 2 * time.Millisecond
 	// Four bytes of a NACK name 17 packets, so a datagram pays feedbackCost again for

@@ -12,6 +12,7 @@ type offence uint8
 
 const (
 	tooMuchMedia offence = iota
+	tooMuchAudio
 	tooMuchFeedback
 	unknownType
 	unknownLayer
@@ -19,8 +20,8 @@ const (
 
 // A policer holds one connection to its limits.
 type policer struct {
-	media, feedback tokenBucket
-	logged          uint8 // a bit for each offence
+	media, audio, feedback tokenBucket
+	logged                 uint8 // a bit for each offence
 }
 
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit.
@@ -38,6 +39,15 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 		r.Discard(h)
 	}
 	c.offend(tooMuchMedia)
+	return false
+}
+
+// admitAudio charges the speaker for a new frame of audio, and reports whether it is within their limit.
+func (c *conn) admitAudio(now clock.Time) bool {
+	if c.policer.audio.take(now, audioFrameCost, connBurst) {
+		return true
+	}
+	c.offend(tooMuchAudio)
 	return false
 }
 
@@ -62,6 +72,8 @@ func (c *conn) offend(o offence) {
 		packetCost, byteCost := mediaCosts(c.stage.assignment.real)
 		log.Warn("dropping media from a speaker who sends more than the room allows; lower the encoder's bitrate",
 			"limit_kbit_s", int(8*time.Millisecond/byteCost), "limit_packets_s", int(time.Second/packetCost), "real_room", c.stage.assignment.real)
+	case tooMuchAudio:
+		log.Warn("dropping audio from a speaker whose frames are too short; they must be at least 10 ms long", "limit_frames_s", int(time.Second/audioFrameCost))
 	case tooMuchFeedback:
 		log.Warn("dropping RTCP from a speaker who sends too much of it", "limit_packets_s", int(time.Second/feedbackCost))
 	case unknownType:

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -210,4 +211,35 @@ func TestNACKsDoNotWaitForRareFeedback(t *testing.T) {
 	since := c.now
 	c.run(5 * time.Second)
 	c.expectAll(since, 200*ms, guests...)
+}
+
+func TestAPacketThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
+	bug := knownbug.Expect(t, "A last packet of speech may not reach the other speakers")
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	last := frameID{g.id, false, g.frames[rtc.Audio]}
+	for g.up.loss = 1; g.frames[rtc.Audio] == last.number; {
+		c.run(ms)
+	}
+	g.up.loss = 0
+	g.move(standby)
+	if c.run(time.Second); guests[0].whole[last] == 0 {
+		bug.Errorf("the last packet before a move was never heard")
+	}
+}
+
+// These clients are like pion's: no RTX or FEC, and feedback only every 100 ms.
+func TestClientsWithoutRTXGetVideoInTime(t *testing.T) {
+	formats := rtc.StockFormats
+	formats.SlotVideo[rtc.H264].RTX, formats.SlotFEC = 0, 0
+	c, guests := startStock(t, formats, lossy, lossy, lossy, lossy)
+	for _, g := range guests {
+		g.active.stock.feedbackEvery = 100 * ms
+	}
+	since := c.now
+	c.run(40 * time.Second)
+	delays := videoDelays(guests, since, c.now.Add(-time.Second))
+	if p99 := delays[len(delays)*99/100]; p99 > 370*ms { // Pion itself is slower by about 20 ms.
+		t.Errorf("video took %v at p99", p99)
+	}
 }

@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/health"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -195,5 +199,24 @@ func TestALateLoopSendsNoMoreFEC(t *testing.T) {
 	}
 	if sent[1] > sent[0]*5/4 {
 		t.Error("a loop that lacks CPU has given itself more work")
+	}
+}
+
+// The loop has time for the video of all its rooms but the newest.
+func TestARelayThatShedsVideoSaysThatItIsLate(t *testing.T) {
+	bug := knownbug.Expect(t, "A starved relay may shed video without losing its rooms")
+	const rooms = 20
+	r := newCell(t).relays[primary]
+	for i := range clock.Time(rooms) {
+		r.core.carry(epoch, assignment{room: room.ID(rune('a' + i)), opened: i, primary: true})
+	}
+	now := epoch
+	for r.punctual = rooms - 1; now.Sub(epoch) < 5*time.Second; now = now.Add(idleTick) {
+		r.served = 0
+		r.core.step(now)
+	}
+	report := heartbeat.Report{Lateness: maxLateness + r.core.videoLateness(now)}
+	if r.core.stages[rooms-1].shed(now) && !health.Late(ledger.Relay, &report) {
+		bug.Errorf("a room has had no video for 5 s, and the relay's lateness is only %v", report.Lateness)
 	}
 }

@@ -25,7 +25,7 @@ The commits are in order: e32b00e has the browsers' work, b701e72 quicker turns 
 | | the last, on all 32 cores | passed | 1,258 speakers on average; video p99 311 |
 | main, 640 rooms | at 65% | 2 passed on the Xeon; 2 passed and **1 failed** `capacity` on the EPYC | It has not been run at 61%, which [refuses it on slower cores](../admission.md#one-setting-for-both-machines). |
 | stock | up to ccdb4d1 | 4 passed, **1 failed** by one listener who had just joined | [which led to a fix](../stock-repair.md) |
-| | e287cd9 | **1 failed** by one listener, 1 passed | [A false congestion](../../docs/known-issues.md#stockyaml-does-not-pass-every-time), most likely |
+| | e287cd9 | **1 failed** by one listener, 1 passed | [A false congestion](../bugs/stall-taken-for-a-narrow-link.md), most likely |
 | main, 400 rooms | e287cd9 | passed, with no hold | p99 271 / 280 |
 | lossy, forward, crowd, outage, zombies | dacb141 | each passed once | lossy: p99 254 / 262; crowd: no hold |
 | steady, failover, disks | b701e72, on 8 cores | each passed once, with 8 to 20% steal | `lossy` and `zombies` were invalid on those machines, where the lab lagged 74 and 35 ms |

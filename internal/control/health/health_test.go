@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ type rig struct {
 	now       clock.Time
 	records   []ledger.Node
 	reports   map[string]*heartbeat.Report
+	seqs      map[string]uint64
 	observers []*observer
 	// path returns the one-way delay between two nodes.
 	path     func(from, to string) time.Duration
@@ -47,7 +49,7 @@ type datagram struct {
 
 // newRig starts a number of nodes for each role, spread over zones.
 func newRig(t *testing.T, relays, mixers, zones int) *rig {
-	r := &rig{T: t, now: clock.Time(time.Hour), reports: map[string]*heartbeat.Report{}}
+	r := &rig{T: t, now: clock.Time(time.Hour), reports: map[string]*heartbeat.Report{}, seqs: map[string]uint64{}}
 	counts := []int{3, relays, mixers, 3}
 	for i, role := range []ledger.Role{ledger.Control, ledger.Relay, ledger.Mixer, ledger.Store} {
 		for n := range counts[i] {
@@ -106,9 +108,15 @@ func (r *rig) send(i int, n ledger.Node) {
 		report.LedgerLost = time.Second
 	}
 	h := heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(r.now), Report: report}
-	for _, o := range r.observers {
-		if delay := r.path(n.Name, o.self); delay != lost {
-			o.socket = append(o.socket, datagram{r.now.Add(delay), h})
+	for range map[bool]int{false: 1, true: heartbeat.RelayCopies}[n.Role == ledger.Relay] {
+		if h.Sent++; n.Role == ledger.Relay {
+			r.seqs[n.Name]++
+			h.Seq = r.seqs[n.Name]
+		}
+		for _, o := range r.observers {
+			if delay := r.path(n.Name, o.self); delay != lost {
+				o.socket = append(o.socket, datagram{r.now.Add(delay), h})
+			}
 		}
 	}
 }
@@ -388,6 +396,30 @@ func TestAnOutageOfTheLedgerIsToldFromBeingCutOff(t *testing.T) {
 	for i, want := range []bool{false, true, true} {
 		if got := r.observers[i].Isolated(r.now); got != want {
 			t.Errorf("control-%d is isolated: %v", i, got)
+		}
+	}
+}
+
+func TestARelayWhoseLinkOnlyLosesPacketsIsFoundInTime(t *testing.T) {
+	for seed := range uint64(30) {
+		for _, test := range []struct {
+			from, to string
+			loss     float64
+			within   time.Duration
+			want     []string
+		}{
+			{"relay-0", "", 0.25, 2500 * ms, []string{"relay-0 degraded"}},
+			{"relay-0", "", 0.01, 10 * time.Second, nil},
+			{"relay", "control-0", 0.25, 10 * time.Second, nil},
+		} {
+			r, random := newRig(t, 3, 3, 3), rand.New(rand.NewPCG(seed, 1))
+			r.path = func(from, to string) time.Duration {
+				if strings.HasPrefix(from, test.from) && strings.HasPrefix(to, test.to) && random.Float64() < test.loss {
+					return lost
+				}
+				return 0
+			}
+			r.want(test.within, test.want...)
 		}
 	}
 }

@@ -51,6 +51,7 @@ type track struct {
 	// transit is the least difference between a heartbeat's arrival and its sending, which is the
 	// offset between the two clocks plus the usual one-way delay. delay is the last one's excess over that.
 	transit, delay time.Duration
+	loss           lossMeter
 
 	afterOutage   bool                  // see observeBacklogs
 	troubledUntil map[int]time.Duration // by signal; see observeSignal
@@ -83,7 +84,7 @@ func (m *Monitor) Hear(now clock.Time, waited time.Duration, h heartbeat.Heartbe
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.track(incarnation{h.Node, h.Run})
-	if t.heard && h.Sent <= t.sent {
+	if t.loss.observe(h.Seq); t.heard && h.Sent <= t.sent {
 		return false
 	}
 	arrived := max(now.Add(-waited), m.arrived) // The wait is measured on the wall clock, which may step.
@@ -197,7 +198,7 @@ func (m *Monitor) Report(now clock.Time, rev int64) heartbeat.Report {
 	}
 	report.View = &heartbeat.View{Rev: rev}
 	for t := range m.all {
-		if t.Name != m.self && (t.overdue(m.now) || t.delay > maxDelay/2) {
+		if t.Name != m.self && (t.overdue(m.now) || t.delay > maxDelay/2 || t.loss.share() > maxLoss/2) {
 			report.View.Overdue = append(report.View.Overdue, t.Name)
 		}
 	}

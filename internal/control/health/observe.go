@@ -21,6 +21,8 @@ const massSilence = 1500 * time.Millisecond
 const (
 	// maxDelay is how much longer than usual a heartbeat may take. More means a bad path, or a queue on a narrow link.
 	maxDelay = 10 * time.Millisecond
+	// maxLoss is the share of a relay's heartbeats that may be lost. From about there TCP stalls its trunks for seconds.
+	maxLoss = 0.12
 	// maxRelayLateness is where a relay has shed the video of a tenth of its rooms to keep audio flowing.
 	maxRelayLateness = 100 * time.Millisecond
 	// maxWakeDelay is how late an idle node wakes, on average, if another process takes half of every 20 ms.
@@ -62,6 +64,7 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
 	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
+	{role: ledger.Relay, symptom: "its network loses its heartbeats", level: (*survey).loss},
 	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Relay, symptom: "its trunks to most mixers are silent or delayed", level: (*survey).trunksLate, wavers: true},
 }
@@ -241,6 +244,13 @@ func (s *survey) delay(t *track) (float64, bool) {
 		return 0, true // The delay is on this observer's side.
 	}
 	return share(t.delay, maxDelay), true
+}
+
+func (s *survey) loss(t *track) (float64, bool) {
+	if !s.agreed(t) {
+		return 0, true // Any loss is on this observer's side.
+	}
+	return t.loss.share() / maxLoss, true
 }
 
 // storesLost finds a mixer that reaches fewer stores than a pack needs, although enough are alive.

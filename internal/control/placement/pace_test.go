@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
@@ -128,5 +131,28 @@ func TestAPromotionShortensTheTurnsOfThoseWhoStillConnect(t *testing.T) {
 	}
 	if shortened == 0 {
 		t.Error("no room was still connecting")
+	}
+}
+
+func TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds(t *testing.T) {
+	bug := knownbug.Expect(t, "A large failover with no standby misses its 3 s")
+	w := NewWorld(t, Config{Off: true}, 1, 3)
+	ids := w.Open(600, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 6})
+	for _, id := range ids {
+		for range 6 {
+			w.Seat(id)
+		}
+	}
+	died := w.Now
+	w.Start(ledger.Relay, 0, "z0")
+	w.Equip(machine.Resources{Cores: 1}, "relay-0")
+	w.Pass(time.Second)
+	var last clock.Time
+	for _, id := range ids {
+		r, _ := w.Mirror.Room(id)
+		last = max(last, r.Placement.ConnectBy)
+	}
+	if took := last.Sub(died); took > 3*time.Second {
+		bug.Errorf("the last speaker's turn to connect ends %v after the death", took)
 	}
 }
