@@ -11,4 +11,5 @@ and each node then marks its own disk, so an older binary refuses both.
 
 **Cost.** All nodes stop for this upgrade, and there is no way back but a backup.
 
-**Test.** `TestAControlNodeMarksAnOlderLedgerWithItsFormat`.
+**Test.** `TestAControlNodeMarksAnOlderLedgerWithItsFormat`. `TestWhatFormat2StoredIsServedUnchanged` follows the new runbook, with the folders
+of a cell that ed7698c ran: a live room with its seats, keys and tokens, and recordings that had ended, reached the catalog, or been deleted.
