@@ -12,15 +12,16 @@ compacted revision. It is kept up from the new records while they are in memory,
 
 - before a cold start uses the database. The log then counts as damaged, and the next freshest is used;
 - before the last byte of a snapshot is sent;
+- when a value on its way to a client differs from the CRC that was kept of it. The client gets an error;
 - every 5 s on a running member, or less often if that would take over 1% of a core. The member hands over, starts afresh and takes a sound copy.
 
 A head that does not decode now fails only its own room, with 503, and nothing overwrites it.
 
 A CRC in each value was the other design. It would have changed every stored value, and could not notice a key that is missing.
-Between a flip in a *running* member's memory or page cache and its next verification, that member can still serve the damaged value.
+A flip in the *key* or the revision of a running member's record is found only by the next periodic verification.
 A database of format 2 has no checksum until its first start under format 3.
 
 **Cost.** One more key in etcd's own metadata. A CRC for each record that is written, and a map entry for each key. The CPU was not measured.
 
-**Test.** `TestADamagedDatabaseWithTheFreshestLogIsPassedOver`, `TestALeaderWhoseDatabaseRotsSendsItToNobodyAndIsMended`, `TestNoFlippedBitPassesIntoACopy`,
+**Test.** `TestADamagedDatabaseWithTheFreshestLogIsPassedOver`, `TestALeaderWhoseDatabaseRotsSendsItToNobodyAndIsMended`, `TestAMemberServesNoValueThatHasRotted`, `TestNoFlippedBitPassesIntoACopy`,
 `TestADamagedHeadFailsOnlyItsOwnRoom` and `TestADamagedHeadIsLeftAloneAndHoldsUpNoOtherRoom`.

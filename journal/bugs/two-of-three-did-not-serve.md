@@ -34,6 +34,11 @@ Let A, B and C all vote. In one history B and C commit a write that has not reac
 that write was never made, and B comes back on its own disk. A and B see exactly the same in both. To serve in the second is to lose the write in the first, unless every commit
 waits for a witness outside the members. So when two voters stop before either has lost its vote, we keep the safety and wait. That is in the known issues.
 
+## What went wrong on the way
+
+Pausing members at random in a cold start found two hangs. A member that was admitted, and then paused before it had joined, lost an ID that it went on offering; it now takes a new one.
+And one that joined a cluster just as that was replaced believed the new leader's invitation, which named the same ID; it now compares the cluster too.
+
 **Cost.** A member that was silent for over 5 s takes a new copy of the database when it returns. If a second fails before that one is back, the ledger goes on by a cold start and not by
 an election: the feed stood still for 1.9 s, against 0.7. A cold start syncs one more small file on each member, and a return takes up to three more writes.
 

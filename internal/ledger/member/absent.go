@@ -138,13 +138,14 @@ func (p poll) accountsFor(v electorate) bool {
 // members that answer from starting without the others.
 func (p poll) blocksColdStart(self string, e *etcd) bool {
 	r, majority := e.roster(), p.list.Majority()
-	if len(p.where(func(s status) bool { return !s.silent() && !p.foreign(s) })) < majority || len(p.where(func(s status) bool { return s.Roster != nil })) > 0 {
+	present, leaders := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) }), p.where(func(s status) bool { return s.Roster != nil })
+	if len(present) < majority || len(present) == len(p.list.Addrs) || len(leaders) > 0 {
 		return false
 	}
-	if !e.caughtUp() || !r.votes(self, p.of[self].ID) || len(p.where(func(s status) bool { return s.Waiting })) >= majority {
-		return true
-	}
 	v, err := e.electorate()
+	if v.IDs[self] != p.of[self].ID || len(p.where(func(s status) bool { return s.Waiting })) >= majority {
+		return true // It has no vote, or too few others have.
+	}
 	return err == nil && p.answering(r) < quorumOf(r.voters()) && p.accountsFor(v)
 }
 

@@ -77,6 +77,25 @@ func TestASilentMemberLosesItsVoteAndTakesItUpAgain(t *testing.T) {
 	c.verify(0, 1, 2)
 }
 
+func TestAMemberThatIsPausedBetweenItsAdmissionAndItsJoiningComesBack(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	enrolled := func() bool {
+		return slices.ContainsFunc(c.configs[:2], func(cfg Config) bool {
+			s, _ := askStatus(c.Context(), c.peers, cfg.Self, "")
+			return s.Roster[c.configs[2].Self].ID != 0
+		})
+	}
+	c.kill(2)
+	c.awaitElectorate(0, 1)
+	c.start(2)
+	c.eventually("it is admitted", enrolled)
+	c.signal(syscall.SIGSTOP, 2)
+	c.eventually("it is removed", func() bool { return !enrolled() })
+	c.signal(syscall.SIGCONT, 2)
+	c.awaitElectorate(0, 1, 2)
+}
+
 func TestThreeOfFiveServeAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := newCellOf(t, 5, 5)

@@ -110,6 +110,11 @@ func newCellOf(t testing.TB, listed, nodes int) *cell {
 	c.must(err)
 	c.client, c.peers = c.dial(c.endpoints...), newPeerClient(c.identity.TLS())
 	t.Cleanup(func() {
+		if t.Failed() { // The members' goroutines may say why.
+			c.signal(syscall.SIGCONT, all...)
+			c.signal(syscall.SIGQUIT, all...)
+			c.reap(all...)
+		}
 		c.kill(all...)
 		if bytes.Contains(c.log.b.Bytes(), []byte("panic")) || bytes.Contains(c.log.b.Bytes(), []byte("DATA RACE")) {
 			t.Error("a member crashed")
@@ -214,7 +219,9 @@ func (c *cell) kill(members ...int) {
 func (c *cell) reap(members ...int) {
 	for _, i := range members {
 		if c.processes[i] != nil {
-			_ = c.processes[i].Wait() // It reports the signal.
+			if _ = c.processes[i].Wait(); c.processes[i].ProcessState.ExitCode() == 1 { // Otherwise it reports the signal.
+				c.Errorf("member %d has exited by itself", i)
+			}
 			c.processes[i] = nil
 		}
 	}

@@ -9,10 +9,12 @@ import (
 	"hash/crc32"
 	"math"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
@@ -67,7 +69,12 @@ func crcOf(k, v []byte) uint32 { return crc32.Update(crc32.Checksum(k, castagnol
 // A digest follows the records of a database, in the order of their revisions.
 type digest struct {
 	checksum
-	crcs map[string]uint32 // Of each key's latest record.
+	latest map[string]digested // By key.
+}
+
+type digested struct {
+	rev           int64
+	record, value uint32 // CRCs.
 }
 
 func (d *digest) add(k, v []byte) (err error) {
@@ -76,17 +83,17 @@ func (d *digest) add(k, v []byte) (err error) {
 	if err := proto.Unmarshal(v, &record); err != nil {
 		return err
 	}
-	if d.crcs == nil {
-		d.crcs = map[string]uint32{}
+	if d.latest == nil {
+		d.latest = map[string]digested{}
 	}
 	key := string(record.Key)
-	d.Rev, d.Records = mvcc.BytesToRev(k).Main, d.Records-d.crcs[key]
+	d.Rev, d.Records = mvcc.BytesToRev(k).Main, d.Records-d.latest[key].record
 	if mvcc.IsTombstone(k) {
-		delete(d.crcs, key)
+		delete(d.latest, key)
 		return nil
 	}
-	d.crcs[key] = crcOf(k, v)
-	d.Records += d.crcs[key]
+	d.latest[key] = digested{record.ModRevision, crcOf(k, v), crcOf(nil, record.Value)}
+	d.Records += d.latest[key].record
 	return nil
 }
 
@@ -116,19 +123,21 @@ func revisionKey(rev int64) []byte {
 type checksummer struct {
 	cindex.ConsistentIndexer
 
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	tx     backend.UnsafeReadWriter // A snapshot brings a new database, and so a new transaction.
 	digest digest
 }
 
 // keepChecksum has a server that has not started yet keep its database's checksum.
-func keepChecksum(server *etcdserver.EtcdServer) {
+func keepChecksum(server *etcdserver.EtcdServer) *checksummer {
 	tx := server.Backend().BatchTx()
 	tx.LockOutsideApply()
 	hook := unexported[cindex.ConsistentIndexer](server, "beHooks", "indexer")
-	*hook = &checksummer{ConsistentIndexer: *hook}
+	c := &checksummer{ConsistentIndexer: *hook}
+	*hook = c
 	tx.Unlock()
 	server.Backend().ForceCommit()
+	return c
 }
 
 // UnsafeSave ignores errors, since what cannot be read here fails the next verification too.
@@ -149,6 +158,24 @@ func (c *checksummer) UnsafeSave(tx backend.UnsafeReadWriter) {
 	if c.digest.Meta = meta; stored == nil || *stored != c.digest.checksum {
 		tx.UnsafePut(schema.Meta, checksumKey, c.digest.encode())
 	}
+}
+
+// doubts reports whether an answer to a client holds a record that is not as it was flushed.
+func (c *checksummer) doubts(answer any) bool {
+	switch answer := answer.(type) {
+	case *pb.TxnResponse:
+		return slices.ContainsFunc(answer.GetResponses(), func(op *pb.ResponseOp) bool {
+			return c.doubts(op.GetResponseRange()) || c.doubts(op.GetResponseTxn())
+		})
+	case *pb.RangeResponse:
+		c.mu.RLock()
+		defer c.mu.RUnlock()
+		return slices.ContainsFunc(answer.GetKvs(), func(kv *mvccpb.KeyValue) bool {
+			flushed := c.digest.latest[string(kv.Key)]
+			return flushed.rev == kv.ModRevision && flushed.value != crcOf(nil, kv.Value)
+		})
+	}
+	return false
 }
 
 // verify compares the database of a running etcd with its checksum. Once that has failed, it

@@ -134,6 +134,24 @@ func TestALeaderWhoseDatabaseRotsSendsItToNobodyAndIsMended(t *testing.T) {
 	c.verifyPrecious(0, 1, 2)
 }
 
+func TestAMemberServesNoValueThatHasRotted(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.writePrecious()
+	leader, _, _ := c.roles()
+	path, client := c.database(leader), c.dial(c.endpoints[leader])
+	for _, offset := range c.offsetsOf(preciousValue, path) {
+		c.must(flipBit(path, offset))
+	}
+	c.eventually("the member is mended", func() bool {
+		res, err := client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(preciousKey)}})
+		if err == nil && string(res.Ops[0].Entry().Value) != preciousValue {
+			t.Fatalf("it serves %q", res.Ops[0].Entry().Value)
+		}
+		return err == nil
+	})
+}
+
 // Wherever a bit flips, the copy that a cold start makes either fails or has each key's latest record as it was.
 func TestNoFlippedBitPassesIntoACopy(t *testing.T) {
 	t.Parallel()

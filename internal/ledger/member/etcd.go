@@ -64,6 +64,7 @@ type etcd struct {
 	pacing      sync.Mutex
 	tickPeriod  time.Duration // See paceTicks.
 	unused      chan struct{} // Closed once neither we nor any client will read the database again.
+	checksums   *checksummer
 	verifying   sync.Mutex
 	corrupt     atomic.Bool // The database has failed its checksum.
 }
@@ -95,7 +96,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 		return nil, err
 	}
 	e := &etcd{EtcdServer: server, unused: make(chan struct{}), peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}
-	keepChecksum(server)
+	e.checksums = keepChecksum(server)
 	m.replaceDialers(server, e.verify)
 	server.PauseSending()
 	server.Start()
@@ -180,7 +181,11 @@ func (m *Member) serve(e *etcd) error {
 			if err := e.paceRead(ctx, reads, request); err != nil {
 				return nil, err
 			}
-			return handle(ctx, request)
+			answer, err := handle(ctx, request)
+			if e.corrupt.Load() || e.checksums.doubts(answer) && e.verify() != nil {
+				return nil, rpctypes.ErrGRPCStopped
+			}
+			return answer, err
 		}),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) (err error) {
 			defer e.catchIfRemoved(&err)

@@ -95,6 +95,7 @@ func (m *Member) incarnate(ctx context.Context) {
 			m.disk.written = append(m.disk.written, in.disk.freshest)
 		}
 		err = m.run(ctx, incarnation{id: in.id, list: list, etcd: e})
+		m.streams.reset(func(stream) bool { return true }) // One that is stuck would hold up the stop.
 		if e.stop(); e.corrupt.Load() {
 			m.disk.condemn(e.Cfg.DataDir)
 		}
@@ -146,6 +147,8 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 				return nil, list, errors.New("etcd took its IDs from a leader that has been replaced")
 			}
 			return e, leader.Members, nil
+		case p.refusal(m.cfg.Self) == idRemoved:
+			return nil, list, errors.New(idRemoved)
 		case p.refusal(m.cfg.Self) != "":
 			obstacle = fmt.Errorf("the leader refuses this member: %s; nothing in %s has been changed; if that is the wrong disk, restart "+
 				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs", p.refusal(m.cfg.Self), m.cfg.Dir)
@@ -271,9 +274,11 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			m.forced.Store(nil)
 		case time.Since(led) > ledger.MaxElection/2:
 			p := m.pollWidely(ctx, in.list)
-			if _, invited := p.invitation(m.cfg.Self); invited && m.forced.Load() == nil {
+			if leader, invited := p.invitation(m.cfg.Self); invited && leader.EtcdCluster != uint64(e.Cluster().ID()) {
+				return errors.New("the ledger has started anew while this member was joining it")
+			} else if invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > ledger.MaxElection && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
+			} else if time.Since(led) > e.maxElection() && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
@@ -318,7 +323,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 // logRefusals logs the refusals that are new.
 func (m *Member) logRefusals(before, now map[uint64]string) {
 	for addr, s := range m.contacts.recent() {
-		if now[s.ID] != "" && before[s.ID] == "" {
+		if now[s.ID] != "" && now[s.ID] != idRemoved && before[s.ID] == "" {
 			m.cfg.Log.Warn("the ledger's leader refuses a member, whose own log says what to do", "member", addr, "why", now[s.ID])
 		}
 	}

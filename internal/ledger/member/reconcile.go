@@ -81,10 +81,15 @@ func (p poll) isolated(r roster, refused map[uint64]string) bool {
 	return !r.hasMajority(p.list) && len(p.list.Addrs)-lost < p.list.Majority()
 }
 
+// idRemoved is the objection to an incarnation that was admitted, and fell silent before it had joined.
+const idRemoved = "its ID has been removed from the cluster, and it needs a new one"
+
 // objection returns why the ledger in e is not known to descend from a member's disk, or "".
 // An admitted member deletes its log, so this is what keeps a mistake from destroying one.
 func (e *etcd) objection(list ledger.Members, s status) string {
 	switch stamped := s.Mark != (ledger.Mark{}); {
+	case e.IsIDRemoved(s.ID):
+		return idRemoved
 	case stamped && e.holds(s.Mark):
 		return ""
 	case s.foreignTo(list):

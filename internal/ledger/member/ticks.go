@@ -3,6 +3,8 @@ package member
 import (
 	"slices"
 	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 // maxTickStretch keeps a starved leader's heartbeats well within an idle follower's election timeout.
@@ -54,4 +56,11 @@ func (m *Member) paceTicks(in *incarnation) {
 		// etcd takes the period only at its start.
 		(*unexported[*time.Ticker](e.EtcdServer, "r", "ticker")).Reset(period)
 	}
+}
+
+// maxElection is time for a few rounds of election, at the present pace.
+func (e *etcd) maxElection() time.Duration {
+	e.pacing.Lock()
+	defer e.pacing.Unlock()
+	return ledger.MaxElection / tick * max(tick, e.tickPeriod)
 }

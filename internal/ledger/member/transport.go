@@ -7,10 +7,13 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"kiteline.dev/kiteline/internal/fetch"
 )
@@ -34,11 +37,33 @@ func (m *Member) replaceDialers(server *etcdserver.EtcdServer, verify func() err
 	t.RemoveAllPeers() // Each has a goroutine that dials.
 	*unexported[http.RoundTripper](t, "streamRt") = m.raftTransport(streamTimeout)
 	*unexported[http.RoundTripper](t, "pipelineRt") = snapshotGuard{m.raftTransport(0), verify}
+	t.Raft = promptRaft{server, t, *unexported[raft.Node](server, "r", "raftNodeConfig", "Node"), &m.synced}
 	for _, peer := range server.Cluster().Members() {
 		if peer.ID != server.MemberID() {
 			t.AddPeer(peer.ID, peer.PeerURLs)
 		}
 	}
+}
+
+// A promptRaft answers the leader's heartbeats at once while its disk is slow.
+//
+// etcd would send the same answer, but only after the fsyncs that are under way, and each read of the
+// ledger waits for a majority of those answers. They promise nothing about the disk: only that
+// this member has not gone on to a later term, and it never resumes from a disk that might have forgotten that.
+type promptRaft struct {
+	*etcdserver.EtcdServer
+	transport *rafthttp.Transport
+	node      raft.Node
+	synced    *atomic.Int64
+}
+
+func (r promptRaft) Process(ctx context.Context, m *raftpb.Message) error {
+	if m.GetType() == raftpb.MsgHeartbeat && time.Duration(r.synced.Load()) > tick {
+		if s := r.node.Status(); s.GetTerm() == m.GetTerm() && s.Lead == m.GetFrom() {
+			r.transport.Send([]*raftpb.Message{{Type: raftpb.MsgHeartbeatResp.Enum(), From: m.To, To: m.From, Term: m.Term, Context: m.Context}})
+		}
+	}
+	return r.EtcdServer.Process(ctx, m)
 }
 
 // unexported returns a field of etcd's, by its path from the struct that parent points to.
