@@ -128,9 +128,7 @@ func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
 		return n != mixer && err != nil
 	})
 	killNodes(holders...)
-	time.Sleep(6 * time.Second)
-	startNodes(holders...)
-	time.Sleep(2 * time.Second)
+	time.Sleep(8 * time.Second)
 	c.awaitProgress(id, 10)
 	if skipped := skippedTime(c, id); skipped > 0 {
 		bug.Errorf("the recording leaves out %v", skipped)
@@ -165,5 +163,66 @@ func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 	}
 	if lost := died.Sub(moved); lost > 500*time.Millisecond {
 		bug.Errorf("the recording lacks the pictures of the last %v before the fault", lost)
+	}
+}
+
+// The mixers that hold a backlog restart while a third has the room. They are back, with their spools, long before the stores.
+//
+//e2e:cores 3
+func TestABacklogOutlivesTheRestartOfBothOfItsMixers(t *testing.T) {
+	c, id, _ := showOnMixers(t, 3)
+	stores := c.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	time.Sleep(12 * time.Second)
+	holders := slices.DeleteFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
+		files, _ := os.ReadDir(filepath.Join(n.dir, "spool"))
+		return len(files) == 0
+	})
+	stopNodes(holders...)
+	time.Sleep(2 * time.Second)
+	startNodes(holders...)
+	eventually(t, "the mixers to be up", func() bool { return len(linesOfLog(holders[0], "msg=up"))+len(linesOfLog(holders[1], "msg=up")) == 4 })
+	time.Sleep(4 * time.Second)
+	startNodes(stores...)
+	time.Sleep(5 * time.Second)
+	c.expectWhole(id)
+}
+
+// The only mixer is asked to stop in an outage of the stores, and mixes on until another has been started.
+//
+//e2e:cores 2
+func TestAMixerThatWaitsForASuccessorHandsOverWithoutAHole(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	stores := c.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	time.Sleep(6 * time.Second)
+	check(mixer.cmd.Process.Signal(syscall.SIGTERM))
+	time.Sleep(2 * time.Second)
+	c.add(ledger.Mixer).start()
+	<-mixer.exited
+	exited := time.Now()
+	eventually(t, "the room to move", func() bool { return must(c.operator.Room(t.Context(), id)).Mixer != mixer.name })
+	t.Logf("the room moved %v after its mixer had left", time.Since(exited))
+	time.Sleep(4 * time.Second)
+	startNodes(stores...)
+	time.Sleep(4 * time.Second)
+	c.expectWhole(id)
+
+	var reader synthetic.Reader
+	last := map[int]time.Time{}
+	for _, segment := range c.announced(id) {
+		for _, data := range synthetic.Split(segment) {
+			for _, frame := range must(reader.Read(data)).Frames {
+				for _, input := range frame.Inputs {
+					if input.Held {
+						continue
+					}
+					if before, seen := last[input.Seat]; seen && frame.At.UTC().Sub(before) > 500*time.Millisecond {
+						t.Errorf("seat %d is missing for %v", input.Seat, frame.At.UTC().Sub(before))
+					}
+					last[input.Seat] = frame.At.UTC()
+				}
+			}
+		}
 	}
 }

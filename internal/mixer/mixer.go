@@ -34,6 +34,9 @@ import (
 const (
 	// round is how often the mixer looks for rooms that are due.
 	round = 25 * time.Millisecond
+	// farewell is how long a mixer that has had to put off stopping stays once it may. Control must first hear that its
+	// backlog has a copy, or it would wait for the mixer to come back.
+	farewell = 1500 * time.Millisecond
 )
 
 // Config is a mixer's own settings.
@@ -126,6 +129,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
 	m.spool = spool.Open(filepath.Join(n.Dir, "spool"), n.Mesh.Mux, n.Mesh.HTTP, m.otherMixers)
+	m.spool.CannotSave = func() bool { return n.Unready() != nil }
 	go m.spool.Run(ctx, n.Ledger)
 	m.publisher = publish.NewService(n.Ledger, m.bucket, m.spool, n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
@@ -138,6 +142,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	announced()
+	var needed time.Time // when we last could not have stopped
 	explain := sync.OnceFunc(func() {
 		n.Log.Warn("mixing on through an outage, as no other mixer can take these rooms yet; a second signal stops at once", "at_most", feed.MaxBacklog)
 	})
@@ -145,10 +150,13 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	defer rounds.Stop()
 	for !m.drained() {
 		if <-rounds.C; asked.Err() != nil {
-			if errors.Is(context.Cause(asked), node.ErrRestart) || !m.indispensable() {
+			if m.indispensable() {
+				explain()
+				needed = time.Now()
+			}
+			if errors.Is(context.Cause(asked), node.ErrRestart) || time.Since(needed) > farewell {
 				return asked.Err()
 			}
-			explain()
 		}
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
@@ -319,6 +327,8 @@ func (m *mixer) hearOutcomes() {
 		p := m.posts[o.Room]
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
+		case o.Kind == publish.Searching:
+			p.bufferAt = min(p.bufferAt, m.node.Clock.Now())
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if m.retire(p); p.leaving {
 				delete(m.posts, p.id)

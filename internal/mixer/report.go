@@ -50,6 +50,7 @@ func (m *mixer) report() {
 	var syntheticRooms, realRooms majority
 	for _, p := range m.posts {
 		if !p.claimed || p.over {
+			r.Backlog = r.Backlog || !p.over && p.bufferAt == 0 // It keeps packets that the relays do not.
 			continue
 		}
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)

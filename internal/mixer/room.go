@@ -44,6 +44,8 @@ type Room struct {
 	heldTo clock.Time
 	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
 	bufferedFrom clock.Time
+	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered is left out.
+	jumpTo clock.Time
 
 	turn turn
 }
@@ -105,6 +107,9 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
+		if t.jumped >= o.Head.Next {
+			r.heldTo = 0 // What we hold begins after the jump, which must be made again.
+		}
 		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
 		t.committed, t.next = o.Head.Next-feed.Part(o.Pending), o.Head.Next
 		t.origin = now.Add(-r.phase())
@@ -113,6 +118,8 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		}
 		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
 			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
+		} else if r.start(t.next) < r.bufferedFrom {
+			r.jumpTo = r.bufferedFrom.Add(longestFill)
 		}
 		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)
@@ -198,7 +205,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 		skip = r.astray(now)
 	}
 	if skip != 0 {
-		t.origin, t.jumped = t.origin.Add(skip), t.next
+		t.origin, t.jumped, r.heldTo = t.origin.Add(skip), t.next, now
 		r.aligner.Jump()
 	}
 	if skip != 0 || t.next == 0 {
@@ -218,6 +225,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 // astray returns how far the next segment must move to be in the present. That is whole
 // segments, so the room keeps its phase, and no more than it must for the first part to be due.
 func (r *Room) astray(now clock.Time) time.Duration {
+	if r.jumpTo.Sub(r.start(r.turn.next)) > longestFill/2 {
+		now = min(now, max(r.jumpTo, now.Add(-feed.MaxBacklog)))
+	}
 	behind := now.Sub(r.start(r.turn.next + 1).Add(Deadline))
 	if behind < 0 {
 		behind -= feed.SegmentDuration

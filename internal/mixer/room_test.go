@@ -273,6 +273,28 @@ func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
 	}
 }
 
+func TestAJumpLeavesOutNothingThatWasBufferedWhileTheClaimWaited(t *testing.T) {
+	s := started(t)
+	s.wait(20 * time.Second)
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.room.Buffer(s.now)
+	for _, run := range s.history[len(s.history)-40:] {
+		s.room.Receive(run)
+	}
+	s.wait(20 * time.Second)
+	s.refuse() // The claim is answered.
+	s.cut()
+	s.refuse() // The jump is refused, and made again.
+	s.cut()
+	got := strings.Join(s.commit(), "\n")
+	for picture := 106; picture < 200; picture++ {
+		if !strings.Contains(got, fmt.Sprintf("[%d %[1]d]", picture)) || len(s.head.Anchors) != 2 {
+			t.Fatalf("the feed has %d anchors, or lacks picture %d:\n%s", len(s.head.Anchors), picture, got)
+		}
+	}
+}
+
 func TestALongerOutageKeepsItsBeginningAndCostsOneSkip(t *testing.T) {
 	s := started(t)
 	s.standStill(time.Minute)

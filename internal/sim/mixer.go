@@ -182,7 +182,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 
 func (m *mixerNode) hear(o publish.Outcome) {
 	p := m.assignment(o.Room)
-	if p == nil || p.placement.Mixer.Epoch != o.Epoch {
+	if p == nil || p.placement.Mixer.Epoch != o.Epoch || o.Kind == publish.Searching {
 		return
 	}
 	if o.Kind == publish.Resume {

@@ -16,7 +16,7 @@ type spool struct{ *mixerNode }
 
 func (s spool) Put(copies []publish.Copy) { s.cell.copies = append(s.cell.copies, copies...) }
 
-func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) []publish.Copy {
+func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) ([]publish.Copy, time.Duration) {
 	c := s.cell
 	return slices.DeleteFunc(slices.Clone(c.copies), func(offered publish.Copy) bool {
 		first, wanted := from[offered.Room]
@@ -28,5 +28,5 @@ func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duratio
 			k.offeredTo = append(k.offeredTo, p.placement.Mixer.Epoch)
 		}
 		return false
-	})
+	}), 0
 }

@@ -13,9 +13,12 @@ Control no longer waits 4 s for a silent mixer whose backlog has a copy, since t
 A spool on the mixer's own disk alone would not outlive its machine. The stores cannot hold the copies, as they may be what is down. A longer buffer in the relay would
 have every successor mix 40 s again, and holds nothing of a speaker who has left.
 
-**What is left.** Time with no mixer at all, as when one dies while control is down, is kept only as far as the relay can replay it: 4 s. The copies are lost if both their mixers are away when the room is claimed.
+A second tester of the feed found three faults in this. A full backlog that was adopted never drained, because the publisher asked to be woken before it knew that it had to. A mixer that had put off stopping left
+before control had heard of its copies, and so cost 1.5 s; it now stays for that long. And a restart of both holders threw the copies away, as a third mixer asked only once. That one now waits for them while it keeps the room's packets.
 
-**Cost.** In an outage a mixer writes its feeds to its disk, and sends them to another. A takeover of a feed that is over 2 s behind waits up to 250 ms for a mixer that does not answer, or 2 s if it is over 3 s behind and that mixer is not down.
+**What is left.** Time with no mixer at all, as when one dies while control is down, is kept only as far as the relay can replay it: 4 s. The copies are lost if both their mixers stay away for 5 s after the room is claimed, or for 30 s while the stores are out.
+
+**Cost.** In an outage a mixer writes its feeds to its disk, and sends them to another. A takeover of a feed that is over 2 s behind waits up to 250 ms for a mixer that does not answer, or 2 s if it is over 3 s behind and that mixer is not down. With two mixers away, a feed that is over 4.5 s behind waits 5 s more.
 SIGTERM can take up to 40 s in an outage. Speed was not measured.
 
 **Test.** `TestABacklogOutlives...` and `TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl` in e2e, `copies_test.go` in the publisher, and the spool's own. The simulation has a spool too, and lets a head

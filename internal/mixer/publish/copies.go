@@ -26,6 +26,8 @@ const (
 	copyFrom = 3
 	// copyInterval is how long a part may wait for its copy.
 	copyInterval = 250 * time.Millisecond
+	// beyondReplay is the age of a head from which the relay may not be able to fill in, so that copies are worth waiting for.
+	beyondReplay = 3 * time.Second
 )
 
 // A Copy is a part that awaits its commit, as a spool keeps it.
@@ -44,8 +46,9 @@ type Spool interface {
 	// Put keeps copies until their rooms' heads have passed them. It takes over none of their memory.
 	Put(copies []Copy)
 	// Get returns the copies that any mixer has of some rooms, each from a number on. It waits for
-	// up to patience for a mixer that should answer and does not.
-	Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) []Copy
+	// up to patience for a mixer that should answer and does not. If copies may be on mixers that
+	// are away, hope is for how long after a room's claim it is worth asking again.
+	Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []Copy, hope time.Duration)
 }
 
 // UseSpool has the publisher copy its backlogs to s, and look there for those of the rooms that it claims.
@@ -98,17 +101,19 @@ func (j *copyJob) Run(context.Context, ledger.KV, bucket.Bucket) error {
 
 func (j *copyJob) finish(p *Publisher, _ clock.Time) { p.copying = false }
 
-// mayHaveCopies reports whether a room that has just been claimed is far enough behind for its last mixer to have
-// made copies, and how long to wait for a mixer that may hold them. That is hardly at all if the relay can fill in.
-func (f *feedState) mayHaveCopies(now clock.Time) (patience time.Duration, may bool) {
-	behind := now.Sub(f.head.End())
-	switch {
-	case f.head.Epoch != f.bid.Epoch || f.head.Ended || f.bid.Epoch == 1 || behind < feed.Replayable:
-		return 0, false
-	case behind < 3*feed.Replayable/2:
-		return 0, true
+// behind returns how old the room's head was when we claimed it.
+func (f *feedState) behind() time.Duration { return f.claimedAt.Sub(f.head.End()) }
+
+// lookForCopies reports whether a room that has just been claimed is far enough behind for its last mixer to have made copies.
+// It is then resumed by an adoptJob.
+func (p *Publisher) lookForCopies(f *feedState, now clock.Time) bool {
+	if f.claimedAt = now; p.spool == nil || f.head.Epoch != f.bid.Epoch || f.head.Ended || f.bid.Epoch == 1 || f.behind() < feed.Replayable {
+		return false
 	}
-	return feed.Replayable, true
+	if p.searching = append(p.searching, f); f.behind() >= beyondReplay {
+		p.tell(f, Outcome{Kind: Searching})
+	}
+	return true
 }
 
 // An adoptJob fetches the copies of rooms that have been claimed and not yet resumed.
@@ -119,31 +124,40 @@ type adoptJob struct {
 	patience time.Duration
 
 	copies []Copy
+	hope   time.Duration
 }
 
-// lookForCopies puts a room into the next adoptJob, and reports false if it can resume without one.
-func (p *Publisher) lookForCopies(f *feedState, now clock.Time) bool {
-	patience, may := f.mayHaveCopies(now)
-	if !may || p.spool == nil {
-		return false
+// search returns the next adoptJob, or nil if none is due.
+func (p *Publisher) search(now clock.Time) Job {
+	j := &adoptJob{spool: p.spool}
+	p.searching = slices.DeleteFunc(p.searching, func(f *feedState) bool {
+		if wait := f.searchAt.Sub(now); wait > 0 && wait <= copyInterval {
+			return false
+		}
+		j.feeds = append(j.feeds, f)
+		return true
+	})
+	if len(j.feeds) == 0 {
+		return nil
 	}
-	if p.adopting == nil {
-		p.adopting = &adoptJob{spool: p.spool, from: map[room.ID]feed.Part{}}
+	j.from = map[room.ID]feed.Part{}
+	for _, f := range j.feeds {
+		if j.from[f.bid.Room] = f.head.Next; f.behind() >= beyondReplay {
+			j.patience = feed.Replayable
+		}
 	}
-	j := p.adopting
-	j.feeds, j.from[f.bid.Room], j.patience = append(j.feeds, f), f.head.Next, max(j.patience, patience)
-	return true
+	return j
 }
 
 func (j *adoptJob) Run(ctx context.Context, _ ledger.KV, _ bucket.Bucket) error {
-	j.copies = j.spool.Get(ctx, j.from, j.patience)
+	j.copies, j.hope = j.spool.Get(ctx, j.from, j.patience)
 	slices.SortStableFunc(j.copies, func(a, b Copy) int {
 		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Turn, a.Turn))
 	})
 	return nil
 }
 
-func (j *adoptJob) finish(p *Publisher, _ clock.Time) {
+func (j *adoptJob) finish(p *Publisher, now clock.Time) {
 	byRoom := map[room.ID][]Copy{}
 	for _, c := range j.copies {
 		byRoom[c.Room] = append(byRoom[c.Room], c)
@@ -157,6 +171,10 @@ func (j *adoptJob) finish(p *Publisher, _ clock.Time) {
 				c.copied, c.lent = false, true
 				f.parts, f.cleared = append(f.parts, c.Part), max(f.cleared, c.Cleared)
 			}
+		}
+		if len(f.parts) == 0 && f.behind() >= 3*beyondReplay/2 && now.Sub(f.claimedAt).Abs() < j.hope {
+			f.searchAt, p.searching = now.Add(copyInterval), append(p.searching, f)
+			continue
 		}
 		p.counts.Adopted += uint64(len(f.parts))
 		p.enqueue(f)

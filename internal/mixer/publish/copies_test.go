@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,12 +12,18 @@ import (
 )
 
 // A shelf is a spool that all mixers share.
-type shelf struct{ copies []Copy }
+type shelf struct {
+	copies []Copy
+	away   bool
+}
 
 func (s *shelf) Put(copies []Copy) { s.copies = append(s.copies, copies...) }
 
-func (s *shelf) Get(context.Context, map[room.ID]feed.Part, time.Duration) []Copy {
-	return slices.Clone(s.copies)
+func (s *shelf) Get(context.Context, map[room.ID]feed.Part, time.Duration) ([]Copy, time.Duration) {
+	if s.away {
+		return nil, 5 * time.Second
+	}
+	return slices.Clone(s.copies), 0
 }
 
 // inAnOutage returns a mixer that has committed one part of its room, and whose stores are now down.
@@ -50,6 +57,40 @@ func TestABacklogOutlivesOneMixerAfterAnother(t *testing.T) {
 	w.storesDown = false
 	m.want("red committed 7")
 	w.wantFeed("red", "^abcdefg")
+}
+
+func TestASuccessorWaitsAWhileForMixersThatAreAway(t *testing.T) {
+	_, m := inAnOutage(t)
+	m.add("red", "bcde")
+	m.want("")
+	m.spool.(*shelf).away = true
+	patient := m.successor(2)
+	for range 4 {
+		patient.want("")
+	}
+	m.spool.(*shelf).away = false
+	patient.want("red resume 5")
+
+	m.spool.(*shelf).away = true
+	m = m.successor(3)
+	for range 5 {
+		m.want("")
+	}
+	m.want("red resume 1")
+}
+
+// A room whose window is full adds no part, so the publisher is polled only when it asks to be.
+func TestAFullBacklogThatWasAdoptedDrainsByItself(t *testing.T) {
+	w, m := inAnOutage(t)
+	m.add("red", strings.Repeat("b", Window))
+	m.want("")
+	w.storesDown, m = false, m.successor(2)
+	for jobs, wake := m.Poll(w.now); len(jobs) > 0 || wake != 0; jobs, wake = m.Poll(w.now) {
+		if m.run(jobs...); len(jobs) == 0 {
+			w.now = wake
+		}
+	}
+	w.wantFeed("red", "^a"+strings.Repeat("b", Window))
 }
 
 func TestCopiesAreFencedLikeOtherParts(t *testing.T) {

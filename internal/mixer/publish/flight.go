@@ -82,20 +82,15 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
-	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.watchHandovers(now)} {
+	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.search(now), p.watchHandovers(now)} {
 		if job != nil {
 			jobs = append(jobs, job)
 		}
 	}
-	if p.adopting != nil {
-		jobs, p.adopting = append(jobs, p.adopting), nil
-	}
 	p.flights = slices.DeleteFunc(p.flights, (*flight).pointless)
 	p.discountReads(now)
 	p.startDrains(now)
-	if p.gather(now); len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.flights) > 0 {
-		due(now.Add(packInterval))
-	}
+	p.gather(now)
 	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
 		// As in Nagle's algorithm, only a full pack leaves while a commit is unanswered. So a slow ledger gets fewer, larger ones.
 		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) > 0 || !due(p.sealAt)) {
@@ -111,6 +106,10 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 			fl.running = true
 			jobs = append(jobs, fl.job)
 		}
+	}
+	// A room that waits for its turn, a copy or a check may add no part that would have us polled.
+	if len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.searching)+len(p.flights) > 0 {
+		due(now.Add(packInterval))
 	}
 	return jobs, wake
 }

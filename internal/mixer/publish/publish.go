@@ -68,6 +68,8 @@ const (
 	// Deposed says that a later epoch has the room, or that its feed has ended.
 	// The publisher has forgotten it.
 	Deposed
+	// Searching says that the room is ours, but that Resume may be some time in coming. It should keep its packets from now on.
+	Searching
 )
 
 // An Outcome is news for one room.
@@ -107,7 +109,7 @@ type Publisher struct {
 
 	// See copies.go.
 	spool               Spool
-	adopting            *adoptJob // the next to start
+	searching           []*feedState // claimed, and not resumed until we have looked for copies
 	leaving             []*feedState
 	copiedAt, watchedAt clock.Time
 	copying, watching   bool
@@ -140,6 +142,9 @@ type feedState struct {
 	// seats are the latest that the mixer has heard of, as of seatsRev.
 	seats    room.Seats
 	seatsRev int64
+
+	// claimedAt is when the search for its copies began, and searchAt when it may go on.
+	claimedAt, searchAt clock.Time
 
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64

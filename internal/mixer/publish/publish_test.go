@@ -159,6 +159,9 @@ func (m *mixer) settle() string {
 	}
 	var lines []string
 	for _, o := range m.Outcomes() {
+		if o.Kind == Searching {
+			continue
+		}
 		if o.Kind == Resume {
 			m.next[o.Room] = Part{Room: o.Room, Turn: o.Turn, SeatsRev: o.SeatsRev, Number: o.Head.Next}
 		}

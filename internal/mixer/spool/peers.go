@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -29,7 +30,12 @@ const (
 	// maxSendLag is how long a batch may be unsent while the spool still counts as held by another mixer.
 	// A successor can have the relay replay that much more.
 	maxSendLag = time.Second
-	retry      = 100 * time.Millisecond
+	// hopeOfRestart is how long a feed that has a gap in any case is held for mixers that are away. While nothing can
+	// be saved, waiting holds up no viewer, and it is hopeInOutage. The room keeps its packets meanwhile.
+	hopeOfRestart = 5 * time.Second
+	hopeInOutage  = feed.MaxBacklog * 3 / 4
+
+	retry = 100 * time.Millisecond
 )
 
 // Holder returns the name of the other mixer that has all of our batches, but for those of the last moment. It is empty if none does.
@@ -125,8 +131,8 @@ func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request) {
 	s.writeRecords(w, from)
 }
 
-// Get is that of [publish.Spool].
-func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []publish.Copy) {
+// Get is that of [publish.Spool]. Every copy was on two mixers, so there is hope only if two are away.
+func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []publish.Copy, hope time.Duration) {
 	var mu sync.Mutex
 	found := func(c publish.Copy) {
 		mu.Lock()
@@ -134,18 +140,29 @@ func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience ti
 		copies = append(copies, c)
 	}
 	var asking sync.WaitGroup
+	var away atomic.Int32
 	for _, peer := range s.others() {
-		asking.Go(func() { s.getFrom(ctx, peer, from, time.Now().Add(patience), found) })
+		asking.Go(func() {
+			if !s.getFrom(ctx, peer, from, time.Now().Add(patience), found) {
+				away.Add(1)
+			}
+		})
 	}
 	var own bytes.Buffer
 	s.writeRecords(&own, from)
 	_ = readRecords(&own, func(c publish.Copy, _, _ int) { found(c) }) // A damaged file has less to give.
-	asking.Wait()
-	return copies
+	switch asking.Wait(); {
+	case away.Load() < 2:
+		return copies, 0
+	case s.CannotSave != nil && s.CannotSave():
+		return copies, hopeInOutage
+	}
+	return copies, hopeOfRestart
 }
 
-// getFrom asks one mixer, and asks again until a deadline unless it is down. One that is down may only be cut off from control.
-func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]feed.Part, deadline time.Time, found func(publish.Copy)) {
+// getFrom asks one mixer, and asks again until a deadline unless it is down. One that is down may only be cut off
+// from control. It reports whether the mixer answered.
+func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]feed.Part, deadline time.Time, found func(publish.Copy)) bool {
 	question, _ := json.Marshal(from) // It fails only for types that JSON cannot express.
 	for {
 		wait := max(fetch.PeerTimeout/2, time.Until(deadline))
@@ -164,11 +181,11 @@ func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]
 		}
 		stalled.Stop()
 		if cancel(); err == nil || peer.State == ledger.Down {
-			return
+			return err == nil
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retry) {
-			slog.Warn("a mixer that may hold some rooms' backlogs does not answer; going on without", "peer", peer.Name, "err", err)
-			return
+			slog.Warn("a mixer that may hold some rooms' backlogs does not answer", "peer", peer.Name, "err", err)
+			return false
 		}
 	}
 }

@@ -47,6 +47,9 @@ var leaveFree = space.Amount{Bytes: 1 << 30, Inodes: 10_000}
 
 // A Spool is one mixer's. It is safe for concurrent use.
 type Spool struct {
+	// CannotSave may be set before the spool is used. It reports whether the stores are out.
+	CannotSave func() bool
+
 	dir    string
 	client *http.Client
 	others func() []ledger.Node // the other mixers, the best one to hold our copies first

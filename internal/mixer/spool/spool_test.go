@@ -53,7 +53,8 @@ func copiesOf(id room.ID, letters string) (copies []publish.Copy) {
 
 func (m *mixer) letters(t *testing.T, id room.ID, from feed.Part) string {
 	var letters []byte
-	for _, c := range m.Get(t.Context(), map[room.ID]feed.Part{id: from}, 0) {
+	copies, _ := m.Get(t.Context(), map[room.ID]feed.Part{id: from}, 0)
+	for _, c := range copies {
 		letters = append(letters, c.Data...)
 	}
 	slices.Sort(letters)
