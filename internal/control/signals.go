@@ -36,7 +36,8 @@ const (
 // a minimum share of the marking, and thousands of streams would then hold up the ledger's goroutines.
 var plainPing, busyPing = []byte(":\n\n"), fmt.Appendf(nil, "%s%d\n\n", api.BusyPing, busyIntervals)
 
-const busyIntervals = 8
+// busyIntervals is the most with which a client still leaves a node within 5 s of its death.
+const busyIntervals = 3
 
 // signals tells speakers what happens in their rooms.
 //

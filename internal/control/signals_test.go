@@ -1,6 +1,8 @@
 package control
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,7 +10,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -56,4 +61,28 @@ func TestAStreamWhoseRoomHasLeftTheMirrorClosesWithoutAWord(t *testing.T) {
 	if said := strings.ReplaceAll(w.Body.String(), string(plainPing), ""); said != "" {
 		t.Errorf("it said %q", said)
 	}
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// A speaker whose control node has failed must hear of a kick within 5 s.
+func TestAClientLeavesABusyNodeWithinFiveSecondsOfItsDeath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		nodes := roundTripper(func(r *http.Request) (*http.Response, error) {
+			var said io.Reader = strings.NewReader(api.Farewell + "\n")
+			if r.Host == "busy" {
+				silence, w := io.Pipe()
+				context.AfterFunc(r.Context(), func() { w.Close() })
+				said = io.MultiReader(bytes.NewReader(busyPing), silence)
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(said)}, nil
+		})
+		client := api.NewClient([]string{"http://busy", "http://well"}, "token", &http.Client{Transport: nodes}).Via(0)
+		if err := client.Follow(t.Context(), "room", func(api.Signal) {}); err != nil || time.Since(began) > 5*time.Second {
+			t.Errorf("it heard from the other node after %v (%v)", time.Since(began), err)
+		}
+	})
 }
