@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -60,6 +61,22 @@ func TestACopyOfARequestChangesNothingHoweverLateItComes(t *testing.T) {
 	w.Ask(&held)
 	if r, _ := w.Mirror.Room(id); r.Seats.Seat[1].Live() || held.Event != unmute.Event {
 		t.Errorf("the unmute was %+v, its copy was %+v, and the seat is %+v", unmute.Event, held.Event, r.Seats.Seat[1])
+	}
+}
+
+func TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers(t *testing.T) {
+	bug := knownbug.Expect(t, "A request that outlasts 4,096 later changes can happen again")
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	unmute := w.Changing(id, room.Unmute, 2)
+	held := *unmute
+	w.Ask(unmute)
+	for range 2 * ledger.AnswersKept {
+		w.Now = w.Now.Add(time.Second)
+		w.Ask(w.Changing(id, room.Mute, 2))
+	}
+	if w.Ask(&held); held.Event != unmute.Event {
+		bug.Errorf("the unmute was %+v, and its copy %+v", unmute.Event, held.Event)
 	}
 }
 

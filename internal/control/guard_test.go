@@ -1,6 +1,7 @@
 package control
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -38,11 +40,11 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
 	"POST /v1/rooms/{room}/whip":        {goodOffer, "operator host guest"},
 	"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
-	"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker"},
+	"GET /v1/rooms/{room}/whip":         {"", "operator host guest asker in-the-URL"},
 	"DELETE /v1/rooms/{room}/whip":      {"", "operator host guest asker"},
-	"GET /v1/rooms/{room}":              {"", "operator host guest asker"},
-	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker"},
-	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience"},
+	"GET /v1/rooms/{room}":              {"", "operator host guest asker in-the-URL"},
+	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker in-the-URL"},
+	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience viewer"},
 }
 
 // The routes are read from the API's own description, so a new one fails this
@@ -55,11 +57,19 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			continue
 		}
 		f := newFront(t, Config{Admission: "off"})
-		_, elsewhere := f.show(0)
-		for _, name := range strings.Fields("none forged expired stranger audience kicked asker guest host operator") {
+		_, elsewhere := f.cast()
+		for _, name := range strings.Fields("none forged unsigned expired another's-host another's-guest another's-audience in-the-URL " +
+			"audience viewer kicked withdrawn asker guest host operator") {
 			id, credentials := f.cast()
-			credentials["stranger"] = elsewhere[room.Host]
-			res := f.send(strings.NewReplacer("{room}", string(id), "{node}", "mixer-0", "{name}", room.DefaultCell).Replace(route), credentials[name], "", row.body)
+			for _, role := range []string{"host", "guest", "audience"} {
+				credentials["another's-"+role] = elsewhere[role]
+			}
+			request := strings.NewReplacer("{room}", string(id), "{node}", "mixer-0", "{name}", room.DefaultCell).Replace(route)
+			if name == "in-the-URL" {
+				request += "?access_token=" + credentials["operator"]
+			}
+			before := must(f.kv.Do(t.Context(), ledger.Txn{})).Rev
+			res := f.send(request, credentials[name], "", row.body)
 			res.Body.Close()
 			passed, refused := res.StatusCode/100 == 2, res.StatusCode == http.StatusUnauthorized || res.StatusCode == http.StatusForbidden
 			// A conflict comes from behind the guard, where only someone who is waiting for a seat may be told to wait.
@@ -72,6 +82,10 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || route == "POST /v1/cells" && res.StatusCode == api.BadRequest.Status() || route == "DELETE /v1/cells/{name}" && res.StatusCode == api.Unsafe.Status()
 			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
+			}
+			// Only the refusals of an asker, who may yet be accepted, are remembered.
+			if !passed && name != "asker" && must(f.kv.Do(t.Context(), ledger.Txn{})).Rev != before {
+				t.Errorf("%s with the credential %q is refused, and writes to the ledger", route, name)
 			}
 		}
 	}
@@ -96,15 +110,21 @@ func (f *front) cast() (room.ID, map[string]string) {
 	id, tokens := f.show(2)
 	must(f.operator.Change(f.Context(), id, room.Kick, 3))
 	audience := must(f.operator.Token(f.Context(), id, room.Nobody)).Token
+	withdrawn := must(f.operator.Ask(f.Context(), id, "Ben"))
+	must(f.operator.Change(f.Context(), id, room.Leave, withdrawn.Speaker))
+	claims := strings.Split(token.ForOperator(secret, time.Hour), ".")[1]
 	return id, map[string]string{
-		"forged":   token.ForOperator(mesh.Secret("another"), time.Hour),
-		"expired":  token.ForOperator(secret, -time.Minute),
-		"audience": audience,
-		"asker":    must(f.operator.As(audience).Ask(f.Context(), id, "Ann")).Token,
-		"kicked":   tokens[3],
-		"guest":    tokens[2],
-		"host":     tokens[1],
-		"operator": token.ForOperator(secret, time.Hour),
+		"unsigned":  base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + claims + ".",
+		"viewer":    must(f.operator.ViewerToken(f.Context(), id, "ann")).Token,
+		"withdrawn": withdrawn.Token,
+		"forged":    token.ForOperator(mesh.Secret("another"), time.Hour),
+		"expired":   token.ForOperator(secret, -time.Minute),
+		"audience":  audience,
+		"asker":     must(f.operator.As(audience).Ask(f.Context(), id, "Ann")).Token,
+		"kicked":    tokens[3],
+		"guest":     tokens[2],
+		"host":      tokens[1],
+		"operator":  token.ForOperator(secret, time.Hour),
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *server) crowdOf(c client) string {
 	case r.Seats.Admits(c.Speaker):
 		return "guests without a seat"
 	case r.Seats.Knows(c.Speaker):
-		return "askers"
+		return "" // The budgets of asks bound the askers. In a crowd, one viewer's could keep the others from following the room.
 	}
 	return "former guests"
 }

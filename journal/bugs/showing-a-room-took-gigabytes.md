@@ -7,7 +7,7 @@ and another room's feed held for up to 5.7 s.
 
 **Cause.** A read of a room also read and decoded its 500 KB of answers. Each new invitation brought a new burst of requests.
 
-**Fix.** A read takes the seats, the placement and the head. A room's guests without a seat share one rate limit, and so do its askers.
+**Fix.** A read takes the seats, the placement and the head. A room's guests without a seat share one rate limit.
 
 **Cost.** Over 100 requests at once, or 10 a second, from one room's unseated guests at one node get 429.
 

@@ -1,0 +1,32 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
+)
+
+// The speakers of a control node whose link turns bad must leave it before its news is stale.
+//
+//e2e:cores 4
+func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "Speakers on a control node with a bad link can hear of a mute late")
+	path := filepath.Join(t.TempDir(), "report.json")
+	code, output := runLab(t, "run", "../scenarios/extra/late-mute.yaml", "--dir", t.TempDir(), "--report", path)
+	if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
+		t.Skip(output)
+	}
+	if code != 1 {
+		demandPass(t, code, output)
+		return
+	}
+	for name, promise := range readReport(path).Promises {
+		if !promise.OK && strings.Contains("saved numbers content", name) {
+			t.Errorf("%s is broken:\n%s", name, output)
+		} else if !promise.OK {
+			bug.Errorf("%s is broken:\n%s", name, output)
+		}
+	}
+}
