@@ -35,7 +35,7 @@ func (c *cell) awaitOutput(command, pattern string) {
 func (c *cell) awaitDisks(state string, nodes ...*manualNode) {
 	c.t.Helper()
 	for _, n := range nodes {
-		c.awaitOutput("node list", fmt.Sprintf(`%s %s \S+ up \d+ \d+ \d+ \S+ %s: `, n.name, n.role, state))
+		c.awaitOutput("node list", fmt.Sprintf(`%s %s \S+ up \d+ \d+ \S+ %s: `, n.name, n.role, state))
 	}
 }
 

@@ -249,7 +249,7 @@ func (c *conn) earliest(s capture.Stamp) clock.Time {
 	rtt := c.path.least
 	switch {
 	case c.path.samples == 0:
-		rtt = c.secured.Sub(c.greeted)
+		rtt = min(c.secured.Sub(c.greeted), rtc.Patience) // A longer one has waited for a lost flight, or for the peer.
 	case s.Unbounded:
 		rtt = max(c.path.latest, c.path.smooth)
 	}

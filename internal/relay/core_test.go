@@ -765,7 +765,15 @@ func TestADroppedRoomLeavesNothingBehind(t *testing.T) {
 	runtime.KeepAlive(c)
 }
 
+// Allocations are counted for the whole process, the runtime's own goroutines included. The cell does exactly
+// the same each time, so what it allocates is in every count.
 func TestForwardingAllocatesNothing(t *testing.T) {
+	if least := min(allocationsOfForwarding(t), allocationsOfForwarding(t), allocationsOfForwarding(t)); least > 0 {
+		t.Errorf("%v allocations", least)
+	}
+}
+
+func allocationsOfForwarding(t *testing.T) float64 {
 	c, guests := start(t, clean, clean, clean)
 	c.run(2 * replayTime)
 	core, from := c.relays[primary].core, guests[0].active
@@ -785,9 +793,10 @@ func TestForwardingAllocatesNothing(t *testing.T) {
 			payload[0] = nalDelta
 		}
 	})
-	if allocations > 0 || core.counts[countForwarded] < 150 {
-		t.Errorf("%v allocations, for %d packets", allocations, core.counts[countForwarded])
+	if core.counts[countForwarded] < 150 {
+		t.Errorf("only %d packets were forwarded", core.counts[countForwarded])
 	}
+	return allocations
 }
 
 // FuzzSpeaker sends any bytes as they are, and as the RTP and RTCP of a seated speaker.

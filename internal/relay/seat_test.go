@@ -107,7 +107,7 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 		t.Helper()
 		c.run(standbyLife + time.Second)
 		for i, r := range c.relays {
-			if got := r.core.stages[0].shelters(c.now); got != want[i] {
+			if got := r.core.stages[0].shelters(); got != want[i] {
 				t.Errorf("%s, the %s shelters the room: %v", when, relayNames[i], got)
 			}
 		}
@@ -121,4 +121,9 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 	guests[2].connect(primary)
 	guests[2].move(primary)
 	expect("with an encoder", [2]bool{primary: true})
+	guests[2].up.loss = 1
+	c.run(deliveryLife)
+	expect("while the encoder may yet come back", [2]bool{primary: true})
+	c.run(consentLife)
+	expect("once it has gone", [2]bool{})
 }

@@ -159,10 +159,10 @@ func (s *stage) listeners() (n int) {
 
 // shelters reports whether the room has a speaker who may have no other relay: an encoder,
 // or anyone who stays with us although we are only the standby.
-func (s *stage) shelters(now clock.Time) bool {
+func (s *stage) shelters() bool {
 	for i := range s.seats {
 		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
-			if c != nil && c.sendOnly() && now.Sub(c.heard) < deliveryLife {
+			if c != nil && c.sendOnly() {
 				return true
 			}
 		}

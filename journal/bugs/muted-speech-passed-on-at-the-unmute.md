@@ -6,8 +6,8 @@
 
 **Cause.** The relay compared the unmute with its best estimate of the capture time, even where that had no lower bound.
 
-**Fix.** It compares it with the earliest possible capture: the stamp's lower bound, and at least an RTT before the upper one. For a sender that echoes nothing the handshake's length stands for the RTT.
+**Fix.** It compares it with the earliest possible capture: the stamp's lower bound, and at least an RTT before the upper one. For a sender that echoes nothing the handshake's length, up to 1 s, stands for the RTT.
 
-**Cost.** A sender that talks on through an unmute loses up to one downlink delay more. A client must take its keyframe 50 ms after it hears of the unmute, not after the change, so `TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt` now wants that later frame on a long path.
+**Cost.** A sender that talks on through an unmute loses up to one downlink delay more, and an encoder up to its handshake's length. A client must take its keyframe 50 ms after it hears of the unmute, not after the change, so `TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt` now wants that later frame on a long path.
 
 **Test.** `TestNothingSaidWhileMutedIsForwarded` in internal/relay.
