@@ -25,7 +25,7 @@ type Report struct {
 	// to do that is about 1 ms, unless other processes are taking its cores.
 	WakeDelay time.Duration `json:"wake_delay,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
-	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its average room has been sent no
+	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its rooms have been sent no
 	// video, up to 1 s. On a mixer it is parts that are ready to be cut, or how far most rooms have fallen behind for want of CPU, and on a
 	// control node heartbeats. It grows with every moment in a node whose loop is stuck.
 	Lateness time.Duration `json:"lateness,omitempty"`

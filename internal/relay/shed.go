@@ -83,13 +83,15 @@ func (s *stage) shed(now clock.Time) bool {
 	return s.withheld != 0 && now.Sub(s.withheld) > rtc.Patience
 }
 
-// videoLateness returns for how long the rooms' video has been withheld, on average. A room that is shed counts as
-// [rtc.Patience].
-func (c *core) videoLateness(now clock.Time) (sum time.Duration) {
+// videoLateness returns for how long the rooms' video has been withheld: on average, or a third of the longest if that
+// is more. So a loop counts as late once any room has missed its 400 ms. A room that is shed counts as [rtc.Patience].
+func (c *core) videoLateness(now clock.Time) time.Duration {
+	var sum, longest time.Duration
 	for _, s := range c.stages {
 		if s.withheld != 0 {
-			sum += min(now.Sub(s.withheld), rtc.Patience)
+			withheld := min(now.Sub(s.withheld), rtc.Patience)
+			sum, longest = sum+withheld, max(longest, withheld)
 		}
 	}
-	return sum / time.Duration(max(1, len(c.stages)))
+	return max(sum/time.Duration(max(1, len(c.stages))), longest/3)
 }

@@ -7,7 +7,6 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/heartbeat"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -204,7 +203,6 @@ func TestALateLoopSendsNoMoreFEC(t *testing.T) {
 
 // The loop has time for the video of all its rooms but the newest.
 func TestARelayThatShedsVideoSaysThatItIsLate(t *testing.T) {
-	bug := knownbug.Expect(t, "A starved relay may shed video without losing its rooms")
 	const rooms = 20
 	r := newCell(t).relays[primary]
 	for i := range clock.Time(rooms) {
@@ -216,7 +214,7 @@ func TestARelayThatShedsVideoSaysThatItIsLate(t *testing.T) {
 		r.core.step(now)
 	}
 	report := heartbeat.Report{Lateness: maxLateness + r.core.videoLateness(now)}
-	if r.core.stages[rooms-1].shed(now) && !health.Late(ledger.Relay, &report) {
-		bug.Errorf("a room has had no video for 5 s, and the relay's lateness is only %v", report.Lateness)
+	if !health.Late(ledger.Relay, &report) {
+		t.Errorf("a room has had no video for 5 s, and the relay's lateness is only %v", report.Lateness)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	maxDelay = 10 * time.Millisecond
 	// maxLoss is the share of a relay's heartbeats that may be lost. From about there TCP stalls its trunks for seconds.
 	maxLoss = 0.12
-	// maxRelayLateness is where a relay has shed the video of a tenth of its rooms to keep audio flowing.
+	// maxRelayLateness is where a relay withholds some room's video for 300 ms to keep audio flowing.
 	maxRelayLateness = 100 * time.Millisecond
 	// maxWakeDelay is how late an idle node wakes, on average, if another process takes half of every 20 ms.
 	maxWakeDelay = 3 * time.Millisecond
