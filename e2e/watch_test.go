@@ -138,3 +138,25 @@ func TestALiveShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplay
 
 //e2e:cores 3
 func TestAnEndedShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplayInAnOutage(t, true) }
+
+// The edge comes back with an empty cache while the stores are down, so it lists segments that it cannot read yet.
+//
+//e2e:cores 3
+func TestAReplayLeavesNothingOutAfterItsSegmentsFailed(t *testing.T) {
+	c := startManualCell(t)
+	id := c.openShow(1)
+	c.letRun(id, 3)
+	b := openBrowser(t, fmt.Sprintf("%s/watch/%s?replay", c.Edges[0], id))
+	b.until("feed.currentTime > 1")
+	killNodes(c.ofRole(ledger.Edge)...)
+	time.Sleep(10 * time.Second)
+	killNodes(c.ofRole(ledger.Store)...)
+	startNodes(c.ofRole(ledger.Edge)...)
+	time.Sleep(8 * time.Second)
+	startNodes(c.ofRole(ledger.Store)...)
+	went := within(25*time.Second, func() bool { return eval[bool](b, "return feed.currentTime > 22") })
+	held := eval[[][2]float64](b, "return Array.from({length: feed.buffered.length}, (_, i) => [feed.buffered.start(i), feed.buffered.end(i)])")
+	if !went || len(held) > 1 {
+		t.Errorf("the replay is at %.1f s, and has loaded %v", eval[float64](b, "return feed.currentTime"), held)
+	}
+}

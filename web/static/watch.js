@@ -16,6 +16,9 @@ let edge = 0;
 const PATIENCE_MS = 1500;
 const retry = { maxNumRetry: 2 * edges.length, retryDelayMs: 0, maxRetryDelayMs: 0, shouldRetry: (_, tries, __, response) => tries < 2 * edges.length && response?.code !== 404 };
 const patience = { default: { maxTimeToFirstByteMs: PATIENCE_MS, maxLoadTimeMs: 10000, timeoutRetry: retry, errorRetry: retry } };
+// Once a segment's retries are used up, hls.js leaves it out of a feed that is still live. A replay waits for it.
+const forEver = { maxNumRetry: Infinity, retryDelayMs: 50, maxRetryDelayMs: 1000, shouldRetry: (_, __, ___, response) => response?.code !== 404 };
+const persistence = { default: { ...patience.default, timeoutRetry: forEver, errorRetry: forEver } };
 
 // While the browser says that it is offline, hls.js makes no request after one has failed. A machine
 // with no network says so for good, yet reaches a cell on loopback. So only the edges' answers count.
@@ -53,11 +56,12 @@ function play() {
   const hls = new Hls({
     xhrSetup: fromCurrentEdge,
     playlistLoadPolicy: patience,
-    fragLoadPolicy: patience,
+    fragLoadPolicy: replay ? persistence : patience,
     // By default hls.js never wins back the time that a stall cost.
     ...(replay ? { startPosition: 0 } : { maxLiveSyncPlaybackRate: 1.2, liveSyncOnStallIncrease: 0 }),
   });
   let live = false;
+  let failures = 0; // since a segment last came
   let retrying;
 
   // A new player would start a hold-back before the playlist's end, which may be behind what was shown.
@@ -71,8 +75,8 @@ function play() {
   }
 
   hls.on(Hls.Events.FRAG_BUFFERED, () => {
-    if (retrying) sayIfMuted();
-    retrying = undefined;
+    if (failures) sayIfMuted();
+    failures = 0;
   });
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
     live = details.live && !replay;
@@ -84,12 +88,17 @@ function play() {
   });
   hls.on(Hls.Events.LEVEL_UPDATED, () => live && ui.feed.played.length && jumpToLiveIfFarBehind(hls));
   hls.on(Hls.Events.ERROR, (_, error) => {
-    if (!error.fatal) return;
+    const failed = error.type === Hls.ErrorTypes.NETWORK_ERROR;
+    // If a replay's first segment fails, hls.js goes on from the live end.
+    const fatal = error.fatal || (failed && replay && error.frag && !ui.feed.played.length);
+    if (fatal || failed) failures++;
+    if (fatal || failures > retry.maxNumRetry) say("The feed cannot be reached. Trying again…", true);
+    if (!fatal) return;
+    hls.stopLoad();
     if (error.response?.code === 404) {
       hls.destroy();
       return say("There is no such room, or its recording was deleted. Check the link.", true);
     }
-    say("The feed cannot be reached. Trying again…", true);
     clearTimeout(retrying);
     retrying = setTimeout(resume, 1000 + 1000 * Math.random(), error);
   });
