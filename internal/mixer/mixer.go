@@ -304,9 +304,9 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	}
 }
 
-// bufferIfUnclaimed subscribes to a room whose claim an outage of the ledger is holding up.
-func (m *mixer) bufferIfUnclaimed(p *post, now clock.Time) {
-	if p.claimed || p.over || p.bufferAt == 0 || now < p.bufferAt {
+// buffer subscribes to a room that cannot resume yet: an outage of the ledger holds its claim up, or its copies are being looked for.
+func (m *mixer) buffer(p *post) {
+	if p.claimed || p.over || p.bufferAt == 0 {
 		return
 	}
 	p.bufferAt = 0
@@ -328,7 +328,7 @@ func (m *mixer) hearOutcomes() {
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
 		case o.Kind == publish.Searching:
-			p.bufferAt = min(p.bufferAt, m.node.Clock.Now())
+			m.buffer(p)
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if m.retire(p); p.leaving {
 				delete(m.posts, p.id)

@@ -44,7 +44,7 @@ type Room struct {
 	heldTo clock.Time
 	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
 	bufferedFrom clock.Time
-	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered is left out.
+	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered or replayed is left out.
 	jumpTo clock.Time
 
 	turn turn
@@ -119,7 +119,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
 			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
 		} else if r.start(t.next) < r.bufferedFrom {
-			r.jumpTo = r.bufferedFrom.Add(longestFill)
+			r.jumpTo = r.bufferedFrom.Add(longestFill - feed.Replayable)
 		}
 		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)

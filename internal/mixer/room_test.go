@@ -288,7 +288,7 @@ func TestAJumpLeavesOutNothingThatWasBufferedWhileTheClaimWaited(t *testing.T) {
 	s.refuse() // The jump is refused, and made again.
 	s.cut()
 	got := strings.Join(s.commit(), "\n")
-	for picture := 106; picture < 200; picture++ {
+	for picture := 96; picture < 200; picture++ {
 		if !strings.Contains(got, fmt.Sprintf("[%d %[1]d]", picture)) || len(s.head.Anchors) != 2 {
 			t.Fatalf("the feed has %d anchors, or lacks picture %d:\n%s", len(s.head.Anchors), picture, got)
 		}

@@ -48,7 +48,9 @@ func (m *mixer) cutDue() {
 	now := m.node.Clock.Now()
 	m.due, m.orders = m.due[:0], m.orders[:0]
 	for _, p := range m.posts {
-		m.bufferIfUnclaimed(p, now)
+		if now >= p.bufferAt {
+			m.buffer(p)
+		}
 		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
 			m.change(p, func(clock.Time) {})
 		}
