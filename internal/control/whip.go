@@ -21,31 +21,20 @@ import (
 
 const sdpType = "application/sdp"
 
-// claim is the change with which a session takes over the seat that its speaker has. It makes no
-// event, so it is always refused: as seated if it has done so.
-const claim room.Op = "claim"
-
 var errReplaced = errors.New("that WHIP session has ended, and a later connection has the seat")
 
-// checkSession refuses a claim, and the leave of a session that no longer has the seat.
+// checkSession refuses the leave of a session that no longer has the seat.
 func (u *update) checkSession(c room.Change, session uint64) error {
-	switch seat := u.Seats.Find(c.Speaker); {
-	case u.Seats.Ended || !u.Seats.Knows(c.By): // The seats say why.
-	case c.Op == claim && seat >= 0:
-		return room.ErrSeated
-	case c.Op == claim:
-		return room.ErrNotSeated
-	case c.Op == room.Leave && session != 0 && seat >= 0 && u.Tally.Sessions[seat] != session:
+	if seat := u.Seats.Find(c.Speaker); c.Op == room.Leave && session != 0 && seat >= 0 && u.Tally.Sessions[seat] != session {
 		return errReplaced
 	}
 	return nil
 }
 
-// trackSession records who has a seat's connection after r. A session has it from its join, or else from its claim,
-// which comes when it has connected. Any other client that joins under the same token is about to replace it.
+// trackSession gives a seat to the client that joined last, even if its speaker had the seat already:
+// that client is about to replace the connection.
 func (u *update) trackSession(r *Request, a ledger.Answer) {
-	c, seated := r.Change, a.Code == string(api.Seated)
-	if c.Op == room.Join && a.Code == "" || seated && (c.Op == claim || r.Session == 0 && c.By == c.Speaker) {
+	if c := r.Change; c.Op == room.Join && (a.Code == "" || a.Code == string(api.Seated) && c.By == c.Speaker) {
 		u.Tally.Sessions[u.Seats.Find(c.Speaker)] = r.Session
 	}
 }
@@ -115,20 +104,17 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:
-		refusal = e.takeOver(ctx)
-	case joined && slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
-		// The seat stays, for the encoder's next offer or for a copy of this one. So the refusal must not say that nothing happened.
+		refusal = e.resetDevices(ctx)
+	case slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
+		// The session keeps the seat, since a copy of the request may yet connect. So the refusal must not say that nothing happened.
 		refusal = refuse(api.Unavailable, "%s", refusal.Reason)
 	}
 	return answer.SDP, refusal
 }
 
-// takeOver makes the seat the session's, and undoes what an earlier client has said of its devices. An encoder
-// says nothing of its own, so its video would otherwise stay hidden.
-func (e encoder) takeOver(ctx context.Context) *api.Error {
-	if refusal := e.do(ctx, claim, ""); refusal.Code != api.Seated {
-		return refusal
-	}
+// resetDevices undoes what an earlier client in the seat has said of its devices. An encoder says nothing
+// of its own, so its video would otherwise stay hidden.
+func (e encoder) resetDevices(ctx context.Context) *api.Error {
 	r, refusal := e.lookUp(ctx, e.room, nothing)
 	i := r.Seats.Find(e.who)
 	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {

@@ -101,3 +101,15 @@ func TestARefusedWHIPOfferChangesNothing(t *testing.T) {
 		t.Errorf("the room went from version %d to %d", before, after)
 	}
 }
+
+// An encoder that restarts may delete its old session while its new offer is on its way to the relay.
+func TestAnOfferThatMeetsTheEndOfTheOldSessionIsTaken(t *testing.T) {
+	s := newStudio(t)
+	old := s.post(http.StatusCreated, "", goodOffer)
+	s.holdOffer.Store(new(func() error {
+		s.expect(http.StatusConflict, "DELETE "+old, "", "")
+		return nil
+	}))
+	s.post(http.StatusCreated, "", goodOffer)
+	s.expectSeated(true)
+}
