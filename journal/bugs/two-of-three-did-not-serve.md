@@ -20,9 +20,11 @@
 *No later cluster has served.* Each cold start begins a new era of terms.
 
 1. Before its log counts, every member that takes part pledges on its disk to take part in no other start of that era or an earlier one.
-2. A start that lacks a member must begin the very next era after its log's. Whoever has been in a later start therefore refuses it.
+2. A start that lacks a member is refused by whoever has pledged to an era later than its log's.
 3. Two majorities of three may share only the old disk. So a start that lacks a member also needs the pledge of a majority of the stores, and no two such starts follow one era.
    That also keeps apart two starts at once, on either side of a broken link.
+4. The exception is a new try by the very same members. A new era's `voters` are those who took part, and nobody else is promoted until a majority of those vote.
+   So if the earlier try had served, one of them would have its log.
 
 No clock enters either proof. The stores' [vouching](../../docs/ledger.md#stamps) comes after it, as after any cold start.
 
@@ -36,6 +38,7 @@ waits for a witness outside the members. So when two voters stop before either h
 
 ## What went wrong on the way
 
+At first there was no such exception, and a tester of the ledger showed that one interrupted start then left two sound members waiting.
 Pausing members at random in a cold start found two hangs. A member that was admitted, and then paused before it had joined, lost an ID that it went on offering; it now takes a new one.
 And one that joined a cluster just as that was replaced believed the new leader's invitation, which named the same ID; it now compares the cluster too.
 

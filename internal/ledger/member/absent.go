@@ -29,12 +29,20 @@ const votersKey = "voters"
 
 // An electorate holds, by address, every incarnation that may have a vote. One is entered before it
 // is promoted, and is struck off only after its removal is in force.
+//
+// It begins as those who took part in the cold start, with an ID of 0. Until a majority of them
+// vote nobody else may, so that they can always tell between them whether the start came to anything.
 type electorate struct {
 	IDs map[string]uint64 `json:"ids"`
 	// Majority says that every commit from here on reaches a majority of the members.
 	Majority bool `json:"majority,omitempty"`
 
 	rev int64
+}
+
+func (v electorate) admits(addr string) bool {
+	_, tookPart := v.IDs[addr]
+	return tookPart || v.Majority
 }
 
 func (e *etcd) electorate() (electorate, error) {
@@ -75,8 +83,8 @@ func (e *etcd) enfranchise(ctx context.Context, addr string, id uint64) error {
 	if err != nil || v.IDs[addr] == id {
 		return err
 	}
-	if e.roster()[addr].ID != id {
-		return errors.New("it is no longer enrolled")
+	if e.roster()[addr].ID != id || !v.admits(addr) {
+		return errors.New("it is no longer enrolled, or may not vote yet")
 	}
 	v.IDs[addr] = id
 	return e.setElectorate(ctx, &v)
@@ -86,8 +94,8 @@ func (e *etcd) enfranchise(ctx context.Context, addr string, id uint64) error {
 func (e *etcd) narrowed(list ledger.Members) (now, next electorate, due bool) {
 	now, err := e.electorate()
 	next = electorate{IDs: maps.Clone(now.IDs), Majority: now.Majority || e.roster().hasMajority(list)}
-	maps.DeleteFunc(next.IDs, func(_ string, id uint64) bool { return e.IsIDRemoved(id) })
-	return now, next, err == nil && now.rev != 0 && (len(next.IDs) < len(now.IDs) || next.Majority != now.Majority)
+	maps.DeleteFunc(next.IDs, func(_ string, id uint64) bool { return id == 0 || e.IsIDRemoved(id) })
+	return now, next, err == nil && now.rev != 0 && next.Majority && (len(next.IDs) < len(now.IDs) || !now.Majority)
 }
 
 // narrow brings the electorate up to date with the roster.
@@ -131,7 +139,8 @@ func (p poll) accountsFor(v electorate) bool {
 			restarted++
 		}
 	}
-	return v.Majority && unbroken+max(0, restarted-(members-1)/2) > len(v.IDs)-(members+1)/2
+	spare := len(v.IDs) - (members+1)/2 // How many a quorum can do without. A log of format 2 names nobody.
+	return spare >= 0 && unbroken+max(0, restarted-(members-1)/2) > spare
 }
 
 // blocksColdStart reports whether self, which runs but has long had no leader, is all that keeps the
@@ -149,14 +158,27 @@ func (p poll) blocksColdStart(self string, e *etcd) bool {
 	return err == nil && p.answering(r) < quorumOf(r.voters()) && p.accountsFor(v)
 }
 
+// participants returns the members that a cold start counts on for its first majority.
+func (p poll) participants() []string {
+	if len(p.where(status.silent)) == 0 {
+		return p.list.Addrs
+	}
+	return p.where(func(s status) bool { return p.competes(s) && !s.Full && !s.Damaged })
+}
+
+// deserted reports whether those who took part in a cold start can no longer make a majority, while others could.
+func (p poll) deserted(v electorate) bool {
+	present := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) })
+	return count(present, v.admits) < p.list.Majority() && len(present) >= p.list.Majority()
+}
+
 // candidateOfMajority is candidate for a poll that some members have not answered. It returns "" unless a
 // majority have logs and have all been waiting. Whether the freshest will do is known only once it has been read.
 func (p poll) candidateOfMajority(before poll) string {
-	able := p.where(func(s status) bool { return p.competes(s) && !s.Full })
 	hindering := p.where(func(s status) bool {
 		return !s.silent() && !p.foreign(s) && (!s.Waiting || s.Withdrawn == p.fingerprint())
 	})
-	if len(p.where(status.silent)) == 0 || len(able) < p.list.Majority() || len(hindering) > 0 || p.fingerprint() != before.fingerprint() {
+	if len(p.where(status.silent)) == 0 || len(p.participants()) < p.list.Majority() || len(hindering) > 0 || p.fingerprint() != before.fingerprint() {
 		return ""
 	}
 	return p.freshest(p.where(p.competes))

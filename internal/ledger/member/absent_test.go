@@ -96,6 +96,44 @@ func TestAMemberThatIsPausedBetweenItsAdmissionAndItsJoiningComesBack(t *testing
 	c.awaitElectorate(0, 1, 2)
 }
 
+// The third is long dead, and the start of the other two is cut short, again and again.
+func TestAStartWithoutTheThirdThatIsInterruptedIsRepeated(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.addStores()
+	c.kill(2)
+	c.awaitElectorate(0, 1)
+	pledged := func() uint64 { return loadPledges(c.configs[0].Dir).era() + loadPledges(c.configs[1].Dir).era() }
+	confirmed := func() uint64 { return uint64(c.log.count("bootstrapped the ledger")) }
+	restartUntil := func(progress func() uint64) {
+		c.kill(0, 1)
+		before := progress()
+		c.start(0, 1)
+		for end := time.Now().Add(*patience); progress() == before; time.Sleep(200 * time.Microsecond) {
+			if time.Now().After(end) {
+				t.Fatal("the two members do not try again")
+			}
+		}
+	}
+	c.write(10)
+	for _, progress := range []func() uint64{pledged, pledged, confirmed, confirmed, pledged, confirmed} {
+		restartUntil(progress)
+	}
+	c.verify(0, 1)
+
+	t.Log("the one that does not lead dies in a start, and the third returns")
+	restartUntil(confirmed)
+	var starter int
+	c.eventually("one leads", func() bool {
+		starter = slices.IndexFunc(c.configs[:2], func(cfg Config) bool { s, _ := askStatus(c.Context(), c.peers, cfg.Self, ""); return s.Roster != nil })
+		return starter >= 0
+	})
+	c.kill(1 - starter)
+	c.start(2)
+	c.write(10)
+	c.verify(starter, 2)
+}
+
 func TestThreeOfFiveServeAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := newCellOf(t, 5, 5)

@@ -219,8 +219,8 @@ func (c *cell) kill(members ...int) {
 func (c *cell) reap(members ...int) {
 	for _, i := range members {
 		if c.processes[i] != nil {
-			if _ = c.processes[i].Wait(); c.processes[i].ProcessState.ExitCode() == 1 { // Otherwise it reports the signal.
-				c.Errorf("member %d has exited by itself", i)
+			if _ = c.processes[i].Wait(); c.processes[i].ProcessState.String() != "signal: killed" {
+				c.note("member %d: %v", i, c.processes[i].ProcessState)
 			}
 			c.processes[i] = nil
 		}

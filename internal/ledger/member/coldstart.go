@@ -183,8 +183,12 @@ func (m *Member) begin(ctx context.Context, e *etcd, in *incarnation, p poll, ne
 			return err
 		}
 	}
-	alone := electorate{IDs: map[string]uint64{m.cfg.Self: in.id}, rev: found.voters.rev}
-	if err := cmp.Or(e.setElectorate(ctx, &alone), e.raiseDoubt(ctx)); err != nil {
+	first := electorate{IDs: map[string]uint64{}, rev: found.voters.rev}
+	for _, addr := range p.participants() {
+		first.IDs[addr] = 0
+	}
+	first.IDs[m.cfg.Self] = in.id
+	if err := cmp.Or(e.setElectorate(ctx, &first), e.raiseDoubt(ctx)); err != nil {
 		return err
 	}
 	if !m.membersPledge(ctx, p, next, how) {

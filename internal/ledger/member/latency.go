@@ -110,6 +110,12 @@ func (m *Member) measureLatency(ctx context.Context) {
 		m.synced.Store(int64(s.synced))
 		go func() { s.heard.Store(new(m.timeMajority(ctx, in.list, in.etcd.roster()))) }()
 		m.paceTicks(in)
+		if !in.voting() { // There may be no majority to time yet.
+			samples = nil
+			m.latency.Store(&latency{})
+			clock.Sleep(ctx, sampleInterval)
+			continue
+		}
 		clock.Sleep(ctx, sampleInterval-time.Since(start))
 
 		samples = append(samples[max(0, len(samples)+1-latencySamples):], s)

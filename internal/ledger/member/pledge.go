@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"sync"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -18,9 +17,9 @@ import (
 // Each cold start begins an era, whose terms are above those of the eras before it. Before its log
 // counts, every member that takes part pledges to take part in no other start of that era or an earlier one.
 //
-// A start that lacks a member must begin the era that follows its log's. So it is refused by whoever has
-// been in a later one, and no two such starts go on from the same era. Two majorities of the members may
-// have only an old disk in common, so for such a start a majority of the stores pledge too.
+// A start that lacks a member is also refused by whoever has pledged to an era later than its log's, since that
+// may have served. The exception is a new try by the same members: one of them would have that era's log. Two
+// majorities of the members may have only an old disk in common, so for such a start a majority of the stores pledge too.
 
 const (
 	// PledgePath is where a member serves its pledges on its peer port, and a store on its mesh port.
@@ -35,6 +34,14 @@ type pledge struct {
 	Scope string
 	Era   uint64
 	By    uint64 // The incarnation that starts the era.
+	From  uint64 // The last era that the start accounts for.
+	Among uint32 // The CRC of its participants' addresses.
+}
+
+// follows reports whether one who has made the pledge last may make p.
+func (p pledge) follows(last pledge) bool {
+	again := p.Among == last.Among && p.From >= last.From
+	return p == last || p.Scope != last.Scope || p.Era > last.Era && (p.From >= last.Era || again)
 }
 
 func scopeOf(ledger ledger.Identity) string { return fmt.Sprint(ledger.Cell, "/", ledger.Lineage) }
@@ -78,7 +85,7 @@ func (p *pledges) era() uint64 {
 func (p *pledges) give(next pledge, how mode, seal bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.sealed || next != p.last && next.Scope == p.last.Scope && next.Era <= p.last.Era {
+	if p.sealed || !next.follows(p.last) {
 		return errPledged
 	}
 	if how == dryRun {
@@ -113,9 +120,8 @@ func (p *pledges) save() error {
 
 // serve answers a request for a pledge of one scope.
 func (p *pledges) serve(w http.ResponseWriter, r *http.Request, scope string) {
-	era, eraErr := strconv.ParseUint(r.FormValue("era"), 10, 64)
-	by, byErr := strconv.ParseUint(r.FormValue("by"), 10, 64)
-	if eraErr != nil || byErr != nil || r.FormValue("scope") != scope || p.give(pledge{scope, era, by}, mode(r.FormValue("mode")), false) != nil {
+	var next pledge
+	if json.Unmarshal([]byte(r.FormValue("pledge")), &next) != nil || next.Scope != scope || p.give(next, mode(r.FormValue("mode")), false) != nil {
 		w.WriteHeader(http.StatusConflict)
 	}
 }
@@ -129,7 +135,8 @@ func Witness(dir string, stamp func() ledger.Stamp) http.Handler {
 
 // askPledge reports whether the node at a HOST:PORT gives the pledge. to is a member's ID.
 func (m *Member) askPledge(ctx context.Context, hostPort string, to uint64, p pledge, how mode) bool {
-	query := url.Values{"scope": {p.Scope}, "era": {fmt.Sprint(p.Era)}, "by": {fmt.Sprint(p.By)}, "to": {fmt.Sprint(to)}, "mode": {string(how)}}
+	text, _ := json.Marshal(p) // It fails only for types that JSON cannot express.
+	query := url.Values{"pledge": {string(text)}, "to": {fmt.Sprint(to)}, "mode": {string(how)}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+hostPort+PledgePath+"?"+query.Encode(), nil)
 	if err != nil {
 		return false
@@ -169,11 +176,12 @@ func (m *Member) storesPledge(ctx context.Context, found *evidence, next pledge,
 
 // nextPledge returns what a cold start from a log asks of those who take part.
 func (p poll) nextPledge(log position, by uint64) pledge {
-	latest := log.Term / era
-	if len(p.where(status.silent)) == 0 {
-		for _, addr := range p.where(func(s status) bool { return !p.foreign(s) }) {
-			latest = max(latest, p.of[addr].Pledged)
-		}
+	next := pledge{Era: log.Term/era + 1, By: by, From: log.Term / era, Among: crcOf(nil, fmt.Append(nil, p.participants()))}
+	for _, addr := range p.where(func(s status) bool { return !p.foreign(s) }) {
+		next.Era = max(next.Era, p.of[addr].Pledged+1)
 	}
-	return pledge{Era: latest + 1, By: by}
+	if len(p.where(status.silent)) == 0 {
+		next.From = next.Era - 1
+	}
+	return next
 }

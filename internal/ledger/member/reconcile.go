@@ -106,16 +106,20 @@ func (e *etcd) objection(list ledger.Members, s status) string {
 func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (refused map[uint64]string, isolated bool) {
 	r := e.roster()
 	p := m.poll(ctx, list)
+	voters, _, stale := e.narrowed(list)
+	if p.deserted(voters) {
+		return nil, true
+	}
 	actions := map[string]action{}
 	for _, addr := range slices.Concat(list.WithJoining(), slices.Collect(maps.Keys(r))) {
-		if a := p.actionFor(addr, r); a != nothing {
+		if a := p.actionFor(addr, r); a != nothing && (a != promote || voters.admits(addr)) {
 			actions[addr] = a
 		} else if p.lost(addr, r) && m.streams.gone(addr) {
 			actions[addr] = remove
 		}
 	}
 	next, due := p.nextList(r)
-	if _, _, stale := e.narrowed(list); len(actions) == 0 && !due && p.balanced(r) && !stale {
+	if len(actions) == 0 && !due && p.balanced(r) && !stale {
 		return nil, p.isolated(r, nil)
 	}
 	// A leader's database can trail its log, and so lack a mark or a change of the list.

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/report"
+)
+
+// runWithSlowControl runs some rooms through faults, and fails on whatever no fault excuses.
+func runWithSlowControl(t *testing.T, rooms, faults string) report.Report {
+	path := filepath.Join(t.TempDir(), "report.json")
+	code, output := runLab(t, "run", writeScenario(t, `
+seed: 1
+profile: thin
+ramp: 2s
+duration: 35s
+cluster: {control: 3, relay: 3, mixer: 2, store: 3, edge: 2}
+rooms:
+  - name: talk
+    count: `+rooms+`
+    speakers: {3: 1, 4: 1}
+    talking: 0.8
+    link: {loss: 0.01, delay: 40ms, jitter: 10ms}
+    seat_ops: {join: 4, leave: 2, kick: 2, mute: 3, unmute: 16, racing: 0.2}
+    viewers: {total: 30, zipf: 0.5, stay: 10s, arrive_over: 2s}
+faults:`+faults), "--dir", t.TempDir(), "--report", path)
+	if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
+		t.Skip(output)
+	}
+	r := readReport(path)
+	for _, promise := range r.Promises {
+		for _, breach := range promise.Breaches {
+			if breach.NeverExcused {
+				t.Fatalf("%s:\n%s", breach.Clause, output)
+			}
+		}
+	}
+	return r
+}
+
+//e2e:cores 3
+func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "While the ledger needs a slow disk, changes and first pictures are late")
+	r := runWithSlowControl(t, "6", `
+  - {at: 2s, do: slow_disk, node: "control:leader", by: 200ms, for: 30s}
+  - {at: 10s, do: kill, node: "control:leader", for: 15s}
+`)
+	if t.Logf("announcements were up to %.0f ms apart, and a picture held for %.0f ms", r.AnnounceGapMax, r.HoldMax); r.Valid && r.HoldMax > 3000 {
+		t.Error("a picture held for over 3 s")
+	}
+	for _, promise := range r.Promises {
+		for _, breach := range promise.Breaches {
+			bug.Errorf("%d times, it was not so that %s", breach.Count, breach.Clause)
+		}
+	}
+}
+
+//e2e:cores 3
+func TestStarvedControlNodesAnnounceEvery3s(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "With all control nodes starved, feeds may hold for longer than 3 s")
+	r := runWithSlowControl(t, "40", `
+  - {at: 8s, do: starve, node: ["control:0", "control:1", "control:2"], share: 0.95, for: 15s}
+`)
+	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.AnnounceGapMax > 3000 {
+		bug.Errorf("announcements were up to %.0f ms apart", r.AnnounceGapMax)
+	}
+}
