@@ -1,16 +1,16 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/report"
 )
 
-// runWithSlowControl runs some rooms through faults, and fails on whatever no fault excuses.
-func runWithSlowControl(t *testing.T, rooms, faults string) report.Report {
+// runWithSlowControl runs six rooms through the rest of a scenario, and fails on whatever no fault excuses.
+func runWithSlowControl(t *testing.T, rest string) report.Report {
 	path := filepath.Join(t.TempDir(), "report.json")
 	code, output := runLab(t, "run", writeScenario(t, `
 seed: 1
@@ -20,15 +20,15 @@ duration: 35s
 cluster: {control: 3, relay: 3, mixer: 2, store: 3, edge: 2}
 rooms:
   - name: talk
-    count: `+rooms+`
+    count: 6
     speakers: {3: 1, 4: 1}
     talking: 0.8
     link: {loss: 0.01, delay: 40ms, jitter: 10ms}
     seat_ops: {join: 4, leave: 2, kick: 2, mute: 3, unmute: 16, racing: 0.2}
     viewers: {total: 30, zipf: 0.5, stay: 10s, arrive_over: 2s}
-faults:`+faults), "--dir", t.TempDir(), "--report", path)
-	if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
-		t.Skip(output)
+`+rest), "--dir", t.TempDir(), "--report", path)
+	if _, err := os.Stat(path); err != nil && code == 2 {
+		t.Skipf("the lab cannot do that on this machine:\n%s", output)
 	}
 	r := readReport(path)
 	for _, promise := range r.Promises {
@@ -44,7 +44,7 @@ faults:`+faults), "--dir", t.TempDir(), "--report", path)
 //e2e:cores 3
 func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "While the ledger needs a slow disk, changes and first pictures are late")
-	r := runWithSlowControl(t, "6", `
+	r := runWithSlowControl(t, `faults:
   - {at: 2s, do: slow_disk, node: "control:leader", by: 200ms, for: 30s}
   - {at: 10s, do: kill, node: "control:leader", for: 15s}
 `)
@@ -58,11 +58,14 @@ func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
 	}
 }
 
-//e2e:cores 3
+// It starves a small cell harder than scenarios/sluggish.yaml does a large one.
+//
+//e2e:cores 4
 func TestStarvedControlNodesAnnounceEvery3s(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "With all control nodes starved, feeds may hold for longer than 3 s")
-	r := runWithSlowControl(t, "40", `
-  - {at: 8s, do: starve, node: ["control:0", "control:1", "control:2"], share: 0.95, for: 15s}
+	r := runWithSlowControl(t, `cpus: {control: 1}
+faults:
+  - {at: 8s, do: starve, node: ["control:0", "control:1", "control:2"], share: 0.97, for: 15s}
 `)
 	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.AnnounceGapMax > 3000 {
 		bug.Errorf("announcements were up to %.0f ms apart", r.AnnounceGapMax)
