@@ -10,7 +10,7 @@
 
 *The freshest log has all that its own etcd cluster committed.*
 
-1. The leader removes a member that has gone: at once if its port is closed, after 5 s if it is silent, and only if no other voter reaches it.
+1. The leader removes a member that has gone: at once if its port is closed, after 5 s if it is silent, and only if no other voter reaches it and the cell has stores.
 2. The key `voters` names every incarnation that may vote. One is entered before its promotion. It is struck off only after its removal has been applied and a further entry
    has been committed, so that it can no longer be elected under the old configuration.
 3. Take the first committed entry that the freshest log lacks. Everything committed before it is in that log, so the voters who committed it are in that log's `voters`.
@@ -39,6 +39,7 @@ waits for a witness outside the members. So when two voters stop before either h
 ## What went wrong on the way
 
 At first there was no such exception, and a tester of the ledger showed that one interrupted start then left two sound members waiting.
+The same tester found that one slow disk failed every start by all three, whose pledge now waits a second for it and no longer.
 Pausing members at random in a cold start found two hangs. A member that was admitted, and then paused before it had joined, lost an ID that it went on offering; it now takes a new one.
 And one that joined a cluster just as that was replaced believed the new leader's invitation, which named the same ID; it now compares the cluster too.
 

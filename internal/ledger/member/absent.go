@@ -155,7 +155,7 @@ func (p poll) blocksColdStart(self string, e *etcd) bool {
 	if v.IDs[self] != p.of[self].ID || len(p.where(func(s status) bool { return s.Waiting })) >= majority {
 		return true // It has no vote, or too few others have.
 	}
-	return err == nil && p.answering(r) < quorumOf(r.voters()) && p.accountsFor(v)
+	return err == nil && p.answering(r) < quorumOf(r.voters()) && p.accountsFor(v) && e.hasStores()
 }
 
 // participants returns the members that a cold start counts on for its first majority.
@@ -210,6 +210,13 @@ func (e *etcd) evidence() (*evidence, error) {
 		}
 	}
 	return found, nil
+}
+
+// hasStores reports whether the ledger lists any. Without them no start can do without a member, so none
+// should lose its vote.
+func (e *etcd) hasStores() bool {
+	found, err := e.evidence()
+	return err == nil && len(found.stores) > 0
 }
 
 // errUnproved ends a bootstrap that cannot do without the absent members.

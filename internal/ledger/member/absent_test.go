@@ -1,8 +1,10 @@
 package member
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -80,18 +82,15 @@ func TestASilentMemberLosesItsVoteAndTakesItUpAgain(t *testing.T) {
 func TestAMemberThatIsPausedBetweenItsAdmissionAndItsJoiningComesBack(t *testing.T) {
 	t.Parallel()
 	c := newCell(t)
-	enrolled := func() bool {
-		return slices.ContainsFunc(c.configs[:2], func(cfg Config) bool {
-			s, _ := askStatus(c.Context(), c.peers, cfg.Self, "")
-			return s.Roster[c.configs[2].Self].ID != 0
-		})
-	}
+	c.addStores()
 	c.kill(2)
 	c.awaitElectorate(0, 1)
 	c.start(2)
-	c.eventually("it is admitted", enrolled)
+	c.eventually("it is admitted", func() bool { return c.enrolled(2) })
 	c.signal(syscall.SIGSTOP, 2)
-	c.eventually("it is removed", func() bool { return !enrolled() })
+	c.eventually("it is removed", func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(c.statuses())), func(s status) bool { return len(s.Roster) == 2 })
+	})
 	c.signal(syscall.SIGCONT, 2)
 	c.awaitElectorate(0, 1, 2)
 }
@@ -153,8 +152,8 @@ func TestThreeOfFiveServeAfterARestart(t *testing.T) {
 func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 	t.Parallel()
 	const old, lagging, away = 0, 1, 2
-	for name, trap := range map[string]func(*cell){
-		"the other was paused": func(c *cell) {
+	for name, trap := range map[string]func(*cell, *[3]atomic.Bool){
+		"the other was paused": func(c *cell, _ *[3]atomic.Bool) {
 			rewind := c.backUp(old)
 			c.signal(syscall.SIGSTOP, lagging)
 			c.write(10)
@@ -162,7 +161,7 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 			rewind()
 			c.signal(syscall.SIGCONT, lagging)
 		},
-		"the copy is from when the third had no vote": func(c *cell) {
+		"the copy is from when the third had no vote": func(c *cell, _ *[3]atomic.Bool) {
 			c.kill(away)
 			c.awaitElectorate(old, lagging)
 			rewind := c.backUp(old)
@@ -174,7 +173,7 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 			rewind()
 			c.start(lagging)
 		},
-		"the other has missed a start by the two": func(c *cell) {
+		"the other has missed a start by the two": func(c *cell, _ *[3]atomic.Bool) {
 			c.kill(away)
 			c.awaitElectorate(old, lagging)
 			rewind := c.backUp(old)
@@ -185,13 +184,17 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 			rewind()
 			c.signal(syscall.SIGCONT, lagging)
 		},
-		"the other died in a start by all three": func(c *cell) {
+		"the other died in a start by all three": func(c *cell, down *[3]atomic.Bool) {
 			c.kill(away)
 			c.awaitElectorate(old, lagging)
 			rewind := c.backUp(old)
 			c.kill(old, lagging)
-			c.start(old, lagging, away)
+			down[0].Store(true) // So no two start by themselves.
+			down[1].Store(true)
+			defer down[0].Store(false)
+			defer down[1].Store(false)
 			before := loadPledges(c.configs[lagging].Dir).era()
+			c.start(old, lagging, away)
 			c.eventually("it has pledged itself", func() bool { return loadPledges(c.configs[lagging].Dir).era() > before })
 			c.kill(lagging)
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
@@ -205,10 +208,10 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCell(t)
-			c.addStores()
+			down := c.addStores()
 			c.awaitElectorate(0, 1, 2)
 			c.write(10)
-			trap(c)
+			trap(c, down)
 			c.start(old)
 			c.expectSilence(old)
 			c.expectSilence(old)
@@ -271,10 +274,7 @@ func TestNoAcknowledgedWriteIsLostWhileMembersStayAway(t *testing.T) {
 
 // allVote reports whether the members all serve in one cluster. One that has been paused may not know yet that it has lost its vote.
 func (c *cell) allVote(members []int) bool {
-	of := askAll(c.configs[0].Seeds, func(addr string) status {
-		s, _ := askStatus(c.Context(), c.peers, addr, "")
-		return s
-	})
+	of := c.statuses()
 	for _, leader := range of {
 		if !slices.ContainsFunc(members, func(i int) bool {
 			addr := c.configs[i].Self
@@ -284,4 +284,13 @@ func (c *cell) allVote(members []int) bool {
 		}
 	}
 	return false
+}
+
+func TestAStartByAllDoesNotWaitLongForOneDisk(t *testing.T) {
+	t.Parallel()
+	p := loadPledges(t.TempDir())
+	p.saving.Lock() // As if an fsync hung.
+	if err := p.give(pledge{Era: 2, From: 1}, ifItSaves, false); err != nil || p.era() != 2 {
+		t.Errorf("the pledge gives %v, and the era %d", err, p.era())
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -211,6 +212,18 @@ func (c *cell) signal(sig syscall.Signal, members ...int) {
 	}
 }
 
+// pause returns once all of a member's threads have stopped.
+func (c *cell) pause(i int) {
+	c.signal(syscall.SIGSTOP, i)
+	var status syscall.WaitStatus
+	for {
+		if _, err := syscall.Wait4(c.processes[i].Process.Pid, &status, syscall.WUNTRACED, nil); !errors.Is(err, syscall.EINTR) {
+			c.must(err)
+			return
+		}
+	}
+}
+
 func (c *cell) kill(members ...int) {
 	c.signal(syscall.SIGKILL, members...)
 	c.reap(members...)
@@ -232,11 +245,13 @@ func (c *cell) wipe(i int) { c.must(os.RemoveAll(c.configs[i].Dir)) }
 // backUp copies a member's disk, and returns the function that puts it back.
 func (c *cell) backUp(i int) (rewind func()) {
 	backup := c.TempDir()
-	c.signal(syscall.SIGSTOP, i)
+	c.pause(i)
 	c.must(fs.WalkDir(os.DirFS(c.configs[i].Dir), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil || filepath.Ext(name) == ".tmp":
 			return err
+		case name == "reserve":
+			return fs.SkipDir
 		case d.IsDir():
 			return os.MkdirAll(filepath.Join(backup, name), 0o700)
 		default:
@@ -257,7 +272,11 @@ func copySparsely(from, to string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(to, bytes.TrimRight(data, "\x00"), 0o600); err != nil {
+	used, zeros := data, make([]byte, 4096)
+	for bytes.HasSuffix(used, zeros) {
+		used = used[:len(used)-len(zeros)]
+	}
+	if err := os.WriteFile(to, used, 0o600); err != nil {
 		return err
 	}
 	return os.Truncate(to, int64(len(data)))

@@ -53,15 +53,25 @@ func (c *cell) offsetsOf(text, path string) (offsets []int64) {
 
 // writePrecious writes a value, and waits until it is in every member's database file.
 func (c *cell) writePrecious() {
-	c.write(200)
-	c.eventually("the value is written", func() bool {
-		_, err := c.client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(preciousKey, []byte(preciousValue))}})
-		return err == nil
-	})
-	c.write(200) // Later writes go to other pages.
+	var steps []ledger.Op
+	for i := range 101 { // The others keep later writes off its page.
+		steps = append(steps, ledger.Put(fmt.Sprint("filler/", i), bytes.Repeat([]byte{'.'}, 100)))
+	}
+	steps[len(steps)/2] = ledger.Put(preciousKey, []byte(preciousValue))
+	c.eventually("the value is written", func() bool { _, err := c.client.Do(c.Context(), ledger.Txn{Then: steps}); return err == nil })
+	c.write(10)
 	for i := range c.configs {
 		c.eventually("the value is flushed", func() bool { return len(c.offsetsOf(ackKey(len(c.acked)-1), c.database(i))) > 0 })
 	}
+}
+
+// readPrecious reports whether a client can read the value, which must then be as it was written.
+func (c *cell) readPrecious(client *ledger.Client) bool {
+	res, err := client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(preciousKey)}})
+	if err == nil && string(res.Ops[0].Entry().Value) != preciousValue {
+		c.Fatalf("a member serves %q", res.Ops[0].Entry().Value)
+	}
+	return err == nil
 }
 
 // verifyPrecious checks each member's own copy.
@@ -69,10 +79,8 @@ func (c *cell) verifyPrecious(members ...int) {
 	c.Helper()
 	c.verify(members...)
 	for _, i := range members {
-		res, err := c.dial(c.endpoints[i]).Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(preciousKey)}})
-		if c.must(err); string(res.Ops[0].Entry().Value) != preciousValue {
-			c.Errorf("member %d has %q", i, res.Ops[0].Entry().Value)
-		}
+		client := c.dial(c.endpoints[i])
+		c.eventually("the value is read", func() bool { return c.readPrecious(client) })
 	}
 }
 
@@ -123,11 +131,9 @@ func TestALeaderWhoseDatabaseRotsSendsItToNobodyAndIsMended(t *testing.T) {
 	leader, second, third := c.roles()
 	path := c.database(leader)
 	c.kill(second)
-	c.signal(syscall.SIGSTOP, leader)
 	for _, offset := range c.offsetsOf(preciousValue, path) {
 		c.must(flipBit(path, offset))
 	}
-	c.signal(syscall.SIGCONT, leader)
 	c.start(second)
 	c.verifyPrecious(second, third)
 	c.eventually("the damaged database is gone", func() bool { _, err := os.Stat(path); return err != nil })
@@ -143,13 +149,7 @@ func TestAMemberServesNoValueThatHasRotted(t *testing.T) {
 	for _, offset := range c.offsetsOf(preciousValue, path) {
 		c.must(flipBit(path, offset))
 	}
-	c.eventually("the member is mended", func() bool {
-		res, err := client.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get(preciousKey)}})
-		if err == nil && string(res.Ops[0].Entry().Value) != preciousValue {
-			t.Fatalf("it serves %q", res.Ops[0].Entry().Value)
-		}
-		return err == nil
-	})
+	c.eventually("the member is mended", func() bool { return c.readPrecious(client) })
 }
 
 // Wherever a bit flips, the copy that a cold start makes either fails or has each key's latest record as it was.

@@ -232,12 +232,21 @@ func TestFiveMembersLoseNoAcknowledgedWriteToRandomFaults(t *testing.T) {
 
 // crashWhileJoining restarts a member, and kills it once the leader has admitted it.
 func (c *cell) crashWhileJoining(i int) {
-	folders := func() []string { all, _ := (&disk{dir: c.configs[i].Dir}).folders(); return all }
 	c.kill(i)
-	before := folders()
 	c.start(i)
-	c.eventually("the member is admitted", func() bool { return !slices.Equal(folders(), before) })
+	c.eventually("the member is admitted", func() bool { return c.enrolled(i) })
 	c.kill(i)
+}
+
+// enrolled reports whether a leader has admitted a member's present incarnation.
+func (c *cell) enrolled(i int) bool {
+	p := poll{of: c.statuses()}
+	_, invited := p.invitation(c.configs[i].Self)
+	return invited && !p.of[c.configs[i].Self].silent()
+}
+
+func (c *cell) statuses() map[string]status {
+	return askAll(c.configs[0].Seeds, func(addr string) status { s, _ := askStatus(c.Context(), c.peers, addr, ""); return s })
 }
 
 func TestTwoMembersOfFiveAcknowledgeNothing(t *testing.T) {

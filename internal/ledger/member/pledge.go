@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -52,14 +53,15 @@ type mode string
 const (
 	dryRun    mode = "dry-run"
 	durable   mode = "durable"
-	ifItSaves mode = "if-it-saves" // A start with all members goes on beside a disk that cannot be written.
+	ifItSaves mode = "if-it-saves" // A start with all members goes on beside a disk that is full or slow.
 )
 
 var errPledged = errors.New("it has pledged itself to another start")
 
 // pledges is the last pledge of a member or a store.
 type pledges struct {
-	path string
+	path   string
+	saving sync.Mutex
 
 	mu     sync.Mutex
 	last   pledge
@@ -84,18 +86,25 @@ func (p *pledges) era() uint64 {
 // give makes a pledge. With seal, it is the last until unseal is called.
 func (p *pledges) give(next pledge, how mode, seal bool) error {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.sealed || !next.follows(p.last) {
+	refused := p.sealed || !next.follows(p.last)
+	if !refused && how != dryRun {
+		p.last, p.sealed = next, seal
+	}
+	p.mu.Unlock()
+	switch {
+	case refused:
 		return errPledged
-	}
-	if how == dryRun {
+	case how == dryRun:
 		return nil
+	case how == durable:
+		return p.save()
 	}
-	p.last = next
-	if err := p.save(); err != nil && how == durable {
-		return err
+	saved := make(chan error, 1)
+	go func() { saved <- p.save() }()
+	select {
+	case <-saved:
+	case <-time.After(ledger.MaxElection):
 	}
-	p.sealed = seal
 	return nil
 }
 
@@ -106,7 +115,11 @@ func (p *pledges) unseal() {
 }
 
 func (p *pledges) save() error {
+	p.saving.Lock()
+	defer p.saving.Unlock()
+	p.mu.Lock()
 	text, err := json.Marshal(p.last)
+	p.mu.Unlock()
 	if err != nil {
 		return err
 	}
@@ -135,13 +148,19 @@ func Witness(dir string, stamp func() ledger.Stamp) http.Handler {
 
 // askPledge reports whether the node at a HOST:PORT gives the pledge. to is a member's ID.
 func (m *Member) askPledge(ctx context.Context, hostPort string, to uint64, p pledge, how mode) bool {
+	timeout := answerTTL
+	if how != dryRun {
+		timeout = 2 * connTimeout // It waits for a disk.
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	text, _ := json.Marshal(p) // It fails only for types that JSON cannot express.
 	query := url.Values{"pledge": {string(text)}, "to": {fmt.Sprint(to)}, "mode": {string(how)}}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+hostPort+PledgePath+"?"+query.Encode(), nil)
 	if err != nil {
 		return false
 	}
-	response, err := m.peerClient.Do(request)
+	response, err := m.peerClient.Transport.RoundTrip(request)
 	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }
 
