@@ -99,8 +99,8 @@ func (p *pledges) give(next pledge, how mode, seal bool) error {
 	case how == durable:
 		return p.save()
 	}
-	saved := make(chan error, 1)
-	go func() { saved <- p.save() }()
+	saved := make(chan struct{})
+	go func() { _ = p.save(); close(saved) }()
 	select {
 	case <-saved:
 	case <-time.After(ledger.MaxElection):
