@@ -11,8 +11,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -76,4 +78,44 @@ func TestACellRunsOnAnEtcdOfTheOperatorsOwn(t *testing.T) {
 	if rooms := must(other.operator.Rooms(t.Context())); len(rooms) != 1 {
 		t.Errorf("a cell with another prefix has %d rooms, and not only its demo", len(rooms))
 	}
+}
+
+// planCellOnEtcd is planCell for a cell on an etcd that is not its own. That is the member of another cell's only control node.
+func planCellOnEtcd(t *testing.T) (c *manualCell, etcd *manualNode) {
+	etcd = planCell(t).node("control-0")
+	etcd.join = []string{etcd.addr()}
+	etcd.start()
+	awaitReady(etcd)
+	tls := func(name string) string { return filepath.Join(etcd.dir, "tls", name) }
+	return planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca", tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key")), etcd
+}
+
+// The etcd is restored to a copy that lacks a kick. One control node has been paused since before the copy, and the others start on new folders.
+//
+//e2e:cores 2
+func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.T) {
+	c, etcd := planCellOnEtcd(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	s, paused := c.openAuditedShow(3), c.node("control-2")
+	signalNodes(syscall.SIGSTOP, paused)
+	away := time.Now()
+	backup := backUp(t, etcd)[0]
+	s.kickNext()
+	time.Sleep(time.Until(away.Add(12 * time.Second)))
+
+	killNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return n == paused })...)
+	own := etcd.restartOn(backup)
+	awaitReady(etcd)
+	signalNodes(syscall.SIGCONT, paused)
+	others := append(c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge), c.node("control-0"), c.node("control-1"))
+	wipeNodes(others...)
+	startNodes(others...)
+	s.wantKickHeld(s.id, s.kicked[0])
+	paused.awaitUnready("waits for store-0")
+	startNodes(c.ofRole(ledger.Store)...)
+	others[0].awaitUnready("has gone backward")
+
+	etcd.restartOn(own)
+	s.audit("the restore was undone")
 }

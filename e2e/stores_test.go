@@ -159,13 +159,7 @@ func TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull(t *testing.T) {
 //
 //e2e:cores 2
 func TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly(t *testing.T) {
-	// The etcd is the member of another cell's only control node.
-	etcd := planCell(t).node("control-0")
-	etcd.join = []string{etcd.addr()}
-	etcd.start()
-	awaitReady(etcd)
-	tls := func(name string) string { return filepath.Join(etcd.dir, "tls", name) }
-	c := planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca", tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key"))
+	c, _ := planCellOnEtcd(t)
 	c.node("store-0").flags = []string{"--retention=5m"}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)

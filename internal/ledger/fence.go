@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"kiteline.dev/kiteline/internal/format"
 )
@@ -19,6 +21,10 @@ var errNoIdentity = errors.New("no control node of this format has started the c
 // The transaction was not run.
 var errFenced = errors.New("this member's ledger lacks the node's mark, has a new identity, or is in doubt")
 
+// maxAbsence is how long a node may go without renewing its mark in the operator's etcd, and still trust
+// that. After longer it must ask again, since a backup from that time would hold the mark as well.
+const maxAbsence = 10 * time.Second
+
 // A fence ties a client to one ledger, and to that ledger's later states. Once it is
 // bound, every transaction compares the ledger's identity and the node's mark, and
 // every write renews the mark. So the node can neither read from nor write to a
@@ -29,10 +35,12 @@ type fence struct {
 	// replaced is closed when the operator has given the ledger a new identity.
 	replaced     chan struct{}
 	replacedOnce sync.Once
+	othersStayed func(context.Context) bool // See [Config].
 
 	mu       sync.Mutex
 	stamp    Stamp
-	identity *Compare // It is nil until the fence is bound.
+	identity *Compare  // It is nil until the fence is bound.
+	present  time.Time // when the node was last known to be on a ledger that others vouch for
 }
 
 func (f *fence) state() (stamp Stamp, identity *Compare) {
@@ -79,7 +87,7 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			f.stamp.Identity, f.stamp.Mark, f.identity = found.identity, Mark{key, res.Rev}, &found.unchanged[0]
-			f.stamp.Salts = found.salts
+			f.stamp.Salts, f.present = found.salts, time.Now()
 			return nil
 		}
 	}
@@ -90,6 +98,10 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	stamp, identity := f.state()
 	if identity == nil {
 		return kv.Do(ctx, t)
+	}
+	sent := time.Now()
+	if f.wasAbsent() {
+		return Result{}, errFenced
 	}
 	// etcd sends every nested transaction through its log, even one that only reads.
 	// So a transaction is nested only if it has compares of its own.
@@ -109,7 +121,7 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	case !res.OK:
 		return Result{}, errFenced
 	case writes:
-		f.advance(res.Rev)
+		f.advance(res.Rev, sent)
 	}
 	if res.Ops = res.Ops[:steps]; nested {
 		return res.Ops[0], nil
@@ -117,10 +129,32 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	return res, nil
 }
 
-func (f *fence) advance(rev int64) {
+func (f *fence) advance(rev int64, at time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.stamp.Mark.Rev = max(f.stamp.Mark.Rev, rev)
+	if at.After(f.present) {
+		f.present = at
+	}
+}
+
+func (f *fence) wasAbsent() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.othersStayed != nil && time.Since(f.present) > maxAbsence
+}
+
+// rejoin ends the node's absence. Unless others have stayed on the ledger, it puts that in doubt, if it has not been so since it was inspected.
+func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
+	if found.doubt == nil && !f.othersStayed(ctx) {
+		t := RaiseDoubt()
+		t.If = append(t.If, Absent(doubtKey), NotSince(storageKey, found.rev))
+		if _, err := kv.Do(ctx, t); err != nil {
+			return err
+		}
+	}
+	f.advance(0, time.Now())
+	return nil
 }
 
 // vet returns nil if the node may use a ledger that it has refused before.
@@ -130,6 +164,9 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != stamp.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
+	}
+	if bound != nil && (err == nil || found.doubt != nil && !Refused(err)) && f.wasAbsent() {
+		return cmp.Or(f.rejoin(ctx, kv, found), err)
 	}
 	return err
 }

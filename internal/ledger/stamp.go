@@ -92,6 +92,7 @@ func (s Stamp) Check(ctx context.Context, kv KV) (Identity, error) {
 
 // An inspection is what [Stamp.Check] found in a ledger.
 type inspection struct {
+	rev      int64
 	identity Identity
 	doubt    *Doubt
 	storage  string
@@ -110,6 +111,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 		return inspection{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
 	entry := res.Ops[0].Entry()
+	found.rev = res.Rev
 	if found.identity, err = Decode[Identity](entry); err != nil {
 		return inspection{}, err
 	}

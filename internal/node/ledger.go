@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -73,6 +74,9 @@ func (n *Node) ledgerConfig() ledger.Config {
 	config := ledger.Config{Node: n.Name, Stamp: n.Stamp()}
 	if n.bucket != nil {
 		config.BucketStamps = n.bucket.Stamps
+	}
+	if !n.embedded() {
+		config.OthersStayed = func(ctx context.Context) bool { return n.othersStayed(ctx, n.Mirror.Nodes()) }
 	}
 	return config
 }

@@ -100,7 +100,12 @@ func (n *Node) mustDoubt(ctx context.Context) (bool, error) {
 	if err != nil || first || n.embedded() {
 		return first, err
 	}
-	return !n.renewAt(ctx, union(reachable(nodes), n.Join), 1, 2*ledger.MaxElection), nil
+	return !n.othersStayed(ctx, nodes), nil
+}
+
+// othersStayed reports whether any node can renew its mark. One that is starting, or has been away from the ledger, cannot.
+func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
+	return n.renewAt(ctx, union(reachable(nodes), n.Join), 1, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined
