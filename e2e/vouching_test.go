@@ -92,7 +92,9 @@ func restoreOnS3(t *testing.T, beforeBackup func(store *manualNode), afterRestor
 func TestANodeWithTheWrongS3FlagStaysOut(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(2)
-	for n, flags := range map[*manualNode][]string{c.node("store-0"): nil, c.node("mixer-0"): {"--s3", s3.URL + "/other"}} {
+	for n, flags := range map[*manualNode][]string{
+		c.node("store-0"): nil, c.node("edge-0"): {"--s3", s3.URL + "/other"}, c.node("mixer-0"): {"--s3", startMemoryBucket(t).URL},
+	} {
 		stopNodes(n)
 		n.flags = flags
 		n.start()

@@ -32,6 +32,8 @@ const (
 	objectedKey = "objected"
 	// storageKey holds the [Stamp.Storage] that all of the cell's nodes must have.
 	storageKey = "storage"
+	// bucketStampedKey has no value. It says that a bucket without the cell's stamp is not the cell's.
+	bucketStampedKey = "bucket-stamped"
 )
 
 const (
@@ -68,6 +70,20 @@ func Refused(err error) bool {
 // A ledger with no identity needs none, since it gets both together.
 func RaiseDoubt() Txn {
 	return Txn{If: []Compare{Present(IdentityKey)}, Then: []Op{PutJSON(doubtKey, unheard), deleteAll(vouchersPrefix)}}
+}
+
+// BucketStamped reports whether the cell's bucket has been given its stamp.
+func BucketStamped(ctx context.Context, kv KV) (bool, error) {
+	e, err := read(ctx, kv, bucketStampedKey)
+	return e.Rev != 0, err
+}
+
+// NoteBucketStamped records that it has.
+func NoteBucketStamped(ctx context.Context, kv KV) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{Put(bucketStampedKey, nil)}}); err != nil {
+		return fmt.Errorf("note that the bucket is stamped: %w", err)
+	}
+	return nil
 }
 
 // DropObjection is the step that takes back what a node has said against the ledger.

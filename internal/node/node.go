@@ -224,6 +224,11 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 		return err
 	}
 	go n.Ledger.FollowService(runtime)
+	if n.bucket != nil {
+		if err := n.awaitBucket(ctx); err != nil {
+			return err
+		}
+	}
 	go n.keepStamp(runtime)
 	go n.witnessed.serve(runtime, nil, n.callWitnesses)
 	if n.bucket != nil && n.Role != ledger.Edge {
