@@ -352,7 +352,12 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 	list("Rooms of an older build with no saved head. Their bytes are kept, but their recordings are empty", headless)
 	list("Recordings with parts that no store holds. Those parts are served again if a store comes back with them", holed)
 	list("Packs that are damaged on every store. They may have held the end of a recording, or a deletion", damaged)
-	return len(holed)+len(damaged) > 0
+	root := r.remains.Catalog.Root
+	uncataloged := root != feed.Ref{} && !inv.holds(root.Pack)
+	if uncataloged {
+		fmt.Fprintln(r.out, "The ledger has a catalog of recordings that is not among these packs. Check --store or --s3.")
+	}
+	return len(holed)+len(damaged) > 0 || uncataloged
 }
 
 // writeCatalog saves a new catalog in packs of a new writer, and returns its root.

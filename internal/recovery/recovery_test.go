@@ -597,6 +597,23 @@ func TestALedgerThatIsServingIsHaltedForItsRecoveryAndResumesAfterARefusal(t *te
 	}
 }
 
+// A typo in --s3 names a place with no packs, and all the recordings of the restored ledger are in its catalog.
+func TestARecoveryFromTheWrongPacksChangesNothing(t *testing.T) {
+	c := newCell(t)
+	c.publish("cataloged", "ab.")
+	c.archive()
+	c.replaceLedger(c.backUp())
+	r := c.recovery()
+	r.sources, r.stamps, r.storage, r.remains.Disputed = newCell(t).sources[:1], []ledger.Stamp{{}}, "S3, in typo", true
+	if err := r.run(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot be read") {
+		t.Errorf("got %v", err)
+	}
+	check(c.recovery().run(t.Context()))
+	if got := c.feeds("cataloged"); got != "cataloged=ab" {
+		t.Errorf("recovered %s", got)
+	}
+}
+
 // A replaceableLedger is whatever answers at the control nodes' addresses.
 type replaceableLedger struct{ ledger.KV }
 
