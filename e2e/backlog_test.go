@@ -90,7 +90,7 @@ func TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl(t *testing.T) {
 //e2e:cores 4
 func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.json")
-	code, output := runLab(t, "run", "../scenarios/extra/narrow-mixer.yaml", "--dir", t.TempDir(), "--report", path)
+	code, output := runLabInMemory(t, "run", "../scenarios/extra/narrow-mixer.yaml", "--report", path)
 	// Each time that the link fills, viewers' buffers only just hide it. That is left to runs on a quiet machine.
 	if code == 1 {
 		for key, promise := range readReport(path).Promises {

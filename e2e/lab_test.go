@@ -20,7 +20,18 @@ import (
 // runLab runs kitelab to its end, and returns its exit code and all that it printed.
 func runLab(t *testing.T, args ...string) (code int, output string) {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), kitelab, args...)
+	return runToEnd(t, exec.CommandContext(t.Context(), kitelab, args...))
+}
+
+// runLabInMemory is runLab with the nodes' folders in a tmpfs, for a scenario in which other tests' use of the disk must play no part.
+func runLabInMemory(t *testing.T, args ...string) (code int, output string) {
+	t.Helper()
+	mount := []string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=16g tmpfs "$0" && exec "$@" --dir "$0"`, t.TempDir(), kitelab}
+	return runToEnd(t, exec.CommandContext(t.Context(), "unshare", append(mount, args...)...))
+}
+
+func runToEnd(t *testing.T, cmd *exec.Cmd) (code int, output string) {
+	t.Helper()
 	text, err := cmd.CombinedOutput()
 	if cmd.ProcessState == nil {
 		t.Fatalf("run `make build` first: %v", err)

@@ -12,4 +12,5 @@ Three seeds passed, with no frame missing and no stall; before, two runs of two 
 
 **Cost.** Rooms still go back to such a mixer and leave again, at longer and longer intervals. The run at full size, on 12 cores, was not repeated.
 
-**Test.** `TestAMixerOnANarrowLinkLosesNoSpeech` in e2e, and `TestAMixerIsDegradedForATrunkThatIsDelayedOnlyToIt` in health.
+**Test.** `TestAMixerOnANarrowLinkLosesNoSpeech` in e2e, and `TestAMixerIsDegradedForATrunkThatIsDelayedOnlyToIt` in health. The first judges every promise but `hold` and `live`, which pass only narrowly.
+It failed once beside other tests, on slow answers before its fault began. We took that for the shared disk, and it now keeps its nodes' folders in memory.
