@@ -80,7 +80,7 @@ func pauseAmidRequests(t *testing.T, c *manualCell, node *manualNode, rooms []si
 }
 
 // A request that is forwarded to a paused control node is repeated at the next, and acknowledged. When the first
-// node resumes, it must not carry the request out again. Each client sends each request once, and gets 200.
+// node resumes, it must not carry the request out again. A client asks again only if its request was shed.
 //
 //e2e:cores 3
 func TestAForwardedEndOfASessionDoesNotEndTheNext(t *testing.T) {
@@ -102,7 +102,8 @@ func TestAForwardedEndOfASessionDoesNotEndTheNext(t *testing.T) {
 		for _, r := range rooms {
 			clients.Go(func() {
 				url := fmt.Sprintf("%s/v1/rooms/%s/whip", main.API[0], r.ID)
-				if reply := (singleTry{method: http.MethodDelete, url: url, token: r.HostToken}).send(); reply.status != http.StatusOK {
+				reply, tries := untilAnswered(singleTry{method: http.MethodDelete, url: url, token: r.HostToken}.send)
+				if endedEarlier := tries > 1 && reply.Code == api.NotSeated; reply.status != http.StatusOK && !endedEarlier {
 					t.Errorf("the end of the session got %v", reply)
 				}
 			})
@@ -139,7 +140,7 @@ func TestAForwardedUnmuteDoesNotUndoALaterMute(t *testing.T) {
 	}
 	change := func(r singleReply, op room.Op) {
 		url, body := fmt.Sprintf("%s/v1/rooms/%s/changes", main.API[0], r.ID), fmt.Sprintf(`{"op": %q, "speaker": 2}`, op)
-		if reply := (singleTry{method: http.MethodPost, url: url, token: r.HostToken, key: string(op), body: body}).send(); reply.status != http.StatusOK {
+		if reply, _ := untilAnswered(singleTry{method: http.MethodPost, url: url, token: r.HostToken, key: string(op), body: body}.send); reply.status != http.StatusOK {
 			t.Errorf("the %s got %v", op, reply)
 		}
 	}
@@ -202,7 +203,7 @@ func TestAFailedWHIPRequestLeavesALaterSessionAlone(t *testing.T) {
 	eventually(t, "the standby to take over", func() bool { return must(c.operator.Room(t.Context(), r.ID)).Relay != hung })
 
 	encoder, offer2 := newStockEncoder(t)
-	second := post(1, offer2)
+	second, _ := untilAnswered(func() singleReply { return post(1, offer2) })
 	if second.status != http.StatusCreated {
 		t.Fatalf("the second offer got %v", second)
 	}

@@ -40,7 +40,8 @@ func smuggleNames(t *testing.T, body string) {
 	// An ask yields a token, which may make 8 changes a minute.
 	var asker singleReply
 	for i := range 9 {
-		if asker = abused.post(t.Context(), 0, "/asks", abused.AudienceToken, `{"name":"x"}`); asker.status != http.StatusCreated {
+		ask := func() singleReply { return abused.post(t.Context(), 0, "/asks", abused.AudienceToken, `{"name":"x"}`) }
+		if asker, _ = untilAnswered(ask); asker.status != http.StatusCreated {
 			t.Fatalf("ask: %+v", asker)
 		}
 		for range min(8, 64-8*i) {

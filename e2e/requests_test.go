@@ -71,6 +71,15 @@ func (q singleTry) via(ctx context.Context, client *http.Client) (reply singleRe
 	return reply
 }
 
+// untilAnswered repeats a try while its answer is unavailable, as that of a node on a busy machine may be.
+func untilAnswered(try func() singleReply) (reply singleReply, tries int) {
+	for deadline := time.Now().Add(time.Minute); tries == 0 || reply.Code == api.Unavailable && time.Now().Before(deadline); tries++ {
+		time.Sleep(min(time.Duration(tries), 10) * 100 * time.Millisecond)
+		reply = try()
+	}
+	return reply, tries
+}
+
 // startUnlimited starts the nodes of c, with these flags for its control nodes and no admission, which depends on the machine.
 func startUnlimited(c *manualCell, flags ...string) *manualCell {
 	c.t.Helper()

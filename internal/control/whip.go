@@ -23,10 +23,18 @@ const sdpType = "application/sdp"
 
 var errReplaced = errors.New("that WHIP session has ended, and a later connection has the seat")
 
+// offerRefused is the change that records that the relay has refused a session's offer. It makes no event, so it is always refused.
+const offerRefused room.Op = "offer_refused"
+
 // checkSession refuses the leave of a session that no longer has the seat.
 func (u *update) checkSession(c room.Change, session uint64) error {
-	if seat := u.Seats.Find(c.Speaker); c.Op == room.Leave && session != 0 && seat >= 0 && u.Tally.Sessions[seat] != session {
-		return errReplaced
+	if c.Op == offerRefused {
+		return room.ErrSeated
+	}
+	if seat := u.Seats.Find(c.Speaker); c.Op == room.Leave && session != 0 && seat >= 0 {
+		if s := u.Tally.Sessions[seat]; session != s.Latest && (session != s.Earlier || !s.Refused) {
+			return errReplaced
+		}
 	}
 	return nil
 }
@@ -34,8 +42,21 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 // trackSession gives a seat to the client that joined last, even if its speaker had the seat already:
 // that client is about to replace the connection.
 func (u *update) trackSession(r *Request, a ledger.Answer) {
-	if c := r.Change; c.Op == room.Join && (a.Code == "" || a.Code == string(api.Seated) && c.By == c.Speaker) {
-		u.Tally.Sessions[u.Seats.Find(c.Speaker)] = r.Session
+	c, seat := r.Change, u.Seats.Find(r.Change.Speaker)
+	if seat < 0 {
+		return
+	}
+	switch s := &u.Tally.Sessions[seat]; {
+	case c.Op == offerRefused:
+		s.Refused = s.Refused || s.Latest == r.Session
+	case c.Op != room.Join:
+	case a.Code == "":
+		*s = ledger.Sessions{Latest: r.Session}
+	case a.Code != string(api.Seated) || c.By != c.Speaker:
+	case s.Refused:
+		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Earlier}
+	default:
+		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Latest}
 	}
 }
 
@@ -106,6 +127,7 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	case refusal == nil:
 		refusal = e.resetDevices(ctx)
 	case slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
+		_ = e.do(ctx, offerRefused, "") // If this fails too, the earlier session's seat times out when it has gone.
 		// The session keeps the seat, since a copy of the request may yet connect. So the refusal must not say that nothing happened.
 		refusal = refuse(api.Unavailable, "%s", refusal.Reason)
 	}

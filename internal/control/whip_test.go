@@ -113,3 +113,15 @@ func TestAnOfferThatMeetsTheEndOfTheOldSessionIsTaken(t *testing.T) {
 	s.post(http.StatusCreated, "", goodOffer)
 	s.expectSeated(true)
 }
+
+func TestASessionCanStillLeaveAfterTheRelayHasRefusedLaterOffers(t *testing.T) {
+	s := newStudio(t)
+	replaced, connected := s.post(http.StatusCreated, "", goodOffer), s.post(http.StatusCreated, "", goodOffer)
+	for range 2 {
+		s.holdOffer.Store(new(func() error { return trunk.ErrTooManyOffers }))
+		s.post(http.StatusServiceUnavailable, "", goodOffer)
+	}
+	s.expect(http.StatusConflict, "DELETE "+replaced, "", "")
+	s.expect(http.StatusOK, "DELETE "+connected, "", "")
+	s.expectSeated(false)
+}

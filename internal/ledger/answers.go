@@ -135,9 +135,16 @@ type Tally struct {
 	// Classes has the rate of each class of callers.
 	Classes map[string]Rate `json:"classes,omitempty"`
 	// ExitsUntil is when the guests' own exits would have ended, had they come at the pace that is allowed.
-	ExitsUntil clock.Time `json:"exits_until,omitempty"`
-	// Sessions has the WHIP session of each seat, or 0.
-	Sessions [room.MaxSeats]uint64 `json:"sessions,omitzero"`
+	ExitsUntil clock.Time              `json:"exits_until,omitempty"`
+	Sessions   [room.MaxSeats]Sessions `json:"sessions,omitzero"`
+}
+
+// Sessions are a seat's last two WHIP sessions. Any other client is session 0.
+type Sessions struct {
+	Latest  uint64 `json:"latest,omitempty"`
+	Earlier uint64 `json:"earlier,omitempty"`
+	// Refused says that the relay refused the latest, so the earlier may still be connected.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // A Generation is the one that a side is filling.
