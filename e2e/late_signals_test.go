@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/report"
 )
 
 // The speakers of a control node whose link turns bad must leave it before its news is stale.
@@ -23,7 +25,10 @@ func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
 		return
 	}
 	for name, promise := range readReport(path).Promises {
-		if !promise.OK && strings.Contains("saved numbers content", name) {
+		wrong := slices.ContainsFunc(promise.Breaches, func(b *report.Breach) bool {
+			return strings.Contains(b.Clause, "linearizable") || strings.Contains(b.Clause, "no part that begins")
+		})
+		if wrong || !promise.OK && strings.Contains("saved numbers content", name) {
 			t.Errorf("%s is broken:\n%s", name, output)
 		} else if !promise.OK {
 			bug.Errorf("%s is broken:\n%s", name, output)
