@@ -96,7 +96,7 @@ func stretches(room *roomRecord) (all []stretch) {
 // eachFrame visits each frame of the recording, with its capture time and that of its part's first.
 func eachFrame(room *roomRecord, visit func(opened, at moment, tones uint32)) {
 	for _, s := range room.Segments {
-		for i, tones := range s.Tones {
+		for i, tones := range s.Tones[:s.frames()] {
 			visit(s.Captured+moment(i/secondPart)*partMost, s.Captured+moment(i)*frameLength, tones)
 		}
 	}

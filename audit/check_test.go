@@ -75,6 +75,7 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"apart":   func(_ rec, r room) { r.Segments[3].Joined = false },
 		},
 		"numbers": {
+			"half":        func(_ rec, r room) { r.Segments[4].Half, r.Segments[4].Video[1] = true, 4*90000+48000 },
 			"gap":         func(_ rec, r room) { r.Segments = slices.Delete(r.Segments, 4, 5) },
 			"short sound": func(_ rec, r room) { r.Segments[4].Audio[1]-- },
 			"backward":    func(_ rec, r room) { r.Segments[4].Captured -= second },

@@ -9,8 +9,9 @@ import (
 )
 
 // An alert on a metric that was renamed would never fire, and never complain.
+//
+//e2e:cores 4
 func TestEveryMetricInTheAlertRulesIsExported(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	var exported []byte
 	for i := range c.Nodes {

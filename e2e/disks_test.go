@@ -104,8 +104,9 @@ func (n *manualNode) awaitVoting() {
 }
 
 // One cell goes through each mistake with its control disks, and through its undoing.
+//
+//e2e:cores 4
 func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
-	t.Parallel()
 	s := startManualCell(t).openAuditedShow(5)
 	controls := s.ofRole(ledger.Control)
 	a, b, c := controls[0], controls[1], controls[2]

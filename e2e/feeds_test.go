@@ -20,8 +20,8 @@ func fetchWith(t *testing.T, method, url string, header http.Header) (*http.Resp
 	return res, must(io.ReadAll(res.Body))
 }
 
+//e2e:cores 4
 func TestAnotherCellsEdgeAnswersAsTheRoomsOwnDoes(t *testing.T) {
-	t.Parallel()
 	far, home := startService(t)
 	id := must(home.operator.In(api.OwnCell).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})).ID
 	eventually(t, "the other cell's edge to serve the feed", func() bool {

@@ -109,8 +109,8 @@ func (c *manualCell) wantUnchanged(id room.ID, before [][]byte) {
 	}
 }
 
+//e2e:cores 4
 func TestAnOperatorEmptiesFullStores(t *testing.T) {
-	t.Parallel()
 	for _, tc := range []struct {
 		unit string
 		fill func(smallDisk, int64)
@@ -215,8 +215,8 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 	}
 }
 
+//e2e:cores 4
 func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
-	t.Parallel()
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)
 	disks := onSmallDisks(t, space.Amount{Bytes: 224 << 20, Inodes: 400}, controls)
@@ -297,8 +297,9 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 
 // etcd ends its process when a write fails. Here another program takes all that the member
 // releases, while the ledger is written to until the member's preallocated files run out.
+//
+//e2e:cores 4
 func TestAMemberWhoseWriteFailsComesBackWithoutASupervisor(t *testing.T) {
-	t.Parallel()
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)
 	victim, disk := controls[2], onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 400}, controls[2:])[0]

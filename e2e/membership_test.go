@@ -186,8 +186,8 @@ func TestEveryMemberIsReplacedWhileARoomPlays(t *testing.T) {
 	s.audit("a cold start")
 }
 
+//e2e:cores 4
 func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *testing.T) {
-	t.Parallel()
 	c := planCell(t)
 	retired := c.add(ledger.Store)
 	startNodes(c.nodes...)

@@ -80,8 +80,8 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 	})
 }
 
+//e2e:cores 4
 func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	rotate := func(step string) {
 		if err := mesh.RotateSecret(filepath.Join(c.dir, "secret"), step); err != nil {

@@ -358,8 +358,8 @@ func closeTheTab(t *testing.T, c *cell) {
 	host.seesMoving(2)
 }
 
+//e2e:cores 4
 func TestAnOutageOfTheCellFreesNoSeatAndEndsNoRoom(t *testing.T) {
-	t.Parallel()
 	// Each outage lasts for longer than it takes to notice a silence and to time out.
 	const seatTimeout, roomTimeout, outage = 3 * time.Second, 7 * time.Second, 9 * time.Second
 	c := planCell(t)

@@ -67,8 +67,8 @@ func (c *cell) neighbours(of room.ID) (ids []room.ID) {
 	return ids
 }
 
+//e2e:cores 4
 func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	others := c.neighbours(c.demo)
 	c.letRun(c.demo, 9) // long enough to have index pages
@@ -90,8 +90,8 @@ func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 	}
 }
 
+//e2e:cores 4
 func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	id := c.demo
 	segments := c.end(id)
@@ -109,8 +109,8 @@ func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
 	eventually(t, "the stores to erase it", func() bool { return !c.onDisks([]byte(id)) })
 }
 
+//e2e:cores 4
 func TestARetentionDeletesOnlyWhatHasEnded(t *testing.T) {
-	t.Parallel()
 	c := startCell(t, "store=--retention=10s")
 	live := c.neighbours(c.demo)[0]
 	c.checkRecording(c.demo, c.end(c.demo))

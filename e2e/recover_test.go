@@ -173,8 +173,9 @@ func (c *cell) openWithKey(key string) (answer struct {
 }
 
 // One cell goes through three disasters, and keeps all its earlier recordings through each.
+//
+//e2e:cores 4
 func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
-	t.Parallel()
 	c := startManualCell(t)
 	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
 	wipe := func(nodes ...*manualNode) {

@@ -209,8 +209,8 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	}
 }
 
+//e2e:cores 4
 func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
-	t.Parallel()
 	main := startManualCell(t)
 	ctx := t.Context()
 	old, oldKey := main.openIn("main")

@@ -48,8 +48,9 @@ func filesIn(dir string) map[string]string {
 // The operator restores last night's copy of the control disks under a cell that has
 // gone on since. Every other node must refuse it: those that are running, those that
 // restart, and those that come up on new disks and have no memory of their own.
+//
+//e2e:cores 4
 func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
-	t.Parallel()
 	c := startManualCell(t)
 	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
 	others := c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)
@@ -110,8 +111,9 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 
 // One store's folder is restored together with the control disks, and the other two stores
 // start late. Until they do, no node can know better, so none may serve.
+//
+//e2e:cores 4
 func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
-	t.Parallel()
 	s := startManualCell(t).openAuditedShow(2)
 	stores := s.ofRole(ledger.Store)
 	restored := append(s.ofRole(ledger.Control), stores[0])
@@ -162,8 +164,8 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	s.auditPacks()
 }
 
+//e2e:cores 4
 func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
-	t.Parallel()
 	c := startManualCell(t)
 	id := c.openShow(1)
 	store := c.node("store-0")

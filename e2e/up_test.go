@@ -23,8 +23,8 @@ import (
 
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
+//e2e:cores 4
 func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	first, nodes := c.demo, append(c.Nodes[:0:0], c.Nodes...)
 	segment := download(t, c.file(first, "1.m4s"))
@@ -45,8 +45,8 @@ func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T
 	}
 }
 
+//e2e:cores 4
 func TestANodeThatDiesIsRestarted(t *testing.T) {
-	t.Parallel()
 	c := startCell(t)
 	old := c.pid("edge-0")
 	c.kill("edge-0")
