@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -104,4 +106,57 @@ func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 	main.run("cell remove b --force")
 	main.awaitCells("main active")
 	main.expectKeyRefused(key, api.KeyReused)
+}
+
+//e2e:cores 3
+func TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
+	main := startUnlimited(planCell(t))
+	awaitOpenings(main)
+	paused := main.node("control-2")
+	signalNodes(syscall.SIGSTOP, paused)
+	b := startUnlimited(main.planPeer("b"))
+	b.awaitCells("b active, main active")
+	far, key := b.openIn("b")
+
+	// All of these are sent after the opening was acknowledged, and wait in the node's sockets.
+	var all sync.WaitGroup
+	ask := func(method, path, key, body string, right func(singleReply) bool) {
+		all.Go(func() {
+			r := singleTry{method: method, url: main.API[2] + path, token: main.AdminToken, key: key, body: body}.send()
+			if t.Logf("%s %s: %v", method, path, r); r.Code != api.Unavailable && !right(r) {
+				t.Errorf("room %s is live, and %s %s gets %v", far.ID, method, path, r)
+			}
+		})
+	}
+	same := func(r singleReply) bool { return r.ID == far.ID }
+	ask(http.MethodPost, "/v1/rooms", key, smallRoom, same)
+	ask(http.MethodGet, "/v1/rooms/"+string(far.ID), "", "", same)
+	ask(http.MethodGet, "/v1/rooms?cell=b", "", "", func(r singleReply) bool { return r.status == http.StatusOK })
+	ask(http.MethodGet, "/v1/rooms", "", "", func(r singleReply) bool {
+		return strings.Contains(r.text, string(far.ID)) || strings.Contains(r.text, "unreachable")
+	})
+	time.Sleep(300 * time.Millisecond)
+	signalNodes(syscall.SIGCONT, paused)
+	all.Wait()
+}
+
+// Cell main is whole and has space, so the loss of b's stores must not fail the service's openings.
+//
+//e2e:cores 3
+func TestRoomsOpenWhileAnotherCellsStoresAreDown(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	killNodes(b.ofRole(ledger.Store)[:2]...)
+	time.Sleep(15 * time.Second)
+	var all sync.WaitGroup
+	for range 10 {
+		all.Go(func() {
+			patience, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			_, err := main.operator.CreateRoom(patience, api.NewRoom{Engine: room.Synthetic, Profile: "thin", Speakers: 1})
+			if err != nil {
+				t.Errorf("no room after 20 s: %.120v", err)
+			}
+		})
+	}
+	all.Wait()
 }

@@ -71,7 +71,7 @@ func (s *server) undrainCell(ctx context.Context, in *NamedCell) (*output[api.Ce
 }
 
 func (s *server) setCellState(ctx context.Context, name, verb string, state ledger.CellState) (*output[api.Cell], error) {
-	c, refusal := s.cellNamed(name)
+	c, refusal := s.cellNamed(ctx, name)
 	switch {
 	case refusal != nil:
 		return nil, reply(refusal)
@@ -96,12 +96,12 @@ type cellRemoval struct {
 // removeCell succeeds for a cell that is not there, so that it can be asked again.
 func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.Removal], error) {
 	d := s.cells.Directory()
-	c, refusal := s.cellNamed(in.Name)
+	c, refusal := s.cellNamed(ctx, in.Name)
 	own := c.ID == d.Self
 	switch {
 	case refusal != nil && refusal.Code != api.NotFound:
 	case refusal != nil || c.State == ledger.CellRemoved:
-		return respond(api.Removal{}, api.AsRefusal(s.cells.Confirm(ctx, d)))
+		return respond(api.Removal{}, s.confirm(ctx, d))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
 	case in.Force:

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -70,7 +71,7 @@ func (s *server) destination(ctx huma.Context) (ledger.Cell, *api.Error) {
 			return c, nil
 		}
 	case name != "":
-		return s.cellNamed(name)
+		return s.cellNamed(ctx.Context(), name)
 	case node != "" && s.cells.Several():
 		return s.cellOfNode(node)
 	case ctx.Method() == http.MethodPost && ctx.Operation().Path == "/v1/members" && s.cells.Several():
@@ -79,7 +80,7 @@ func (s *server) destination(ctx huma.Context) (ledger.Cell, *api.Error) {
 	return ledger.Cell{}, nil
 }
 
-func (s *server) cellNamed(name string) (ledger.Cell, *api.Error) {
+func (s *server) cellNamed(ctx context.Context, name string) (ledger.Cell, *api.Error) {
 	d := s.cells.Directory()
 	if name == s.cells.Name() || name == api.OwnCell {
 		return d.Own(), nil
@@ -90,7 +91,16 @@ func (s *server) cellNamed(name string) (ledger.Cell, *api.Error) {
 	if err := s.cells.Standing(); err != nil {
 		return ledger.Cell{}, refuse(api.Unavailable, "%v", err)
 	}
-	return ledger.Cell{}, refuse(api.NotFound, "there is no cell %q; `kiteline cell list` shows them", name)
+	return ledger.Cell{}, cmp.Or(s.confirm(ctx, d), refuse(api.NotFound, "there is no cell %q; `kiteline cell list` shows them", name))
+}
+
+// confirm refuses an answer that rests on d, unless the ledger has the same members now. A node that was paused may be behind.
+func (s *server) confirm(ctx context.Context, d ledger.Directory) *api.Error {
+	now, err := ledger.ReadDirectory(ctx, s.ledger)
+	if err == nil && !slices.EqualFunc(now.Members(), d.Members(), func(a, b ledger.Cell) bool { return a.ID == b.ID }) {
+		return refuse(api.Unavailable, "the service's cells have just changed; ask again")
+	}
+	return api.AsRefusal(err)
 }
 
 // cellOfNode returns the only cell that has a node of that name, or zero if none has.

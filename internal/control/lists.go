@@ -26,10 +26,19 @@ const allOthers = "*"
 // gather returns the answers of all cells to GET path, in order of their names. own gives this cell's.
 // It fails only if no cell answers.
 func gather[T any](ctx context.Context, s *server, in InCell, path string, own func() (T, *api.Error)) (answers []T, _ api.Partial, _ *api.Error) {
-	if in.Cell != "" || forwarded(ctx) || !s.cells.Several() {
+	if in.Cell != "" || forwarded(ctx) {
 		answer, refusal := own()
-		var partial api.Partial
-		if err := s.cells.Standing(); err != nil && in.Cell == "" && !forwarded(ctx) {
+		return []T{answer}, api.Partial{}, refusal
+	}
+	var partial api.Partial
+	d := s.cells.Directory()
+	members := d.Members()
+	if len(members) <= 1 {
+		answer, refusal := own()
+		if refusal == nil {
+			refusal = s.confirm(ctx, d)
+		}
+		if err := s.cells.Standing(); err != nil {
 			partial.Unreachable = []api.UnreachableCell{{Cell: allOthers, Reason: err.Error()}}
 		}
 		return []T{answer}, partial, refusal
@@ -39,14 +48,13 @@ func gather[T any](ctx context.Context, s *server, in InCell, path string, own f
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	members := s.cells.Directory().Members()
 	all, refusals := make([]T, len(members)), make([]*api.Error, len(members))
 	var asking sync.WaitGroup
 	for i, c := range members {
 		asking.Go(func() { all[i], refusals[i] = askCell[T](ctx, s, c, http.MethodGet, path) })
 	}
+	unconfirmed := s.confirm(ctx, d)
 	asking.Wait()
-	var partial api.Partial
 	for i, c := range members {
 		if refusals[i] == nil {
 			answers = append(answers, all[i])
@@ -56,6 +64,9 @@ func gather[T any](ctx context.Context, s *server, in InCell, path string, own f
 	}
 	if len(answers) == 0 {
 		return nil, partial, refusals[0]
+	}
+	if unconfirmed != nil && partial.Unreachable == nil {
+		return nil, partial, unconfirmed
 	}
 	return answers, partial, nil
 }

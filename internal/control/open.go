@@ -28,7 +28,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	var only ledger.Cell
 	if in.Cell != "" {
 		var refusal *api.Error
-		if only, refusal = s.cellNamed(in.Cell); refusal != nil {
+		if only, refusal = s.cellNamed(ctx, in.Cell); refusal != nil {
 			return nil, reply(refusal)
 		}
 	}

@@ -39,8 +39,7 @@ func (s *server) recall(ctx context.Context, id room.ID, refusal *api.Error) *ap
 	if refusal.Code != api.NotFound {
 		return refusal
 	}
-	status, err := s.statusOf(ctx, id)
-	d := s.cells.Directory()
+	status, d, err := s.locate(ctx, id)
 	removed, abandoned := d.RemovedHolder(id)
 	switch role := holder(ctx).Role; {
 	case err != nil:
@@ -80,10 +79,18 @@ func (s *server) statusOf(ctx context.Context, id room.ID) (catalog.Status, erro
 	return statuses[0], nil
 }
 
+// locate is statusOf with the current directory, if the room is unknown here.
+func (s *server) locate(ctx context.Context, id room.ID) (status catalog.Status, d ledger.Directory, err error) {
+	if status, err = s.statusOf(ctx, id); err == nil && status == catalog.Unknown {
+		d, err = ledger.ReadDirectory(ctx, s.ledger)
+	}
+	return status, d, err
+}
+
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
 func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
-	status, err := s.statusOf(ctx, in.Room)
-	if d := s.cells.Directory(); err == nil && status == catalog.Unknown {
+	status, d, err := s.locate(ctx, in.Room)
+	if err == nil && status == catalog.Unknown {
 		if err := d.MayBeElsewhere(in.Room); err != nil {
 			return nil, reply(api.AsRefusal(err))
 		}

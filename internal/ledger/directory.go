@@ -163,7 +163,7 @@ func (d Directory) MayBeElsewhere(id room.ID) error {
 		return fmt.Errorf("room %s is not in cell %s, but may be in cell %s; ask there", id, d.Own().Name, d.Cells[other].Name)
 	case d.Unjoined() && name != d.Own().Name:
 		return fmt.Errorf("cell %s has not joined its service yet, and does not know where room %s is; ask another cell", d.Own().Name, id)
-	case len(d.Cells) > 1 && name != "" && !slices.ContainsFunc(d.Cells, func(c Cell) bool { return c.Name == name }):
+	case len(d.Cells) > 0 && name != "" && !slices.ContainsFunc(d.Cells, func(c Cell) bool { return c.Name == name }):
 		return fmt.Errorf("cell %s has not heard of a cell %s, which may have joined the service just now", d.Own().Name, name)
 	}
 	return nil
@@ -194,6 +194,15 @@ func (d Directory) Merge(records ...Cell) Directory {
 		}
 	}
 	return d
+}
+
+// ReadDirectory returns the ledger's directory, which a watch may have yet to show.
+func ReadDirectory(ctx context.Context, kv KV) (Directory, error) {
+	e, err := read(ctx, kv, directoryKey)
+	if err != nil {
+		return Directory{}, err
+	}
+	return Decode[Directory](e)
 }
 
 // UpdateDirectory replaces the ledger's directory by what change makes of it, and returns the result.

@@ -9,6 +9,6 @@
 **Fix.** The directory says that the cell has yet to join. Before a control node or an edge denies a room, it asks `Directory.MayBeElsewhere`, which also covers an id that names a cell never heard of,
 and an id without a cell that another member may have. Lists name `*` as unreachable. `cell list` and `cell remove` are `unavailable`.
 
-**Cost.** In a service, a mistyped cell in an id gets 503 and no longer 404.
+**Cost.** A mistyped cell in an id gets 503 and no longer 404.
 
 **Test.** `TestACellThatHasNotJoinedDeniesNoRoom`.

@@ -173,17 +173,6 @@ func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) 
 	return c, nil
 }
 
-// Confirm returns an error unless d lists the cells as the ledger does now.
-func (f *Federation) Confirm(ctx context.Context, d ledger.Directory) error {
-	_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(now ledger.Directory) (ledger.Directory, error) {
-		if digestOf(now.Cells) != digestOf(d.Cells) {
-			return now, errMembership
-		}
-		return now, nil
-	})
-	return err
-}
-
 // Amend changes a cell's record, and tells the cells that can be reached before it returns. The others learn of it by polling.
 func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Directory, *ledger.Cell) error) (ledger.Cell, error) {
 	peers := f.view.Load().peers // A cell that removes itself has none afterwards.

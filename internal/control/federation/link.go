@@ -105,6 +105,12 @@ func (p *peer) reachable() bool {
 	})
 }
 
+// takesRooms reports whether the cell is ready, and has space.
+func (p *peer) takesRooms() bool {
+	s, err := p.status()
+	return errors.Is(err, errUnpolled) || err == nil && s.Capacity.RoomsLeft != 0
+}
+
 // A link is the way to one control node. It is a circuit breaker: it fails with a poll or a request,
 // which ends all that waits on it, and works again with the next poll that is answered.
 type link struct {

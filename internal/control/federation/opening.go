@@ -90,10 +90,14 @@ func (f *Federation) find(ctx context.Context, key []byte, proposal ledger.Plan)
 
 var errRemoved error = api.Refusal(api.KeyReused, "that idempotency key was used before, and may have opened a room in a cell that has been removed; use a new one")
 
-// CheckAlone refuses a key that may have opened a room in one of the cells that have left this one alone.
+// CheckAlone refuses a key that may have opened a room in one of the cells that have left this one alone,
+// and any key if the node has missed that another has joined.
 func (f *Federation) CheckAlone(ctx context.Context, key string) error {
-	if len(f.Directory().Cells) <= 1 {
-		return nil
+	switch d, err := ledger.ReadDirectory(ctx, f.config.Ledger); {
+	case err != nil || len(d.Cells) <= 1:
+		return err
+	case len(d.Others()) > 0:
+		return errMembership
 	}
 	found, err := f.find(ctx, []byte(key), ledger.Plan{})
 	if err == nil && !found.Opened && (found.Marked || found.Plan.Cells != nil) {
@@ -144,7 +148,7 @@ func (f *Federation) follow(ctx context.Context, o Opening, plan []string) (api.
 			return api.CreatedRoom{}, errMembership
 		default:
 			created, err := Ask[api.CreatedRoom](ctx, f, p.Cell, o.Request)
-			if api.CodeOf(err) == api.Unavailable && !p.reachable() {
+			if api.CodeOf(err) == api.Unavailable && !p.takesRooms() {
 				err = f.inDoubt(o, p, err)
 			}
 			if api.CodeOf(err) != api.AtCapacity {

@@ -317,6 +317,22 @@ func TestAKeyOutlivesTheCellThatKnewIt(t *testing.T) {
 	}
 }
 
+func TestAKeyThatTheSecondCellMissedOutlivesTheFirst(t *testing.T) {
+	bug := knownbug.Expect(t, "A key can be forgotten with the cell that knew it")
+	s := newTestService(t, 2)
+	s.connect([2]string{"c0", "c1"})
+	s.open(0, "old", "")
+	s.cells["c0"].record.State = ledger.CellRemoved
+	s.connect()
+	second := s.cells["c1"]
+	if _, err := ledger.UpdateDirectory(t.Context(), second.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return second.Directory(), nil }); err != nil {
+		t.Fatal(err)
+	}
+	if second.CheckAlone(t.Context(), "old") == nil {
+		bug.Errorf("the key may open a second room")
+	}
+}
+
 func TestNewKeysOpenRoomsWithoutTheFirstCell(t *testing.T) {
 	bug := knownbug.Expect(t, "New keys wait for a service's first cell")
 	s := grownFromOne(t, "old")
