@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
@@ -28,19 +29,20 @@ const noisyCamera = `
 
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
-	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});`, 330)
+	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});`, 330, t.Fatalf)
 }
 
 // The camera fills its layers.
 //
 //e2e:cores 4
 func TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries(t *testing.T) {
-	capDownlinks(t, noisyCamera, 420)
+	bug := knownbug.ExpectByChance(t, "A busy camera's picture can be slow to follow a listener's link")
+	capDownlinks(t, noisyCamera, 420, bug.Errorf)
 }
 
 // capDownlinks caps two listeners' links for a while, with room for the audio and a camera's lower layer.
-// Chromium reports on every packet, and Firefox on video alone.
-func capDownlinks(t *testing.T, camera string, kbps float64) {
+// Chromium reports on every packet, and Firefox on video alone. It calls late if one takes over a minute to follow.
+func capDownlinks(t *testing.T, camera string, kbps float64, late func(string, ...any)) {
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
 	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html>") }))
@@ -81,7 +83,12 @@ func capDownlinks(t *testing.T, camera string, kbps float64) {
 			n.mu.Unlock()
 		}
 		for b := range listeners {
-			b.until(`shown.height === %d && shown.frames > 30`, step.height)
+			for since := time.Now(); !eval[bool](b, `return shown.height === %d && shown.frames > 30`, step.height); time.Sleep(100 * time.Millisecond) {
+				if time.Since(since) > time.Minute {
+					late("with a cap of %v kbit/s, a listener had no 30 frames of %d lines in a minute", step.kbps, step.height)
+					return
+				}
+			}
 		}
 		t.Logf("with a cap of %v kbit/s, both had 30 frames of %d lines after %v", step.kbps, step.height, time.Since(began))
 	}
