@@ -3,6 +3,11 @@
 One file for each decision: the problem, what we tried, the figures, and what we got wrong. [runs/](runs/README.md) has the
 results of the scenarios.
 
+## Bugs
+
+[bugs/](bugs) has a file for each: how it showed, what caused it, the fix or the attempt, its cost, and the test. [audits/](audits/README.md) has the
+tables of promises that held or broke.
+
 ## The baseline
 
 Commit **`7ce7194`** is the first that passed `steady.yaml`. It already had failover and repair, and sent

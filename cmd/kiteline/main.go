@@ -43,7 +43,7 @@ func main() {
 
 	command := kong.Parse(new(cli),
 		kong.Name("kiteline"),
-		kong.Description("Live rooms whose feed survives the death of any node. Start with 'kiteline up'."),
+		kong.Description("Live rooms whose feed goes on when a node dies. Start with 'kiteline up'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KITELINE"),
 		kong.Configuration(loadConfig),
