@@ -74,6 +74,7 @@ func (c *cell) checkKickHolds(id room.ID, announced int, guest room.Speaker, kic
 		segments = append(segments, half)
 	}
 	var reader synthetic.Reader
+	seen := false
 	for _, part := range synthetic.Split(slices.Concat(segments...)) {
 		frames := must(reader.Read(part)).Frames
 		for _, frame := range frames {
@@ -81,7 +82,11 @@ func (c *cell) checkKickHolds(id room.ID, announced int, guest room.Speaker, kic
 			if late := frames[0].At.UTC().Sub(kicked); present && late >= 0 {
 				c.t.Fatalf("the guest is in a part that starts %v after their kick", late)
 			}
+			seen = seen || present
 		}
+	}
+	if !seen {
+		c.t.Error("the guest is nowhere in the recording")
 	}
 }
 

@@ -159,6 +159,10 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	if out, err := s.recover(); err == nil || !strings.Contains(out, "most of the stores obey") {
 		t.Fatal("one store on a wrong disk is no reason to end every room")
 	}
+	killNodes(stores[0]) // Its objection must not hold up a cold start.
+	killNodes(s.ofRole(ledger.Control)...)
+	startNodes(s.ofRole(ledger.Control)...)
+	awaitReady(s.ofRole(ledger.Control)...)
 	stores[0].restartOn(own[3])
 	awaitReady(s.nodes...)
 	s.auditPacks()

@@ -300,8 +300,10 @@ func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
 func (c *manualCell) snapshot(witness *manualNode) (copies []string) {
 	controls := c.ofRole(ledger.Control)
 	for _, n := range controls { // The reserves would only make the copies slow.
-		check(os.RemoveAll(filepath.Join(n.dir, "ledger", "reserve")))
-		check(os.WriteFile(filepath.Join(n.dir, "ledger", "reserve"), nil, 0o600))
+		reserve := filepath.Join(n.dir, "ledger", "reserve")
+		eventually(c.t, "a file to take the place of a reserve that its member may be filling", func() bool {
+			return os.RemoveAll(reserve) == nil && os.WriteFile(reserve, nil, 0o600) == nil
+		})
 	}
 	stamp := func() []byte { return must(os.ReadFile(filepath.Join(witness.dir, node.StampFile))) }
 	for before := stamp(); bytes.Equal(stamp(), before); {

@@ -103,6 +103,8 @@ type objection struct {
 	// Foreign says that the disk is another cell's. That counts only against a ledger that
 	// has never had a room: any other is a cell in its own right, and the disk is the wrong one.
 	Foreign bool `json:"foreign,omitempty"`
+	// Overruled says that the ledger went on serving. A later hearing counts the objection only if its node repeats it.
+	Overruled bool `json:"overruled,omitempty"`
 }
 
 // A hearing is all that has been said of a ledger.
@@ -146,9 +148,11 @@ func decodeAll[T any](prefix string, entries []Entry) (values map[string]T, err 
 // standing returns the objections that count against the ledger, and then the others.
 func (h hearing) standing() (counted, others []string) {
 	for _, name := range slices.Sorted(maps.Keys(h.objections)) {
-		if o := h.objections[name]; o.Foreign && h.hasRooms {
+		switch o := h.objections[name]; {
+		case o.Overruled && h.doubt.Rev != 0:
+		case o.Foreign && h.hasRooms:
 			others = append(others, o.Why)
-		} else {
+		default:
 			counted = append(counted, o.Why)
 		}
 	}
@@ -253,21 +257,26 @@ func (w *witness) object(ctx context.Context, kv KV, found inspection, m *Mismat
 		return nil
 	}
 	key := objectionsPrefix + w.name
-	if e, err := read(ctx, kv, key); err != nil || e.Rev != 0 {
+	e, err := read(ctx, kv, key)
+	if earlier, _ := Decode[objection](e); err != nil || e.Rev != 0 && (!earlier.Overruled || found.doubt == nil) {
 		return err
 	}
 	h, err := readHearing(ctx, kv)
 	if err != nil {
 		return err
 	}
-	h.objections[w.name] = objection{fmt.Sprintf("by the stamp of %s, %v", w.name, m), foreign}
+	o := objection{Why: fmt.Sprintf("by the stamp of %s, %v", w.name, m), Foreign: foreign}
+	h.objections[w.name] = o
 	t := Txn{
 		If:   append(slices.Clip(found.unchanged), Unchanged(doubtKey, h.doubt.Rev), NotSince(objectedKey, h.rev)),
-		Then: []Op{PutJSON(key, h.objections[w.name]), Put(objectedKey, nil), Delete(vouchersPrefix + w.name)},
+		Then: []Op{Put(objectedKey, nil), Delete(vouchersPrefix + w.name)},
 	}
 	if counted, _ := h.standing(); len(counted) >= WitnessQuorum || len(counted) > 0 && (!h.hasRooms || h.doubt.Rev != 0) {
 		t.Then = append(t.Then, PutJSON(doubtKey, Doubt{Why: counted[0], Disputed: true}))
+	} else {
+		o.Overruled = h.doubt.Rev == 0
 	}
+	t.Then = append(t.Then, PutJSON(key, o))
 	_, err = kv.Do(ctx, t)
 	return err
 }

@@ -19,7 +19,7 @@ running can still miss a restore to a copy from the 10 s before it lost contact,
 Asking the stores at every node's start was the other design. It would have kept any restarted node out for as long as two stores were down.
 
 **Cost.** Availability: after a cold start with two stores down, however many the cell has, or S3 out of reach, no seat changes until they are back. A cold start takes 1 s longer if a node that
-is listed as up stays silent, and so does the first start of a cell. One node on the disk of a clone holds up a cold start until it is restarted on another. Each transaction has one more compare (not measured).
+is listed as up stays silent, and so does the first start of a cell. One node that runs on the disk of a clone during a cold start holds that up until it is restarted on another. At first it also did so long after it had been stopped, as a tester of the ledger showed, so an objection that a serving ledger has overruled now counts only if it is repeated. Each transaction has one more compare (not measured).
 
 **Test.** `TestARestoredLedgerIsNotServedWhileTheStoresAreDown`, `TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown` and `TestStoresOnEmptyDisksAreNoWitnesses` in `e2e`. Two older tests waited for a wrong ledger to
 be *ready*: `TestOneRestoredStoreCannotVouchForARestoredLedger` and `TestAMistakeWithTheControlDisksDestroysNothing`. They now demand that it is not. The store on a
