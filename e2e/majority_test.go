@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -74,6 +75,31 @@ func TestADeathJustAfterARestartHoldsNoFeedForLong(t *testing.T) {
 		awaitReady(s.ofRole(ledger.Control)...)
 	}
 	s.audit("the deaths")
+}
+
+// The leader is paused just as a member begins to join it. etcd would wait 10 s for its answer.
+//
+//e2e:cores 3
+func TestAJoinerDoesNotWaitForALeaderThatHasFallenSilent(t *testing.T) {
+	s := startManualCell(t).openAuditedShow(2)
+	joiner := s.leader()
+	killNodes(joiner)
+	s.letRun(s.id, 2)
+	folders := func() int { return len(must(filepath.Glob(filepath.Join(joiner.dir, "ledger", "life-*")))) }
+	leader, before, longestHold := s.leader(), folders(), s.timeFeed()
+	joiner.start()
+	for end := time.Now().Add(10 * time.Second); folders() == before && time.Now().Before(end); {
+		time.Sleep(200 * time.Microsecond)
+	}
+	check(leader.cmd.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(8 * time.Second)
+	hold := longestHold()
+	if t.Logf("the feed stood still for %v", hold); hold > 5*time.Second {
+		t.Error("the ledger has waited for the paused leader")
+	}
+	check(leader.cmd.Process.Signal(syscall.SIGCONT))
+	awaitReady(s.ofRole(ledger.Control)...)
+	s.audit("the pause")
 }
 
 // The one that comes back cannot prove that its disk has the last writes, and the one that ran on may not have been sent them.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -50,6 +51,7 @@ const (
 type disk struct {
 	dir       string
 	log       *slog.Logger
+	abandoned sync.Map // The folders of joins that were given up, and have not ended yet.
 	written   []string // The folders in which this process has run etcd.
 	condemned []string // The folders whose database is damaged, or from which a bootstrap has failed.
 }
@@ -71,8 +73,9 @@ func (d *disk) folders() ([]string, error) {
 	entries, err := os.ReadDir(d.dir)
 	var dirs []string
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), folderPrefix) {
-			dirs = append(dirs, filepath.Join(d.dir, e.Name()))
+		dir := filepath.Join(d.dir, e.Name())
+		if _, abandoned := d.abandoned.Load(dir); strings.HasPrefix(e.Name(), folderPrefix) && !abandoned {
+			dirs = append(dirs, dir)
 		}
 	}
 	return dirs, err

@@ -77,7 +77,7 @@ func (m *Member) join(id uint64, leader status) (*etcd, error) {
 		cfg.InitialPeerURLsMap[addr] = urls(addr, peerPortOffset)
 	}
 	var e *etcd
-	err := errors.Join(m.disk.saveList(leader.Members), makeDurably(cfg.DataDir))
+	err := makeDurably(cfg.DataDir)
 	if err == nil {
 		e, err = m.start(cfg)
 	}
@@ -86,6 +86,42 @@ func (m *Member) join(id uint64, leader status) (*etcd, error) {
 		return nil, fmt.Errorf("join the leader: %w", err)
 	}
 	return e, nil
+}
+
+var errLeaderGone = errors.New("the leader that it was joining has gone")
+
+// joinWhileInvited is join, but gives up once no leader counts on the member. etcd would wait ten
+// seconds for a silent one, and cannot be interrupted, so that join is left to end by itself.
+func (m *Member) joinWhileInvited(ctx context.Context, id uint64, leader status) (*etcd, error) {
+	var e *etcd
+	err := m.disk.saveList(leader.Members)
+	if err != nil {
+		return nil, err
+	}
+	dir, done := m.disk.folder(id), make(chan struct{})
+	go func() {
+		defer close(done)
+		e, err = m.join(id, leader)
+	}()
+	for invited := time.Now(); time.Since(invited) < ledger.MaxElection; {
+		select {
+		case <-done:
+			return e, err
+		case <-time.After(pollInterval):
+		}
+		if now, ok := m.poll(ctx, leader.Members).invitation(m.cfg.Self); ok && now.EtcdCluster == leader.EtcdCluster {
+			invited = time.Now()
+		}
+	}
+	m.disk.abandoned.Store(dir, true)
+	go func() {
+		if <-done; e != nil {
+			e.stop()
+		}
+		_ = os.RemoveAll(dir) // It has sent nothing.
+		m.disk.abandoned.Delete(dir)
+	}()
+	return nil, errLeaderGone
 }
 
 // start returns an etcd that sends nothing yet, so that its ID can be checked.

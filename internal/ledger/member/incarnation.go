@@ -139,7 +139,9 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 			m.reserves.releaseToStart(in.disk.freshest)
 			// Joining fails, with nothing started, if the roster has just changed.
 			var e *etcd
-			if e, obstacle = m.join(in.id, leader); obstacle != nil {
+			if e, obstacle = m.joinWhileInvited(ctx, in.id, leader); errors.Is(obstacle, errLeaderGone) {
+				return nil, list, obstacle
+			} else if obstacle != nil {
 				break
 			}
 			if uint64(e.MemberID()) != in.id || uint64(e.Cluster().ID()) != leader.EtcdCluster {
