@@ -8,7 +8,7 @@ package format
 import "fmt"
 
 // Version is the format that this binary writes, and the newest that it can read.
-// Raise it with any change that an older binary would misread.
+// Raise it with any change that an older binary would misread. A test asks, at each change of a format.
 //
 //	1  Builds before disks were stamped. Their disks and ledgers are adopted as they are.
 //	2  Stamps and marks. Packs carry committed heads and records of deletion. Heartbeats

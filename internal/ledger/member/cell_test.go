@@ -246,6 +246,7 @@ func (c *cell) wipe(i int) { c.must(os.RemoveAll(c.configs[i].Dir)) }
 func (c *cell) backUp(i int) (rewind func()) {
 	backup := c.TempDir()
 	c.pause(i)
+	c.must(os.MkdirAll(c.configs[i].Dir, 0o700)) // It may have been wiped a moment ago.
 	c.must(fs.WalkDir(os.DirFS(c.configs[i].Dir), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil || filepath.Ext(name) == ".tmp":
