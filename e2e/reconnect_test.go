@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -253,5 +255,45 @@ func TestABrowserJoinsPromptlyPastADeadCell(t *testing.T) {
 		if took > 2000 {
 			t.Errorf("%s took %.0f ms", call, took)
 		}
+	}
+}
+
+// A speaker's laptop sleeps, and they go on from their phone. The relays are upgraded, and the laptop wakes.
+//
+//e2e:cores 3
+func TestAnOlderClientThatWakesDoesNotTakeTheSeat(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	token := must(c.operator.Invite(t.Context(), id)).Token
+	older := c.joinWith(c.openChromiumOr(false), token)
+	older.until("speaker.relay")
+	time.Sleep(4 * time.Second)
+	wake := make(chan struct{})
+	alarm := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		select {
+		case <-wake:
+		case <-t.Context().Done():
+		}
+	}))
+	t.Cleanup(alarm.Close)
+	eval[any](older, `setTimeout(() => { const x = new XMLHttpRequest(); x.open("GET", %q, false); x.send() }, 50)`, alarm.URL) // freezes the page
+	newer := c.joinWith(c.openChromiumOr(false), token)
+	newer.until("speaker.relay")
+	time.Sleep(3 * time.Second)
+	for _, n := range c.ofRole(ledger.Relay) {
+		must(c.operator.Drain(t.Context(), n.name))
+		eventually(t, "the drained relay to exit", func() bool { return !n.running() })
+		n.start()
+		awaitReady(n)
+		time.Sleep(6 * time.Second)
+	}
+	const state = `return speaker.state + " at " + speaker.relay`
+	t.Log("before: newer is", eval[string](newer, state))
+	close(wake)
+	time.Sleep(12 * time.Second)
+	t.Log("after: older is", eval[string](older, state), "and newer is", eval[string](newer, state))
+	if !eval[bool](newer, `return speaker.state === "seated"`) || !eval[bool](older, `return speaker.state === "replaced"`) {
+		t.Error("the older client has taken the seat")
 	}
 }

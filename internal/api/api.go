@@ -121,9 +121,9 @@ type Delivery struct {
 type Offer struct {
 	Relay string `json:"relay,omitempty" maxLength:"64" doc:"One of the two relays that signaling names. The default is the primary."`
 	SDP   string `json:"sdp" minLength:"1"`
-	// Client and Again keep two clients with one token from taking the connection from each other for ever.
+	// Client and AgeMS keep two clients with one token from taking the connection from each other for ever.
 	Client string `json:"client,omitempty" maxLength:"64" doc:"Random text that is the same in all the offers of one client."`
-	Again  bool   `json:"again,omitempty" doc:"The client has been connected to this relay before. The offer is then refused as seated while another client has a live connection to this relay."`
+	AgeMS  int64  `json:"age_ms,omitempty" minimum:"0" maximum:"1000000000000" doc:"For how long the client has had the seat. The offer is refused as seated while a younger client has a live connection to this relay."`
 }
 
 // Answer is a relay's answer to an Offer.

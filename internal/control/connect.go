@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -86,7 +87,8 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	}
 	defer slots.Release(1)
 	relay, _ := s.mirror.Node(post.Node)
-	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Again: o.Again, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
+	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
+	offer.Age = time.Duration(o.AgeMS) * time.Millisecond
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
 	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
 }

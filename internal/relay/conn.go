@@ -48,6 +48,7 @@ type conn struct {
 
 	offerKey    string
 	client      string // see trunk.Offer
+	clientBegan clock.Time
 	credentials rtc.Credentials
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats

@@ -121,7 +121,8 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 		return none, trunk.ErrNotSeated
 	}
 	seat := &s.seats[i]
-	if conn := seat.conn; o.Again && conn != nil && conn.client != o.Client && now.Sub(conn.heard) < deliveryLife {
+	began := now.Add(-o.Age)
+	if conn := seat.conn; conn != nil && conn.client != o.Client && began < conn.clientBegan && now.Sub(conn.heard) < deliveryLife {
 		return none, trunk.ErrReplaced
 	}
 	s.noteOffer(i, offer)
@@ -136,6 +137,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
+	seat.pending.clientBegan = began
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil

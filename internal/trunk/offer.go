@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -31,9 +32,9 @@ type Offer struct {
 	Speaker room.Speaker `json:"speaker"`
 	// Key is the same if the offer comes again, through another control node.
 	Key string `json:"key"`
-	// Client names the program that made it, and Again says that this has been connected to the relay before.
-	Client string `json:"client,omitempty"`
-	Again  bool   `json:"again,omitempty"`
+	// Client names the program that made it, and Age is for how long that has had the seat.
+	Client string        `json:"client,omitempty"`
+	Age    time.Duration `json:"age,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far.
 	Revision int64  `json:"revision"`

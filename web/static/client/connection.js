@@ -36,7 +36,7 @@ export class Connection {
   #pending = new Set();
   /** The slots' receivers, each with the speaker whom its last frame named. @type {{slot: number, receiver: RTCRtpReceiver, speaker?: number, plays?: boolean}[]} */
   #sources = [];
-  #openedAt = 0;
+  #overdueAt = Infinity;
   #counts = { bytes: 0, answers: 0 };
   #lipSync = new LipSync();
   #closed = false;
@@ -63,10 +63,10 @@ export class Connection {
     return ["new", "checking"].includes(this.#peer?.iceConnectionState ?? "") ? Math.max(0, now - this.#answeredAt) : 0;
   }
 
-  /** For how long the present attempt has waited for the answer to its offer, or then for that to a check. @param {number} now */
+  /** For how long the last offer has failed, or no check has been answered. It allows as long again as the offer took. @param {number} now */
   waitedMs(now) {
     if (["connected", "completed"].includes(this.#peer?.iceConnectionState ?? "")) return 0;
-    return now - (this.#answeredAt < Infinity ? this.#answeredAt : this.#openedAt);
+    return now - this.#overdueAt;
   }
 
   /** Whether the relay has answered the present offer, and so may drop an earlier connection at any moment. */
@@ -109,7 +109,8 @@ export class Connection {
         await peer.setLocalDescription({ type: "offer", sdp: offer });
         await turn; // The browser has made its certificate and its sockets meanwhile.
         if (this.#closed) break;
-        const { sdp } = await exchange(peer.localDescription?.sdp ?? "");
+        const asked = performance.now();
+        const { sdp } = await exchange(peer.localDescription?.sdp ?? "").finally(() => (this.#overdueAt = 2 * performance.now() - asked));
         await peer.setRemoteDescription({ type: "answer", sdp });
         this.#answeredAt = performance.now();
         await connected(peer, sdp);
@@ -134,7 +135,7 @@ export class Connection {
     this.slots = receivers.map((pair) => new MediaStream(pair.map(({ track }) => track)));
     this.#sources = receivers.flatMap((pair, slot) => pair.map((receiver) => ({ slot, receiver })));
     this.#counts = { bytes: 0, answers: 0 };
-    [this.#openedAt, this.#answeredAt] = [performance.now(), Infinity];
+    this.#overdueAt = this.#answeredAt = Infinity;
     return (this.#peer = peer);
   }
 

@@ -19,6 +19,11 @@ export const HOST = 1;
 const PATIENCE_MS = 3000;
 // After this long the next node is asked too, so that a join that meets a dead node still shows within 2 s.
 const HEDGE_MS = 600;
+// A request of over BULKY_BYTES, as an offer is, may be slow only because of our uplink, and a copy would make it slower. It is
+// hedged only if its node has been silent for longer than a ping takes, and once in BULKY_HEDGE_MS.
+const BULKY_BYTES = 4000;
+const PING_MS = 1200;
+const BULKY_HEDGE_MS = 10000;
 // A longer list of nodes than this may be of several cells.
 const USUAL_NODES = 3;
 // Signaling is pinged every second, so this allows for one that TCP must send again.
@@ -75,6 +80,8 @@ export class Control {
   #urls;
   #token;
   #node = 0;
+  #heardAt = -Infinity;
+  #bulkyHedgeAt = -Infinity;
 
   /** @param {string[]} urls @param {string} token An operator's, a host's or a guest's. */
   constructor(urls, token) {
@@ -134,7 +141,7 @@ export class Control {
   /**
    * Passes an offer to a relay. It is tried once: after a failure, make a fresh one.
    * @param {string} relay @param {string} sdp
-   * @param {{client: string, again: boolean}} [from] Names the client, and says whether it has been connected to that relay before.
+   * @param {{client: string, age_ms: number}} [from] Names the client, and says for how long it has had the seat.
    * @returns {Promise<{relay: Post, sdp: string}>}
    */
   offer(relay, sdp, from) {
@@ -181,8 +188,17 @@ export class Control {
         waiting--;
       };
       ask(first);
-      if (this.#urls.length > 1) timer = setTimeout(() => ask(this.#after(first)), HEDGE_MS);
+      if (this.#urls.length > 1) timer = setTimeout(() => this.#mayHedge(String(options.body)) && ask(this.#after(first)), HEDGE_MS);
     }).finally(() => clearTimeout(timer));
+  }
+
+  /** @param {string} body */
+  #mayHedge(body) {
+    const now = performance.now();
+    if (body.length <= BULKY_BYTES) return true;
+    if (now - this.#heardAt < PING_MS || now - this.#bulkyHedgeAt < BULKY_HEDGE_MS) return false;
+    this.#bulkyHedgeAt = now;
+    return true;
   }
 
   /**
@@ -228,6 +244,7 @@ export class Control {
       const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
       for (let rest = "", chunk; !(chunk = await reader.read()).done; ) {
         clearTimeout(watchdog);
+        this.#heardAt = performance.now();
         const lines = (rest + chunk.value).split("\n");
         const seconds = Math.max(1, ...lines.map((line) => Number(BUSY_PING.exec(line)?.[1] ?? 1)));
         watchdog = setTimeout(() => silent.abort(), SILENCE_MS + 1000 * (seconds - 1));

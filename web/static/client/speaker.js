@@ -35,7 +35,7 @@ const ALIVE_MS = 7000;
 const PROBATION_MS = 3000;
 // When no relay has been heard for this long, our network may have changed. A browser finds a new one only for a new connection.
 const DEAF_MS = 1000;
-// Such a connection that has waited this long for an answer, beyond its round trips, may have been made before there was a network.
+// Such a connection that has made no progress for this long may have been made before there was a network.
 const REDIAL_MS = 1500;
 // The longest that a joining speaker puts off the offer to the standby.
 const JOIN_SPREAD_MS = 1500;
@@ -73,6 +73,8 @@ export class Speaker extends EventTarget {
 
   #control;
   #client = randomText();
+  /** When we took the seat, by the wall clock, which runs on while the device sleeps. */
+  #began = 0;
   #devices = new Devices();
   /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
   #announced;
@@ -125,6 +127,7 @@ export class Speaker extends EventTarget {
       if (!(error instanceof Refusal && error.code === "seated")) throw error;
     }
     this.state = "seated";
+    this.#began = Date.now();
     this.#updateDevices();
     this.#control.follow((signal) => this.#hear(signal), this.#stop.signal).catch((error) => {
       this.error = error;
@@ -315,7 +318,7 @@ export class Speaker extends EventTarget {
   /** @param {import("./control.js").Post} post */
   #connect(post) {
     const connection = new Connection(post);
-    const exchange = (/** @type {string} */ sdp) => this.#control.offer(post.node, sdp, { client: this.#client, again: Boolean(this.#connectionTo(post)?.heardAt) });
+    const exchange = (/** @type {string} */ sdp) => this.#control.offer(post.node, sdp, { client: this.#client, age_ms: Math.max(0, Date.now() - this.#began) });
     connection.keep(exchange, this.#configuration, () => this.#lost(connection));
     return connection;
   }
@@ -393,10 +396,11 @@ export class Speaker extends EventTarget {
 
   /** Connects afresh, beside a connection that may yet come back. @param {Connection} connection @param {number} now */
   #redial(connection, now) {
-    if (connection.successor && connection.successor.waitedMs(now) < REDIAL_MS + 3 * connection.roundTripMs) return;
+    if (connection.successor && connection.successor.waitedMs(now) < REDIAL_MS) return;
     connection.successor?.close();
     connection.successor = this.#connect(connection.post);
-    connection.successor.offerWithin(0);
+    // Two offers at once may be more than a narrow uplink carries in time.
+    connection.successor.offerWithin(connection === this.#connectionTo(this.#relays.primary) ? 0 : REDIAL_MS);
   }
 
   /** Puts each successor that is up in the place of its connection, and gives up those that are not needed after all. */
