@@ -113,6 +113,7 @@ func changeToSlowNetwork(t *testing.T, link *slowLink) {
 	addInterface(t, 2)
 	changed := time.Now()
 	for time.Sleep(500 * time.Millisecond); !heard() && time.Since(changed) < 70*time.Second; {
+		continue
 	}
 	if t.Logf("after %.1f s, %d bytes were sent", time.Since(changed).Seconds(), link.sent.Load()); !heard() {
 		t.Error("the speaker never came back")
