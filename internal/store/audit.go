@@ -69,15 +69,15 @@ func (a *auditor) audit(ctx context.Context) error {
 	}
 	a.covers.Store(&covered)
 
-	err, lost := uncounted, 0
+	err, left := uncounted, 0
 	for _, plan := range plans {
-		gone, failure := a.restoreAll(ctx, plan.wanted)
+		missing, failure := a.restoreAll(ctx, plan.wanted)
 		if failure = errors.Join(failure, a.shed(ctx, plan.shelf, plan.surplus)); failure != nil {
 			a.stock.auditAgain(plan.shelf)
 		}
-		err, lost = cmp.Or(err, failure), lost+gone
+		err, left = cmp.Or(err, failure), left+missing
 	}
-	if uncounted == nil && wanting == lost {
+	if uncounted == nil && left == 0 {
 		a.caughtUp.Store(true)
 	}
 	return err
@@ -98,14 +98,18 @@ func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, e
 				err = cmp.Or(err, failure)
 			}
 		}
-		unsettled, failure := a.countUnsettled(w)
-		wanting, err = wanting+unsettled, cmp.Or(err, failure)
+		unsettled, failure := a.missingUnsettled(w)
+		wanting, err = wanting+len(unsettled), cmp.Or(err, failure)
+		// Later these are mostly third copies on their way, and can wait until they are settled.
+		if len(unsettled) > 0 && !a.caughtUp.Load() {
+			plans = append(plans, shelfPlan{shelf: pack.ShelfOf(unsettled[0]), wanted: unsettled})
+		}
 	}
 	return plans, wanting, err
 }
 
-// countUnsettled counts the missing packs that are committed, and will be copied once they are settled.
-func (a *auditor) countUnsettled(w ledger.Writer) (missing int, err error) {
+// missingUnsettled returns the packs that belong here and are not, among those that are committed and not settled yet.
+func (a *auditor) missingUnsettled(w ledger.Writer) (missing []feed.PackID, err error) {
 	held := map[pack.Shelf][]uint64{}
 	for _, seq := range w.Marked {
 		id := feed.PackID{Writer: w.ID, Seq: seq}
@@ -116,7 +120,7 @@ func (a *auditor) countUnsettled(w ledger.Writer) (missing int, err error) {
 			}
 		}
 		if !has(held[shelf], seq) && a.isHome(id) {
-			missing++
+			missing = append(missing, id)
 		}
 	}
 	return missing, nil
@@ -187,7 +191,7 @@ func (a *auditor) isHome(id feed.PackID) bool {
 	return slices.ContainsFunc(bucket.Homes(id, a.present), func(s ledger.Node) bool { return s.Name == a.name })
 }
 
-// restoreAll returns how many of the packs no store has, and the first reason why any was not restored.
+// restoreAll returns how many of the packs are still to be had from some store, and the first reason why any was not restored.
 func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
 	var restored, lost atomic.Int64
 	err := inParallel(len(ids), func(i int) error {
@@ -203,7 +207,7 @@ func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error
 	if n := restored.Load(); n > 0 {
 		a.log.Info("restored packs from other stores", "packs", n, "first", ids[0])
 	}
-	return int(lost.Load()), err
+	return len(ids) - int(restored.Load()+lost.Load()), err
 }
 
 func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
