@@ -110,3 +110,25 @@ func TestTheListOfNodesShowsRoomsWithoutAStandby(t *testing.T) {
 	drained.start()
 	eventually(t, "the room to have a standby", func() bool { return exposed() == 0 })
 }
+
+// Muted speakers go on sending reports to the relay that they have left.
+//
+//e2e:cores 3
+func TestADrainEndsBesideMutedSpeakers(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	other, guest := c.seatNewGuest(id), c.seatNewGuest(id)
+	c.talkAs(id, other)
+	c.joinWith(c.openChromiumOr(false), guest.Token).until("speaker.relay")
+	time.Sleep(4 * time.Second)
+	must(c.operator.Change(t.Context(), id, room.Mute, guest.Speaker))
+	must(c.operator.Change(t.Context(), id, room.Mute, other.Speaker))
+	for range 2 {
+		drained, began := c.node(must(c.operator.Room(t.Context(), id)).Relay), time.Now()
+		must(c.operator.Drain(t.Context(), drained.name))
+		eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
+		if took := time.Since(began); took > 35*time.Second {
+			t.Errorf("the drain of %s took %v", drained.name, took)
+		}
+	}
+}

@@ -67,7 +67,8 @@ type conn struct {
 	closed      bool
 
 	heard     clock.Time // the last authenticated datagram
-	mediaAt   clock.Time // the last RTP packet, even while muted
+	rtpAt     clock.Time // the last RTP packet, even while muted
+	mediaAt   clock.Time // that, or a sender report that stands in for one
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
@@ -191,7 +192,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		receiver = c.videoReceiver(layer)
 	}
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, receiver, kind, layer, p) }); !repair {
-		c.mediaAt, c.elsewhere = now, false
+		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
 		if seat := &c.stage.seats[c.seat]; seat.Live() {
 			seat.requests.see(now)
 		}

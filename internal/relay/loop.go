@@ -150,7 +150,7 @@ func (l *loop) report(now clock.Time) {
 	l.relay.counters.absorb(&l.core.counts)
 	var shelters heartbeat.RoomSet
 	for _, s := range l.core.stages {
-		if s.shelters() {
+		if s.shelters(now) {
 			shelters.Add(s.assignment.room)
 		}
 	}

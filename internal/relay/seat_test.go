@@ -107,7 +107,7 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 		t.Helper()
 		c.run(standbyLife + time.Second)
 		for i, r := range c.relays {
-			if got := r.core.stages[0].shelters(); got != want[i] {
+			if got := r.core.stages[0].shelters(c.now); got != want[i] {
 				t.Errorf("%s, the %s shelters the room: %v", when, relayNames[i], got)
 			}
 		}
@@ -117,6 +117,11 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 	expect("with one speaker at the standby", [2]bool{standby: true})
 	guests[1].move(primary)
 	expect("after their return", [2]bool{})
+	c.change(room.Mute, guests[1].id)
+	for i := range time.Duration(8) {
+		c.after(i*500*ms, func() { guests[1].ends[standby].report(c.now) })
+	}
+	expect("while a muted speaker reports on the connection that they have left", [2]bool{})
 	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
 	guests[2].connect(primary)
 	guests[2].move(primary)

@@ -157,17 +157,17 @@ func (s *stage) listeners() (n int) {
 	return n
 }
 
-// shelters reports whether the room has a speaker who may have no other relay: an encoder,
-// or anyone who stays with us although we are only the standby.
-func (s *stage) shelters() bool {
+// shelters reports whether the room has a speaker who may have no other relay: an encoder, or anyone whose media comes
+// to us although we are only the standby. Sender reports do not count, as they go on in a connection that has been left.
+func (s *stage) shelters(now clock.Time) bool {
 	for i := range s.seats {
 		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
-			if c != nil && c.sendOnly() {
+			if c != nil && (c.sendOnly() || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife) {
 				return true
 			}
 		}
 	}
-	return !s.assignment.primary && s.listeners() > 0
+	return false
 }
 
 // receiveRun takes packets from the other relay.
