@@ -66,9 +66,17 @@ func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 func TestASecondStoreOfThreeIsNotDrainedBesideTheFirst(t *testing.T) {
 	c := startManualCell(t)
 	c.recordShow(1)
-	must(c.operator.Drain(t.Context(), "store-0"))
-	if _, err := c.operator.Drain(t.Context(), "store-1"); api.CodeOf(err) != api.Unsafe && c.node("store-0").running() {
-		t.Errorf("the second drain gives %v", err)
+	first := c.node("store-0")
+	signalNodes(syscall.SIGSTOP, first)
+	must(c.operator.Drain(t.Context(), first.name))
+	for _, state := range []ledger.State{ledger.Draining, ledger.Down} {
+		if state == ledger.Down {
+			first.awaitState(state)
+		}
+		if _, err := c.operator.Drain(t.Context(), "store-1"); api.CodeOf(err) != api.Unsafe {
+			t.Errorf("while the first is %s, the second drain gives %v", state, err)
+		}
 	}
+	signalNodes(syscall.SIGCONT, first)
 	eventually(t, "store-0 to exit", func() bool { return !c.node("store-0").running() })
 }

@@ -25,11 +25,15 @@ type machines struct {
 	holders map[*manualNode]*exec.Cmd // Each keeps a namespace alive.
 }
 
-// startMachines needs a network of the test's own, which `go run ./scripts/e2e` gives it.
-func startMachines(t *testing.T, flags ...string) *machines {
+// needOwnNetwork demands a network of the test's own, which `go run ./scripts/e2e` gives it.
+func needOwnNetwork(t *testing.T) {
 	if slices.ContainsFunc(must(net.Interfaces()), func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
 		t.Skip("this test changes the network, so run it with `go run ./scripts/e2e`")
 	}
+}
+
+func startMachines(t *testing.T, flags ...string) *machines {
+	needOwnNetwork(t)
 	c := &machines{planCell(t), map[*manualNode]*exec.Cmd{}}
 	c.shell(nil, "ip link add br0 address 02:00:00:00:00:01 type bridge && ip addr add 10.9.0.1/24 dev br0 && ip link set br0 up")
 	t.Cleanup(func() { c.shell(nil, "ip link del br0") })

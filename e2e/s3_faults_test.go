@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -108,4 +109,50 @@ func TestUpRestartsTwoCellsOnS3(t *testing.T) {
 	c.stop()
 	c.start()
 	c.letRun(c.demo, 3)
+}
+
+// The link to S3 carries three times what the rooms need.
+//
+//e2e:cores 3
+func TestABacklogDrainsOverANarrowLinkToS3(t *testing.T) {
+	bucket := startMemoryBucket(t)
+	var down atomic.Bool
+	s3 := bucket.balance(t, func(w http.ResponseWriter, r *http.Request, _ []byte) {
+		if down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			bucket.ServeHTTP(w, r)
+		}
+	})
+	port := must(url.Parse(s3)).Port()
+	needOwnNetwork(t)
+	shell(t, `ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb; tc class add dev lo parent 1: classid 1:1 htb rate 10mbit
+		tc qdisc add dev lo parent 1:1 bfifo limit 150000; tc filter add dev lo parent 1: protocol ip u32 match ip dport %s 0xffff flowid 1:1`, port)
+	c := planCell(t, "--s3", s3)
+	for _, n := range c.ofRole(ledger.Control) {
+		n.flags = []string{"--admission=off"}
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	shows := []room.ID{c.openShow(1), c.openShow(1), c.openShow(1), c.openShow(1)}
+	c.letRun(shows[0], 3)
+	before, _ := c.segments(shows[0])
+	began := time.Now()
+	down.Store(true)
+	time.Sleep(15 * time.Second)
+	down.Store(false)
+	back, behind := time.Now(), 0
+	for time.Since(back) < 70*time.Second {
+		time.Sleep(3 * time.Second)
+		now, _ := c.segments(shows[0])
+		behind = int(time.Since(began).Seconds()) - (now - before)
+		if behind <= 2 {
+			break
+		}
+	}
+	if behind > 2 {
+		t.Errorf("70 s after an outage of 15 s, the feed is %d s short", behind)
+	}
+	c.end(shows[0])
+	c.lastMoves(shows[0])
 }

@@ -177,3 +177,54 @@ func TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly(t *testing.T) {
 		t.Error("a recording is erased within a minute of its end")
 	}
 }
+
+// One machine of three runs control-0, store-0 and mixer-0, and its clock is an hour ahead after a loss of power.
+func wrongMachine(t *testing.T, c *manualCell, last ...string) {
+	c.add(ledger.Mixer)
+	for _, n := range c.nodes {
+		n.flags = []string{"--machine", "m" + n.name[len(n.name)-1:]}
+	}
+	c.node("store-0").flags = append(c.node("store-0").flags, "--retention=5m")
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id, _ := c.recordShow(2)
+
+	stopNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
+	for _, name := range last {
+		stopNodes(c.node(name))
+		time.Sleep(3 * time.Second)
+	}
+	killNodes(c.nodes...)
+	seams, machine := filepath.Join(c.dir, "seams"), []*manualNode{c.node("control-0"), c.node("store-0"), c.node("mixer-0")}
+	check(os.WriteFile(seams, []byte(`{"wall_skew_ms": 3600000}`), 0o600))
+	for _, n := range machine {
+		n.flags = append(n.flags, "--seams", seams)
+	}
+	startNodes(machine...)
+	if len(last) > 0 {
+		startNodes(c.node("control-1"), c.node("store-1"), c.node("mixer-1"))
+	} else {
+		startNodes(c.node("store-1"))
+	}
+	within(15*time.Second, machine[0].ready)
+	for _, n := range c.nodes {
+		if !n.running() {
+			n.start()
+		}
+	}
+	awaitReady(c.nodes...)
+	if within(45*time.Second, func() bool { return !c.onDisks([]byte(id)) }) {
+		t.Error("a recording is erased within a minute of its end")
+	}
+}
+
+//e2e:cores 2
+func TestOneMachinesWrongClockDeletesNothingOnOwnEtcd(t *testing.T) {
+	c, _ := planCellOnEtcd(t)
+	wrongMachine(t, c)
+}
+
+// The third machine went down first, and comes up last.
+//
+//e2e:cores 2
+func TestOneMachinesWrongClockDeletesNothing(t *testing.T) { wrongMachine(t, planCell(t), "control-2") }

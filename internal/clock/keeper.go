@@ -36,6 +36,8 @@ type Keeper struct {
 	Clock *Clock
 	Wall  func() time.Time
 	HTTP  *http.Client
+	// Machine is the same for all nodes that read one wall clock.
+	Machine string
 	// Sources returns the addresses of the control nodes that keep the time now, and
 	// whether this node is one of them.
 	Sources func() (addrs []string, includeSelf bool)
@@ -46,22 +48,23 @@ type Keeper struct {
 
 // A reading is a peer's answer, as it is sent.
 type reading struct {
-	Set  bool `json:"set"`
-	Room Time `json:"room"`
-	Wall Time `json:"wall"`
+	Set     bool   `json:"set"`
+	Room    Time   `json:"room"`
+	Wall    Time   `json:"wall"`
+	Machine string `json:"machine"`
 }
 
 // An offset is how far a peer's clocks are ahead of our Clock.
 type offset struct {
-	peer       string
-	set        bool
-	room, wall time.Duration
-	trip       time.Duration
+	peer, machine string
+	set           bool
+	room, wall    time.Duration
+	trip          time.Duration
 }
 
 // ServeHTTP tells the time.
 func (k *Keeper) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(reading{k.set.Load(), k.Clock.Now(), At(k.Wall())})
+	_ = json.NewEncoder(w).Encode(reading{k.set.Load(), k.Clock.Now(), At(k.Wall()), k.Machine})
 }
 
 // Set blocks until the Clock agrees with the cell. A source that finds no other
@@ -148,7 +151,7 @@ func (k *Keeper) ask(ctx context.Context, peers []string) []offset {
 			if r, err := k.read(ctx, peer); err == nil {
 				trip := k.Clock.Now().Sub(sent)
 				midway := sent.Add(trip / 2)
-				offsets[i] = offset{peer, r.Set, r.Room.Sub(midway), r.Wall.Sub(midway), trip}
+				offsets[i] = offset{peer, r.Machine, r.Set, r.Room.Sub(midway), r.Wall.Sub(midway), trip}
 			}
 		})
 	}
@@ -178,10 +181,16 @@ func medianOfSet(offsets []offset) (by time.Duration, ok bool) {
 }
 
 // confirmedWall returns the median of the sources' wall clocks with which at least need nodes agree.
+// Another node than a source counts only for a machine that is not counted yet.
 func confirmedWall(sources, others []offset, need int) (by time.Duration, ok bool) {
 	confirmed := slices.DeleteFunc(slices.Clone(sources), func(s offset) bool {
-		differs := func(o offset) bool { return (o.wall - s.wall).Abs() > agreeWithin }
-		return len(slices.DeleteFunc(slices.Concat(sources, others), differs)) < need
+		var machines []string
+		for i, o := range slices.Concat(sources, others) {
+			if (o.wall-s.wall).Abs() <= agreeWithin && (i < len(sources) || !slices.Contains(machines, o.machine)) {
+				machines = append(machines, o.machine)
+			}
+		}
+		return len(machines) < need
 	})
 	if len(confirmed) == 0 {
 		return 0, false

@@ -141,12 +141,12 @@ func (c nodeSnapshot) mayDrainStore(n ledger.Node) (unchanged []ledger.Compare, 
 			continue
 		}
 		unchanged = append(unchanged, ledger.Unchanged(ledger.NodeKey(store.Name), store.Rev))
-		if store.State == ledger.Draining {
+		if store.Drain {
 			draining = append(draining, store.Name)
 		}
 	}
 	if others := len(unchanged) - 1; others-len(draining) < min(bucket.Quorum, others) {
-		return nil, refuse(api.Unsafe, "%s is draining, and too few stores would be left without %s too; drain one at a time, or add a store", draining[0], n.Name)
+		return nil, refuse(api.Unsafe, "%s has been drained, and too few stores would be left without %s too; start it again first, or add a store", draining[0], n.Name)
 	}
 	return unchanged, nil
 }

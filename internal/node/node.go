@@ -209,7 +209,7 @@ func (n *Node) startMember(identity *mesh.Identity) (*member.Member, error) {
 // catchUp waits for the ledger's state and the cell's time, and keeps both
 // current for as long as the runtime lives.
 func (n *Node) catchUp(ctx, runtime context.Context) error {
-	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.members}
+	keeper := &clock.Keeper{Clock: n.Clock, Wall: n.Wall, HTTP: n.Mesh.HTTP, Sources: n.members, Machine: n.resources().Machine}
 	n.Mesh.Mux.Handle("GET "+clock.Route, keeper)
 	defer time.AfterFunc(5*time.Second, func() {
 		if why := n.keptOut(); why != nil {

@@ -6,8 +6,8 @@
 
 **Cause.** That node set the cell's time from its own wall clock alone, and the retention went by the cell's time alone. A clock that was behind would have done the same later, by dating recordings too early.
 
-**Fix.** The time is started afresh only from a wall clock that enough control nodes and mixers confirm within a minute: as many as are a majority of the control nodes. The retention also waits for the store's own wall clock.
+**Fix.** The time is started afresh only from a wall clock that enough control nodes and mixers confirm within a minute: as many as are a majority of the control nodes. A mixer counts only for a machine that is not counted yet: a second tester of the stores showed that one beside the wrong control node had confirmed it. The retention also waits for the store's own wall clock.
 
 **Cost.** A cell that starts with no two clocks within a minute of each other waits, and says why in its log. A store whose clock is behind deletes late.
 
-**Test.** `TestAWrongWallClockThatIsUpFirstDoesNotSetTheTime`, and e2e `TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly`.
+**Test.** `TestAWrongWallClockThatIsUpFirstDoesNotSetTheTime`, and e2e `TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly` and `TestOneMachinesWrongClockDeletesNothing`.

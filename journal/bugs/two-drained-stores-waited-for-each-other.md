@@ -6,7 +6,7 @@
 
 **Cause.** Each needs its packs on two others that are up.
 
-**Fix.** A drain is refused as unsafe if, with those under way, it leaves too few stores.
+**Fix.** A drain is refused as unsafe if, with those under way, it leaves too few stores. That counts a drained store which is silent, as a second tester of the stores showed that it must.
 
 **Cost.** None.
 

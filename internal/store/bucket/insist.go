@@ -2,13 +2,18 @@ package bucket
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
+	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
-// stuckAfter is how long a request to S3 may go unanswered before it may be sent again.
+// stuckAfter is how long a request to S3 may go without a byte moving before it may be sent again.
 const stuckAfter = time.Second
 
 // A watchdog tells a request that S3 has forgotten from a service that is slow for all.
@@ -23,11 +28,13 @@ func newWatchdog() *watchdog {
 	return w
 }
 
-// insist returns the first answer to a request. It sends the request again, and still waits for the earlier
-// tries, once a later request has been served. To find that out in an outage, a node repeats one request a second.
+// insist returns the first answer to a request. If no try is still moving bytes, it sends the request again once a later
+// one has been served, and still waits for the earlier tries. To find that out in an outage, a node repeats one request a second.
 func insist[T any](ctx context.Context, w *watchdog, request func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
+	var tries traffic
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: tries.add})
 	type answer struct {
 		value T
 		err   error
@@ -40,19 +47,47 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 		}
 		answers <- answer{value, err}
 	}
-	sent, look := time.Now(), time.NewTimer(stuckAfter)
+	sent, look := time.Now(), time.NewTicker(stuckAfter/4)
 	defer look.Stop()
 	go send(sent)
-	for {
+	for active, moved := sent, uint64(0); ; {
 		select {
 		case a := <-answers:
 			return a.value, a.err
 		case <-look.C:
 		}
-		if look.Reset(stuckAfter / 4); w.served.Load().After(sent) || w.probes.Allow() {
-			sent = time.Now()
-			look.Reset(stuckAfter)
+		if total := tries.moved(); total != moved {
+			active, moved = time.Now(), total
+		} else if time.Since(active) >= stuckAfter && (w.served.Load().After(sent) || w.probes.Allow()) {
+			sent, active = time.Now(), time.Now()
 			go send(sent)
 		}
 	}
+}
+
+// traffic follows the connections of a request's tries. It asks the kernel, whose send buffer can swallow a whole pack.
+type traffic struct {
+	mu    sync.Mutex
+	conns []syscall.RawConn
+}
+
+func (t *traffic) add(info httptrace.GotConnInfo) {
+	if secure, ok := info.Conn.(*tls.Conn); ok {
+		info.Conn = secure.NetConn()
+	}
+	if tcp, ok := info.Conn.(*net.TCPConn); ok {
+		raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.conns = append(t.conns, raw)
+	}
+}
+
+func (t *traffic) moved() (total uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, conn := range t.conns {
+		total += bytesMoved(conn)
+	}
+	return total
 }
