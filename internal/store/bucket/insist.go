@@ -13,8 +13,12 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// stuckAfter is how long a request to S3 may go without a byte moving before it may be sent again.
-const stuckAfter = time.Second
+const (
+	// stuckAfter is how long a request to S3 may go without a byte moving before it may be sent again.
+	stuckAfter = time.Second
+	// stalledAfter takes its place for a request that has not all arrived. On a full link, TCP waits for seconds between retransmissions.
+	stalledAfter = 8 * time.Second
+)
 
 // A watchdog tells a request that S3 has forgotten from a service that is slow for all.
 type watchdog struct {
@@ -34,7 +38,7 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
 	var tries traffic
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: tries.add})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: tries.add, ConnectStart: tries.dial})
 	type answer struct {
 		value T
 		err   error
@@ -56,9 +60,9 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 			return a.value, a.err
 		case <-look.C:
 		}
-		if total := tries.moved(); total != moved {
+		if total, patience := tries.moved(); total != moved {
 			active, moved = time.Now(), total
-		} else if time.Since(active) >= stuckAfter && (w.served.Load().After(sent) || w.probes.Allow()) {
+		} else if time.Since(active) >= patience && (w.served.Load().After(sent) || w.probes.Allow()) {
 			sent, active = time.Now(), time.Now()
 			go send(sent)
 		}
@@ -67,8 +71,15 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 
 // traffic follows the connections of a request's tries. It asks the kernel, whose send buffer can swallow a whole pack.
 type traffic struct {
-	mu    sync.Mutex
-	conns []syscall.RawConn
+	mu      sync.Mutex
+	conns   []syscall.RawConn
+	dialing bool // the latest try has no connection yet
+}
+
+func (t *traffic) dial(_, _ string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dialing = true
 }
 
 func (t *traffic) add(info httptrace.GotConnInfo) {
@@ -79,15 +90,21 @@ func (t *traffic) add(info httptrace.GotConnInfo) {
 		raw, _ := tcp.SyscallConn() // It fails only for a nil connection.
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.conns = append(t.conns, raw)
+		t.conns, t.dialing = append(t.conns, raw), false
 	}
 }
 
-func (t *traffic) moved() (total uint64) {
+// moved returns the bytes so far, and for how long there may be no more.
+func (t *traffic) moved() (total uint64, patience time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	sending := t.dialing
 	for _, conn := range t.conns {
-		total += bytesMoved(conn)
+		moved, more := bytesMoved(conn)
+		total, sending = total+moved, sending || more
 	}
-	return total
+	if sending {
+		return total, stalledAfter
+	}
+	return total, stuckAfter
 }
