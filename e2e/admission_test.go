@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -44,11 +43,7 @@ flags: {relay: [--rooms-per-core=40], mixer: [--rooms-per-core=1000]}
 rooms: [{count: 30, may_be_refused: true, client: stock, speakers: {6: 1}, link: {loss: 0.05, delay: 40ms, jitter: 20ms}}]
 faults: [{at: 1s, do: kill, node: "relay:0"}, {at: 6s, do: starve, node: "relay:1", share: 0.9, for: 14s}]
 `), "--dir", t.TempDir(), "--report", path)
-	if _, err := os.Stat(path); err != nil {
-		t.Logf("the lab cannot starve a node here:\n%s", output)
-		return
-	}
-	for _, d := range readReport(path).Groups[0].Delivery {
+	for _, d := range demandNoWrongAnswer(t, path, output).Groups[0].Delivery {
 		if late := float64(d.Missed+d.Excused) / float64(d.Due+d.Excused); d.Path == "good to good" && d.Kind == "video" && late > 0.2 {
 			bug.Errorf("%.0f%% of the video was late or missing", 100*late)
 		}

@@ -89,13 +89,15 @@ func TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl(t *testing.T) {
 
 //e2e:cores 4
 func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A mixer on a narrow link can stall viewers for a moment")
 	path := filepath.Join(t.TempDir(), "report.json")
 	code, output := runLabInMemory(t, "run", "../scenarios/extra/narrow-mixer.yaml", "--report", path)
-	// Each time that the link fills, viewers' buffers only just hide it. That is left to runs on a quiet machine.
 	if code == 1 {
-		for key, promise := range readReport(path).Promises {
+		for key, promise := range demandNoWrongAnswer(t, path, output).Promises {
 			if !promise.OK && key != "hold" && key != "live" {
 				t.Fatalf("%s is broken:\n%s", key, output)
+			} else if !promise.OK {
+				bug.Errorf("%s is broken", key)
 			}
 		}
 		return

@@ -67,6 +67,20 @@ func demandPass(t *testing.T, code int, output string) {
 	t.Fatalf("exit code %d:\n%s", code, output)
 }
 
+// demandNoWrongAnswer returns the report of a run that may miss time limits. No node may have crashed, and nothing be broken that no fault excuses.
+func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
+	t.Helper()
+	if _, err := os.Stat(path); err != nil {
+		t.Skipf("the lab cannot do that on this machine:\n%s", output)
+	}
+	r := readReport(path)
+	timeless := r
+	if timeless.Valid = false; timeless.Failed() {
+		t.Fatal(output)
+	}
+	return r
+}
+
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	// Without a network namespace each, two runs would want the same ports.
 	namespaces := exec.Command("unshare", "--map-root-user", "--net", "true").Run() == nil

@@ -24,7 +24,11 @@ func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
 		demandPass(t, code, output)
 		return
 	}
-	for name, promise := range readReport(path).Promises {
+	r := readReport(path)
+	if len(r.Failures) > 0 {
+		t.Error(output)
+	}
+	for name, promise := range r.Promises {
 		wrong := slices.ContainsFunc(promise.Breaches, func(b *report.Breach) bool {
 			return strings.Contains(b.Clause, "linearizable") || strings.Contains(b.Clause, "no part that begins")
 		})

@@ -72,7 +72,7 @@ func TestADeathJustAfterARestartHoldsNoFeedForLong(t *testing.T) {
 		time.Sleep(gap)
 		killNodes(leader)
 		time.Sleep(8 * time.Second)
-		if hold := longestHold(); hold > 7*time.Second {
+		if hold := longestHold(); hold > 5*time.Second {
 			t.Errorf("after a death %v after a restart, the feed has waited for the dead node", gap)
 		} else if hold > 3*time.Second {
 			bug.Errorf("after a death %v after a restart, the feed stood still for %v", gap, hold)
@@ -100,7 +100,7 @@ func TestAJoinerDoesNotWaitForALeaderThatHasFallenSilent(t *testing.T) {
 	check(leader.cmd.Process.Signal(syscall.SIGSTOP))
 	time.Sleep(8 * time.Second)
 	hold := longestHold()
-	if t.Logf("the feed stood still for %v", hold); hold > 7*time.Second {
+	if t.Logf("the feed stood still for %v", hold); hold > 5*time.Second {
 		t.Error("the ledger has waited for the paused leader")
 	}
 	check(leader.cmd.Process.Signal(syscall.SIGCONT))

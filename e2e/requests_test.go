@@ -71,9 +71,9 @@ func (q singleTry) via(ctx context.Context, client *http.Client) (reply singleRe
 	return reply
 }
 
-// untilAnswered repeats a try while its answer is unavailable, as that of a node on a busy machine may be.
+// untilAnswered repeats a try while it is shed, as it may be on a busy machine.
 func untilAnswered(try func() singleReply) (reply singleReply, tries int) {
-	for deadline := time.Now().Add(time.Minute); tries == 0 || reply.Code == api.Unavailable && time.Now().Before(deadline); tries++ {
+	for deadline := time.Now().Add(time.Minute); tries == 0 || strings.Contains(reply.text, "overloaded") && time.Now().Before(deadline); tries++ {
 		time.Sleep(min(time.Duration(tries), 10) * 100 * time.Millisecond)
 		reply = try()
 	}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -12,7 +11,7 @@ import (
 // runWithSlowControl runs six rooms through the rest of a scenario, and fails on whatever no fault excuses.
 func runWithSlowControl(t *testing.T, rest string) report.Report {
 	path := filepath.Join(t.TempDir(), "report.json")
-	code, output := runLab(t, "run", writeScenario(t, `
+	_, output := runLab(t, "run", writeScenario(t, `
 seed: 1
 profile: thin
 ramp: 2s
@@ -27,18 +26,7 @@ rooms:
     seat_ops: {join: 4, leave: 2, kick: 2, mute: 3, unmute: 16, racing: 0.2}
     viewers: {total: 30, zipf: 0.5, stay: 10s, arrive_over: 2s}
 `+rest), "--dir", t.TempDir(), "--report", path)
-	if _, err := os.Stat(path); err != nil && code == 2 {
-		t.Skipf("the lab cannot do that on this machine:\n%s", output)
-	}
-	r := readReport(path)
-	for _, promise := range r.Promises {
-		for _, breach := range promise.Breaches {
-			if breach.NeverExcused {
-				t.Fatalf("%s:\n%s", breach.Clause, output)
-			}
-		}
-	}
-	return r
+	return demandNoWrongAnswer(t, path, output)
 }
 
 //e2e:cores 3

@@ -18,6 +18,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -488,6 +489,21 @@ func TestADamagedHeadFailsOnlyItsOwnRoom(t *testing.T) {
 				})
 			}
 			viewers.Wait()
+		}
+	})
+}
+
+func TestARecordingIsNotServedOnceItsDeletionIsAcknowledged(t *testing.T) {
+	bug := knownbug.Expect(t, "Edges serve a deleted recording for a few seconds")
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(4)
+		o.head.Ended = true
+		o.commit()
+		o.expect(get("r/0.m4s"), http.StatusOK, "<0><1>")
+		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
+		if get("r/0.m4s").Code == http.StatusOK {
+			bug.Errorf("a segment is served after the deletion")
 		}
 	})
 }

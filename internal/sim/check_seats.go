@@ -38,7 +38,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 			s.addSpeaker(event.Speaker)
 		}
 	}
-	s.seats().Exits, s.seats().EndedAt = seats.Exits, seats.EndedAt // These times follow from no event. The feed's check judges the exits.
+	s.seats().Exits, s.seats().EndedAt = seats.Exits, seats.EndedAt // These times follow from no event. The check of absence catches an exit that is placed too late.
 	if !reflect.DeepEqual(s.seats().Seats, seats) {
 		c.breach(SeatOrder, "room %s: its events lead to %+v, and not to %+v", s.id, s.seats().Seats, seats)
 	}

@@ -383,7 +383,7 @@ func TestAnEmptiedPackHasNoFileAndIsNotRestored(t *testing.T) {
 	}
 }
 
-func TestPartsThatAreSavedAfterTotherDeletionAreErased(t *testing.T) {
+func TestPartsThatAreSavedAfterTheirDeletionAreErased(t *testing.T) {
 	c := newCell(t, 1)
 	m := c.stores[0]
 	c.save(2)
