@@ -66,6 +66,23 @@ func (c *manualCell) cutRelaysFromLedger(relays ...string) {
 	}
 }
 
+//e2e:cores 2
+func TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger(t *testing.T) {
+	bug := knownbug.Expect(t, "An unmute or a join does nothing until the room's relays hear of it")
+	c := startOpenManualCell(t)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	listener, guest := c.talkAs(id, c.seatNewGuest(id)), c.seatNewGuest(id)
+	c.talkAs(id, guest)
+	eventually(t, "the guest's video", func() bool { return listener.count(guest.Speaker, media.Video) > 30 })
+	must(c.operator.Change(t.Context(), id, room.Mute, guest.Speaker))
+	time.Sleep(time.Second)
+
+	c.cutRelaysFromLedger("relay-0")
+	if _, err := c.operator.Change(t.Context(), id, room.Unmute, guest.Speaker); err == nil && listener.audioIn(guest.Speaker, 5*time.Second) == 0 {
+		bug.Errorf("the guest is not heard in the 5 s after their unmute")
+	}
+}
+
 // watchSeat is a script that measures for 2 s what a page would play in one speaker's seat.
 const watchSeat = `
 	const seat = () => speaker.seats.find((seat) => seat.speaker === %d), got = {};
