@@ -80,3 +80,26 @@ func TestASecondStoreOfThreeIsNotDrainedBesideTheFirst(t *testing.T) {
 	signalNodes(syscall.SIGCONT, first)
 	eventually(t, "store-0 to exit", func() bool { return !c.node("store-0").running() })
 }
+
+// A control node is drained while it is silent. Another dies before it is back.
+//
+//e2e:cores 2
+func TestALateDrainOfAControlNodeLeavesAQuorum(t *testing.T) {
+	c := startManualCell(t)
+	id := c.openShow(1)
+	drained := c.otherControls(c.leader())[0]
+	other := c.otherControls(c.leader())[1]
+	signalNodes(syscall.SIGSTOP, drained)
+	drained.awaitState(ledger.Down)
+	must(c.operator.Drain(t.Context(), drained.name))
+	killNodes(other)
+	signalNodes(syscall.SIGCONT, drained)
+	if within(30*time.Second, func() bool { return !drained.running() }) {
+		t.Error("the second of three members has stopped")
+	}
+	if !within(20*time.Second, func() bool { _, err := c.operator.Invite(t.Context(), id); return err == nil }) {
+		t.Error("the cell takes no change")
+	}
+	other.start()
+	eventually(t, "the drain to end", func() bool { return !drained.running() })
+}

@@ -158,6 +158,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	routes := withStorage(n.HasStorage, s.routes())
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
 	n.ServePublic(ctx, routes)
+	s.awaitDispensable(ctx)
 	return nil
 }
 

@@ -3,15 +3,21 @@ package control
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
@@ -130,6 +136,21 @@ func (c nodeSnapshot) mayDrain(n ledger.Node) *api.Error {
 			"`kiteline node members` shows them; first bring back, replace or demote the others", n.Name, left, len(c.list.Addrs), c.list.Majority())
 	}
 	return nil
+}
+
+// awaitDispensable returns once the ledger can do without this drained node. Another member may have been lost since the drain was accepted.
+func (s *server) awaitDispensable(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: retry.LogInterval}
+	for again := ctx.Err() == nil; again; again = clock.Sleep(ctx, time.Second) {
+		c, refusal := s.readNodes(ctx, ifMember(s.name))
+		if self, _ := c.named(s.name); refusal == nil {
+			refusal = c.mayDrain(self)
+		}
+		if refusal == nil {
+			return
+		}
+		warnings.Do(func() { slog.Warn("cannot stop yet", "err", refusal) })
+	}
 }
 
 // mayDrainStore refuses a drain that would wait for ever for another, which would wait for it.

@@ -53,6 +53,9 @@ type shelfPlan struct {
 // audit counts all that the disk lacks before it copies any of it, and only a pass that finds
 // nothing lacking says so. A pass may take hours, and packs are saved meanwhile.
 func (a *auditor) audit(ctx context.Context) error {
+	if _, listed := a.mirror.Node(a.name); !listed {
+		return nil // It would be the home of no pack, and so seem whole.
+	}
 	a.updateHomes(time.Now())
 	plans, wanting, uncounted := a.survey(ctx)
 	if uncounted != nil {

@@ -264,6 +264,16 @@ func TestAStoreIsNotWholeUntilAnAuditFindsNothingMissing(t *testing.T) {
 	expect("5", false)
 }
 
+func TestANewStoreIsNotWholeBeforeItsMirrorListsIt(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(1)
+	s, err := open(t.Context(), c.node("store-3", t.TempDir()), c.kv, Config{})
+	c.must(errors.Join(err, newAuditor(s).audit(t.Context())))
+	if s.unready() == nil || testutil.ToFloat64(s.metrics.wanting) == 0 {
+		t.Error("it says that it is")
+	}
+}
+
 func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)

@@ -11,3 +11,6 @@
 **Cost.** A new field in a node's record.
 
 **Test.** e2e `TestAnAcknowledgedDrainOutlastsASilence`.
+
+A second tester of the stores showed that a member of the ledger could then obey its drain much later, when another had died, and take the majority with it. A drained control node
+now checks the quorum again before it stops (`TestALateDrainOfAControlNodeLeavesAQuorum`).

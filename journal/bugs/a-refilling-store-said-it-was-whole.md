@@ -11,3 +11,5 @@
 **Cost.** A restarted store is ready a round later, or after its refill: on a real disk, hours. A rolling upgrade waits for that. It serves and saves meanwhile. The alert is now on `!= 0`.
 
 **Test.** `TestAStoreIsNotWholeUntilAnAuditFindsNothingMissing`, and e2e `TestABackupOfARefillingStoreIsWhole`.
+
+A second tester of the stores found that a store with a new name could audit before its mirror listed it, and so want nothing. It now waits for that (`TestANewStoreIsNotWholeBeforeItsMirrorListsIt`).

@@ -23,12 +23,14 @@ const (
 // A watchdog tells a request that S3 has forgotten from a service that is slow for all.
 type watchdog struct {
 	served atomic.Pointer[time.Time] // when the request that last succeeded had been sent
+	busy   atomic.Pointer[time.Time] // when a slow upload last moved, which says that the link is full
 	probes *rate.Limiter
 }
 
 func newWatchdog() *watchdog {
 	w := &watchdog{probes: rate.NewLimiter(rate.Every(stuckAfter), 1)}
 	w.served.Store(new(time.Now()))
+	w.busy.Store(new(time.Time))
 	return w
 }
 
@@ -61,8 +63,11 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 		case <-look.C:
 		}
 		if total, patience := tries.moved(); total != moved {
+			if moved > 0 && patience == stalledAfter {
+				w.busy.Store(new(time.Now()))
+			}
 			active, moved = time.Now(), total
-		} else if time.Since(active) >= patience && (w.served.Load().After(sent) || w.probes.Allow()) {
+		} else if time.Since(active) >= patience && time.Since(*w.busy.Load()) >= stuckAfter && (w.served.Load().After(sent) || w.probes.Allow()) {
 			sent, active = time.Now(), time.Now()
 			go send(sent)
 		}
