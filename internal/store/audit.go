@@ -63,15 +63,6 @@ func (a *auditor) audit(ctx context.Context) error {
 	} else {
 		a.metrics.wanting.Set(float64(wanting))
 	}
-	var covered []string
-	for _, s := range a.mirror.Nodes(ledger.Store) {
-		absent := !a.downSince[s.Name].IsZero() && !slices.ContainsFunc(a.present, func(p ledger.Node) bool { return p.Name == s.Name })
-		if absent && wanting == 0 && uncounted == nil {
-			covered = append(covered, s.Name)
-		}
-	}
-	a.covers.Store(&covered)
-
 	err, left := uncounted, 0
 	for _, plan := range plans {
 		missing, failure := a.restoreAll(ctx, plan.wanted)
@@ -83,6 +74,14 @@ func (a *auditor) audit(ctx context.Context) error {
 	if uncounted == nil && left == 0 {
 		a.caughtUp.Store(true)
 	}
+	var covered []string
+	for _, s := range a.mirror.Nodes(ledger.Store) {
+		absent := !a.downSince[s.Name].IsZero() && !slices.ContainsFunc(a.present, func(p ledger.Node) bool { return p.Name == s.Name })
+		if absent && err == nil {
+			covered = append(covered, s.Name)
+		}
+	}
+	a.covers.Store(&covered)
 	return err
 }
 

@@ -274,6 +274,22 @@ func TestANewStoreIsNotWholeBeforeItsMirrorListsIt(t *testing.T) {
 	}
 }
 
+func TestAStoreCoversAnAbsentOneAsSoonAsItHasCopiedItsShare(t *testing.T) {
+	c := newCell(t, 4)
+	c.save(20)
+	c.converge(three)
+	absent, _ := c.mirror.Node("store-3")
+	_, err := c.kv.Do(t.Context(), ledger.SetState(absent, ledger.Down))
+	c.must(err)
+	c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
+	for _, m := range c.stores[:3] {
+		m.auditor.downSince[absent.Name] = time.Now().Add(-absentAfter)
+		if c.must(m.auditor.audit(t.Context())); !slices.Contains(m.report().Covers, absent.Name) {
+			t.Errorf("%s does not say that it does", m.name)
+		}
+	}
+}
+
 func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)

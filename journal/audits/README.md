@@ -13,6 +13,14 @@ Failed runs are kept too. Each is a subset of the drills, and none was `--runs a
 | [6](06-152e70e-rounds.md) | 152e70e | 42 | none | 40 |
 | [7](07-6bf5817-recovery.md) | 6bf5817 | 23 | P1, P2, P5, P32, P67 | 54 |
 | [8](08-6bf5817-recovery.md) | 6bf5817 | 27 | P6 | 54 |
+| [9](09-fdc1cb9-outages-and-restores.md) | fdc1cb9 | 34 | none | 48 |
+| [10](10-fdc1cb9-chaos-and-full-disks.md) | fdc1cb9 | 32 | P6, P16, P21 | 47 |
+| [11](11-fdc1cb9-rounds-and-cells.md) | fdc1cb9 | 46 | none | 36 |
+| [12](12-fdc1cb9-disks-and-recovery.md) | fdc1cb9 | 34 | P65 | 47 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
+
+Other single drills, with no table, all on shared cores. The rounds at seed 2001 stopped early twice, at [a store that was slow to be ready](../bugs/a-refilling-store-said-it-was-whole.md) and at a relay's drain that
+waited 30 s for one room; a third run, after fixes to both, broke nothing and was starved. `cells-blip` and `cells-calm` passed three times each, `cells-up` twice and `cells-single` once. `cells` and `cells-chaos`
+each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, and in `cells` also `cell_drains`, `download` and `readable`). `recover` at seed 4101 failed once through the audit's own count of a thin feed's last frames.
