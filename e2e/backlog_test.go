@@ -138,6 +138,18 @@ func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
 }
 
 //e2e:cores 2
+func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
+	bug := knownbug.Expect(t, "Of an outage, only the first 40 s are recorded")
+	c, id, _ := showOnMixers(t, 2)
+	suspendFor(55*time.Second, c.ofRole(ledger.Store)[:2]...)
+	time.Sleep(58 * time.Second)
+	c.awaitProgress(id, 10)
+	if skipped := skippedTime(c, id); skipped > 0 {
+		bug.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+//e2e:cores 2
 func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "A relay and a mixer that die together take a second of pictures with them")
 	c := planCell(t)

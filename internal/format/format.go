@@ -23,7 +23,6 @@ import "fmt"
 //	   - a ledger key for each answer to a change, and a tally for each room.
 //	   - the time of a room's end and who was there, in its seats, which hold up to 1,000 invitations.
 //	   - the list of the rooms that a recovery has ended, for the webhook.
-//	   - the ledger's notes of deletions that have begun.
 //	   - the ledger's notes of deletions that have begun, a node's request to drain, and the mark on a new secret.
 //	   - the ledger's doubt, vouchers and objections, its record of where the packs are, and stamps of control nodes in S3.
 //	   - a salt for room ids for each lineage, which stamps also hold, with the number of stores.
