@@ -104,7 +104,7 @@ func (c nodeSnapshot) isMember(n ledger.Node) bool {
 // voters counts the members that vote, are not about to stop, and could follow one leader, but for the one at except.
 func (c nodeSnapshot) voters(except string) (most int) {
 	staying := slices.DeleteFunc(slices.Clone(c.list.Addrs), func(addr string) bool {
-		return addr == except || !c.states[addr].Votes() || c.at(addr).State == ledger.Draining
+		return addr == except || !c.states[addr].Votes() || c.at(addr).Drain
 	})
 	for _, leader := range staying {
 		most = max(most, len(slices.DeleteFunc(slices.Clone(staying), func(addr string) bool {

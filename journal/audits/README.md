@@ -17,6 +17,7 @@ Failed runs are kept too. Each is a subset of the drills, and none was `--runs a
 | [10](10-fdc1cb9-chaos-and-full-disks.md) | fdc1cb9 | 32 | P6, P16, P21 | 47 |
 | [11](11-fdc1cb9-rounds-and-cells.md) | fdc1cb9 | 46 | none | 36 |
 | [12](12-fdc1cb9-disks-and-recovery.md) | fdc1cb9 | 34 | P65 | 47 |
+| [13](13-01681f7-stores.md) | 01681f7 | 27 | none | 55 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
