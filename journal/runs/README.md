@@ -3,6 +3,21 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+## Format 3
+
+One run each at 8766f89, on a quiet machine. `stock` had 32 cores, and the others ran two at a time on 16 each. The other large scenarios have not been run on this format.
+
+| scenario | verdict | figures |
+|---|---|---|
+| failover | passed | announcements at most 1,306 apart, and no stall; a speaker's longest gap 717 |
+| outage | passed | announcements at most 20,922 apart, in its outage |
+| disks | passed | announcements at most 3,890 apart |
+| zombies | passed | announcements at most 10,599 apart |
+| stock | passed | p99 160 for audio and 351 for video, for 29% more bytes |
+
+While the fixes were made, on shared cores: `unwell` passed twice. `unmutes` failed once and passed once, and `frozen` failed once, both failures on a machine that was far overloaded; neither was traced.
+Of 14 drawn scenarios with overlapping faults, 13 passed, and one met [a slow disk that the ledger needed](../../docs/known-issues.md#while-the-ledger-needs-a-slow-disk-changes-and-first-pictures-are-late).
+
 ## With browsers and several cells
 
 Unless a row says otherwise, these ran on 28 or 30 cores of a Xeon of 32, while builds ran on the rest. Its host took at most 1%, but its speed changed by up to two fifths from one hour to the next.
