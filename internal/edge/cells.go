@@ -158,6 +158,7 @@ type latestFetches struct {
 }
 
 type sharedFetch struct {
+	fetch  func() (answer, error) // of the first who waits for it
 	done   chan struct{}
 	answer answer
 	err    error
@@ -170,19 +171,19 @@ func (l *latestFetches) get(path string, fetch func() (answer, error)) (answer, 
 		if l.next == nil {
 			l.next = map[string]*sharedFetch{}
 		}
-		f = &sharedFetch{done: make(chan struct{})}
+		f = &sharedFetch{fetch: fetch, done: make(chan struct{})}
 		l.next[path] = f
 	}
 	l.mu.Unlock()
 	if !running {
-		go l.run(path, fetch)
+		go l.run(path)
 	}
 	<-f.done
 	return f.answer, f.err
 }
 
 // run fetches for as long as anybody is waiting.
-func (l *latestFetches) run(path string, fetch func() (answer, error)) {
+func (l *latestFetches) run(path string) {
 	for {
 		l.mu.Lock()
 		f := l.next[path]
@@ -192,7 +193,7 @@ func (l *latestFetches) run(path string, fetch func() (answer, error)) {
 			return
 		}
 		l.mu.Unlock()
-		f.answer, f.err = fetch()
+		f.answer, f.err = f.fetch()
 		close(f.done)
 	}
 }

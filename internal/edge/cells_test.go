@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -239,5 +240,20 @@ func TestAnotherCellsEdgeNeverDeniesASegmentThatWasAnnounced(t *testing.T) {
 		o.add()
 		o.commit()
 		o.expect(get(far, "r/2.m4s"), http.StatusOK, "<4><5>")
+	})
+}
+
+// A fetch holds the way to the cell that its viewer found, which the directory may since have replaced.
+func TestViewersWhoKeepComingDoNotKeepAnOldUpstreamInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l latestFetches
+		by := func(status int) func() (answer, error) {
+			return func() (answer, error) { time.Sleep(time.Second); return answer{status: status}, nil }
+		}
+		go func() { _, _ = l.get("r", by(http.StatusServiceUnavailable)) }()
+		time.Sleep(time.Millisecond)
+		if a, _ := l.get("r", by(http.StatusOK)); a.status != http.StatusOK {
+			t.Errorf("a later viewer got %d, by the first one's way", a.status)
+		}
 	})
 }
