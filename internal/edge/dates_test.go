@@ -20,6 +20,7 @@ func TestDatesRunBackwardOnlyAtADiscontinuity(t *testing.T) {
 			t.Errorf("with %d segments, the playlist is\n%s", segments, live)
 		}
 	}
+	h.Next = feed.FirstPart(6)
 	if replay := string(replayPlaylist(&h)); strings.Count(replay, tag) != 1 || !strings.Contains(replay, "\n4.m4s\n"+tag) {
 		t.Errorf("the replay is\n%s", replay)
 	}
