@@ -20,8 +20,8 @@ const (
 	settleTime = 5 * time.Second
 	// The least RTT rises by one part in rttCreep with each echo, so that it follows a route that has become longer.
 	rttCreep = 128
-	// Bounds further apart than maxWidth are of no use at all.
-	maxWidth = 500 * time.Millisecond
+	// Bounds further apart than maxWidth are of no use at all: no time is within 300 ms of both.
+	maxWidth = 600 * time.Millisecond
 
 	// A path is steady once the delays of steadyFrames frames in a row have stayed within steadyJitter.
 	steadyFrames = 10

@@ -285,6 +285,12 @@ func newGrid(p feed.Profile, sampleRate int, part feed.Part, at clock.Time) *gri
 
 func (g *grid) frame(i int) clock.Time { return g.at.Add(time.Duration(i) * g.interval) }
 
+// offFrame returns how far a time is from the nearest feed frame, in any part.
+func (g *grid) offFrame(t clock.Time) time.Duration {
+	d := t.Sub(g.at)
+	return (d - d.Round(g.interval)).Abs()
+}
+
 func (g *grid) length() time.Duration { return time.Duration(g.frames) * g.interval }
 
 // samplesIn rounds to microseconds first, so that no wrong time can overflow.

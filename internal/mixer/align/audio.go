@@ -30,7 +30,7 @@ func (t *audioTrack) lostBefore(p *packet) int64 {
 // decodeAudio decodes the packets that begin within the part, or before it, and fills in for those that were lost.
 func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
 	t := &s.audio
-	t.place(&to.estimator, maxShift-2*audioSlack)
+	t.place(&to.estimator, maxDoubt-audioSlack)
 	due := t.due(g.at.Add(g.length() + audioSlack))
 	for i := range due {
 		s.decodePacket(&t.packets[i], to, g, report)

@@ -47,7 +47,7 @@ func (l *layer) continuesWithin(from, to clock.Time) bool {
 // them: one that is too late to be shown is still needed by the next. Frames
 // behind a gap stay, until it is filled or a keyframe passes them.
 func (l *layer) decode(to *speaker, g *grid, report *Report) {
-	l.place(&to.estimator, maxShift-audioSlack-g.window)
+	l.place(&to.estimator, maxDoubt)
 	l.skipStale(g.at.Add(-stale))
 	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
@@ -136,11 +136,13 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 		size := rtc.FrameSize(first.Codec(), first.Payload)
 		l.area = size.X * size.Y
 	}
-	if first.placed.Unbounded || first.placed.Capture < g.at.Add(-g.window) {
+	placed := first.placed
+	window := min(g.window, maxDoubt-max(placed.Error, first.Latest().Sub(placed.Capture)))
+	if placed.Unbounded || placed.Capture < g.at.Add(-g.window) || g.offFrame(placed.Capture) > window {
 		report.Late++
 	}
-	if !first.placed.Unbounded {
-		to.frames = insert(to.frames, videoFrame{place: place{l.Stream, l.Layer, first.Seq, first.placed, first.Capture}, image: decoded, area: l.area})
+	if !placed.Unbounded {
+		to.frames = insert(to.frames, videoFrame{place: place{l.Stream, l.Layer, first.Seq, placed, first.Capture}, image: decoded, area: l.area, window: window})
 	}
 	return true
 }

@@ -37,10 +37,52 @@ func TestASenderWithoutSenderReportsLosesLittleAtAMove(t *testing.T) {
 }
 
 func TestASpeakerOnALongPathIsInTheFeed(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker with a round trip of over 360 ms is left out of the feed")
 	s := &sender{client: app, delay: 250 * ms}
 	if s.playAlone(t, 1); s.lastMixed < showLength-second {
-		bug.Errorf("nothing captured after %v was mixed, though all of it came before the deadline", s.lastMixed)
+		t.Errorf("nothing captured after %v was mixed, though all of it came before the deadline", s.lastMixed)
+	}
+}
+
+// The RTT is split between the directions in any way, and is too long for some of the seeds.
+func TestALongPathIsSeenAndHeardAndNeverMisplaced(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 10))
+		rtt := 300*ms + upTo(random, 400*ms)
+		up := []time.Duration{0, rtt, upTo(random, rtt)}[seed%3]
+		s := &sender{client: client(random.IntN(int(whip))), up: standing(up), down: standing(rtt - up)}
+		s.phase = upTo(random, 200*ms)
+		if s.playAlone(t, seed); s.worst > maxShift {
+			t.Errorf("with %v of %v on the way up, client %d was mixed %v from its capture", up, rtt, s.client, s.worst)
+		}
+		audio, video := time.Duration(s.mixed[media.Audio])*20*ms, feed.Standard.FrameTime(uint64(s.mixed[media.Video]))
+		if rtt <= 480*ms && min(audio, video) < showLength-10*second {
+			t.Errorf("with %v of %v on the way up, client %d had %v of audio and %v of video mixed", up, rtt, s.client, audio, video)
+		}
+	})
+}
+
+// standing returns a queue that lasts for the whole show.
+func standing(depth time.Duration) episodes {
+	return episodes{{from: -second, to: 2 * showLength, depth: max(1, depth)}}
+}
+
+// The first has a quick way up, so all that it sends is in time. The relay sees the same of the second.
+func TestASpeakerOnAVeryLongPathIsInTheFeed(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
+	inTime, late := &sender{client: app, down: standing(700 * ms)}, &sender{client: app, up: standing(700 * ms)}
+	if late.playAlone(t, 1); late.worst > maxShift {
+		t.Errorf("a late speaker was mixed %v from their capture", late.worst)
+	}
+	if inTime.playAlone(t, 1); inTime.lastMixed < showLength-second {
+		bug.Errorf("nothing captured after %v was mixed, though all of it came before the deadline", inTime.lastMixed)
+	}
+}
+
+func TestASpeakerOnALongPathIsInTheFeedFromTheStart(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
+	s := &sender{client: app, delay: 150 * ms}
+	if s.playAlone(t, 1); s.firstMixed > second {
+		bug.Errorf("nothing captured before %v was mixed", s.firstMixed)
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 
 	// maxShift is the furthest from its capture time that anything may be mixed.
 	maxShift = 300 * time.Millisecond
+	// maxDoubt is how far a frame may be mixed from either bound on its capture time. The rest of maxShift is for the relay's clock.
+	maxDoubt = maxShift - 10*time.Millisecond
 
 	// maxHold is how long a speaker's last video frame is repeated when no new one comes. After
 	// that their tile is removed until one does. No failover takes longer.
@@ -51,9 +53,10 @@ func videoWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + video
 
 type videoFrame struct {
 	place
-	image media.Picture
-	area  int // of its simulcast layer
-	shown bool
+	image  media.Picture
+	area   int           // of its simulcast layer
+	window time.Duration // the grid's, or what the doubt about its capture time leaves of maxDoubt
+	shown  bool
 }
 
 type audioFrame struct {
@@ -189,6 +192,9 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoS
 func (s *speaker) choose(frames []videoFrame, cur *cursor, at clock.Time, g *grid) (best *videoFrame) {
 	for ; len(frames) > 0 && frames[0].Capture <= at.Add(g.window); frames = frames[1:] {
 		p := &frames[0]
+		if p.Capture.Sub(at).Abs() > p.window {
+			continue
+		}
 		if (best == nil || p.stream == best.stream && p.area > best.area) && cur.admits(&cur.video, p.place, s) {
 			best = p
 		}

@@ -1,0 +1,24 @@
+# A speaker on a long path was left out of the feed
+
+**Found by** a review of the documents' limits.
+
+**How it showed.** With 250 ms of delay each way, every frame came before the deadline, and none was mixed. Video went from an RTT of 360 ms in the thin profile, and audio from 480 ms.
+
+**Cause.** Two margins were wider than the promise needs. The relay passed on no bounds that were over 500 ms apart, though the middle of 600 ms is within 300 of both.
+And the mixer took the whole window in which a video frame might be shown off its tolerance, wherever in that window the frame fell.
+
+**Fix.** The relay passes on bounds of up to 600 ms. A video frame is shown in any feed frame that is within 290 ms of both its bounds. The exits rest on the same 300 ms as before.
+
+**Cost.** Such a speaker may be out of step by half of their path's asymmetry, where they were missing.
+
+**Test.** `TestASpeakerOnALongPathIsInTheFeed` and `TestALongPathIsSeenAndHeardAndNeverMisplaced` in internal/mixer/align.
+
+## What cannot be had
+
+Take two speakers with an RTT of 700 ms. One's way up takes no time, and the other's takes all of it. If the second's clock is 700 ms ahead of the first's, the relay gets the same packets from both at the same times, whatever it
+sends them. A frame that arrives at *t* belongs within 300 ms of *t* for the first, and of *t* − 700 ms for the second, and no place is both. To mix the first is therefore to mix the second over 300 ms late, and an exit's
+position relies on that bound. Only a sender's clock that we could trust would tell them apart. So past 600 ms, less 50 for audio's slack, the relay's clock and drift, both are left out.
+
+The first 5 s are a like choice. A good link behind a queue looks like a long path until the queue drains, and to mix it at once would put it over 80 ms out of step with the others.
+
+`TestASpeakerOnAVeryLongPathIsInTheFeed` and `TestASpeakerOnALongPathIsInTheFeedFromTheStart` show both, and are expected to fail.
