@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -67,11 +68,20 @@ func demandPass(t *testing.T, code int, output string) {
 	t.Fatalf("exit code %d:\n%s", code, output)
 }
 
+// skipIfUnsupported skips a test if the lab has said that this system or machine cannot run its scenario.
+func skipIfUnsupported(t *testing.T, output string) {
+	t.Helper()
+	if regexp.MustCompile("does not grant|need Linux|only Linux can|on a larger machine").MatchString(output) {
+		t.Skip(output)
+	}
+}
+
 // demandNoWrongAnswer returns the report of a run that may miss time limits. No node may have crashed, and nothing be broken that no fault excuses.
 func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
 	t.Helper()
 	if _, err := os.Stat(path); err != nil {
-		t.Skipf("the lab cannot do that on this machine:\n%s", output)
+		skipIfUnsupported(t, output)
+		t.Fatalf("the lab wrote no report:\n%s", output)
 	}
 	r := readReport(path)
 	timeless := r
@@ -91,8 +101,8 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			}
 			dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
 			code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
-			if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
-				t.Skip(output)
+			if code == 2 {
+				skipIfUnsupported(t, output)
 			}
 			demandPass(t, code, output)
 			for key, promise := range readReport(path).Promises {

@@ -17,8 +17,8 @@ func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "Speakers on a control node with a bad link can hear of a mute late")
 	path := filepath.Join(t.TempDir(), "report.json")
 	code, output := runLab(t, "run", "../scenarios/extra/late-mute.yaml", "--dir", t.TempDir(), "--report", path)
-	if code == 2 && (strings.Contains(output, "does not grant") || strings.Contains(output, "need Linux")) {
-		t.Skip(output)
+	if code == 2 {
+		skipIfUnsupported(t, output)
 	}
 	if code != 1 {
 		demandPass(t, code, output)

@@ -14,15 +14,15 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// checkRecording has ffmpeg decode a room's download, which must be its segments joined.
-func (c *cell) checkRecording(id room.ID, segments int) {
+// checkRecording has ffmpeg decode a room's download, which must be its segments joined, and then any parts that are named.
+func (c *cell) checkRecording(id room.ID, segments int, parts ...string) {
 	c.t.Helper()
 	want := download(c.t, c.file(id, "init.mp4"))
 	for n := range segments {
 		want = append(want, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
 	}
-	if half := fmt.Sprint(segments, ".0.m4s"); bytes.Contains(download(c.t, c.file(id, "replay.m3u8")), []byte("\n"+half)) {
-		want = append(want, download(c.t, c.file(id, half))...)
+	for _, name := range parts {
+		want = append(want, download(c.t, c.file(id, name))...)
 	}
 	if got := download(c.t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
 		c.t.Errorf("the download has %d bytes, and differs from the %d of the segments", len(got), len(want))

@@ -58,7 +58,11 @@ func (c *cell) checkRecovered(id room.ID, before [][]byte) [][]byte {
 	if common := min(len(before), len(after)); !slices.EqualFunc(before[:common], after[:common], bytes.Equal) {
 		c.t.Errorf("a segment of room %s has changed", id)
 	}
-	c.checkRecording(id, len(after))
+	var rest []string // A recovery may end a feed in mid-segment.
+	if half := fmt.Sprint(len(after), ".0.m4s"); bytes.Contains(download(c.t, c.file(id, "replay.m3u8")), []byte("\n"+half)) {
+		rest = append(rest, half)
+	}
+	c.checkRecording(id, len(after), rest...)
 	return after
 }
 
