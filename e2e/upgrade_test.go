@@ -27,14 +27,8 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-const (
-	// oldCell holds the folders of a cell that commit ed7698c ran and stopped, and what that cell answered.
-	oldCell = "testdata/format-2.tar.gz"
-	// oldBinaryVariable names a kiteline of that commit, with which the test makes oldCell anew.
-	oldBinaryVariable = "KITELINE_FORMAT_2"
-	// oldPort is fixed, since the member list is on the disks. It is below the range of freePorts.
-	oldPort = 16_000
-)
+// oldPort is fixed, since the member list is on the disks. It is below the range of freePorts.
+const oldPort = 16_000
 
 // A testimony is what a cell said before it stopped.
 type testimony struct {
@@ -68,12 +62,18 @@ func planOldCell(t *testing.T) *manualCell {
 	return c
 }
 
-// The steps are those of "Upgrading across a format" in docs/operating.md.
-//
 //e2e:cores 2
-func TestWhatFormat2StoredIsServedUnchanged(t *testing.T) {
-	if binary := os.Getenv(oldBinaryVariable); binary != "" {
-		recordOldCell(t, binary)
+func TestWhatFormat2StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 2) }
+
+//e2e:cores 2
+func TestWhatFormat3StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 3) }
+
+// upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
+// that the last build of a format ran and stopped, and what that cell answered. If KITELINE_OLD names such a build, the archive is made anew.
+func upgradeFrom(t *testing.T, version int) {
+	oldCell := fmt.Sprintf("testdata/format-%d.tar.gz", version)
+	if binary := os.Getenv("KITELINE_OLD"); binary != "" {
+		recordOldCell(t, binary, oldCell)
 	}
 	c := planOldCell(t)
 	runTar(t, "-xzf", oldCell, "-C", c.dir)
@@ -141,7 +141,7 @@ func (e exchange) repeat(c *manualCell) exchange {
 }
 
 // passing matches the fields of an answer that are not stored, but are made for each request or follow the nodes.
-var passing = regexp.MustCompile(`token$|^(ice_servers|feeds|watch|control|message|absent|away|connected|idle.*)$`)
+var passing = regexp.MustCompile(`token$|^(ice_servers|feeds|watch|control|message|disconnected)$`)
 
 // includes reports whether a decoded JSON value has all that an older one had.
 func includes(now, was any) bool {
@@ -161,8 +161,8 @@ func includes(now, was any) bool {
 	return now == was
 }
 
-// recordOldCell makes oldCell. It takes three minutes, most of them until a recording has reached the catalog.
-func recordOldCell(t *testing.T, binary string) {
+// recordOldCell makes the archive oldCell. It takes three minutes, most of them until a recording has reached the catalog.
+func recordOldCell(t *testing.T, binary, oldCell string) {
 	c := planOldCell(t)
 	for _, n := range c.nodes {
 		n.wrapper = []string{"sh", "-c", `shift; exec "$0" "$@"`, binary}

@@ -31,11 +31,12 @@ import "fmt"
 //	   - in packs, the head that each commit proposes.
 //	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
 //	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.
-const Version = 3
+//	4  What formats 2 and 3 stored is read as it is. New are:
+const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes
 // refuse a newer one in any case, so all nodes stop to cross a format.
-const OldestPeer = 3
+const OldestPeer = 4
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {

@@ -71,7 +71,7 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			if found.identity.Format = format.Version; starting {
 				found.identity = NewIdentity()
 			}
-			unused := Txn{If: []Compare{Absent(runKey)}, Then: []Op{putSalts()}} // The rooms of an older ledger keep their ids.
+			unused := Txn{If: []Compare{Absent(runKey)}, Then: []Op{putSalts(found.salts)}} // The rooms of an older ledger keep their ids.
 			t = Txn{If: found.unchanged, Then: append(RaiseDoubt().Then, PutIdentity(found.identity), Nest(unused))}
 		}
 		res, err := kv.Do(ctx, t)

@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -116,5 +118,22 @@ func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
 		if got, err := ledger.ReadIdentity(t.Context(), node); err != nil || got != want || node.Stamp().Identity != want {
 			t.Errorf("the ledger has %+v (%v) and the stamp %+v, want %+v", got, err, node.Stamp().Identity, want)
 		}
+	}
+}
+
+// A ledger that has just been recovered has had no registration, and has the salts of its rooms.
+func TestAnUpgradeKeepsTheSaltsOfALedgerThatNoNodeHasJoined(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator, salt := dial(t, cfg), bytes.Repeat([]byte{7}, 32)
+	write(t, operator, ledger.PutIdentity(ledger.Identity{Format: format.Version - 1, Cell: "ours", Lineage: 2}))
+	if _, err := ledger.RoomIDSalts(t.Context(), operator, salt); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Stamp.Role = ledger.Control
+	control := dial(t, cfg)
+	bind(t, control)
+	if salts := control.Stamp().Salts.Each(); !slices.ContainsFunc(salts, func(s []byte) bool { return bytes.Equal(s, salt) }) {
+		t.Errorf("the ledger's salts are %x, without %x", salts, salt)
 	}
 }
