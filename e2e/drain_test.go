@@ -54,6 +54,29 @@ func TestAnAcknowledgedDrainOutlastsASilence(t *testing.T) {
 }
 
 //e2e:cores 2
+func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
+	c := startManualCell(t)
+	edge, controls := c.node("edge-0"), c.ofRole(ledger.Control)
+	for range 2 { // The second time, the record is of a run that was itself drained.
+		stopNodes(edge)
+		signalNodes(syscall.SIGSTOP, controls...) // It cannot register.
+		edge.start()
+		edge.awaitUnready("")
+		signalNodes(syscall.SIGSTOP, edge)
+		signalNodes(syscall.SIGCONT, controls...)
+		eventually(t, "the drain to be acknowledged", func() bool { _, err := c.operator.Drain(t.Context(), edge.name); return err == nil })
+		signalNodes(syscall.SIGCONT, edge)
+		if !within(20*time.Second, func() bool { return !edge.running() }) {
+			t.Fatal("the drained process still runs")
+		}
+	}
+	t.Log("A process that starts after the drain stays.")
+	edge.start()
+	awaitReady(edge)
+	edge.awaitState(ledger.Up)
+}
+
+//e2e:cores 2
 func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 	c := startManualCell(t)
 	second := c.add(ledger.Edge)

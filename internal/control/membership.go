@@ -300,11 +300,15 @@ func (s *server) changeMembers(ctx context.Context, in *struct {
 func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], error) {
 	c, refusal := s.readNodes(ctx, ifMember(in.Name))
 	n, ok := c.named(in.Name)
+	n.DrainedAt = s.clock.Now()
 	switch {
 	case refusal != nil:
 	case !ok:
 		refusal = refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name)
-	case !n.Drain:
+	case n.Drain: // That run may have gone, and the next be starting.
+		again := ledger.SetState(n, n.State)
+		refusal = s.commit(ctx, c, again.If, again.Then...)
+	default:
 		if n.Drain = true; n.State != ledger.Down {
 			n.State = ledger.Draining
 		}

@@ -32,6 +32,7 @@ import "fmt"
 //	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
 //	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.
 //	4  What formats 2 and 3 stored is read as it is. New are:
+//	   - the time of a drain, in a node's record.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

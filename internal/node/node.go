@@ -259,6 +259,12 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	return nil
 }
 
+// started is when this process began.
+var started = time.Now()
+
+// clockError is far more than the room clocks of two nodes differ by. A time that is further ahead is from before the clock was set back.
+const clockError = time.Second
+
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
@@ -266,8 +272,9 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	if n.public != nil {
 		record.URL = n.url()
 	}
+	ranAt := func(t clock.Time) bool { return n.Clock.When(started) < t && t <= n.Clock.Now().Add(clockError) }
 	for {
-		registered, err := ledger.Register(ctx, n.Ledger, record)
+		registered, err := ledger.RegisterStarted(ctx, n.Ledger, record, ranAt)
 		if err == nil {
 			n.Run = registered.Run
 			n.ledgerSeen.Store(new(time.Now()))
@@ -302,16 +309,16 @@ func (n *Node) watchForDrain(ctx context.Context) {
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
 	for {
+		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.Drain {
+			n.Log.Info("draining")
+			close(n.draining)
+			return
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-changes.C:
 			changes.Take()
-		}
-		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.Drain {
-			n.Log.Info("draining")
-			close(n.draining)
-			return
 		}
 	}
 }

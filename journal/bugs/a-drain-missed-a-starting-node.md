@@ -1,0 +1,13 @@
+# A drain missed a node that was starting
+
+**Found by** the audit, in `cells-chaos`.
+
+**How it showed.** A mixer was killed and started again. Its drain was acknowledged before the new process had registered. That process was then given rooms, and never exited.
+
+**Cause.** A drain is written in the record of the last run that registered, and a new run began with a clean record.
+
+**Fix.** The record has the time of the drain, and a process takes over a drain that was asked for in its own lifetime. One that starts later does not, as the runbooks need.
+
+**Cost.** A new field in a node's record. A repeated drain is written again.
+
+**Test.** e2e `TestADrainReachesAProcessThatIsStarting`.
