@@ -18,19 +18,30 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
+// startRoamingRoom gives the test's network an interface, and opens a room whose relays are reached through it.
+// A guest talks in it, and heard reports whether that guest hears anyone.
+func startRoamingRoom(t *testing.T) (c *cell, id room.ID, heard func() bool) {
+	addInterface(t, 1)
+	// On loopback a browser could fall back to a TCP connection that uses no interface.
+	shell(t, "ip addr add 192.0.2.1/32 dev lo")
+	c = startOpenCell(t, "relay=--listen=192.0.2.1", "relay=--advertise=192.0.2.1")
+	id = c.openRoomOfThree(room.Synthetic).ID
+	guest := c.seatNewGuest(id)
+	other := c.connectBare(id, guest.Token, false)
+	go other.talk(t.Context(), id, guest.Speaker)
+	return c, id, func() bool {
+		before := other.audio.Load()
+		time.Sleep(200 * time.Millisecond)
+		return other.audio.Load() > before
+	}
+}
+
 // changeNetwork takes a browser's network interface away, and gives it another after a while.
 func changeNetwork(t *testing.T, firefox bool, offline time.Duration) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	addInterface(t, 1)
-	// On loopback a browser could fall back to a TCP connection that uses no interface.
-	shell(t, "ip addr add 192.0.2.1/32 dev lo")
-	c := startOpenCell(t, "relay=--listen=192.0.2.1", "relay=--advertise=192.0.2.1")
-	id := c.openRoomOfThree(room.Synthetic).ID
-	guest := c.seatNewGuest(id)
-	other := c.connectBare(id, guest.Token, false)
-	go other.talk(t.Context(), id, guest.Speaker)
+	c, id, heard := startRoamingRoom(t)
 	var b *browser
 	if !firefox {
 		b = openUsersBrowser(c)
@@ -38,11 +49,6 @@ func changeNetwork(t *testing.T, firefox bool, offline time.Duration) {
 		b = openFirefox(t, c.Edges[0]+"/studio", prefs{"media.peerconnection.ice.loopback": false})
 	}
 	c.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)
-	heard := func() bool {
-		before := other.audio.Load()
-		time.Sleep(200 * time.Millisecond)
-		return other.audio.Load() > before
-	}
 	eventually(t, "the browser to be heard", heard)
 	time.Sleep(8 * time.Second)
 

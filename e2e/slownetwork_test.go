@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"kiteline.dev/kiteline/internal/room"
 )
 
 // A slowLink carries a browser's TCP connections to the control nodes, once slow is set.
@@ -83,13 +81,7 @@ func changeToSlowNetwork(t *testing.T, link *slowLink) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	addInterface(t, 1)
-	shell(t, "ip addr add 192.0.2.1/32 dev lo")
-	c := startOpenCell(t, "relay=--listen=192.0.2.1", "relay=--advertise=192.0.2.1")
-	id := c.openRoomOfThree(room.Synthetic).ID
-	guest := c.seatNewGuest(id)
-	other := c.connectBare(id, guest.Token, false)
-	go other.talk(t.Context(), id, guest.Speaker)
+	c, id, heard := startRoamingRoom(t)
 	b, far := openUsersBrowser(c), &cell{t: t}
 	far.Edges = c.Edges
 	for _, url := range c.API {
@@ -97,11 +89,6 @@ func changeToSlowNetwork(t *testing.T, link *slowLink) {
 	}
 	began := time.Now()
 	far.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)
-	heard := func() bool {
-		before := other.audio.Load()
-		time.Sleep(200 * time.Millisecond)
-		return other.audio.Load() > before
-	}
 	eventually(t, "the browser to be heard", heard)
 	if t.Logf("first heard after %v, %d bytes sent", time.Since(began), link.sent.Load()); fromTheStart {
 		return
