@@ -36,6 +36,9 @@ func (c *cell) deleteRecording(id room.ID) {
 		_, err := c.operator.DeleteRecording(c.t.Context(), id)
 		return err == nil
 	})
+	if status, _ := request(c.t, http.MethodGet, c.file(id, "0.m4s"), "", ""); status == http.StatusOK {
+		c.t.Error("a segment is served after the deletion was acknowledged")
+	}
 }
 
 func (c *cell) awaitUnserved(id room.ID) {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
 )
@@ -64,10 +65,14 @@ func (s *server) mayBeAbandoned(r *http.Request) bool {
 
 // timeoutOf returns how long the request's client will wait.
 func timeoutOf(r *http.Request) time.Duration {
-	if ms, err := strconv.ParseUint(r.Header.Get(api.TimeoutHeader), 10, 31); err == nil {
-		return min(time.Duration(ms)*time.Millisecond, requestTimeout)
+	most := requestTimeout
+	if r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, "/recording") {
+		most += ledger.HeadLease
 	}
-	return requestTimeout
+	if ms, err := strconv.ParseUint(r.Header.Get(api.TimeoutHeader), 10, 31); err == nil {
+		return min(time.Duration(ms)*time.Millisecond, most)
+	}
+	return most
 }
 
 // classOf ranks a request by its method and URL alone.

@@ -88,6 +88,7 @@ func (s *server) locate(ctx context.Context, id room.ID) (status catalog.Status,
 }
 
 // deleteRecording succeeds for a recording that is not there, so that it can be asked again.
+// It answers once no edge can serve the recording. So does a repeat, which cannot tell how long ago the deletion was.
 func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.Deletion], error) {
 	status, d, err := s.locate(ctx, in.Room)
 	if err == nil && status == catalog.Unknown {
@@ -102,7 +103,10 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	recorded := status == catalog.Recorded
 	if recorded {
 		err = s.deleter.Delete(ctx, in.Room)
+	}
+	if deleted := time.Now(); err == nil && status != catalog.Unknown {
 		s.queue.awaitWitnesses(ctx)
+		err = ledger.AwaitLeases(ctx, deleted)
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }

@@ -255,6 +255,20 @@ func TestARoomInTheCatalogIsStillKnown(t *testing.T) {
 	}
 }
 
+func TestADeletionAndItsRepeatOutlastTheEdgesLeases(t *testing.T) {
+	t.Parallel()
+	f := newFront(t, Config{})
+	id, _ := f.show(0)
+	must(f.operator.EndRoom(t.Context(), id))
+	path, operator := "DELETE /v1/rooms/"+string(id)+"/recording", token.ForOperator(secret, time.Hour)
+	for _, want := range []string{`"deleted":true`, `"deleted":false`} {
+		asked := time.Now()
+		if _, body := f.raw(path, operator, "", ""); !strings.Contains(body, want) || time.Since(asked) < ledger.HeadLease {
+			t.Errorf("got %s after %v, want %s after the lease", body, time.Since(asked), want)
+		}
+	}
+}
+
 // follow returns a transcript of what a client hears, line by line.
 func (f *front) follow(c *api.Client, id room.ID) (expect func(...string)) {
 	lines := make(chan string, 256)

@@ -20,7 +20,11 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-const heartbeatPath = "/heartbeat"
+const (
+	heartbeatPath = "/heartbeat"
+	// leaseHeader tells another cell's edge for how long it may go on giving an answer.
+	leaseHeader = "Kiteline-Lease"
+)
 
 // meshPrefix is where an edge serves its own cell's feeds to the edges of other cells. It names
 // the cell, so an address that has passed to another cell's edge sends no heartbeats.
@@ -31,7 +35,7 @@ func meshPrefix(cellID string) string { return "/edge/" + cellID }
 type otherCells struct {
 	client *http.Client
 	known  atomic.Pointer[knownCells]
-	// files holds the answers that stay true. It forgets each soon after fetching it, so a deleted recording goes too.
+	// files holds the answers that stay true. Each is used only within its lease, so a deleted recording goes too.
 	files *otter.Cache[string, answer]
 	// windows holds the first segment of the live playlist that was last fetched for each room.
 	windows   *otter.Cache[room.ID, uint64]
@@ -137,8 +141,12 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 	case r.file != initName:
 		return answer{}, errNoFile
 	}
-	for before := c.fetched.Load(); ; {
+	for began, before := time.Now(), c.fetched.Load(); ; {
 		a, err := get()
+		if err == nil && a.lease.Before(began) {
+			c.expire(path, began)
+			continue
+		}
 		refused, ok := errors.AsType[refusedUpstream](err)
 		if !ok {
 			return a, err
@@ -148,6 +156,16 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 			return refused.answer, nil
 		}
 	}
+}
+
+// expire forgets a file if its lease ended before a time.
+func (c *otherCells) expire(path string, before time.Time) {
+	c.files.ComputeIfPresent(path, func(a answer) (answer, otter.ComputeOp) {
+		if a.lease.Before(before) {
+			return a, otter.InvalidateOp
+		}
+		return a, otter.CancelOp
+	})
 }
 
 // latestFetches shares the fetches of playlists that must be current. A fetch that is under way may return a
@@ -202,7 +220,10 @@ func (l *latestFetches) run(path string) {
 func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func() error) {
 	prefix := "GET " + meshPrefix(cellID)
 	mux.HandleFunc(prefix+"/live/{room}/{file}", func(w http.ResponseWriter, r *http.Request) {
-		s.answerOwn(r.Context(), request{room: room.ID(r.PathValue("room")), file: r.PathValue("file"), query: r.URL.RawQuery}).writeTo(w)
+		id := room.ID(r.PathValue("room"))
+		a := s.answerOwn(r.Context(), request{room: id, file: r.PathValue("file"), query: r.URL.RawQuery})
+		w.Header().Set(leaseHeader, s.heads.lease(id).String())
+		a.writeTo(w)
 	})
 	mux.HandleFunc(prefix+"/live/{room}/"+recordingName, s.downloads.serveOwn)
 	mux.HandleFunc(prefix+heartbeatPath, func(w http.ResponseWriter, r *http.Request) {

@@ -37,9 +37,10 @@ const (
 	// blockLimit is three target durations, after which LL-HLS has a server give up a blocked request.
 	// Once a feed has stood still for as long, each read wakes its waiters to check, which spares each a timer.
 	blockLimit = 3 * feed.SegmentDuration
-	// trustFor is how long a head is used without being read again, and so how long a deleted
-	// recording is still served. A head that nobody has asked for in that time is forgotten.
-	trustFor = 5 * time.Second
+	// trustFor is how long a head is used without being read again. A deletion waits that out.
+	trustFor = ledger.HeadLease
+	// forgetAfter is how long a head is kept that nobody asks for.
+	forgetAfter = 5 * time.Second
 )
 
 var (
@@ -96,8 +97,16 @@ type watched struct {
 	lag      time.Duration
 	missed   bool // the next part was looked for too early
 	used     clock.Time
-	read     clock.Time
+	read     time.Time // when the last read began; the room clock would not do, as it may be set back
 	advanced clock.Time
+}
+
+// lease returns for how much longer the view may be given to a new request.
+func (w *watched) lease() time.Duration {
+	if w == nil || w.view == nil {
+		return 0
+	}
+	return max(0, trustFor-time.Since(w.read))
 }
 
 func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
@@ -122,10 +131,17 @@ func (h *heads) inOutage() bool {
 func (h *heads) known(id room.ID) *view {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if w := h.rooms[id]; w != nil && h.now().Sub(w.read) < trustFor {
+	if w := h.rooms[id]; w.lease() > 0 {
 		return w.view
 	}
 	return nil
+}
+
+// lease returns for how much longer a room's files may be served without another read.
+func (h *heads) lease(id room.ID) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.rooms[id].lease()
 }
 
 // reread waits for the next read of a room's head. Callers go through fresh.
@@ -136,7 +152,7 @@ func (h *heads) reread(ctx context.Context, id room.ID) (*view, error) {
 		return nil, errLedgerLost // before watch, or made-up ids would pile up for as long as it is lost
 	}
 	w := h.watch(id)
-	if w.view != nil && w.view.Ended && h.now().Sub(w.read) < trustFor {
+	if w.lease() > 0 && w.view.Ended {
 		return w.view, nil
 	}
 	if h.lost {
@@ -159,7 +175,7 @@ func (h *heads) reread(ctx context.Context, id room.ID) (*view, error) {
 }
 
 // recall returns the view of a room that ended long ago. It lets go of the lock meanwhile.
-func (h *heads) recall(ctx context.Context, id room.ID, root feed.Ref, read clock.Time) (*view, error) {
+func (h *heads) recall(ctx context.Context, id room.ID, root feed.Ref, read time.Time) (*view, error) {
 	h.mu.Unlock()
 	head, listed, err := h.catalog.Head(ctx, root, id)
 	h.mu.Lock()
@@ -287,7 +303,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 	requests.SetLimit(parallelReads)
 	for batch := range slices.Chunk(ids, ledger.HeadsPerTxn) {
 		requests.Go(func() error {
-			asked := h.now()
+			asked := time.Now()
 			found, current, err := ledger.FindHeads(ctx, h.kv, batch)
 			h.mu.Lock()
 			defer h.mu.Unlock()
@@ -306,7 +322,7 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 }
 
 // take gives a room what the ledger has said of it. That is only known to be as new as the question.
-func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked clock.Time) {
+func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked time.Time) {
 	w, now := h.rooms[id], h.now()
 	w.read, w.damaged = asked, found.Damaged
 	switch {
@@ -335,7 +351,7 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 		switch {
 		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
 			ids, w.wanted = append(ids, id), false
-		case w.waiters == 0 && now.Sub(w.used) > trustFor:
+		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
 			delete(h.rooms, id)
 		}
 	}

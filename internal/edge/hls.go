@@ -63,10 +63,12 @@ type answer struct {
 	status               int
 	contentType, caching string
 	body                 [feed.PartsPerSegment][]byte
+	// lease is until when an answer of another cell may be given to a new request. It ends no later than the lease of the head there.
+	lease time.Time
 }
 
 func newAnswer(contentType, caching string, body []byte) answer {
-	return answer{http.StatusOK, contentType, caching, [feed.PartsPerSegment][]byte{body}}
+	return answer{status: http.StatusOK, contentType: contentType, caching: caching, body: [feed.PartsPerSegment][]byte{body}}
 }
 
 func playlist(body []byte, caching string) answer {

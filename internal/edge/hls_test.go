@@ -18,7 +18,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -493,17 +492,40 @@ func TestADamagedHeadFailsOnlyItsOwnRoom(t *testing.T) {
 	})
 }
 
+// The far edge fetches the segment just before the lease of the edge that it asks runs out.
 func TestARecordingIsNotServedOnceItsDeletionIsAcknowledged(t *testing.T) {
-	bug := knownbug.Expect(t, "Edges serve a deleted recording for a few seconds")
 	withOrigin(t, func(o *origin) {
-		get := o.edge()
+		near := o.start(nil)
+		far, _ := twoCells(o)
 		o.mix(4)
 		o.head.Ended = true
 		o.commit()
-		o.expect(get("r/0.m4s"), http.StatusOK, "<0><1>")
+		o.expect(get(near, "r/0.m4s"), http.StatusOK, "<0><1>")
+		o.expect(get(far, "r/1.m4s"), http.StatusOK, "<2><3>")
 		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
-		if get("r/0.m4s").Code == http.StatusOK {
-			bug.Errorf("a segment is served after the deletion")
+		deleted := time.Now()
+		time.Sleep(trustFor - 100*time.Millisecond)
+		o.expect(get(far, "r/0.m4s"), http.StatusOK, "<0><1>")
+		_ = ledger.AwaitLeases(o.t.Context(), deleted)
+		for _, edge := range []*hls{near, far} {
+			for _, file := range []string{"0.m4s", "1.m4s", initName, replayName} {
+				o.expect(get(edge, "r/"+file), http.StatusNotFound, "no such room")
+			}
+		}
+	})
+}
+
+func TestAClockThatIsSetBackLengthensNoLease(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		var back atomic.Int64
+		h := newHeads(o, nil, func() clock.Time { return clock.At(time.Now()) - clock.Time(back.Load()) })
+		go h.follow(o.t.Context())
+		if _, err := h.fresh(o.t.Context(), "r"); err != nil {
+			o.t.Fatal(err)
+		}
+		back.Store(int64(time.Hour))
+		if time.Sleep(trustFor); h.known("r") != nil {
+			t.Error("the head is still used")
 		}
 	})
 }

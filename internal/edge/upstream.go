@@ -241,6 +241,7 @@ func (u *upstream) try(ctx context.Context, r *route, path string, attempts chan
 }
 
 func (u *upstream) download(ctx context.Context, addr, path string) (answer, error) {
+	asked := time.Now()
 	resp, err := u.get(ctx, addr, "/live/"+path)
 	if err != nil {
 		return answer{}, err
@@ -254,7 +255,8 @@ func (u *upstream) download(ctx context.Context, addr, path string) (answer, err
 		return answer{}, err
 	}
 	a := newAnswer(resp.Header.Get("Content-Type"), resp.Header.Get("Cache-Control"), body)
-	a.status = resp.StatusCode
+	lease, _ := time.ParseDuration(resp.Header.Get(leaseHeader)) // Without one, it serves only those who had asked by then.
+	a.status, a.lease = resp.StatusCode, asked.Add(lease)
 	return a, nil
 }
 

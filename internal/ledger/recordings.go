@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -27,6 +28,20 @@ const (
 	deletionsKey   = "deletions"
 	deletingPrefix = "deleting/"
 )
+
+// HeadLease is how long an edge may serve a feed after it began the read that found its head. That holds for
+// the edges of other cells too, which are given what is left of it. Each counts on its monotonic clock.
+const HeadLease = 3 * time.Second
+
+// AwaitLeases returns nil once no edge serves a recording that had been deleted by a time. The margin is for clocks that differ in rate.
+func AwaitLeases(ctx context.Context, deleted time.Time) error {
+	select {
+	case <-time.After(HeadLease + HeadLease/32 - time.Since(deleted)):
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("the recording is deleted, but edges may serve it for %v more: %w", HeadLease, ctx.Err())
+	}
+}
 
 // Catalog is one state of the catalog. It is zero until a head has moved there.
 type Catalog struct {
