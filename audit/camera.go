@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -76,7 +77,9 @@ func color(tone int) (u, v byte) {
 }
 
 // colorsIn returns a bit for each speaker whose color fills a hundredth of the chroma planes. The edge of another tile is less.
-func colorsIn(us, vs []byte) (colors uint32) {
+// Of several, one may be large.
+func colorsIn(us, vs []byte) (colors, large uint32) {
+	var counts []int
 	near := func(a, b byte) bool { return max(a, b)-min(a, b) <= 8 }
 	for tone := range hostTone + 1 {
 		u, v := color(tone)
@@ -89,6 +92,11 @@ func colorsIn(us, vs []byte) (colors uint32) {
 		if 100*count >= len(us) {
 			colors |= 1 << tone
 		}
+		counts = append(counts, count)
 	}
-	return colors
+	most := slices.Sorted(slices.Values(counts))[len(counts)-2:]
+	if bits.OnesCount32(colors) > 1 && most[1] >= 3*most[0] {
+		large = 1 << slices.Index(counts, most[1])
+	}
+	return colors, large
 }

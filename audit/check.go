@@ -60,6 +60,8 @@ var checks = []struct {
 	{"present", whenTimed, true, eachRoom(checkPresent)},
 	{"video_absent", inDrills, false, eachRoom(inVideo(checkAbsent))},
 	{"video_present", func(rec *record) bool { return rec.Rules.Timed }, true, eachRoom(inVideo(checkPresent))},
+	{"tiles", inDrills, false, eachRoom(checkTiles)},
+	{"slots", always, false, eachRoom(checkSlots)},
 	{"unforwarded", whenTimed, true, eachRoom(checkUnforwarded)},
 	{"speakers", func(rec *record) bool { return whenTimed(rec) || rec.Rules.Outage }, true, eachRoom(checkSpeakers)},
 	{"pictures", whenTimed, true, eachRoom(checkPictures)},

@@ -100,6 +100,8 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		if s.invited &^= who; seat >= 0 {
 			s.seats[seat] = seatState{}
 		}
+	case c.Op == "spotlight" && c.Speaker == 0:
+		s.spotlight = 0
 	case seat < 0:
 		codes = "not_seated"
 	case c.Op == "leave":

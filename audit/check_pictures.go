@@ -51,7 +51,7 @@ func checkUnmuted(rec *record, v *result) {
 	var waits []time.Duration
 	for _, room := range rec.Rooms {
 		for _, s := range stretches(room) {
-			if !s.onAir || s.Tone == hostTone || s.Loss > promisedLoss || rec.inOutage(s.from, s.from+2*time.Second) {
+			if !s.onAir || s.Tone == hostTone || s.poor() || rec.inOutage(s.from, s.from+2*time.Second) {
 				continue
 			}
 			// One who is silenced again before they show has waited at least until then.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -17,6 +18,9 @@ func checkOneAnswer(_ *record, room *roomRecord, v *result) {
 func (c change) done() bool {
 	return c.Op != "read" && len(c.Answers) > 0 && c.Answers[0].Refusal == ""
 }
+
+// ofLayout reports whether the change leaves its speaker on or off the air.
+func (c change) ofLayout() bool { return c.Op == "spotlight" || strings.Contains(c.Op, "_") }
 
 // acknowledged returns the events of the changes that took place, by version.
 func (room *roomRecord) acknowledged() map[int]event {
@@ -79,7 +83,7 @@ type stretch struct {
 // stretches relies on a stage's changes being asked one at a time.
 func stretches(room *roomRecord) (all []stretch) {
 	for _, v := range room.Voices {
-		own := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.Speaker != v.Speaker })
+		own := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.Speaker != v.Speaker || c.ofLayout() })
 		for i, c := range own {
 			s := stretch{v, c.Op == "join" || c.Op == "unmute", c.Op == "join", c.Return, v.To}
 			if i+1 < len(own) {
@@ -119,7 +123,7 @@ func checkPresent(rec *record, room *roomRecord, v *result) {
 	for _, s := range stretches(room) {
 		eachFrame(room, func(_, at moment, tones uint32) {
 			_, excused := rec.excuse(at-3*time.Second, at+500*time.Millisecond, "relay", "mixer")
-			if !s.onAir || s.Loss > promisedLoss || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
+			if !s.onAir || s.poor() || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
 				return
 			}
 			if due[s.voice]++; tones>>s.Tone&1 != 0 || s.Tone == hostTone && tones>>hostTone != 0 {
@@ -165,7 +169,7 @@ func checkSpeakers(rec *record, room *roomRecord, v *result) {
 func checkDelivery(rec *record, room *roomRecord, v *result, every time.Duration, got func(guest *voice) []packet) {
 	due, late := 0, 0
 	for _, guest := range room.Voices[min(1, len(room.Voices)):] {
-		if guest.Loss > promisedLoss {
+		if guest.poor() {
 			continue
 		}
 		delays := map[moment]time.Duration{}

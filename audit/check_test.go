@@ -45,6 +45,10 @@ func faultless() *record {
 		}
 	}
 	room.Voices[1].Asked = []moment{second, 2 * second, 3 * second, 4 * second}
+	room.Voices[0].Slots = []*slot{{Video: true, Stints: []stint{
+		{CSRC: 2, Key: true, Last: header{65535, 90000, second}},
+		{CSRC: 2, Key: true, First: header{0, 180000, 2 * second}},
+	}}}
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
 		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
@@ -157,6 +161,20 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"hooked": {
 			"a gap":     func(_ rec, r room) { r.Hooked[0].Events = slices.Delete(r.Hooked[0].Events, 1, 2) },
 			"cut short": func(_ rec, r room) { r.Hooked[0].Events = r.Hooked[0].Events[:3] },
+		},
+		"tiles": {
+			"shown when off":      func(_ rec, r room) { r.Changes[3].Op, r.Changes[3].By, r.Segments[11].Colors[0] = "video_off", 2, 1 },
+			"held too long":       func(_ rec, r room) { r.Voices[1].Dark = []span{{second, 6 * second}} },
+			"large for no reason": func(_ rec, r room) { r.Segments[3].Large[0] = 1 },
+			"a small spotlight":   func(_ rec, r room) { r.Changes[3].Op, r.Segments[11].Colors[0] = "spotlight", 1|1<<hostTone },
+		},
+		"slots": {
+			"another's name":     func(_ rec, r room) { r.Voices[0].Slots[0].Stints[1].CSRC = 3 },
+			"another seat":       func(_ rec, r room) { r.Voices[0].Slots[0].Number = 1 },
+			"no keyframe":        func(_ rec, r room) { r.Voices[0].Slots[0].Stints[1].Key = false },
+			"numbers jump":       func(_ rec, r room) { r.Voices[0].Slots[0].Stints[1].First.Sequence = 900 },
+			"timestamps jump":    func(_ rec, r room) { r.Voices[0].Slots[0].Stints[1].First.Timestamp += 900000 },
+			"timestamps go back": func(_ rec, r room) { r.Voices[0].Slots[0].Stints[1].First.Timestamp = 90000 },
 		},
 		"video_absent":  {"one frame": func(_ rec, r room) { r.Segments[10].Colors[secondPart] |= 1 }},
 		"video_present": {"a second missing": func(_ rec, r room) { r.Segments[5].Colors = [frames]uint32{} }},

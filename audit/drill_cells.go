@@ -18,6 +18,7 @@ func cells(s *trial) error {
 				s.insist(request{method: "DELETE", path: "/rooms/" + opened.ID, token: s.admin})
 			}
 		}
+		s.claim("cell_drains", "the removal of a drained cell that has rooms", "unsafe", decode[refusal](s.insist(request{method: "DELETE", path: "/cells/" + name, token: s.admin})).Code)
 		s.insist(request{method: "POST", path: "/cells/" + name + "/undrain", token: s.admin})
 		s.wait(2)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -10,6 +11,7 @@ func limits(s *trial) error {
 	s.talk(1) // A relay that receives nobody times nobody out.
 	s.tryExpiry()
 	s.tryAsks()
+	s.tryResumes()
 	s.tryTimeouts()
 	return nil
 }
@@ -43,6 +45,26 @@ func (s *trial) tryAsks() {
 	}
 }
 
+// tryResumes has followers resume at each node, 64 events behind and 65. The first gets the next event, and the second the state.
+func (s *trial) tryResumes() {
+	const events = 70
+	r := s.roomOf(s.insist(request{method: "POST", path: "/rooms", token: s.admin, body: thinRoom}))
+	for range events {
+		r.change(host, "invite", 0)
+	}
+	s.wait(1)
+	for i := range 6 {
+		last, want := events-64, fmt.Sprintf(`{"event":{"version":%d,`, events-63)
+		if i%2 == 1 {
+			last, want = last-1, fmt.Sprintf(`{"seats":{"version":%d,`, events)
+		}
+		got := r.firstSignal(host, i, func(line string) bool {
+			return strings.Contains(line, `{"event"`) || strings.Contains(line, `{"seats"`)
+		}, "Last-Event-ID", fmt.Sprint(last))
+		s.expect("told", strings.Contains(got, want), "a follower at version %d of %d was told %.80q", last, events, got)
+	}
+}
+
 // tryTimeouts seats a host who never connects. The seat must be freed and the room ended, and neither too soon.
 func (s *trial) tryTimeouts() {
 	const seatTimeout, roomTimeout = 8 * time.Second, 15 * time.Second
@@ -53,6 +75,9 @@ func (s *trial) tryTimeouts() {
 		s.wait(0.3) // within the host's rate limit
 		return s.insist(r.request(host, "GET", "", ""))
 	}
+	joined := now()
+	listed := r.firstSignal(host, 0, func(line string) bool { return strings.Contains(line, `"disconnected":[1]`) }) != ""
+	s.expect("times_out", listed && now()-joined <= 4*time.Second, "a silent host was listed as disconnected: %v, after %s", listed, clock(now()-joined))
 	freed := eventually(func() bool { return stateOf(read()).seats[0].Speaker == 0 })
 	s.expect("times_out", freed && now()-opened >= seatTimeout, "a silent host's seat was freed: %v, after %s", freed, clock(now()-opened))
 	ended := eventually(func() bool { return decode[refusal](read()).Code == "ended" })

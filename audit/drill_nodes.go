@@ -1,9 +1,7 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
@@ -177,8 +175,9 @@ func freeze(s *trial) error {
 
 // lossy has no fault. All links of four rooms lose 5%, and one guest's in each of two more loses 15%.
 func lossy(s *trial) error {
-	for _, losses := range slices.Repeat([][3]float64{{promisedLoss, promisedLoss, promisedLoss}, {promisedLoss, promisedLoss, promisedLoss}, {2: 0.15}}, 2) {
-		s.open(1, "standard", func(r *room, ctx context.Context, _ *rand.Rand) { r.steadyOn(ctx, losses) })
+	promised := [3]link{{Loss: promisedLoss}, {Loss: promisedLoss}, {Loss: promisedLoss}}
+	for _, links := range slices.Repeat([][3]link{promised, promised, {2: {Loss: 0.15}}}, 2) {
+		s.openOn(links)
 	}
 	s.wait(10)
 	s.rec.From = now()

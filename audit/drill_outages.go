@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"time"
 )
 
 func outage(do, role string, count int) func(*trial) error {
@@ -121,6 +123,52 @@ func outages(s *trial) error {
 // long is an outage just within the 40 s that a recording is to outlast.
 func long(s *trial) error {
 	return s.silenceAtEnd(37, pickFrom(s, "kill", "pause", "cut"), s.role([]string{"control", "store"}[*seed%2])[:2])
+}
+
+// longer is an outage beyond them.
+func longer(s *trial) error {
+	return s.silenceAtEnd(60, "pause", s.role([]string{"control", "store"}[*seed%2])[:2])
+}
+
+// bothMixers kills every mixer 12 s into an outage of the stores, and starts them again once it is over.
+func bothMixers(s *trial) error {
+	s.talk(3)
+	undo := s.hit("pause", true, s.role("store")[:2]...)
+	s.wait(12)
+	mend := s.hit("kill", true, s.role("mixer")...)
+	s.wait(0.5)
+	undo()
+	s.wait(2)
+	mend()
+	s.well()
+	s.wait(10)
+	return nil
+}
+
+// relaysAlone cuts all relays off from control, and then asks for a kick in one room and an unmute in another.
+// Whatever is acknowledged must take effect.
+func relaysAlone(s *trial) error {
+	rooms := s.talk(2)
+	rooms[1].log.Note = "an unmute while the relays were cut off"
+	rooms[1].change(host, "mute", 2)
+	s.wait(2)
+	undo := s.hit("cut:control", true, s.role("relay")...)
+	s.wait(3)
+	var changes sync.WaitGroup
+	var kicked moment
+	changes.Go(func() { rooms[0].change(host, "kick", 2); kicked = now() })
+	changes.Go(func() { rooms[1].change(host, "unmute", 2) })
+	s.wait(10)
+	undo()
+	changes.Wait()
+	s.well()
+	s.wait(8)
+	recording.Lock()
+	heard := slices.Clone(rooms[0].log.Voices[0].Heard)
+	recording.Unlock()
+	heard = slices.DeleteFunc(heard, func(p packet) bool { return p.Tone != rooms[0].log.Voices[1].Tone || p.Sent <= kicked+time.Second })
+	s.expect("unforwarded", len(heard) == 0, "the host got %d packets that a guest sent over 1 s after their kick at %s", len(heard), clock(kicked))
+	return nil
 }
 
 // alone cuts all mixers off from one role for 15 s, which is an outage to them alone.

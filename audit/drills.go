@@ -25,6 +25,8 @@ var drills = map[string]drill{
 	"outage-bounce":        {rules: spared, run: bounce},
 	"outage-random":        {rules: spared, run: outages},
 	"outage-long":          {rules: spared, run: long},
+	"outage-longer":        {rules: spared, run: longer},
+	"outage-relays-alone":  {rules: spared, run: relaysAlone},
 	"outage-mixer-alone":   {rules: spared, run: alone("control")},
 	"outage-mixer-unsaved": {rules: spared, run: alone("store")},
 	"outage-mixers-paused": {rules: spared, run: allMixers(3)},
@@ -38,6 +40,7 @@ var drills = map[string]drill{
 	"backlog-stores-drain":  {rules: spared, run: during("store", "drain", "mixer", 0)},
 	"backlog-stores-pause":  {rules: spared, run: during("store", "pause", "mixer", 6)},
 	"backlog-stores-cut":    {rules: spared, run: during("store", "cut", "mixer", 6)},
+	"backlog-both-mixers":   {rules: spared, run: bothMixers},
 	"backlog-relay-drain":   {rules: spared, run: during("store", "drain", "relay", 0)},
 	// One node at a time, with cuts of every shape, short and long.
 	"single":         {rules: timed, run: single("control", "relay", "mixer", "store", "edge")},
@@ -49,6 +52,20 @@ var drills = map[string]drill{
 	"hiccup": {rules: timed, run: hiccup(0.25)},
 	"lossy":  {rules: timed, run: lossy},
 	"limits": {run: limits, setup: withTimeouts("8s", "15s")},
+	"late":   {rules: timed, run: late},
+	// Other clients than ours, and those who mean harm.
+	"devices":   {run: devices, real: true},
+	"encoders":  {rules: timed, run: encoders},
+	"budgets":   {rules: timed, run: budgets},
+	"strangers": {rules: timed, run: strangers},
+	"hostile":   {rules: timed, run: hostile, real: true},
+	// Admission, placement, and what rooms leave behind.
+	"crowded":   {rules: timed, run: crowded, setup: setup{flags: map[string][]string{"control": {"--node-rooms=4"}}}},
+	"placement": {rules: timed, run: placement, setup: setup{flags: map[string][]string{"control": {"--node-rooms=6"}, "relay-2": {"--site=oslo"}}}},
+	"leaks":     {run: leaks},
+	// Services in place of the cell's own.
+	"own-etcd": {run: outside("0", "1", "2"), service: "etcd"},
+	"own-s3":   {run: outside("gateway"), service: "ceph"},
 	// Any number of nodes at a time.
 	"chaos":          {run: chaos(true)},
 	"chaos-media":    {run: chaos(false, "relay", "relay", "mixer", "mixer", "control")},

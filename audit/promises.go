@@ -33,7 +33,7 @@ var promises = []promise{
 	{"A full disk loses nothing", "*@full*", ""},
 	{"A loss of power loses nothing", "saved@power readable@power linearizable@power returns@power outlasts@power stays_deleted@power", ""},
 	{"Seats are linearizable", "linearizable read_own", ""},
-	{"Followers are told the order", "told", "over 64 events behind"},
+	{"Followers are told the order", "told", ""},
 	{"A kicked or muted speaker is absent", "absent video_absent", ""}, // P20
 	{"Their earlier words are kept", "kept@outage-* kept@single*", ""},
 	{"Relays stop forwarding them", "unforwarded", ""},
@@ -56,7 +56,7 @@ var promises = []promise{
 	{"No stale playlist, no denial", "fresh undenied", ""},
 	{"The feed decodes, and is on time", "decodes aligned", "the 80 ms"}, // P40
 	{"Speakers are in the feed", "present video_present", ""},
-	{"A lossy speaker delays nobody", "present@lossy live@lossy hold@lossy", "a late speaker"},
+	{"A lossy speaker delays nobody", "present@lossy live@lossy hold@lossy present@late live@late hold@late", ""},
 	{"Feeds start and end", "starts closed", "the 5 s and the 2 s"},
 	{"All comes back by itself", "returns runs", ""},
 	{"Any edge serves any cell", "saved@cells* undenied@cells* fresh@cells*", "headers, and the 600 ms"},
@@ -65,18 +65,18 @@ var promises = []promise{
 	{"A relay's death is short", "speakers@rounds speakers@single* pictures@rounds pictures@single*", "the half second"},
 	{"No storm", "calm", "signaling; 2,000 rooms"},
 	{"A join shows in 2 s", "unmuted", ""}, // P50
-	{"Other addresses, transports and codecs", "", "all"},
-	{"Existing rooms are not degraded", "", "all"},
+	{"Other addresses, transports and codecs", "reaches present@encoders kept@encoders speakers@encoders pictures@encoders", "VP8, simulcast, a narrow downlink"},
+	{"Existing rooms are not degraded", "*@crowded", "admission by measured load"},
 	{"Refusals are clear and quick", "capacity", ""},
 	{"The limit is not overshot", "capacity cap", ""},
-	{"A full cell survives a loss", "", "all"},
+	{"A full cell survives a loss", "live@crowded hold@crowded speakers@crowded pictures@crowded", "machines and zones; admission by measured load"},
 	{"Admission closes before a disk is full", "closes reopens", ""},
 	{"20,000 rooms, 50,000 viewers", "", "all"},
 	{"Tokens are needed, and expire", "trespass expires", ""},
 	{"Tokens keep to their role", "trespass", ""},
-	{"Budgets are each caller's own", "", "all"}, // P60
-	{"Strangers get nothing", "", "all"},
-	{"Hostile media harms nobody", "", "all"},
+	{"Budgets are each caller's own", "budgets", "keys and asks"}, // P60
+	{"Strangers get nothing", "*@strangers", "more connections than a node has files"},
+	{"Hostile media harms nobody", "*@hostile", "the codec's sandbox; what is valid and costly"},
 	{"Rotation", "dropped *@rotate*", ""},
 	{"A drained node exits", "drains saved@stores three_copies@stores", ""},
 	{"Members can be changed", "operates@members* operates@stores linearizable@members* saved@members* returns@members*", "that no room is interrupted"},
@@ -84,19 +84,19 @@ var promises = []promise{
 	{"Recovery", "all_ended operates@recover* saved@recover* readable@recover* outlasts@recover* stays_deleted@recover*", ""},
 	{"A backup restores", "restores operates@backup saved@backup readable@backup", ""},
 	{"A mistake destroys nothing", "saved@restored linearizable@restored returns@restored", "another cell's ledger; a newer format"},
-	{"A draining cell opens no room", "cell_drains", "cell remove"}, // P70
+	{"A draining cell opens no room", "cell_drains", "the removal of a cell that has only recordings"}, // P70
 	{"Readiness tells the truth", "readyz", "node list, capacity"},
 	{"kiteline up restarts nodes", "returns@cells-up saved@cells-up", ""},
-	{"Resources are bounded", "", "all"},
-	{"Timeouts do fire", "times_out", "the listing as disconnected"},
+	{"Resources are bounded", "bounded", "memory, the ledger and the queues"},
+	{"Timeouts do fire", "times_out", ""},
 	{"The retention deletes", "expired", ""},
 	{"An older build's data is served unchanged", "*@upgrade", ""},
-	{"Devices and the layout", "", "all"},
-	{"Slots run on", "", "all"},
-	{"Offers and WHIP", "", "all"},
-	{"Rooms leave a degraded node", "", "all"}, // P80
-	{"Speakers are told of trouble", "", "all"},
-	{"S3 and an outside etcd", "", "all"},
+	{"Devices and the layout", "tiles", ""},
+	{"Slots run on", "slots", ""},
+	{"Offers and WHIP", "one_offer sessions", ""},
+	{"Rooms leave a degraded node", "placed", "a degraded mixer"}, // P80
+	{"Speakers are told of trouble", "warned", ""},
+	{"S3 and an outside etcd", "*@own-*", "time limits"},
 }
 
 func (p promise) restsOn(check, run string) bool {
