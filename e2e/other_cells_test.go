@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -83,6 +84,30 @@ func (c *manualCell) recoverOnEmptyDisks() {
 		c.t.Fatal(err)
 	}
 	awaitReady(c.nodes...)
+}
+
+// A cell that is recovered on other machines looks to the service as a copy of it would.
+//
+//e2e:cores 3
+func TestACellAtNewAddressesWaitsForTheOperator(t *testing.T) {
+	main, b := startService(t)
+	r, _ := main.openIn("b")
+	old := b.ofRole(ledger.Control)
+	killNodes(b.nodes...)
+	b.join = nil
+	for range old {
+		b.join = append(b.join, b.add(ledger.Control).addr())
+	}
+	b.nodes, b.API = slices.DeleteFunc(b.nodes, func(n *manualNode) bool { return slices.Contains(old, n) }), b.API[len(old):]
+	b.flagControl("--cell", "b", "--peer", main.join[0])
+	startNodes(b.nodes...)
+	must(b.recover())
+	b.ofRole(ledger.Control)[0].awaitLog("kiteline cell add")
+	main.awaitCells("b unreachable, main active")
+
+	main.run("cell add " + b.join[0])
+	main.awaitCells("b active, main active")
+	main.expectVerb("room recordings", string(r.ID), false)
 }
 
 // The first cell has no --peer. Once recovered, it must not answer as if it had always been alone.

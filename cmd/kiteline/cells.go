@@ -10,7 +10,7 @@ import (
 
 type cellCmd struct {
 	List    cellListCmd    `cmd:"" help:"List the cells, and how full each is."`
-	Add     cellAddCmd     `cmd:"" help:"Take a running cell into the service, or back into it. A cell that has --peer adds itself."`
+	Add     cellAddCmd     `cmd:"" help:"Take a running cell into the service, back into it, or to its new addresses. A cell that has --peer adds itself."`
 	Drain   cellDrainCmd   `cmd:"" help:"Open no more rooms in a cell. Its live rooms go on, and its recordings still play."`
 	Undrain cellUndrainCmd `cmd:"" help:"Open rooms in it again."`
 	Remove  cellRemoveCmd  `cmd:"" help:"Take a drained cell out of the service. Nothing on its disks is deleted."`

@@ -194,13 +194,18 @@ func (f *Federation) keepRecord(ctx context.Context) {
 func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, changed bool) {
 	own, shared := d.Own(), isShared(d)
 	control, edges := f.endpoints(ledger.Control), f.endpoints(ledger.Edge)
-	if own.ID == "" || slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges) && (own.Version > 0 || !shared) {
+	if own.ID == "" || !f.registered() || slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges) && (own.Version > 0 || !shared) {
 		return d, false
 	}
 	if own.Control, own.Edges = control, edges; shared {
 		own.Version++
 	}
 	return d.With(own), true
+}
+
+// registered reports whether the mirror has this node at its address. Until then it may have none of the cell's.
+func (f *Federation) registered() bool {
+	return hasControl(ledger.Cell{Control: f.endpoints(ledger.Control)}, f.config.Addr)
 }
 
 func isShared(d ledger.Directory) bool { return len(d.Cells) > 1 && !d.Recalled }

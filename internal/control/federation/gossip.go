@@ -18,8 +18,11 @@ import (
 // Two cells exchange directories in one round trip, and each merges the other's by the same rule. Merging
 // keeps the later record of each cell, so all copies converge once their cells can talk, in whatever order.
 
-// accept returns d with what a cell that holds theirs has to add, or refuses that cell.
+// accept returns d with what a cell that holds theirs has to add, or refuses that cell. A cell's own directory adds nothing.
 func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
+	if theirs.Self == d.Self {
+		return d, nil
+	}
 	sender, merged := theirs.Own(), d.Merge(theirs.Cells...)
 	merged.Recalled = false
 	if known, ok := d.ByID(sender.ID); ok {
@@ -45,6 +48,8 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 type exchangeRequest struct {
 	Directory ledger.Directory `json:"directory"`
 	From      string           `json:"from"` // the caller's mesh address
+	// Vouched says that the operator has asked for the exchange, with `kiteline cell add`.
+	Vouched bool `json:"vouched,omitempty"`
 }
 
 // An exchangeReply has the directory also when the caller is refused, which is how a cell learns of its removal.
@@ -54,29 +59,31 @@ type exchangeReply struct {
 }
 
 func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exchangeReply, error) {
-	// A copy of a cell's disks has that cell's ID. So while a cell answers at its listed addresses, only those speak for it.
-	if p := f.view.Load().peer(in.Directory.Self); p != nil && !hasControl(p.Cell, in.From) && p.reachable() {
-		return exchangeReply{}, api.Refusal(api.Unavailable, "cell %s answers at other addresses than %s; a copy of a cell needs a secret of its own", p.Name, in.From)
-	}
-	d, err := f.merge(ctx, in.Directory)
+	d, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) {
+		if err := checkAddress(d, in); err != nil {
+			return d, err
+		}
+		return accept(d, in.Directory)
+	})
 	if api.CodeOf(err) == api.Unavailable {
 		return exchangeReply{}, err
 	}
 	return exchangeReply{d, api.AsRefusal(err)}, nil
 }
 
-func hasControl(c ledger.Cell, addr string) bool {
-	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
+// checkAddress refuses a caller at an address that its cell has not listed. A copy of a cell's disks has all that the cell has,
+// so only the operator can tell it from a cell that has moved. A cell that was removed may call from anywhere, and is told so.
+func checkAddress(d ledger.Directory, in exchangeRequest) error {
+	known, listed := d.ByID(in.Directory.Self)
+	if !listed || known.ID == d.Self || in.Vouched || hasControl(known, in.From) || !d.IsMember(known.ID) && in.Directory.Own().Term <= known.Term {
+		return nil
+	}
+	return api.Refusal(api.Unavailable, "cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+
+		"a copy of a cell needs a secret of its own", known.Name, in.From)
 }
 
-// merge writes what accept makes of another cell's directory. A cell's own directory changes nothing.
-func (f *Federation) merge(ctx context.Context, theirs ledger.Directory) (ledger.Directory, error) {
-	return f.update(ctx, func(d ledger.Directory) (_ ledger.Directory, err error) {
-		if theirs.Self != d.Self {
-			d, err = accept(d, theirs)
-		}
-		return d, err
-	})
+func hasControl(c ledger.Cell, addr string) bool {
+	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
 }
 
 // update changes the ledger's directory, with the cell's current addresses and registrars, and gives the node's view a moment to show it.
@@ -100,27 +107,32 @@ func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (
 }
 
 // exchange merges directories with the control node at addr, and returns that node's.
-func (f *Federation) exchange(ctx context.Context, addr string) (ledger.Directory, error) {
+func (f *Federation) exchange(ctx context.Context, addr string, vouched bool) (ledger.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout) // for the other cell's ledger, and for ours
 	defer cancel()
 	ours, _ := f.withAddresses(f.Directory())
 	var reply exchangeReply
-	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr}, &reply); err != nil {
+	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr, vouched}, &reply); err != nil {
 		return ledger.Directory{}, err
 	}
 	if _, listed := reply.Directory.ByID(ours.Self); reply.Refusal != nil && !listed {
 		return reply.Directory, reply.Refusal
 	}
-	_, err := f.merge(ctx, reply.Directory)
+	_, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) { return accept(d, reply.Directory) })
 	return reply.Directory, err
 }
 
 // join exchanges directories with a --peer, until that has worked or the directory lists the address.
 func (f *Federation) join(ctx context.Context, addr string) {
+	for !f.registered() { // A record with no addresses could never be changed.
+		if !clock.Sleep(ctx, pollInterval/10) {
+			return
+		}
+	}
 	listed := func(c ledger.Cell) bool { return hasControl(c, addr) }
 	warnings := rate.Sometimes{Interval: retry.LogInterval}
 	for !slices.ContainsFunc(f.Directory().Cells, listed) {
-		_, err := f.exchange(ctx, addr)
+		_, err := f.exchange(ctx, addr, false)
 		if err == nil {
 			break
 		}
@@ -149,12 +161,12 @@ func (f *Federation) join(ctx context.Context, addr string) {
 	f.unjoined.Store(nil)
 }
 
-// Add takes the cell of the control node at addr into the service, or back into it, and returns its record.
+// Add takes the cell of the control node at addr into the service, back into it, or to its new addresses, and returns its record.
 func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) {
 	if err := f.Standing(); err != nil {
 		return ledger.Cell{}, api.Refusal(api.Unavailable, "%v", err)
 	}
-	theirs, err := f.exchange(ctx, addr)
+	theirs, err := f.exchange(ctx, addr, true)
 	c, listed := f.Directory().ByID(theirs.Self)
 	if listed && c.State == ledger.CellRemoved {
 		c, err = f.Amend(ctx, c.ID, func(d ledger.Directory, c *ledger.Cell) error {
@@ -207,7 +219,7 @@ func (f *Federation) spread(ctx context.Context, peers []*peer) {
 				if _, open, _ := l.state(); open.Err() != nil {
 					continue
 				}
-				if _, err := f.exchange(ctx, l.addr); err == nil {
+				if _, err := f.exchange(ctx, l.addr, false); err == nil {
 					return
 				}
 			}

@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -114,7 +113,7 @@ func copyIsBelieved(t *testing.T, originalDown bool) bool {
 	copied := s.cells["c1"].Directory()
 	own := copied.Own()
 	own.Control, own.Version = []ledger.Endpoint{{Addr: "copy"}}, own.Version+1
-	reply, _ := here.serveExchange(t.Context(), exchangeRequest{copied.With(own), "copy"})
+	reply, _ := here.serveExchange(t.Context(), exchangeRequest{Directory: copied.With(own), From: "copy"})
 	c, _ := reply.Directory.ByID("c1")
 	return hasControl(c, "copy")
 }
@@ -126,7 +125,7 @@ func TestACopyOfACellDoesNotDisplaceIt(t *testing.T) {
 }
 
 func TestACopyOfAnUnreachableCellDoesNotDisplaceIt(t *testing.T) {
-	if bug := knownbug.Expect(t, "A copy of a cell can take its place"); copyIsBelieved(t, true) {
-		bug.Errorf("the directory has the copy's addresses")
+	if copyIsBelieved(t, true) {
+		t.Error("the directory has the copy's addresses")
 	}
 }

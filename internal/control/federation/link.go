@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -160,6 +161,8 @@ func (l *link) answered(s Status) (failed bool) {
 
 // poll asks a node for its status until ctx ends, and exchanges directories with it when they differ.
 func (f *Federation) poll(ctx context.Context, l *link, cell string, exchanging *sync.Mutex) {
+	const warnEvery = 10 // A few exchanges fail whenever a ledger changes its leader.
+	var failures atomic.Int64
 	for {
 		var s Status
 		err := f.call(ctx, l.addr, l.cell, statusPath, nil, &s)
@@ -176,8 +179,10 @@ func (f *Federation) poll(ctx context.Context, l *link, cell string, exchanging 
 		if v := f.view.Load(); err == nil && s.Digest != v.digest && l.cell != v.Self && exchanging.TryLock() {
 			go func() {
 				defer exchanging.Unlock()
-				if _, err := f.exchange(ctx, l.addr); err != nil {
-					slog.Debug("cannot exchange directories", "cell", cell, "err", err)
+				if _, err := f.exchange(ctx, l.addr, false); err == nil {
+					failures.Store(0)
+				} else if failures.Add(1)%warnEvery == 0 {
+					slog.Warn("cannot exchange directories", "cell", cell, "err", err)
 				}
 			}()
 		}
