@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -159,4 +161,80 @@ func TestRoomsOpenWhileAnotherCellsStoresAreDown(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+// The first cell opens a room while it is alone, and another while it is the first of two.
+//
+//e2e:cores 3
+func TestKeysOutliveTheFirstCell(t *testing.T) {
+	main := startUnlimited(planCell(t))
+	awaitOpenings(main)
+	alone, aloneKey := main.openIn("main")
+	b := startUnlimited(main.planPeer("b"))
+	b.awaitCells("b active, main active")
+	second, secondKey := b.openIn("main")
+	main.end(alone.ID)
+	main.end(second.ID)
+	main.run("cell drain main")
+	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return err == nil })
+	killNodes(main.nodes...)
+	b.awaitCells("b active")
+	b.expectKeyRefused(aloneKey, api.KeyReused)
+	b.expectKeyRefused(secondKey, api.KeyReused)
+	b.openIn("b")
+}
+
+//e2e:cores 3
+func TestKeysWaitForAFirstCellThatWasRemovedByForce(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	_, key := b.openIn("main")
+	killNodes(main.nodes...)
+	b.run("cell remove main --force")
+	b.awaitCells("b active")
+	b.expectKeyRefused("a key that only main may have seen", api.Unavailable)
+	must(b.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: "thin", Speakers: 1}))
+
+	t.Log("It is started again, and hands its keys over.")
+	startNodes(main.nodes...)
+	b.openIn("b")
+	b.expectKeyRefused(key, api.KeyReused)
+
+	t.Log("It is added back, and lost for good.")
+	b.run("cell add " + main.join[0])
+	b.awaitCells("b active, main active")
+	killNodes(main.nodes...)
+	b.run("cell remove main --force")
+	b.awaitCells("b active")
+	b.expectKeyRefused("another", api.Unavailable)
+	b.expectVerb("cell forget main", "no longer wait", false)
+	b.openIn("b")
+	b.expectKeyRefused(key, api.KeyReused)
+}
+
+//e2e:cores 3
+func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDown(t *testing.T) {
+	main := startUnlimited(planCell(t))
+	awaitOpenings(main)
+	_, key := main.openIn("main")
+	b, c := startUnlimited(main.planPeer("b")), startUnlimited(main.planPeer("c"))
+	c.awaitCells("b active, c active, main active")
+	for _, registry := range []string{"cells=main", `cells="main, b"`} {
+		c.awaitLogOfAny(ledger.Control, "earlier registrars now", registry)
+	}
+	killNodes(main.nodes...)
+	b.awaitCells("b active, c active, main unreachable")
+	b.openIn("b")
+	b.expectKeyRefused(key, api.Unavailable)
+}
+
+// awaitLogOfAny waits until some node of a role has logged a line with all the texts.
+func (c *manualCell) awaitLogOfAny(role ledger.Role, texts ...string) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprint("a line with ", texts), func() bool {
+		return slices.ContainsFunc(c.ofRole(role), func(n *manualNode) bool {
+			return slices.ContainsFunc(strings.Split(string(must(os.ReadFile(n.logFile()))), "\n"), func(line string) bool {
+				return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(line, text) })
+			})
+		})
+	})
 }

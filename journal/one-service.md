@@ -93,4 +93,4 @@ in the handler. An empty cell's node used 6 s of CPU in 69 s for everything, its
 ## Where it ends
 
 - A silent registrar delays all openings with a key by up to a second, until the polls give it up. One that answers just within a second goes on delaying them.
-- A copy of a cell's disks, started with the service's secret, has that cell's identity, and [takes its place if it cannot be reached](bugs/a-copy-of-a-cell-fought-over-the-directory.md).
+- A copy of a cell's disks has that cell's identity, so a cell that moves to new addresses at once [waits for the operator](bugs/a-copy-of-a-cell-fought-over-the-directory.md).

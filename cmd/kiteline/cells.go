@@ -14,6 +14,7 @@ type cellCmd struct {
 	Drain   cellDrainCmd   `cmd:"" help:"Open no more rooms in a cell. Its live rooms go on, and its recordings still play."`
 	Undrain cellUndrainCmd `cmd:"" help:"Open rooms in it again."`
 	Remove  cellRemoveCmd  `cmd:"" help:"Take a drained cell out of the service. Nothing on its disks is deleted."`
+	Forget  cellForgetCmd  `cmd:"" help:"Give up the idempotency keys that only a removed cell knew. Each may then open a second room."`
 }
 
 func printCells(w io.Writer, cells []api.Cell) {
@@ -83,6 +84,20 @@ func (c *cellRemoveCmd) Run(ctx context.Context) error {
 				fmt.Fprintf(w, "Cell %s has left the service. Its nodes can be stopped.\n", c.Name)
 			} else {
 				fmt.Fprintf(w, "The service has no cell %s.\n", c.Name)
+			}
+		})
+}
+
+type cellForgetCmd struct{ namedCell }
+
+func (c *cellForgetCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(service *api.Client) (api.Removal, error) { return service.ForgetCell(ctx, c.Name) },
+		func(w io.Writer, r api.Removal) {
+			if r.Removed {
+				fmt.Fprintf(w, "New keys no longer wait for cell %s.\n", c.Name)
+			} else {
+				fmt.Fprintf(w, "No cell %s has been removed from the service.\n", c.Name)
 			}
 		})
 }

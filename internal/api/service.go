@@ -116,4 +116,9 @@ func (c *Client) RemoveCell(ctx context.Context, name string, how CellRemoval) (
 	return call[Removal](ctx, c, http.MethodDelete, cellPath(name)+"?"+query.Encode(), nil)
 }
 
+// ForgetCell gives up the idempotency keys that only a removed cell knew. They may then open rooms again.
+func (c *Client) ForgetCell(ctx context.Context, name string) (Removal, error) {
+	return call[Removal](ctx, c, http.MethodPost, cellPath(name)+"/forget", nil)
+}
+
 func cellPath(name string) string { return "/v1/cells/" + url.PathEscape(name) }

@@ -28,6 +28,8 @@ type Request struct {
 	Room room.ID
 	// Open asks for the room to be opened. Its id serves as the idempotency key.
 	Open *api.NewRoom
+	// Alone says that no other cell was asked about that key, because the cell knew of none.
+	Alone bool
 	// Catalog is one that does not list the room to be opened. If it is not the latest,
 	// it is replaced by that, and the refusal is errNewCatalog.
 	Catalog ledger.Catalog
@@ -148,7 +150,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
-				r.Placement, r.Refusal = u.open(*r.Open, &r.Catalog)
+				r.Placement, r.Refusal = u.open(*r.Open, r.Alone, &r.Catalog)
 			} else {
 				r.Event, r.Refusal = u.change(r)
 			}
@@ -183,7 +185,7 @@ func usedUp(id room.ID) *api.Error {
 	return refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", id)
 }
 
-func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement, *api.Error) {
+func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	// Only a try that is still in time is given the tokens of a room that has ended.
 	if u.Retired || u.Deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
@@ -203,6 +205,9 @@ func (u *update) open(ask api.NewRoom, searched *ledger.Catalog) (room.Placement
 		return room.Placement{}, refuse(api.KeyReused, "that idempotency key was refused a room on other terms; use a new one")
 	default:
 		return room.Placement{}, refusalIn(u.Refusal.Answer)
+	}
+	if alone && u.InService {
+		return room.Placement{}, refuse(api.Unavailable, "the cell has just met another; ask again with the same key")
 	}
 	if *searched != u.Catalog {
 		*searched = u.Catalog

@@ -177,3 +177,34 @@ func TestAGuestWithNoBudgetLeftCanStillGoOffTheAir(t *testing.T) {
 		t.Errorf("a mute, another, an unmute, a leave and a join got %q, want %q", got, want)
 	}
 }
+
+// A meeting is a ledger whose cell meets another just before the first write.
+type meeting struct {
+	ledger.KV
+	met bool
+}
+
+func (m *meeting) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+	if txn.Writes() && !m.met {
+		m.met = true
+		if _, err := ledger.UpdateDirectory(ctx, m.KV, func(ledger.Directory) (ledger.Directory, error) {
+			a, b := ledger.Cell{ID: "A", Name: "a", State: ledger.CellActive}, ledger.Cell{ID: "B", Name: "b", State: ledger.CellActive}
+			return ledger.Directory{Self: "A"}.Merge(a, b), nil
+		}); err != nil {
+			return ledger.Result{}, err
+		}
+	}
+	return m.KV.Do(ctx, txn)
+}
+
+// Another try of its key may be opening a room in the other cell.
+func TestAnOpeningThatWasDecidedAloneDoesNotOutlastAMeeting(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	kv, r := &meeting{KV: w.KV}, &control.Request{Room: "late", Open: &api.NewRoom{Engine: room.Synthetic}, Alone: true}
+	for ; !r.Answered; w.CatchUp() {
+		_ = w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{r})
+	}
+	if CodeOf(r) != api.Unavailable {
+		t.Errorf("it gets %+v", r)
+	}
+}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -107,7 +108,7 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	case in.Force:
 		slog.Warn("removing a cell by force; its rooms and recordings leave the service", "cell", c.Name)
 	case own:
-		refusal = s.mayLeave(ctx, in.AbandonRecordings)
+		refusal = cmp.Or(s.mayLeave(ctx, in.AbandonRecordings), api.AsRefusal(s.cells.MayLeave()))
 	default:
 		path := "/v1/cells/" + c.Name
 		if in.AbandonRecordings {
@@ -130,6 +131,11 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 		return nil
 	})
 	return respond(api.Removal{Removed: true}, api.AsRefusal(err))
+}
+
+func (s *server) forgetCell(ctx context.Context, in *NamedCell) (*output[api.Removal], error) {
+	found, err := s.cells.Forget(ctx, in.Name)
+	return respond(api.Removal{Removed: found}, api.AsRefusal(err))
 }
 
 // mayLeave refuses to take this cell out of its service while that would lose anything that the operator has not given up.

@@ -32,6 +32,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/cells":                    {`{"peer":"nowhere"}`, "operator"},
 	"POST /v1/cells/{name}/drain":       {"", "operator"},
 	"POST /v1/cells/{name}/undrain":     {"", "operator"},
+	"POST /v1/cells/{name}/forget":      {"", "operator"},
 	"DELETE /v1/cells/{name}":           {"", "operator"},
 	"DELETE /v1/rooms/{room}":           {"", "operator host"},
 	"POST /v1/rooms/{room}/invitations": {"", "operator host"},

@@ -3,8 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/json"
 	"net/http"
 
@@ -32,13 +30,15 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 			return nil, reply(refusal)
 		}
 	}
-	if !forwarded(ctx) && in.Cell == "" && in.Key != "" && !s.cells.Several() {
+	several := s.cells.Several()
+	alone := !forwarded(ctx) && in.Cell == "" && in.Key != "" && !several
+	if alone {
 		if err := s.cells.CheckAlone(ctx, in.Key); err != nil {
 			return nil, reply(api.AsRefusal(err))
 		}
 	}
-	if forwarded(ctx) || !s.cells.Several() || in.Cell != "" && only.ID == s.cells.Directory().Self {
-		return respond(s.openHere(ctx, key, ask))
+	if forwarded(ctx) || !several || in.Cell != "" && only.ID == s.cells.Directory().Self {
+		return respond(s.openHere(ctx, key, ask, alone))
 	}
 	request := federation.Request{Method: http.MethodPost, Path: "/v1/rooms", Header: s.asHolder(ctx)}
 	request.Header.Set(api.KeyHeader, key)
@@ -51,7 +51,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	return respond(created, api.AsRefusal(err))
 }
 
-func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom) (api.CreatedRoom, *api.Error) {
+func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom, alone bool) (api.CreatedRoom, *api.Error) {
 	ids, err := s.idsOf(ctx, key)
 	var opened room.ID
 	if err == nil {
@@ -60,7 +60,7 @@ func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom) (ap
 	if err != nil {
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v", err)
 	}
-	r := &Request{Room: cmp.Or(opened, ids[0]), Open: ask}
+	r := &Request{Room: cmp.Or(opened, ids[0]), Open: ask, Alone: alone}
 	if refusal := s.open(ctx, r); refusal != nil {
 		return api.CreatedRoom{}, refusal
 	}
@@ -79,10 +79,8 @@ func (s *server) idsOf(ctx context.Context, key string) (ids []room.ID, _ error)
 		return nil, err
 	}
 	name, d := s.cells.Name(), s.cells.Directory()
-	for _, salt := range salts.Each() {
-		mac := hmac.New(sha256.New, salt)
-		mac.Write([]byte(key))
-		switch bare := room.IDFrom(mac.Sum(nil)); {
+	for _, bare := range salts.BareIDs(key) {
+		switch {
 		case name == room.DefaultCell && len(d.Cells) <= 1 && len(ids) == 0:
 			ids = append(ids, bare)
 		case d.Own().HasBareIDs():

@@ -66,6 +66,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", token.Operator, "Drain a cell")), s.drainCell)
 	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/undrain", token.Operator, "Undrain a cell")), s.undrainCell)
 	huma.Register(a, anyCell(s.route("DELETE /v1/cells/{name}", token.Operator, "Remove a cell")), s.removeCell)
+	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/forget", token.Operator, "Give up the idempotency keys of a removed cell")), s.forgetCell)
 	return s.underPressure(welcome(mux))
 }
 

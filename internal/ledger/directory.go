@@ -19,6 +19,9 @@ const directoryKey = "directory"
 // closedToRoomsKey is present while the directory says that this cell takes no new rooms. Every opening compares it.
 const closedToRoomsKey = "closed-to-rooms"
 
+// inServiceKey is present while the directory has other members. An opening that was decided without them compares it.
+const inServiceKey = "in-service"
+
 // CellState says what part a cell plays in its service.
 type CellState string
 
@@ -35,7 +38,7 @@ type Endpoint struct {
 	URL  string `json:"url"`  // for the public
 }
 
-// Cell is the directory's record of one cell. Only that cell writes it, except to remove it or to add it back.
+// Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back.
 type Cell struct {
 	// ID is the cell's [Identity.Cell], which tells apart two cells that were given one name.
 	ID    string    `json:"id"`
@@ -49,9 +52,17 @@ type Cell struct {
 	// Named is when the cell took its name, in Unix seconds. If two cells with one name join
 	// on different sides of a partition, the earlier keeps it.
 	Named int64 `json:"named"`
-	// Registrars has the sets of cells that may have recorded idempotency keys, as far as this cell took part, the current one last.
+	// Registrars has the registries that may have recorded idempotency keys, as far as this cell took part, the current one last.
 	// It is empty until the cell has met another.
-	Registrars [][]string `json:"registrars,omitempty"`
+	Registrars []Registry `json:"registrars,omitempty"`
+	// Holds has the earlier registries of whose keys the cell has a full copy, and Namings those of the cells that it copied from.
+	Holds   []Registry `json:"holds,omitempty"`
+	Namings []Naming   `json:"namings,omitempty"`
+	// Turns counts the cell's recoveries, and the changes of its state that changed the registrars. IntactFrom is the era that its last recovery began.
+	Turns      uint64 `json:"turns,omitempty"`
+	IntactFrom uint64 `json:"intact_from,omitempty"`
+	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
+	Forgotten bool `json:"forgotten,omitempty"`
 	// Lineage is the cell's [Identity.Lineage] when it last wrote Registrars.
 	Lineage uint64 `json:"lineage,omitempty"`
 	// Term counts the times that the cell was added back after a removal, and Version its own writes.
@@ -205,6 +216,11 @@ func ReadDirectory(ctx context.Context, kv KV) (Directory, error) {
 	return Decode[Directory](e)
 }
 
+// ReadDirectoryEntry is [ReadDirectory] for a caller that may have decoded that revision before.
+func ReadDirectoryEntry(ctx context.Context, kv KV) (Entry, error) {
+	return read(ctx, kv, directoryKey)
+}
+
 // UpdateDirectory replaces the ledger's directory by what change makes of it, and returns the result.
 // It writes nothing if that is the same, and calls change again if another write came between.
 func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directory, error)) (Directory, error) {
@@ -232,10 +248,14 @@ func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directo
 }
 
 func putDirectory(d Directory) []Op {
-	if d.IsMember(d.Self) && d.Own().State == CellActive {
-		return []Op{PutJSON(directoryKey, d), Delete(closedToRoomsKey)}
+	flag := func(key string, present bool) Op {
+		if present {
+			return Put(key, nil)
+		}
+		return Delete(key)
 	}
-	return []Op{PutJSON(directoryKey, d), Put(closedToRoomsKey, nil)}
+	closed := !d.IsMember(d.Self) || d.Own().State != CellActive
+	return []Op{PutJSON(directoryKey, d), flag(closedToRoomsKey, closed), flag(inServiceKey, len(d.Others()) > 0)}
 }
 
 // WatchDirectory calls apply with the directory, zero if there is none yet, and then with each later version, until ctx is done.

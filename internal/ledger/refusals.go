@@ -60,6 +60,23 @@ func HasPlans(ctx context.Context, kv KV) (bool, error) {
 	return len(res.Ops[0].Entries) > 0, nil
 }
 
+// UsedIDs returns the names of the openings that were planned before the directory's last change, and then the ids of all the heads.
+func UsedIDs(ctx context.Context, kv KV) (ids []room.ID, _ error) {
+	directory, err := read(ctx, kv, directoryKey)
+	for _, prefix := range []string{plansPrefix, HeadsPrefix} {
+		if err != nil {
+			break
+		}
+		err = scan(ctx, kv, prefix, func(e Entry) error {
+			if prefix == HeadsPrefix || e.Rev < directory.Rev {
+				ids = append(ids, room.ID(strings.TrimPrefix(e.Key, prefix)))
+			}
+			return nil
+		})
+	}
+	return ids, err
+}
+
 // A Refusal is the answer to an opening that was refused.
 type Refusal struct {
 	Answer

@@ -59,6 +59,8 @@ type File struct {
 	Refusal *Refusal
 	// CellClosed says, for a room that is not open, that the cell is draining or has left its service.
 	CellClosed bool
+	// InService says, for such a room, that the cell is not alone.
+	InService bool
 	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
 	Catalog Catalog
 }
@@ -92,7 +94,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question)
 		rooms = append(rooms, Nest(Txn{
 			If:   []Compare{Present(SeatsKey(id))},
 			Then: slices.Concat(always, []Op{Get(SeatsKey(id)), Get(PlaceKey(id))}),
-			Else: slices.Concat(always, []Op{Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey)}),
+			Else: slices.Concat(always, []Op{Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey), Get(inServiceKey)}),
 		}))
 	}
 	for _, q := range questions {
@@ -127,7 +129,7 @@ func decodeFile(id room.ID, got Result) (File, error) {
 	if got.OK {
 		f.Room, errs[2] = decodeRoom(id, rest)
 	} else {
-		f.Retired, f.CellClosed = head.Rev != 0, rest[2].Entry().Rev != 0
+		f.Retired, f.CellClosed, f.InService = head.Rev != 0, rest[2].Entry().Rev != 0, rest[3].Entry().Rev != 0
 		f.Catalog, errs[2] = decodeCatalog(rest[0].Entry())
 		f.Refusal, errs[3] = Decode[*Refusal](rest[1].Entry())
 	}
@@ -183,6 +185,9 @@ func (a *Amendment) txn() Txn {
 	if a.SeatsRev == 0 {
 		// The head outlives the state, here or in the catalog, so a room's id is never used again.
 		unopened := []Compare{Absent(HeadKey(a.ID)), Unchanged(catalogKey, a.Catalog.Rev), Absent(refusalKey(a.ID))}
+		if !a.InService {
+			unopened = append(unopened, Absent(inServiceKey))
+		}
 		if a.Refusal != nil {
 			return Txn{If: unopened, Then: []Op{PutJSON(refusalKey(a.ID), a.Refusal)}}
 		}

@@ -20,7 +20,7 @@ func serviceOf(d Directory) (s Service) {
 		if slices.ContainsFunc(kept, func(k Cell) bool { return k.ID == c.ID }) {
 			continue
 		}
-		brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term}
+		brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
 		if c.ID != d.Self && c.State != CellRemoved {
 			for _, e := range c.Control[:min(3, len(c.Control))] {
 				brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})

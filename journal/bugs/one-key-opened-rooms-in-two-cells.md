@@ -12,14 +12,11 @@ a mark in the catalog, so the ledger does not grow. A marked key opens a room on
 rooms, and a quorum must meet them all, so no key is lost when cells are added. [docs/cells.md](../../docs/cells.md#one-key-one-room) has the cases.
 
 **Two cells cannot both go on.** Neither can tell the other's death from a cut. If each opened a room for a new key while it could not hear the other, a key that is tried on both sides of a cut would open two.
-So for each key at most one may, and we let the first cell do so for all. Splitting the keys between them would have stopped half of them at either's loss, and the first must be asked anyway for the keys from when it was alone.
+So for each key at most one may, and we let the first cell do so for all. Splitting the keys between them would have stopped half of them at either's loss.
 
-**What is left.** Keys are not handed over. So a key is forgotten if it opened its room while its cell was alone and that cell is removed, or if every registrar that had it is removed or loses its ledger.
-Two tries at once can also open two rooms in the moment when a cell meets its first other.
-A handover would have to copy marks between catalogs, and was not built.
+Keys were at first [not handed over](a-key-was-forgotten-with-its-cell.md) when the registrars changed.
 
-**Cost.** Availability: a new key gets `unavailable` while the first of two cells is down, or two of three registrars, or a cell that had rooms while it was alone or under format 2.
-Once a registrar has been removed or recovered, new keys need the others for good. A key whose opening was under way when its cell died
+**Cost.** Availability: a new key gets `unavailable` while the first of two cells is down, or two of three registrars. A key whose opening was under way when its cell died
 waits for that cell. Our clients then ask another cell under a new key. A key that was refused for capacity is `unavailable` from its 50th second until its plan is swept, in 10 to 40 s.
 Speed: three rounds between cells before an opening, where there was one; not measured. Each registrar's catalog gets a mark for every key of the service. Format: the registrars in the directory.
 

@@ -3,7 +3,7 @@
 // Cells share no state. Each ledger holds its own copy of the directory of cells, and each control node
 // polls the control nodes of every cell (link.go), merging directories when they differ (gossip.go). On that
 // rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go), and the
-// protocol by which one idempotency key opens one room (opening.go, registrars.go).
+// protocol by which one idempotency key opens one room (opening.go, registrars.go, handover.go).
 //
 // A node reaches its own cell as it does any other, so all of this works while its own ledger is down.
 // A cell that is alone polls nobody.
@@ -23,6 +23,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 const (
@@ -55,12 +56,17 @@ type Config struct {
 	Opened func(ctx context.Context, key string) (bool, error)
 	// Known reports whether the cell's ledger or its catalog mentions an id.
 	Known func(context.Context, room.ID) (bool, error)
+	// Salts returns those of the cell's room ids, and Marks lists and copies the ids that cells have used.
+	Salts func(context.Context) (ledger.Salts, error)
+	Marks *catalog.Marks
 }
 
 // A Federation is one control node's view of its service. It is safe for concurrent use.
 type Federation struct {
 	config Config
 	view   atomic.Pointer[view]
+	// lastReading spares most lookups the decoding of the directory.
+	lastReading atomic.Pointer[reading]
 	// lineage is the ledger's. It is set before the node starts, which it does afresh after a recovery.
 	lineage uint64
 	// unjoined is why no --peer has taken the cell in yet.
@@ -80,7 +86,7 @@ type view struct {
 // newView returns a view that has no peers yet.
 func newView(d ledger.Directory) *view {
 	r := registrarsOf(d)
-	return &view{Directory: d, digest: digestOf(d.Cells), registrars: r, membership: digestOf([]any{r.sets, r.members}), replaced: make(chan struct{})}
+	return &view{Directory: d, digest: digestOf(d.Cells), registrars: r, membership: r.digest(), replaced: make(chan struct{})}
 }
 
 // New returns the federation of a cell that is alone, until it is started.
@@ -133,6 +139,7 @@ func (f *Federation) Start(ctx, runtime context.Context) error {
 	f.adopt(runtime, d)
 	go ledger.WatchDirectory(runtime, f.config.Ledger, func(d ledger.Directory) { f.adopt(runtime, d) })
 	go f.keepRecord(runtime)
+	go f.keepKeys(runtime)
 	for _, addr := range f.config.Peers {
 		go f.join(runtime, addr)
 	}
@@ -154,7 +161,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		own := d.Own()
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
-			return f.withRegistrars(ctx, d)
+			return f.withRegistrars(d), nil
 		}
 		hasRooms, err := ledger.HasRooms(ctx, f.config.Ledger)
 		switch {
@@ -173,11 +180,7 @@ func (f *Federation) keepRecord(ctx context.Context) {
 	for {
 		v := f.view.Load()
 		if _, changed := f.withAddresses(v.Directory); changed || f.hasOldRegistrars(v.Directory) {
-			_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
-				d, _ = f.withAddresses(d)
-				return f.withRegistrars(ctx, d)
-			})
-			if err != nil {
+			if _, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
 				slog.Debug("cannot update this cell's record in the directory", "err", err)
 			}
 		}

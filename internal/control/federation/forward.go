@@ -18,6 +18,7 @@ const (
 	statusPath   = "/status"
 	exchangePath = "/exchange"
 	lookupPath   = "/lookup"
+	keysPath     = "/keys"
 	probePath    = "/probe"
 	// cellHeader has the ID of the cell that a request is for, or that a response is from.
 	cellHeader = "Kiteline-Cell-Id"
@@ -29,6 +30,7 @@ func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 	mux.HandleFunc("POST "+statusPath, func(w http.ResponseWriter, _ *http.Request) { respond(w, f.status(), nil) })
 	mux.Handle("POST "+exchangePath, serve(f.serveExchange))
 	mux.Handle("POST "+lookupPath, serve(f.serveLookup))
+	mux.Handle("POST "+keysPath, serve(f.serveKeys))
 	mux.HandleFunc("POST "+probePath, func(w http.ResponseWriter, _ *http.Request) { respond(w, struct{}{}, nil) })
 	mux.Handle("/v1/", forwarded)
 	return http.StripPrefix(Prefix, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -95,8 +95,11 @@ func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (
 			return d, err
 		}
 		d, _ = f.withAddresses(d)
-		return f.withRegistrars(ctx, d)
+		return f.withRegistrars(d), nil
 	})
+	if err == nil && len(d.Own().Registrars) > len(before.Own().Registrars) {
+		d, err = ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) { return f.withoutUnused(ctx, d) })
+	}
 	if err == nil && digestOf(d.Cells) != before.digest {
 		select {
 		case <-before.replaced:
@@ -173,7 +176,7 @@ func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) 
 			if other, taken := d.Named(c.Name); taken && other.ID != c.ID {
 				return api.Refusal(api.Forbidden, "another cell has been called %s since this one was removed; remove that one first", c.Name)
 			}
-			c.Term, c.State, c.Control = c.Term+1, ledger.CellActive, theirs.Own().Control
+			c.Term, c.State, c.Control, c.Forgotten = c.Term+1, ledger.CellActive, theirs.Own().Control, false
 			return nil
 		})
 	} else if err == nil {
@@ -197,7 +200,9 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		if id == d.Self && d.Recalled && len(d.Others()) > 0 { // The service's record would undo the change.
 			return d, api.Refusal(api.Unavailable, "cell %s has heard from no other cell since its recovery", c.Name)
 		}
-		c.Version++
+		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
+			c.Turns++
+		}
 		return d.With(c), nil
 	})
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -218,7 +219,11 @@ func (f *Federation) send(ctx context.Context, addr, cell string, r Request) (*h
 
 // call is send for this package's own routes.
 func (f *Federation) call(ctx context.Context, addr, cell, path string, in, out any) error {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	return f.callWithin(ctx, pollTimeout, addr, cell, path, in, out)
+}
+
+func (f *Federation) callWithin(ctx context.Context, timeout time.Duration, addr, cell, path string, in, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	res, err := f.send(ctx, addr, cell, post(path, in))
 	if err != nil {

@@ -50,7 +50,7 @@ type finding struct {
 	OtherMembership bool        `json:"other_membership,omitempty"`
 	Opened          bool        `json:"opened,omitempty"`
 	Plan            ledger.Plan `json:"plan"`
-	// Marked says that the key has had an earlier plan.
+	// Marked says that the key has had an earlier plan, or was handed over by another cell.
 	Marked bool `json:"marked,omitempty"`
 
 	peer *peer
@@ -61,18 +61,49 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (finding, error
 	if err := f.config.Turn(ctx); err != nil {
 		return finding{}, err
 	}
-	if in.Membership != f.view.Load().membership {
+	v := f.view.Load()
+	if in.Membership != v.membership {
 		return finding{OtherMembership: true}, nil
 	}
 	for { // A change of the ledger's leader fails what is under way.
-		if found, err := f.find(ctx, in.Key, in.Proposal); err == nil || !clock.Sleep(ctx, pollInterval/10) {
+		found, err := f.find(ctx, v.Own(), in.Key, in.Proposal)
+		if err == nil && !found.Opened { // The view may be behind, and a plan that comes after a handover of the keys must not count.
+			var now uint64
+			now, err = f.readMembership(ctx)
+			found.OtherMembership = err == nil && now != in.Membership
+		}
+		if err == nil || !clock.Sleep(ctx, pollInterval/10) {
 			return found, err
 		}
 	}
 }
 
+// A reading is the membership of the ledger's directory at one revision.
+type reading struct {
+	rev        int64
+	membership uint64
+}
+
+// readMembership returns the ledger's membership, and decodes the directory only if it has changed.
+func (f *Federation) readMembership(ctx context.Context) (uint64, error) {
+	e, err := ledger.ReadDirectoryEntry(ctx, f.config.Ledger)
+	if last := f.lastReading.Load(); err == nil && last != nil && last.rev == e.Rev {
+		return last.membership, nil
+	}
+	var d ledger.Directory
+	if err == nil {
+		d, err = ledger.Decode[ledger.Directory](e)
+	}
+	if err != nil {
+		return 0, err
+	}
+	now := &reading{e.Rev, registrarsOf(d).digest()}
+	f.lastReading.Store(now)
+	return now.membership, nil
+}
+
 // find looks a key up in this cell. The plan is read before the mark that it turns into.
-func (f *Federation) find(ctx context.Context, key []byte, proposal ledger.Plan) (found finding, err error) {
+func (f *Federation) find(ctx context.Context, own ledger.Cell, key []byte, proposal ledger.Plan) (found finding, err error) {
 	hash := sha256.Sum256(key)
 	name := "key-" + room.IDFrom(hash[:])
 	if found.Plan, err = ledger.RecordPlan(ctx, f.config.Ledger, name, proposal, f.config.Clock.Now()); err != nil {
@@ -84,7 +115,14 @@ func (f *Federation) find(ctx context.Context, key []byte, proposal ledger.Plan)
 	if found.Plan.Age > room.AnswerLife {
 		return finding{Marked: true}, nil
 	}
-	found.Marked, err = f.config.Known(ctx, name)
+	if found.Marked, err = f.config.Known(ctx, name); err != nil || found.Marked || len(own.Namings) == 0 {
+		return found, err
+	}
+	ids := []room.ID{name}
+	for _, naming := range own.Namings {
+		ids = append(ids, naming.RoomIDs(string(key))...)
+	}
+	found.Marked, err = f.config.Marks.Copied(ctx, ids)
 	return found, err
 }
 
@@ -93,17 +131,20 @@ var errRemoved error = api.Refusal(api.KeyReused, "that idempotency key was used
 // CheckAlone refuses a key that may have opened a room in one of the cells that have left this one alone,
 // and any key if the node has missed that another has joined.
 func (f *Federation) CheckAlone(ctx context.Context, key string) error {
-	switch d, err := ledger.ReadDirectory(ctx, f.config.Ledger); {
+	d, err := ledger.ReadDirectory(ctx, f.config.Ledger)
+	switch {
 	case err != nil || len(d.Cells) <= 1:
 		return err
-	case len(d.Others()) > 0:
+	case len(d.Others()) > 0 || !d.IsMember(d.Self):
 		return errMembership
 	}
-	found, err := f.find(ctx, []byte(key), ledger.Plan{})
-	if err == nil && !found.Opened && (found.Marked || found.Plan.Cells != nil) {
+	switch found, err := f.find(ctx, d.Own(), []byte(key), ledger.Plan{}); {
+	case err != nil || found.Opened:
+		return err
+	case found.Marked || found.Plan.Cells != nil:
 		return errRemoved
 	}
-	return err
+	return newView(d).checkAbsent(d.Own().Name)
 }
 
 // An Opening asks for a room in some cell.
@@ -206,7 +247,7 @@ func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
 	ending := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Age > planLife })
 	opened := func(found finding) bool { return found.Opened }
 	if !slices.ContainsFunc(findings, opened) {
-		if plan != nil && !marked && !ending && !v.registrars.lostKeys() {
+		if plan != nil && !marked && !ending {
 			return plan, nil
 		}
 		asked := len(findings)
@@ -223,10 +264,16 @@ func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
 	if i := slices.IndexFunc(findings, func(found finding) bool { return found.err != nil }); i >= 0 {
 		return nil, f.inDoubt(o, findings[i].peer, findings[i].err)
 	}
-	switch {
-	case marked && len(v.Cells) > len(v.peers):
+	if marked && len(v.Cells) > len(v.peers) {
 		return nil, errRemoved
-	case plan == nil || ending:
+	}
+	instead, _ := v.ByID(proposal.Cells[0])
+	if err := v.checkAbsent(instead.Name); err != nil {
+		return nil, err
+	}
+	// A try from before a handover may follow a plan of which the holders have only the mark.
+	rival := func(found finding) bool { return found.Plan.Cells != nil && !slices.Equal(found.Plan.Cells, plan) }
+	if plan == nil || ending || slices.ContainsFunc(findings, rival) {
 		return nil, api.Refusal(api.Unavailable, "earlier tries of that idempotency key may be under way; ask again with the same key")
 	}
 	return plan, nil
@@ -275,7 +322,7 @@ func (f *Federation) askEach(ctx context.Context, findings []finding, in lookup)
 				found, err = Ask[finding](ctx, f, asked.peer.Cell, request)
 			}
 			if found.OtherMembership {
-				err = errMembership
+				found, err = finding{}, errMembership
 			}
 			found.peer, found.err = asked.peer, err
 			findings[i] = found

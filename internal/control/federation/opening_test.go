@@ -15,10 +15,13 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // A testService has one node for each cell, and counts the requests between them. Nobody polls: connect sets the statuses.
@@ -31,6 +34,7 @@ type testService struct {
 type testCell struct {
 	*Federation
 	keys      sync.Map // those that have opened a room
+	packs     sync.Map
 	record    ledger.Cell
 	down      bool
 	noCatalog bool
@@ -39,11 +43,36 @@ type testCell struct {
 func (s *testService) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.requests.Add(1)
 	c, w := s.cells[r.URL.Host], httptest.NewRecorder()
+	if c.down {
+		return nil, errors.New("it is down")
+	}
 	c.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c.keys.Store(r.Header.Get(api.KeyHeader), true)
-		respond(w, api.CreatedRoom{Room: api.Room{Cell: r.URL.Host}}, nil)
+		respond(w, api.CreatedRoom{Room: api.Room{Cell: r.URL.Host}}, c.open(r.Context(), r.Header.Get(api.KeyHeader)))
 	})).ServeHTTP(w, r)
 	return w.Result(), nil
+}
+
+func (c *testCell) salts(context.Context) (ledger.Salts, error) {
+	return ledger.SaltsOf([]byte(c.record.ID)), nil
+}
+
+func (c *testCell) open(ctx context.Context, key string) error {
+	c.keys.Store(key, true)
+	salts, _ := c.salts(ctx)
+	_, err := c.config.Ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(salts.BareIDs(key)[0]), nil)}})
+	return err
+}
+
+func (c *testCell) marks() *catalog.Marks {
+	read := func(_ context.Context, ref feed.Ref) ([]byte, error) {
+		data, _ := c.packs.Load(ref.Pack)
+		return data.([]byte)[ref.Offset:][:ref.Size], nil
+	}
+	write := func(_ context.Context, p pack.Pack) error {
+		c.packs.Store(p.ID, slices.Concat(p.Chunks...))
+		return nil
+	}
+	return catalog.NewMarks(c.config.Ledger, catalog.New(read), write)
 }
 
 func newTestService(t *testing.T, cells int) *testService {
@@ -56,9 +85,10 @@ func newTestService(t *testing.T, cells int) *testService {
 func (s *testService) grow(by int) {
 	for range by {
 		id, kv := fmt.Sprint("c", len(s.cells)), memory.New()
-		c := &testCell{record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells))}}
+		c := &testCell{record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells)), Control: []ledger.Endpoint{{Addr: id}}}}
 		c.Federation = New(Config{Ledger: kv, Clock: clock.New(), HTTP: &http.Client{Transport: s},
-			Turn: func(context.Context) error { return nil },
+			Salts: c.salts,
+			Turn:  func(context.Context) error { return nil },
 			Opened: func(_ context.Context, key string) (bool, error) {
 				if c.noCatalog {
 					return false, errors.New("the stores are down")
@@ -67,30 +97,55 @@ func (s *testService) grow(by int) {
 				return opened, nil
 			},
 			Known: func(ctx context.Context, id room.ID) (bool, error) {
-				heads, err := ledger.Heads(ctx, kv, []room.ID{id})
+				heads, err := ledger.Heads(ctx, c.config.Ledger, []room.ID{id})
 				return err == nil && heads[0].Rev != 0, err
 			}})
-		s.cells[id] = c
+		s.cells[id], c.config.Marks = c, c.marks()
 	}
 	s.connect()
 }
 
-// connect has the cells exchange their records, and gives each node links to those that are up, but for the pairs that are cut.
+// connect has the cells exchange their records, and the registrars that are up copy what keys they can.
 func (s *testService) connect(cuts ...[2]string) {
+	s.gossip(cuts...)
+	copied := false
+	for _, c := range s.cells {
+		v := c.view.Load()
+		for _, r := range v.unheld() {
+			if c.down {
+				break
+			}
+			if namings, err := c.copyKeys(s.t.Context(), v, r); err == nil {
+				c.record, copied = withKeys(v.With(c.record), r.Registry, namings).Own(), true
+			}
+		}
+	}
+	if copied {
+		s.gossip(cuts...)
+	}
+}
+
+// gossip has the cells exchange their records, and gives each node links to those that are up, but for the pairs that are cut.
+func (s *testService) gossip(cuts ...[2]string) {
 	var d ledger.Directory
 	for _, c := range s.cells {
 		d = d.With(c.record)
 	}
-	for id, c := range s.cells {
-		var err error
-		d.Self = id
-		if d, err = c.withRegistrars(s.t.Context(), d); err != nil {
-			s.t.Fatal(err)
+	for range 2 { // A recovery begins an era, which the others then note.
+		for id, c := range s.cells {
+			var err error
+			d.Self = id
+			if d, err = c.withoutUnused(s.t.Context(), c.withRegistrars(d)); err != nil {
+				s.t.Fatal(err)
+			}
+			c.record = d.Own()
 		}
-		c.record = d.Own()
 	}
 	for from, c := range s.cells {
 		d.Self = from
+		if _, err := ledger.UpdateDirectory(s.t.Context(), c.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
+			s.t.Fatal(err)
+		}
 		v := newView(d)
 		for _, to := range d.Members() {
 			l := &link{cell: to.ID, addr: to.ID, status: &Status{Capacity: api.Capacity{RoomsLeft: 100, Sites: []api.Site{{Name: to.ID, RoomsLeft: 100}}}}}
@@ -273,8 +328,7 @@ func TestAKeyThatARecoveredRegistrarHasLostOpensNoSecondRoom(t *testing.T) {
 		s := newTestService(t, cells)
 		s.connect([2]string{"c0", "c2"})
 		s.open(0, "old", "c1")
-		first := s.cells["c0"]
-		first.config.Ledger, first.lineage = memory.New(), first.lineage+1
+		s.recoverLedger(s.cells["c0"])
 		s.connect()
 		s.open(0, "new", "")
 		s.cells["c1"].down = true
@@ -288,8 +342,7 @@ func TestAKeyThatARecoveredRegistrarHasLostOpensNoSecondRoom(t *testing.T) {
 // grownFromOne returns a service of three cells, whose first opened a room under that key while it was alone.
 func grownFromOne(t *testing.T, key string) *testService {
 	s := newTestService(t, 1)
-	s.cells["c0"].keys.Store(key, true)
-	if _, err := s.cells["c0"].config.Ledger.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("room"), nil)}}); err != nil {
+	if err := s.cells["c0"].open(t.Context(), key); err != nil {
 		t.Fatal(err)
 	}
 	s.grow(2)
@@ -308,17 +361,15 @@ func TestAKeyFromWhenItsCellWasAloneOpensNoSecondRoom(t *testing.T) {
 }
 
 func TestAKeyOutlivesTheCellThatKnewIt(t *testing.T) {
-	bug := knownbug.Expect(t, "A key can be forgotten with the cell that knew it")
 	s := grownFromOne(t, "old")
 	s.cells["c0"].record.State = ledger.CellRemoved
 	s.connect()
 	if cell, err := s.try(1, "old", ""); err == nil {
-		bug.Errorf("the key has rooms in c0 and %s", cell)
+		t.Errorf("the key has rooms in c0 and %s", cell)
 	}
 }
 
 func TestAKeyThatTheSecondCellMissedOutlivesTheFirst(t *testing.T) {
-	bug := knownbug.Expect(t, "A key can be forgotten with the cell that knew it")
 	s := newTestService(t, 2)
 	s.connect([2]string{"c0", "c1"})
 	s.open(0, "old", "")
@@ -329,13 +380,22 @@ func TestAKeyThatTheSecondCellMissedOutlivesTheFirst(t *testing.T) {
 		t.Fatal(err)
 	}
 	if second.CheckAlone(t.Context(), "old") == nil {
-		bug.Errorf("the key may open a second room")
+		t.Errorf("the key may open a second room")
 	}
 }
 
 func TestNewKeysOpenRoomsWithoutTheFirstCell(t *testing.T) {
-	bug := knownbug.Expect(t, "New keys wait for a service's first cell")
 	s := grownFromOne(t, "old")
+	s.cells["c0"].down = true
+	s.connect()
+	if _, err := s.try(1, "new", ""); err != nil {
+		t.Errorf("a new key gets: %v", err)
+	}
+}
+
+func TestNewKeysOpenRoomsWithoutTheFirstOfTwoCells(t *testing.T) {
+	bug := knownbug.Expect(t, "New keys wait for the first of two cells")
+	s := newTestService(t, 2)
 	s.cells["c0"].down = true
 	s.connect()
 	if _, err := s.try(1, "new", ""); err != nil {

@@ -8,131 +8,181 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// A service's registrars are its three oldest cells. They record every idempotency key before it may open a room.
-// Any two quorums of them share a cell, so a quorum knows whether a key was used, wherever its room is.
+// A service's registrars are its three oldest cells, the draining ones last. They record every idempotency key before it may
+// open a room. Any two quorums of them share a cell, so a quorum knows whether a key was used, wherever its room is.
 //
-// The set changes as a service gets its second and third cell, and when a registrar is removed. Keys are not handed over.
-// Instead each cell's record keeps the sets under which the cell has had rooms or keys, and a quorum is one of each such set.
-// A cell that opened rooms while it was alone is a set of its own, since only it knows their keys. So is each
-// cell that shared a set with one that has lost its ledger, and its latest keys with that.
+// The registrars change as cells are added, drained, removed or recovered, and each change begins a new registry. A cell that
+// opened rooms while it was alone is a registry of its own. Each cell's record keeps the registries under which it has
+// had rooms or keys, and a key is new only if, for each of them, cells that know all its keys say so. Those are
+// a quorum of that registry, or any one cell to which its keys have been handed over (handover.go).
 
 const registrarCount = 3
 
-// registrars are the sets of cells that may have recorded a key, the smallest first.
-type registrars struct {
-	sets    [][]string
-	members []string // the IDs of the service's cells
+// A registry is a [ledger.Registry], with who knows its keys.
+type registry struct {
+	ledger.Registry
+	// Covers are the sets of cells that together know all its keys. They may include cells that have been removed.
+	Covers [][]string
+	// usable are the covers that have only members.
+	usable [][]string
 }
 
-func registrarsOf(d ledger.Directory) registrars {
-	r := registrars{sets: [][]string{currentRegistrars(d)}}
+// registrars are a service's registries, the smallest first.
+type registrars struct {
+	registries []registry
+	members    []string // the IDs of the service's cells
+}
+
+func registrarsOf(d ledger.Directory) (r registrars) {
+	all := []ledger.Registry{currentRegistry(d)}
 	for _, c := range d.Cells {
-		if r.sets = append(r.sets, c.Registrars...); d.IsMember(c.ID) {
+		if all = append(all, c.Registrars...); len(c.Registrars) == 0 { // It has yet to say whether it has rooms.
+			all = append(all, loneRegistry(c))
+		}
+		if d.IsMember(c.ID) {
 			r.members = append(r.members, c.ID)
-			if len(c.Registrars) == 0 { // It has yet to say whether it has rooms.
-				r.sets = append(r.sets, []string{c.ID})
-			}
 		}
 	}
-	r.sets = distinct(r.sets)
+	slices.SortFunc(all, ledger.Registry.Compare)
+	for _, one := range slices.CompactFunc(all, ledger.Registry.Equal) {
+		quorums, holders := quorumsOf(d, one), holdersOf(d, one)
+		reg := registry{Registry: one, Covers: slices.Concat(holders, quorums, [][]string{roomCellsOf(d, one)})}
+		for i, cover := range reg.Covers {
+			if lastResort := i == len(reg.Covers)-1; every(cover, r.isMember) && (!lastResort || reg.usable == nil) {
+				reg.usable = append(reg.usable, cover)
+			}
+		}
+		r.registries = append(r.registries, reg)
+	}
 	return r
 }
 
-// distinct returns a copy with each set once, the smallest first.
-func distinct(sets [][]string) [][]string {
-	bySize := func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), slices.Compare(a, b)) }
-	return slices.CompactFunc(slices.SortedFunc(slices.Values(sets), bySize), slices.Equal)
+func every(ids []string, holds func(id string) bool) bool {
+	return !slices.ContainsFunc(ids, func(id string) bool { return !holds(id) })
 }
 
-// currentRegistrars puts a service's first cell first, whatever the others' clocks said when they were named.
-func currentRegistrars(d ledger.Directory) (ids []string) {
-	members, late := d.Members(), map[bool]int{false: 1}
+func (r registrars) isMember(id string) bool { return slices.Contains(r.members, id) }
+
+func (r registrars) digest() uint64 { return digestOf([]any{r.registries, r.members}) }
+
+func loneRegistry(c ledger.Cell) ledger.Registry { return ledger.Registry{Cells: []string{c.ID}} }
+
+// currentRegistry puts a service's first cell first, whatever the others' clocks said when they were named.
+func currentRegistry(d ledger.Directory) (r ledger.Registry) {
+	members, one := d.Members(), map[bool]int{true: 1}
 	slices.SortStableFunc(members, func(a, b ledger.Cell) int {
-		return cmp.Or(cmp.Compare(late[a.HasBareIDs()], late[b.HasBareIDs()]), cmp.Compare(a.Named, b.Named))
+		return cmp.Or(cmp.Compare(one[a.State == ledger.CellDraining], one[b.State == ledger.CellDraining]),
+			cmp.Compare(one[!a.HasBareIDs()], one[!b.HasBareIDs()]), cmp.Compare(a.Named, b.Named))
 	})
 	for _, c := range members[:min(registrarCount, len(members))] {
-		ids = append(ids, c.ID)
+		r.Cells = append(r.Cells, c.ID)
+	}
+	// The era counts all that could bring earlier registrars back.
+	for _, c := range d.Cells {
+		if r.Era += 2*c.Term + c.Turns; c.State == ledger.CellRemoved {
+			r.Era++
+		}
+	}
+	return r
+}
+
+// quorumsOf returns each two of three, or the first of fewer, but for those with a cell that has lost its ledger since.
+func quorumsOf(d ledger.Directory, r ledger.Registry) [][]string {
+	quorums := [][]string{r.Cells[:1]}
+	if len(r.Cells) == registrarCount {
+		quorums = [][]string{r.Cells[:2], {r.Cells[0], r.Cells[2]}, r.Cells[1:]}
+	}
+	intact := func(id string) bool { c, _ := d.ByID(id); return c.IntactFrom <= r.Era }
+	return slices.DeleteFunc(quorums, func(quorum []string) bool { return !every(quorum, intact) })
+}
+
+func holdersOf(d ledger.Directory, r ledger.Registry) (holders [][]string) {
+	for _, c := range d.Cells {
+		if slices.ContainsFunc(c.Holds, r.Equal) {
+			holders = append(holders, []string{c.ID})
+		}
+	}
+	return holders
+}
+
+// roomCellsOf returns the cells in which a registry's keys may have opened rooms, but for those that the operator has given up.
+// Fewer than three registrars were the whole service.
+func roomCellsOf(d ledger.Directory, r ledger.Registry) (ids []string) {
+	for _, c := range d.Cells {
+		if !c.Forgotten && (len(r.Cells) == registrarCount || slices.Contains(r.Cells, c.ID)) {
+			ids = append(ids, c.ID)
+		}
 	}
 	return ids
 }
 
-// left returns the cells of a set that have not been removed.
-func (r registrars) left(set []string) []string {
-	return slices.DeleteFunc(slices.Clone(set), func(id string) bool { return !slices.Contains(r.members, id) })
-}
-
-// ids returns the registrars in the order in which they arbitrate.
+// ids returns the cells that are asked about every key, in the order in which they arbitrate.
 func (r registrars) ids() (ids []string) {
-	for _, id := range r.left(slices.Concat(r.sets...)) {
-		if !slices.Contains(ids, id) {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// quorum reports whether the cells that agree are enough: two of three, the first of two, or all that are left after a removal.
-func (r registrars) quorum(agrees func(id string) bool) bool {
-	return !slices.ContainsFunc(r.sets, func(set []string) bool {
-		left := r.left(set)
-		missing := slices.DeleteFunc(slices.Clone(left), agrees)
-		switch {
-		case len(left) < len(set):
-			return len(missing) > 0
-		case len(set) < registrarCount:
-			return slices.Contains(missing, set[0])
-		}
-		return len(missing) > 1
-	})
-}
-
-// lostKeys reports whether a whole quorum has been removed. Any key may then have been used.
-func (r registrars) lostKeys() bool {
-	return slices.ContainsFunc(r.sets, func(set []string) bool { return len(set) == registrarCount && len(r.left(set)) < 2 })
-}
-
-// hasOldRegistrars reports whether the cell's own record lacks the current set, or is from before a recovery.
-func (f *Federation) hasOldRegistrars(d ledger.Directory) bool {
-	own := d.Own()
-	sets := own.Registrars
-	return isShared(d) && d.IsMember(d.Self) && (len(sets) == 0 || !slices.Equal(sets[len(sets)-1], currentRegistrars(d)) || own.Lineage != f.lineage)
-}
-
-// witnessesOf returns, each as a set of its own, the cells that may be alone in knowing a key that one registrar has lost.
-func witnessesOf(lost string, sets [][]string) (witnesses [][]string) {
-	for _, set := range sets {
-		if set[0] != lost && (len(set) < registrarCount || !slices.Contains(set, lost)) {
-			continue
-		}
-		for _, id := range set {
-			if id != lost {
-				witnesses = append(witnesses, []string{id})
+	for _, reg := range r.registries {
+		for _, id := range slices.Concat(reg.Cells, slices.Concat(reg.usable...)) {
+			if r.isMember(id) && !slices.Contains(ids, id) {
+				ids = append(ids, id)
 			}
 		}
 	}
-	return witnesses
+	return ids
 }
 
-// withRegistrars returns d with the current set in the cell's own record. The earlier ones stay, unless the cell has never seen a key.
-func (f *Federation) withRegistrars(ctx context.Context, d ledger.Directory) (ledger.Directory, error) {
+// quorum reports whether the cells that agree know the keys of every registry.
+func (r registrars) quorum(agrees func(id string) bool) bool {
+	return !slices.ContainsFunc(r.registries, func(reg registry) bool {
+		return !slices.ContainsFunc(reg.usable, func(cover []string) bool { return every(cover, agrees) })
+	})
+}
+
+// absent returns the cells that have left the service with keys that no member may know.
+func (r registrars) absent() (ids []string) {
+	for _, reg := range r.registries {
+		if reg.usable == nil {
+			ids = append(ids, reg.Covers[len(reg.Covers)-1]...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(ids, r.isMember))))
+}
+
+// hasOldRegistrars reports whether the cell's own record lacks the current registry, or is from before a recovery.
+func (f *Federation) hasOldRegistrars(d ledger.Directory) bool {
+	own := d.Own()
+	return isShared(d) && d.IsMember(d.Self) && (!slices.ContainsFunc(own.Registrars, currentRegistry(d).Equal) || own.Lineage != f.lineage)
+}
+
+// withRegistrars returns d with the current registry in the cell's own record.
+func (f *Federation) withRegistrars(d ledger.Directory) ledger.Directory {
 	if !f.hasOldRegistrars(d) {
+		return d
+	}
+	own := d.Own()
+	switch {
+	case len(own.Registrars) == 0:
+		own.Registrars = []ledger.Registry{loneRegistry(own)}
+	case own.Lineage != f.lineage: // It may have lost any key that it had.
+		own.Turns++
+		own.IntactFrom, own.Holds = currentRegistry(d.With(own)).Era, nil
+	}
+	own.Registrars = append(slices.Clip(own.Registrars), currentRegistry(d.With(own)))
+	own.Lineage, own.Version = f.lineage, own.Version+1
+	return d.With(own)
+}
+
+// withoutUnused returns d without the cell's earlier registries, if it has never seen a key. They
+// must have been replaced in the ledger already, so that none can get a key after it has looked.
+func (f *Federation) withoutUnused(ctx context.Context, d ledger.Directory) (ledger.Directory, error) {
+	own := d.Own()
+	if len(own.Registrars) < 2 || own.IntactFrom > 0 || !d.IsMember(d.Self) {
 		return d, nil
 	}
 	used, err := ledger.HasPlans(ctx, f.config.Ledger) // A plan leaves a head, so the plans are read first.
 	if err == nil && !used {
 		used, err = ledger.HasRooms(ctx, f.config.Ledger)
 	}
-	own := d.Own()
-	switch {
-	case len(own.Registrars) > 0 && own.Lineage != f.lineage:
-		own.Registrars = slices.Concat(own.Registrars, witnessesOf(own.ID, own.Registrars))
-	case !used:
-		own.Registrars = nil
-	case len(own.Registrars) == 0:
-		own.Registrars = [][]string{{own.ID}}
+	if err != nil || used {
+		return d, err
 	}
-	current := currentRegistrars(d)
-	earlier := slices.DeleteFunc(distinct(own.Registrars), func(set []string) bool { return slices.Equal(set, current) })
-	own.Registrars, own.Lineage, own.Version = append(earlier, current), f.lineage, own.Version+1
-	return d.With(own), err
+	own.Registrars, own.Version = own.Registrars[len(own.Registrars)-1:], own.Version+1
+	return d.With(own), nil
 }
