@@ -33,6 +33,8 @@ import "fmt"
 //	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.
 //	4  What formats 2 and 3 stored is read as it is. New are:
 //	   - the time of a drain, in a node's record.
+//	   - the eras of registrars, the keys that each holds, and the marks that it has copied to its catalog.
+//	   - the ledger's key `in-service`, and the operator's word in an exchange of directories.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes
