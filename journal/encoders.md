@@ -1,7 +1,7 @@
 # Encoders that we did not write
 
-**The rule.** A connection whose offer has no receive slots is an encoder's. Its frames are placed by their arrivals, once it has ignored about a second of our
-sender reports. Its echoes are not used, the length of its handshake does not count, and it is never asked for a sender report (`capture.Connection.SendOnly`).
+**The rule.** A connection whose offer has no receive slots is an encoder's. Its frames are placed by their arrivals and [the answers to our ICE checks](bugs/senders-without-rtcp-could-not-be-placed.md), or by arrivals alone once it has ignored about a second of
+those. Its echoes are not used, the length of its handshake does not count, and it is never asked for a sender report (`capture.Connection.SendOnly`).
 For any connection, the relay NACKs nothing that it has policed, and no video if the offer lacks `nack`.
 
 ## The problem
@@ -40,7 +40,7 @@ for 20 s after any echo. The two rules above that replaced it could each still c
 | Believe an encoder from its first steady frames | Not built. The first second finds the quickest frames, and the mixer places half of it in hindsight anyway. |
 | **Arrivals only, after 20 ignored reports** | Kept. |
 
-What that costs: an encoder behind a queue that stands for over a second is mixed late by that queue, even if it echoes. That was already so for those that never echo
+What that costs: an encoder that answers no ICE checks and is behind a queue that stands for over a second is mixed late by that queue, even if it echoes. That was already so for those that never echo
 ([promises](../docs/promises.md)). Its path is taken to be 50 ms long.
 
 ## Wrong guesses

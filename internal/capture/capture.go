@@ -2,7 +2,7 @@
 //
 // The sender's clocks run at an unknown offset from ours, and only two kinds of fact bound it.
 // A packet was captured before it arrived, which bounds the offset from above. An RTCP packet that
-// echoes our sender report left the sender after our report left us, which bounds it from below.
+// echoes our sender report left the sender after our report left us, which bounds it from below. So does the answer to an ICE check.
 // A queue, wherever it is, can only loosen a bound. It can never make one wrong.
 //
 // On a relay, a [Connection] collects those bounds and writes them on each packet, as a [Stamp].

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -463,16 +464,66 @@ func TestAnEncodersRareAndWrongReportsMisplaceNothing(t *testing.T) {
 	}
 }
 
-func TestAListenerThatSendsNoReportsIsSoonMixed(t *testing.T) {
-	bug := knownbug.Expect(t, "A client that sends no receiver reports is missing from the feed for half a minute")
+// soonPlaced reports whether anything of the first 3 s is placed, of a listener that sends no RTCP over a perfect link.
+func soonPlaced(answers bool) bool {
 	line := newPipeline()
+	var checks []clock.Time
 	for age := time.Duration(0); age < 3*time.Second; age += 20 * ms {
+		now := epoch.Add(age + 40*ms)
 		if age%(40*ms) == 0 {
-			line.SentReport(true)
+			if line.SentReport(true); answers && line.WantsCheck(now) {
+				checks = append(checks, now)
+			}
 		}
-		if !line.packet(epoch.Add(age+40*ms), rtc.Audio, rtc.Seq(age/ms), uint32(rtc.PCMU.Ticks(epoch.Add(age)))).Unbounded {
-			return
+		if slices.Contains(checks, now.Add(-80*ms)) {
+			line.Answered(now, 80*ms)
+		}
+		if !line.packet(now, rtc.Audio, rtc.Seq(age/ms), uint32(rtc.PCMU.Ticks(epoch.Add(age)))).Unbounded {
+			return true
 		}
 	}
-	bug.Errorf("on a perfect link, nothing of the first 3 s is placed")
+	return false
+}
+
+func TestAListenerThatSendsNoReportsIsSoonMixed(t *testing.T) {
+	if !soonPlaced(true) {
+		t.Error("on a perfect link, nothing of the first 3 s is placed")
+	}
+}
+
+// The speaker has moved away. Their last frames leave a queue together with the answer to a check, which met none.
+func TestAnAnswerAmongTheLastFramesVouchesForNothing(t *testing.T) {
+	const queue = 2 * time.Second
+	line := newPipeline()
+	line.Answered(epoch, 80*ms)
+	for age := time.Duration(0); age < time.Second; age += 20 * ms {
+		if age == 960*ms {
+			line.Answered(epoch.Add(age+queue), 80*ms)
+		}
+		if s := line.packet(epoch.Add(age+queue), rtc.Audio, rtc.Seq(age/ms), uint32(8*age/ms)); !s.Unbounded {
+			t.Fatalf("the packet of %v is stamped %v late", age, s.Capture.Sub(epoch.Add(age)))
+		}
+	}
+}
+
+func TestAStillScreenIsPlacedWheneverItsAnswersCome(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 10 * ms {
+		line := newPipeline()
+		line.SendOnly()
+		for age := time.Duration(0); age < 15*time.Second; age += time.Second {
+			s := line.packet(epoch.Add(age+40*ms), rtc.Video, rtc.Seq(age/ms), uint32(rtc.H264.Ticks(epoch.Add(age))))
+			if age > 10*time.Second && (s.Unbounded || s.Capture.Sub(epoch.Add(age)).Abs() > 10*ms) {
+				t.Fatalf("with answers %v after each frame, that of %v is stamped %+v", phase, age, s)
+			}
+			line.SentReport(false)
+			line.Answered(epoch.Add(age+40*ms+phase), 80*ms)
+		}
+	}
+}
+
+func TestAListenerThatIgnoresChecksTooIsSoonMixed(t *testing.T) {
+	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
+	if !soonPlaced(false) {
+		bug.Errorf("on a perfect link, nothing of the first 3 s is placed")
+	}
 }

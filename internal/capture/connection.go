@@ -35,6 +35,10 @@ const (
 	ignoredReports    = 20
 	ignoredByReceiver = 200
 	handshakeMultiple = 10
+
+	// A sender that has echoed none of our reports for echoGap is sent ICE checks, but no sooner than checkGap after its last answer.
+	echoGap  = 2 * time.Second
+	checkGap = 500 * time.Millisecond
 )
 
 // DefaultRTT stands in for an RTT that has not been measured.
@@ -57,7 +61,8 @@ type Report struct {
 // Where its lower bounds come from depends on the sender:
 //   - A sender report that shares a datagram with an echo was written within that RTT. This is exact.
 //   - Browsers send the two apart. Then a steady path carried the frames around an echo no slower than the echo itself.
-//   - WHIP encoders echo nothing, or too seldom. They have to be believed: the quickest of a steady run of frames is taken to have met no queue.
+//   - WHIP encoders echo nothing, or too seldom, and nobody echoes at once after a move. The answer to an ICE check does as well.
+//   - A sender that answers neither has to be believed: the quickest of a steady run of frames is taken to have met no queue.
 type Connection struct {
 	tracks [rtc.Kinds]track
 	layers []track // of simulcast, after the first to arrive. Each has timestamps of its own.
@@ -72,6 +77,10 @@ type Connection struct {
 	deaf     bool       // it has reported on that media without an echo, so it does not read our reports
 	echoDue  clock.Time // no first echo is overdue before this
 	idleAt   clock.Time // when the sender was first heard in the latest silence of their audio
+
+	echoedAt   clock.Time // the last echo of a report
+	exactAt    clock.Time // the last that came with a sender report
+	answeredAt clock.Time // the last answer to an ICE check
 }
 
 // An earlyReport came before any packet had shown which track its SSRC is.
@@ -90,7 +99,7 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 	}
 }
 
-// SendOnly notes that the sender can receive no media, like a WHIP encoder. Its frames are then placed by their arrivals.
+// SendOnly notes that the sender can receive no media, like a WHIP encoder. Its frames are then placed by their arrivals and by ICE checks.
 //
 // Such a sender has nothing to report on, so no echo is waited for, however slow the handshake was. An echo that comes
 // all the same is ignored: the next may be 20 s away, and until then nothing would correct a bound that was wrong.
@@ -98,7 +107,7 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 func (c *Connection) SendOnly() { c.sendOnly, c.echoDue = true, 0 }
 
 // SentReport notes that we have sent a sender report, and whether the speaker has media to
-// receive. A browser echoes only then, so one that is alone in a room has to be believed.
+// receive. A browser echoes only then.
 func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
 
 // WantsEcho reports whether extra sender reports would help, because a running track is still Unbounded.
@@ -109,6 +118,25 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 		}
 	}
 	return false
+}
+
+// WantsCheck reports whether to send an ICE check with a sender report, since the report may not be echoed soon enough.
+// A sender of exact reports needs none, and only those show a queue inside it.
+func (c *Connection) WantsCheck(now clock.Time) bool {
+	overdue := now.Sub(c.echoedAt) > echoGap && now.Sub(c.answeredAt) > checkGap
+	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsEcho(now))
+}
+
+// Answered takes in the answer to an ICE check. Unlike RTCP, one may be sent after the last frame, and then
+// says nothing of the frames' path. So it counts as an echo only once a steady frame has followed it: see frame.
+func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
+	c.Heard(now)
+	c.answeredAt, c.ignored = now, 0
+	for t := range c.all() {
+		if w := &t.window; w.answeredAt == 0 {
+			w.answeredAt, w.answer = now, rtt
+		}
+	}
 }
 
 // WantsReport reports whether to ask for a track's sender report. Until one comes, the track's packets have
@@ -125,7 +153,7 @@ func (c *Connection) believed(now clock.Time) bool {
 // mayYetEcho reports whether a queue could explain why a sender has not echoed. Our reports travel with
 // our media, so no queue explains a sender that has reported on the media and has never named a report.
 func (c *Connection) mayYetEcho() bool {
-	return c.receives && (c.echoed || !c.deaf)
+	return c.answeredAt != 0 || c.receives && (c.echoed || !c.deaf)
 }
 
 // NoEcho notes a reception report on our media that names none of our sender reports.
@@ -151,10 +179,10 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 	sent := interval{-unknown, unknown}
 	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
-		if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
-			c.minRTT = rtt
+		c.measure(rtt)
+		if c.echoedAt, c.ignored = now, 0; len(reports) > 0 {
+			c.exactAt = now
 		}
-		c.echoed, c.ignored = true, 0
 		sent = interval{now.Add(-rtt), now}
 		for t := range c.all() {
 			t.window.echo(rtt)
@@ -167,6 +195,13 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 		}
 		c.keepEarly(earlyReport{r, sent, now})
 	}
+}
+
+func (c *Connection) measure(rtt time.Duration) {
+	if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
+		c.minRTT = rtt
+	}
+	c.echoed = true
 }
 
 // keepEarly remembers a report for a track that has not started. A recent one with a shorter RTT stays instead:
@@ -282,6 +317,12 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 	}
 	c.steady, t.run, t.heard = c.steady+1, t.run+1, now
 	w.floor, w.frames = min(w.floor, transit), w.frames+1
+	// A frame that comes within the jitter after an answer may have been sent before it.
+	if w.answeredAt != 0 && now.Sub(w.answeredAt) > steadyJitter {
+		c.measure(w.answer)
+		w.echo(w.answer)
+		w.answeredAt = 0
+	}
 	if (w.frames >= believedFrames || t.offset.width() > longRTT) && c.believed(now) {
 		w.echo(c.minRTT)
 	}

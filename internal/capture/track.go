@@ -52,6 +52,10 @@ type window struct {
 	frames int
 	echoed bool
 	rtt    time.Duration // the least among the echoes that came between them
+
+	// These are of the answer to an ICE check that does not count as an echo yet.
+	answeredAt clock.Time
+	answer     time.Duration
 }
 
 func (w *window) echo(rtt time.Duration) {

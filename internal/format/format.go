@@ -35,6 +35,7 @@ import "fmt"
 //	   - the time of a drain, in a node's record.
 //	   - the eras of registrars, the keys that each holds, and the marks that it has copied to its catalog.
 //	   - the ledger's key `in-service`, and the operator's word in an exchange of directories.
+//	   - a relay's ICE checks to its speakers.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

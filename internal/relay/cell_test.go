@@ -277,6 +277,7 @@ type guest struct {
 	camera      *camera // sends the video, unless it is nil
 	silent      bool
 	obeys       bool   // sends reports, and nothing else while muted
+	noRTCP      bool   // sends none, and answers our ICE checks
 	protected   bool   // by parity
 	spread      int    // how far a frame's size may be from the mean
 	keyEvery    uint32 // frames; 0 for only on request, like a browser
@@ -375,7 +376,7 @@ func (e *end) send(data []byte) {
 }
 
 func (e *end) sendRTCP(b []byte) {
-	if len(b) > 0 {
+	if len(b) > 0 && !e.guest.noRTCP {
 		e.send(e.cipher.SealRTCP(nil, b))
 	}
 }
@@ -458,6 +459,10 @@ func (e *end) receive(data []byte) {
 	case rtc.RTCP:
 		e.receiveFeedback(data)
 	default:
+		if check, ok := rtc.ParseBinding(data); ok && e.guest.noRTCP {
+			answer, _ := check.Answer(testOffer.Credentials, e.addr)
+			e.send(answer)
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type conn struct {
 	client      string // see trunk.Offer
 	clientBegan clock.Time
 	credentials rtc.Credentials
+	theirs      rtc.Credentials
+	checker     rtc.Checker
 	fingerprint rtc.Fingerprint
 	formats     rtc.Formats
 	passive     bool             // the speaker waits for us to start DTLS
@@ -89,14 +91,15 @@ type conn struct {
 	uplinkLoss float32
 
 	path     path
+	checkRTT time.Duration // of the last ICE check of ours to be answered
 	reports  reports
 	fir      fir
 	downlink *downlink
 }
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
-	c := &conn{stage: s, seat: seat, credentials: ours, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
-	c.downlink = &downlink{slots: offer.Slots}
+	c := &conn{stage: s, seat: seat, credentials: ours, theirs: offer.Credentials, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
+	c.checker, c.downlink = rtc.NewChecker(ours, c.theirs), &downlink{slots: offer.Slots}
 	c.downlink.targetTopLayers()
 	c.receivers = c.inline[:rtc.Kinds]
 	if c.simulcast = offer.Simulcast; c.simulcast != nil {
@@ -251,7 +254,8 @@ func (c *conn) earliest(s capture.Stamp) clock.Time {
 	rtt := c.path.least
 	switch {
 	case c.path.samples == 0:
-		rtt = min(c.secured.Sub(c.greeted), rtc.Patience) // A longer one has waited for a lost flight, or for the peer.
+		handshake := min(c.secured.Sub(c.greeted), rtc.Patience) // A longer one has waited for a lost flight, or for the peer.
+		rtt = max(handshake, c.checkRTT, capture.DefaultRTT)
 	case s.Unbounded:
 		rtt = max(c.path.latest, c.path.smooth)
 	}

@@ -221,9 +221,12 @@ func (c *core) route(now clock.Time, d rtc.Datagram) count {
 	return countGarbage
 }
 
-// receiveCheck answers a connectivity check, and lets its address speak for the connection.
+// receiveCheck answers a connectivity check, and lets its address speak for the connection. Any other STUN may answer a check of ours.
 func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	check, ok := rtc.ParseBinding(d.Data)
+	if from := c.byAddr[d.Addr]; !ok && from != nil {
+		return from.receiveAnswer(now, d)
+	}
 	conn := c.byUfrag[check.Ufrag]
 	if !ok || conn == nil {
 		return countGarbage

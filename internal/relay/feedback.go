@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"encoding/binary"
 	"time"
 
 	"kiteline.dev/kiteline/internal/bwe"
@@ -118,7 +119,9 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 	regular := c.listening && (since >= senderReportEvery || since >= bwe.Window && c.downlink.bandwidth.WantsReports())
 	if starting && since >= firstRTTEvery || unbounded || regular {
 		b, r.sender = c.downlink.appendReports(now, b), now
-		c.capture.SentReport(c.receivesMedia())
+		if c.capture.SentReport(c.receivesMedia()); c.capture.WantsCheck(now) {
+			c.sendCheck(now)
+		}
 		for _, receiver := range c.receivers {
 			if c.capture.WantsReport(now, receiver.SSRC()) {
 				b = rtc.AppendReportRequest(b, rtc.RelaySSRC, receiver.SSRC())
@@ -142,6 +145,32 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, ssrc), now
 	}
 	return b
+}
+
+// sendCheck sends an ICE check, whose transaction id is the time. An ICE-lite agent has no need
+// of one, but it is the only round trip that every sender must complete, and at once.
+func (c *conn) sendCheck(now clock.Time) {
+	var id rtc.Transaction
+	binary.BigEndian.PutUint64(id[:], uint64(now))
+	o := &c.core().outbox
+	start := len(o.sealed)
+	o.sealed = c.checker.Append(o.sealed, id)
+	o.send(c.addr, o.sealed[start:])
+}
+
+// receiveAnswer takes the answer to one of our checks.
+func (c *conn) receiveAnswer(now clock.Time, d rtc.Datagram) count {
+	id, ok := rtc.Checked(d.Data, c.theirs)
+	sent := clock.Time(binary.BigEndian.Uint64(id[:]))
+	if !ok || c.cipher == nil || sent < c.secured || sent > now {
+		return countGarbage
+	}
+	if !c.admitFeedback(now) {
+		return countFlood
+	}
+	c.checkRTT = now.Sub(sent)
+	c.capture.Answered(now, c.checkRTT)
+	return countReceived
 }
 
 // receivesMedia reports whether the speaker has receive slots, and someone on air to fill one.

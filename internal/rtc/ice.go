@@ -2,7 +2,10 @@ package rtc
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha1"
+	"hash"
 	"net/netip"
 
 	"github.com/pion/stun/v4"
@@ -20,7 +23,7 @@ func NewCredentials() Credentials {
 }
 
 // A Binding is a STUN binding request: a connectivity check, or a renewal of
-// consent. An ICE-lite agent only ever answers these (RFC 8445, section 2.5).
+// consent. Every agent must answer these (RFC 8445, section 7.3).
 type Binding struct {
 	// Ufrag is our own fragment, as the peer names it. Until Answer succeeds, it
 	// is only a claim.
@@ -60,10 +63,11 @@ func (b Binding) Answer(ours Credentials, from netip.AddrPort) ([]byte, bool) {
 // A Transaction pairs a binding request with its response.
 type Transaction = [stun.TransactionIDSize]byte
 
+const peerReflexivePriority = 110<<24 | 65535<<8 | 255
+
 // Check returns the binding request of a controlling agent that has only one
 // pair of candidates, and so nominates it.
 func Check(ours, theirs Credentials, id Transaction) []byte {
-	const peerReflexivePriority = 110<<24 | 65535<<8 | 255
 	return stun.MustBuild(
 		stun.BindingRequest, stun.NewTransactionIDSetter(id), stun.NewUsername(theirs.Ufrag+":"+ours.Ufrag),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: be.AppendUint32(nil, peerReflexivePriority)},
@@ -71,6 +75,42 @@ func Check(ours, theirs Credentials, id Transaction) []byte {
 		stun.RawAttribute{Type: stun.AttrUseCandidate},
 		stun.NewShortTermIntegrity(theirs.Password), stun.Fingerprint,
 	).Raw
+}
+
+// A Checker writes the binding requests of a controlled agent, without allocating.
+type Checker struct {
+	head []byte // all that MESSAGE-INTEGRITY covers
+	mac  hash.Hash
+}
+
+// NewChecker returns the Checker of one connection. Its tie-breaker is the lowest, so it never takes the peer's role.
+func NewChecker(ours, theirs Credentials) Checker {
+	m := stun.MustBuild(
+		stun.BindingRequest, stun.NewUsername(theirs.Ufrag+":"+ours.Ufrag),
+		stun.RawAttribute{Type: stun.AttrPriority, Value: be.AppendUint32(nil, peerReflexivePriority)},
+		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
+	)
+	return Checker{m.Raw, hmac.New(sha1.New, []byte(theirs.Password))}
+}
+
+// Append appends a request.
+func (c Checker) Append(b []byte, id Transaction) []byte {
+	const headerSize = 20
+	start := len(b)
+	// attribute opens one, and returns the message before it, whose length already counts it (RFC 8489, sections 14.5 and 14.7).
+	attribute := func(kind stun.AttrType, size int) []byte {
+		end := len(b)
+		b = be.AppendUint16(be.AppendUint16(b, kind.Value()), uint16(size))
+		be.PutUint16(b[start+2:], uint16(len(b)+size-start-headerSize))
+		return b[start:end]
+	}
+	b = append(b, c.head...)
+	copy(b[start+headerSize-len(id):], id[:])
+	c.mac.Reset()
+	c.mac.Write(attribute(stun.AttrMessageIntegrity, sha1.Size))
+	b = c.mac.Sum(b)
+	fingerprint := stun.FingerprintValue(attribute(stun.AttrFingerprint, 4))
+	return be.AppendUint32(b, fingerprint)
 }
 
 // Checked returns the transaction that b answers, if it is an authentic success.

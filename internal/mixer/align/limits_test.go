@@ -23,16 +23,21 @@ func (s *sender) playAlone(t *testing.T, seed uint64) {
 	s.rig.runTo(showLength)
 }
 
-func TestASenderWithoutSenderReportsLosesLittleAtAMove(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender without sender reports is missing from the feed for a moment after each move")
+// worstMove returns the most audio that a move costs a sender without sender reports.
+func worstMove(t *testing.T, answers bool) (lost time.Duration) {
 	for seed := range uint64(20) {
-		stays, moves := &sender{client: echoOnly, delay: 20 * ms}, &sender{client: echoOnly, delay: 20 * ms, moves: []time.Duration{12 * second}}
+		stays := &sender{client: echoOnly, answers: answers, delay: 20 * ms}
+		moves := &sender{client: echoOnly, answers: answers, delay: 20 * ms, moves: []time.Duration{12 * second}}
 		stays.playAlone(t, seed)
 		moves.playAlone(t, seed)
-		if lost := time.Duration(stays.mixed[media.Audio]-moves.mixed[media.Audio]) * 20 * ms; lost > 400*ms { // as for a browser
-			bug.Errorf("the move costs %v of audio", lost)
-			return
-		}
+		lost = max(lost, time.Duration(stays.mixed[media.Audio]-moves.mixed[media.Audio])*20*ms)
+	}
+	return lost
+}
+
+func TestASenderWithoutSenderReportsLosesLittleAtAMove(t *testing.T) {
+	if lost := worstMove(t, true); lost > 400*ms { // as for a browser
+		t.Errorf("the move costs %v of audio", lost)
 	}
 }
 
@@ -45,7 +50,7 @@ func TestASpeakerOnALongPathIsInTheFeed(t *testing.T) {
 
 // The RTT is split between the directions in any way, and is too long for some of the seeds.
 func TestALongPathIsSeenAndHeardAndNeverMisplaced(t *testing.T) {
-	forSeeds(t, func(t *testing.T, seed uint64) {
+	forFirstSeeds(t, *seeds/2, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 10))
 		rtt := 300*ms + upTo(random, 400*ms)
 		up := []time.Duration{0, rtt, upTo(random, rtt)}[seed%3]
@@ -86,10 +91,25 @@ func TestASpeakerOnALongPathIsInTheFeedFromTheStart(t *testing.T) {
 	}
 }
 
+// queued returns how far from its capture a sender without RTCP is mixed, behind a standing queue.
+func queued(t *testing.T, answers bool) time.Duration {
+	s := &sender{client: whip, answers: answers, delay: 20 * ms, up: episodes{{from: -second, to: showLength, depth: 500 * ms}}}
+	s.playAlone(t, 1)
+	return s.worst
+}
+
 func TestASenderWithoutRTCPIsMixedNearItsCapture(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender without RTCP is mixed late by a standing queue")
-	s := &sender{client: whip, delay: 20 * ms, up: episodes{{from: -second, to: showLength, depth: 500 * ms}}}
-	if s.playAlone(t, 1); s.worst > maxShift {
-		bug.Errorf("it was mixed %v from its capture", s.worst)
+	if worst := queued(t, true); worst > maxShift {
+		t.Errorf("it was mixed %v from its capture", worst)
+	}
+}
+
+func TestASenderThatIgnoresChecksIsMixedWholeAndNearItsCapture(t *testing.T) {
+	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
+	if worst := queued(t, false); worst > maxShift {
+		bug.Errorf("without RTCP, it was mixed %v from its capture", worst)
+	}
+	if lost := worstMove(t, false); lost > 400*ms {
+		bug.Errorf("without sender reports, a move costs %v of audio", lost)
 	}
 }

@@ -71,6 +71,8 @@ type sender struct {
 	guest
 	rig    *rig
 	client client
+	// answers says that it answers ICE checks, as any complete WebRTC stack does.
+	answers bool
 
 	offset          time.Duration // of its clock
 	delay           time.Duration // each way, before 20 ms of jitter
@@ -84,8 +86,9 @@ type connection struct {
 	skew  time.Duration // of its relay's room clock
 	keyed bool
 
-	asked time.Duration // when its relay last requested sender reports
-	luck  *rand.Rand    // of those requests
+	asked   time.Duration // when its relay last requested sender reports
+	checked time.Duration // and sent an ICE check
+	luck    *rand.Rand    // of those requests
 }
 
 var codecs = [rtc.Kinds]rtc.Codec{rtc.Audio: rtc.PCMU, rtc.Video: rtc.H264}
@@ -102,14 +105,16 @@ func (s *sender) leg(queues episodes, at time.Duration) time.Duration {
 func (s *sender) connect(from, to time.Duration) *connection {
 	random := s.rig.random
 	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
-	c.asked, c.luck = -time.Hour, rand.New(rand.NewPCG(uint64(c.base[0]), 0))
+	c.asked, c.checked, c.luck = -time.Hour, -time.Hour, rand.New(rand.NewPCG(uint64(c.base[0]), 0))
 	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay)
 	for range 30 {
 		if c.SentReport(false); s.client == app {
 			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
 		}
 	}
-	c.SentReport(s.client != whip)
+	if c.SentReport(s.client != whip); s.answers {
+		c.Answered(origin.Add(from-time.Minute), 2*s.delay)
+	}
 	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
 		at = s.stall.after(at)
 		var reports []capture.Report
@@ -175,6 +180,23 @@ func (s *sender) requestReports(c *connection, now time.Duration) {
 	}
 }
 
+// check plays a relay's ICE checks, which go with its sender reports, and the answers.
+func (s *sender) check(c *connection, now time.Duration) {
+	at, since := origin.Add(now+c.skew), now-c.checked
+	if !s.answers || since < 150*ms || since < second && !c.WantsEcho(at) || !c.WantsCheck(at) {
+		return
+	}
+	c.checked = now
+	left := s.stall.after(s.down.after(now) + s.delay + upTo(c.luck, 20*ms))
+	arrives := s.up.after(left) + s.delay + upTo(c.luck, 20*ms)
+	if c.luck.Float64() >= 0.1 {
+		s.rig.schedule(sending{arrives: arrives, relay: func(*sending) bool {
+			c.Answered(origin.Add(arrives+c.skew), arrives-now)
+			return false
+		}})
+	}
+}
+
 // carry sends a packet over the connection that was in use when it was captured.
 func (s *sender) carry(p *sending, conns []*connection) {
 	n := 0
@@ -194,18 +216,19 @@ func (s *sender) carry(p *sending, conns []*connection) {
 	p.relay = func(p *sending) bool {
 		p.Time, p.Stamp = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
 		s.requestReports(c, p.arrives)
+		s.check(c, p.arrives)
 		return true
 	}
 }
 
 // playShow runs one sender of each client, with a new mixer now and then. The rig fails the
 // test if a frame repeats or runs backward. Unless calmFor is the whole show, there are queues after it.
-func playShow(t *testing.T, seed uint64, calmFor time.Duration, mostMoves int) []*sender {
+func playShow(t *testing.T, seed uint64, calmFor time.Duration, mostMoves int, answers bool) []*sender {
 	random := rand.New(rand.NewPCG(seed, 7))
 	var senders []*sender
 	var guests []*guest
 	for client := range whip + 1 {
-		s := &sender{client: client, offset: upTo(random, 2*time.Hour) - time.Hour, delay: upTo(random, 40*ms)}
+		s := &sender{client: client, answers: answers, offset: upTo(random, 2*time.Hour) - time.Hour, delay: upTo(random, 40*ms)}
 		s.ppm, s.phase = 1000*random.Float64()-500, upTo(random, 200*ms)
 		senders, guests = append(senders, s), append(guests, &s.guest)
 	}
@@ -241,22 +264,27 @@ func playShow(t *testing.T, seed uint64, calmFor time.Duration, mostMoves int) [
 func (s *sender) excuse() {
 	steady := func(e episode) bool { return e.depth > 0 }
 	for i := range s.up {
-		s.up[i].fifo = s.client != app // an echo that comes apart from a report must not overtake all the media
+		s.up[i].fifo = s.client != app || s.answers // an echo that comes apart from a report must not overtake all the media
 	}
 	switch s.client {
-	case app:
-	case browser: // before its first reports, it is like the next
-		s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
+	case app, browser: // before its first reports, one that echoes or answers apart from them is like the next
+		if s.client == browser || s.answers {
+			s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
+		}
 	case echoOnly: // a steady delay in the sender looks like timestamps that have slipped
 		s.stall = slices.DeleteFunc(s.stall, steady)
 	case whip: // without echoes, so does one on the path, and the first packets have to be believed
 		hidden := func(e episode) bool { return steady(e) || e.from < second }
-		s.stall, s.up = slices.DeleteFunc(s.stall, hidden), slices.DeleteFunc(s.up, hidden)
+		if s.stall = slices.DeleteFunc(s.stall, hidden); !s.answers {
+			s.up = slices.DeleteFunc(s.up, hidden)
+		}
 	}
 }
 
-func forSeeds(t *testing.T, test func(*testing.T, uint64)) {
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+func forSeeds(t *testing.T, test func(*testing.T, uint64)) { forFirstSeeds(t, *seeds, test) }
+
+func forFirstSeeds(t *testing.T, n uint64, test func(*testing.T, uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+n; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, seed)
@@ -264,9 +292,15 @@ func forSeeds(t *testing.T, test func(*testing.T, uint64)) {
 	}
 }
 
-func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) {
-	forSeeds(t, func(t *testing.T, seed uint64) {
-		for _, s := range playShow(t, seed, -second, 20) {
+func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) { forSeeds(t, misplacesNothing(false)) }
+
+func TestNoQueueOrMoveMisplacesAFrameOfThoseWhoAnswerChecks(t *testing.T) {
+	forFirstSeeds(t, *seeds/4, misplacesNothing(true))
+}
+
+func misplacesNothing(answers bool) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
+		for _, s := range playShow(t, seed, -second, 20, answers) {
 			// Episodes that overlap add up, and now and then last nearly to the end.
 			const late = showLength - 2*second
 			drained := s.up.after(s.stall.after(late)) == late
@@ -274,14 +308,14 @@ func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) {
 				t.Errorf("client %d was mixed up to %v from capture, and last at %v", s.client, s.worst, s.lastMixed)
 			}
 		}
-	})
+	}
 }
 
 // A speaker whose clock was learned on a clear path stays in step through any queues and moves. Without
 // sender reports there is nothing to carry over a move.
 func TestQueuesAndMovesPutNobodyOutOfStep(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
-		s := playShow(t, seed, 2*second, 20)[app]
+		s := playShow(t, seed, 2*second, 20, false)[app]
 		if s.earliest < -40*ms || s.latest > 40*ms {
 			t.Errorf("audio was mixed from %v to %v after its capture", s.earliest, s.latest)
 		}
@@ -291,7 +325,7 @@ func TestQueuesAndMovesPutNobodyOutOfStep(t *testing.T) {
 func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		var earliest, latest time.Duration
-		for _, s := range playShow(t, seed, showLength, 1) {
+		for _, s := range playShow(t, seed, showLength, 1, false) {
 			earliest, latest = min(earliest, s.earliest), max(latest, s.latest)
 			audio, video := s.missed()
 			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
@@ -300,6 +334,23 @@ func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
 				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
 			}
 			t.Logf("LOST %d %d", s.client, lost/ms)
+		}
+		if latest-earliest > 80*ms {
+			t.Errorf("audio was mixed from %v to %v after its capture", earliest, latest)
+		}
+	})
+}
+
+func TestWhoeverAnswersChecksIsMixedWholeAndInStep(t *testing.T) {
+	forFirstSeeds(t, *seeds/10, func(t *testing.T, seed uint64) {
+		var earliest, latest time.Duration
+		for _, s := range playShow(t, seed, showLength, 1, true) {
+			earliest, latest = min(earliest, s.earliest), max(latest, s.latest)
+			audio, video := s.missed()
+			lost := max(time.Duration(audio)*20*ms, s.rig.profile.FrameTime(uint64(video)))
+			if t.Logf("LOST %d %d", s.client, lost/ms); lost > 400*ms {
+				t.Errorf("client %d lost %d audio packets and %d video frames", s.client, audio, video)
+			}
 		}
 		if latest-earliest > 80*ms {
 			t.Errorf("audio was mixed from %v to %v after its capture", earliest, latest)
