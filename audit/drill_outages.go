@@ -120,7 +120,7 @@ func outages(s *trial) error {
 	return nil
 }
 
-// long is an outage just within the 40 s that a recording is to outlast.
+// long is an outage just within the 40 s that a mixer keeps in memory.
 func long(s *trial) error {
 	return s.silenceAtEnd(37, pickFrom(s, "kill", "pause", "cut"), s.role([]string{"control", "store"}[*seed%2])[:2])
 }

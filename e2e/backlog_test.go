@@ -139,14 +139,27 @@ func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
 
 //e2e:cores 2
 func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
-	bug := knownbug.Expect(t, "Of an outage, only the first 40 s are recorded")
 	c, id, _ := showOnMixers(t, 2)
 	suspendFor(55*time.Second, c.ofRole(ledger.Store)[:2]...)
 	time.Sleep(58 * time.Second)
 	c.awaitProgress(id, 10)
 	if skipped := skippedTime(c, id); skipped > 0 {
-		bug.Errorf("the recording leaves out %v", skipped)
+		t.Errorf("the recording leaves out %v", skipped)
 	}
+}
+
+// The successor adopts more than it keeps in memory, and the room ends before any of that is saved.
+//
+//e2e:cores 2
+func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 3)
+	stores := c.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	time.Sleep(50 * time.Second)
+	killNodes(mixer)
+	time.Sleep(5 * time.Second)
+	time.AfterFunc(3*time.Second, func() { startNodes(stores...) })
+	c.expectWhole(id)
 }
 
 //e2e:cores 2

@@ -1,6 +1,6 @@
-# What does an outage of control or the stores cost the recording? Nothing, for 40 s
+# What does an outage of control or the stores cost the recording? Nothing
 
-**The rule.** A mixer cuts every room on time whether or not it can commit, and keeps up to 40 s of encoded parts for each. Twice a second it reads
+**The rule.** A mixer cuts every room on time whether or not it can commit, and keeps the encoded parts: 40 s of them in memory, and [the rest on disk](bugs/only-40-s-of-an-outage-were-recorded.md). Twice a second it reads
 whether anyone has gone off the air in the rooms that are held up, and a part that passes this *seat check* can no longer be refused. When the outage
 ends, the rooms commit their backlogs in turn, over at most 5 s. Viewers who are far behind jump to the live end. Nothing is left out for their sake.
 

@@ -13,7 +13,7 @@ const (
 	// PartsPerSegment is how many LL-HLS parts a segment is cut into.
 	PartsPerSegment = 2
 	// MaxBacklog is how much of a feed its mixer keeps in memory while the ledger or the stores
-	// are down. A longer outage leaves a gap in the recording.
+	// are down, with the input to compose it again. The rest of a longer outage is in the spool alone.
 	MaxBacklog = 40 * time.Second
 	// Replayable is how long after it is due a part can surely still be composed by another mixer, from
 	// what the relay has kept. After that its mixer has the only copy, and is said to have a backlog.

@@ -144,7 +144,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	announced()
 	var needed time.Time // when we last could not have stopped
 	explain := sync.OnceFunc(func() {
-		n.Log.Warn("mixing on through an outage, as no other mixer can take these rooms yet; a second signal stops at once", "at_most", feed.MaxBacklog)
+		n.Log.Warn("mixing on through an outage, as no other mixer can take these rooms yet; a second signal stops at once")
 	})
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
@@ -183,15 +183,16 @@ func (m *mixer) drained() bool {
 	return true
 }
 
-// indispensable reports whether stopping now would lose speech: some room has a backlog with space
-// left in it, and no other mixer could both claim the room and find that backlog.
+// indispensable reports whether stopping now would lose speech: some room has a backlog that
+// is new or still gains some, and no other mixer could both claim the room and find that backlog.
 func (m *mixer) indispensable() bool {
 	if m.node.Ledger.Lost() == 0 && m.spool.Holder() != "" {
 		return false
 	}
 	now := m.node.Clock.Now()
+	hearing := slices.ContainsFunc(slices.Collect(maps.Values(m.relays)), func(r *relay) bool { return !r.silent() })
 	for _, p := range m.posts {
-		if !p.over && hasBacklog(now, p.backlog) && now.Sub(p.backlog) < feed.MaxBacklog {
+		if !p.over && hasBacklog(now, p.backlog) && (now.Sub(p.backlog) < feed.MaxBacklog || hearing && p.due != 0) {
 			return true
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	// longestFill is how far behind the present a room may fall and still cut every part. That
 	// allows for a relay's replay of about 4 s, and as much of held pictures as a failover may show.
 	longestFill = 7 * time.Second
+	// keptInput is for how long before its next part a room keeps the input of parts that may yet be refused.
+	keptInput = feed.MaxBacklog + longestFill
 )
 
 // A Room cuts one room's feed into parts. It is a state machine that is handed
@@ -46,6 +48,8 @@ type Room struct {
 	bufferedFrom clock.Time
 	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered or replayed is left out.
 	jumpTo clock.Time
+	// droppedTo is the time before which no input is kept, not even that of uncommitted parts.
+	droppedTo clock.Time
 
 	turn turn
 }
@@ -58,6 +62,7 @@ type turn struct {
 
 	committed   feed.Part
 	committedTo clock.Time // we never go back before this
+	spooled     feed.Part  // see publish.Outcome
 	next        feed.Part
 	origin      clock.Time // where the current anchor puts media time zero
 
@@ -108,10 +113,10 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		*t = turn{}
 	case o.Kind == publish.Resume:
 		if t.jumped >= o.Head.Next {
-			r.heldTo = 0 // What we hold begins after the jump, which must be made again.
+			r.heldTo, r.droppedTo = 0, 0 // What we hold begins after the jump, which must be made again.
 		}
 		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
-		t.committed, t.next = o.Head.Next-feed.Part(o.Pending), o.Head.Next
+		t.committed, t.spooled, t.next = o.Head.Next-feed.Part(o.Pending), o.Spooled, o.Head.Next
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
@@ -121,8 +126,13 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		} else if r.start(t.next) < r.bufferedFrom {
 			r.jumpTo = r.bufferedFrom.Add(longestFill - feed.Replayable)
 		}
+		if r.start(t.next) < r.droppedTo {
+			t.redo, r.jumpTo = 0, r.droppedTo.Add(longestFill)
+		}
 		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)
+	case o.Kind == publish.Spooled:
+		t.spooled = o.Spooled
 	case o.Head.Next > t.committed && t.number != 0:
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 	}
@@ -146,12 +156,12 @@ func (r *Room) Since(now clock.Time) clock.Time {
 }
 
 // adrift reports whether the next part is too far from the present to be filled:
-// behind it after an outage that outlasted the backlog, or ahead of it after the whole
+// behind it after an outage that filled the spool, or ahead of it after the whole
 // cell restarted with another idea of the time.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
 	behind := now.Sub(r.start(t.next))
-	held := t.next < t.redo || r.start(t.next) < r.heldTo && behind <= feed.MaxBacklog+longestFill
+	held := t.next < t.redo || r.start(t.next) < r.heldTo && behind <= keptInput
 	return behind > longestFill && !held || -behind > longestFill
 }
 
@@ -160,7 +170,7 @@ func (r *Room) adrift(now clock.Time) bool {
 // its claim, newer seats, or commits.
 func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	t := &r.turn
-	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || int(t.next-t.committed) >= publish.Window {
+	if t.number == 0 || r.seatsRev < max(1, t.seatsRev) || int(t.next-max(t.committed, t.spooled)) >= publish.Window {
 		return 0, false
 	}
 	// The end comes when the next part would have. If it came with the last part,
@@ -214,7 +224,8 @@ func (r *Room) Cut(now clock.Time) Draft {
 	if now.Sub(max(r.heldTo, r.start(t.next))) <= longestFill {
 		r.heldTo = now
 	}
-	r.aligner.Forget(t.committedTo)
+	r.droppedTo = r.start(t.next).Add(-keptInput)
+	r.aligner.Forget(max(t.committedTo, r.droppedTo))
 	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))
 	t.next++
 	r.reached = max(r.reached, r.start(t.next).Add(Deadline))

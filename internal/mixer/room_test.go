@@ -399,6 +399,46 @@ func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 	}
 }
 
+// spoolFor commits nothing for a while, and has all parts spooled.
+func (s *show) spoolFor(d time.Duration) {
+	for end := s.now.Add(d); s.now < end; s.cut() {
+		s.wait(time.Second)
+		s.room.Hear(s.now, publish.Outcome{Kind: publish.Spooled, Spooled: s.head.Next + feed.Part(len(s.pending))})
+	}
+}
+
+func TestARoomCutsOnWhileItsPartsAreSpooled(t *testing.T) {
+	s := started(t)
+	s.spoolFor(3 * time.Minute)
+	s.pending = s.pending[:len(s.pending)-60]
+	s.commit()
+	s.refuse()
+	if skipped := s.catchUp(); skipped != 0 {
+		t.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+// The mixer is cut off from the ledger, and no other takes its room. A guest is kicked early in that time.
+func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "An exit that a mixer hears of over 47 s late leaves a gap in the recording")
+	s := started(t)
+	s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
+	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})
+	s.spoolFor(90 * time.Second)
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.refuse()
+	s.cut()
+	got := strings.Join(s.commit(), "\n")
+	for picture := 260; picture < 445; picture++ {
+		if !strings.Contains(got, fmt.Sprintf("[%d]", picture)) {
+			t.Fatalf("the last 40 s lack the host's picture %d, or have the guest's:\n%s", picture, got)
+		}
+	}
+	if skipped := s.catchUp(); skipped != 0 {
+		bug.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
 func TestAnEndedRoomFinishesItsSegment(t *testing.T) {
 	s := started(t)
 	s.change(room.End, 0)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 )
 
 // maxExits bounds a room's record of exits. It is an ending of a full room, and about as many changes before that.
@@ -65,19 +64,15 @@ func (s *Seats) noteExits(earlier *Seats) {
 	s.Exits.forget(len(s.Exits.Latest) - maxExits)
 }
 
-// PlaceExits gives a position to the exits after a version, and forgets those that are older than any backlog.
+// PlaceExits gives a position to the exits after a version.
 // The position must have been reported before s is written.
 func (s *Seats) PlaceExits(after uint64, at Position) {
 	s.Exits.Latest = slices.Clone(s.Exits.Latest)
-	old := 0
 	for i := range s.Exits.Latest {
 		if exit := &s.Exits.Latest[i]; exit.Version > after {
 			exit.Position = at
-		} else if i == old && at.Relayed.Sub(exit.Relayed) > 2*feed.MaxBacklog {
-			old++
 		}
 	}
-	s.Exits.forget(old)
 }
 
 // Permits reports whether a part that was composed under an earlier version of the seats, at a position,

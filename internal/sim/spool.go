@@ -14,7 +14,20 @@ import (
 // successor is offered those of every turn of every epoch. In a run with faults it misses some.
 type spool struct{ *mixerNode }
 
-func (s spool) Put(copies []publish.Copy) { s.cell.copies = append(s.cell.copies, copies...) }
+func (s spool) Put(copies []publish.Copy) bool {
+	s.cell.copies = append(s.cell.copies, copies...)
+	return false
+}
+
+func (s spool) Load(_ context.Context, keys []publish.Key) (map[publish.Key][]byte, bool) {
+	found := map[publish.Key][]byte{}
+	for _, c := range s.cell.copies {
+		if slices.Contains(keys, c.Key()) {
+			found[c.Key()] = c.Data
+		}
+	}
+	return found, false
+}
 
 func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) ([]publish.Copy, time.Duration) {
 	c := s.cell

@@ -136,7 +136,7 @@ func (o observation) confirmation() time.Duration {
 	case o.silent:
 		return 0 // The timeout was its confirmation.
 	case o.afterOutage:
-		return feed.MaxBacklog // Committing a backlog may fill a mixer's link, but takes less time than recording it did.
+		return feed.MaxBacklog // Committing a backlog may fill a mixer's link, and one that takes longer than this can follow its rooms.
 	case o.doubtful:
 		return Recovery
 	}

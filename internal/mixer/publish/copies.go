@@ -35,17 +35,30 @@ type Copy struct {
 	Part
 	// Epoch is its mixer's. With the part's turn, it tells the newest copy of one number.
 	Epoch uint64
-	// Follows is the checksum of the part before, or 0 for a feed's first.
-	Follows uint32
+	// Sum is the checksum of the part's bytes. Follows is that of the part before, or 0 for a feed's first.
+	Sum, Follows uint32
 	// The parts that lead up to this one are cleared before Cleared.
 	Cleared feed.Part
 }
 
+// A Key names the bytes of a copy.
+type Key struct {
+	Room   room.ID
+	Number feed.Part
+	Sum    uint32
+}
+
+// Key returns the copy's.
+func (c *Copy) Key() Key { return Key{c.Room, c.Number, c.Sum} }
+
 // A Spool keeps copies where other mixers, and this one after a restart, can find them.
 type Spool interface {
 	// Put keeps copies until their rooms' heads have passed them. It takes over none of their memory.
-	Put(copies []Copy)
-	// Get returns the copies that any mixer has of some rooms, each from a number on. It waits for
+	// It reports whether the disk is full, so that it holds these or earlier ones in memory.
+	Put(copies []Copy) (full bool)
+	// Load returns the bytes of copies, wherever they are, and whether a node that may have the others is away.
+	Load(ctx context.Context, keys []Key) (found map[Key][]byte, away bool)
+	// Get returns the copies that any mixer has of some rooms, each from a number on. Those beyond a [Window] have no Data. It waits for
 	// up to patience for a mixer that should answer and does not. If copies may be on mixers that
 	// are away, hope is for how long after a room's claim it is worth asking again.
 	Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []Copy, hope time.Duration)
@@ -58,7 +71,7 @@ func (p *Publisher) UseSpool(s Spool) { p.spool = s }
 func (f *feedState) lastChecksum(i int) uint32 {
 	switch recent := f.head.Recent; {
 	case i > 0:
-		return feed.Checksum(f.parts[i-1].Data)
+		return f.parts[i-1].checksum()
 	case len(recent) > 0:
 		return recent[len(recent)-1].CRC
 	}
@@ -76,30 +89,55 @@ func (p *Publisher) copyBacklogs(now clock.Time) Job {
 		if len(f.parts) < copyFrom {
 			continue
 		}
-		for i := range f.parts {
-			if part := &f.parts[i]; !part.copied && !part.Last {
-				part.copied, part.lent = true, true
-				job.copies = append(job.copies, Copy{*part, f.bid.Epoch, f.lastChecksum(i), min(f.cleared, part.Number+1)})
-			}
-		}
+		job.feeds, job.from = append(job.feeds, f), append(job.from, f.uncopied)
+		job.copies = f.appendCopies(job.copies)
+		p.wantLoad(f)
 	}
-	if p.copiedAt, p.copying = now, len(job.copies) > 0; !p.copying {
+	if p.copiedAt, p.copying = now, len(job.copies) > 0 || p.spoolFull; !p.copying {
 		return nil
 	}
 	return job
 }
 
+// appendCopies adds those of the room's parts that are in memory and have none yet.
+func (f *feedState) appendCopies(copies []Copy) []Copy {
+	first := f.from(f.uncopied)
+	f.uncopied = f.head.Next + feed.Part(first)
+	for i := first; i < len(f.parts); i++ {
+		part := &f.parts[i]
+		if !part.copied && len(part.Data) > 0 {
+			part.copied, part.lent = true, true
+			copies = append(copies, Copy{*part, f.bid.Epoch, part.checksum(), f.lastChecksum(i), min(f.cleared, part.Number+1)})
+		}
+		if part.copied && part.Number == f.uncopied {
+			f.uncopied++
+		}
+	}
+	return copies
+}
+
 type copyJob struct {
 	spool  Spool
 	copies []Copy
+	feeds  []*feedState
+	from   []feed.Part // no earlier part of each is among the copies
+
+	full bool
 }
 
 func (j *copyJob) Run(context.Context, ledger.KV, bucket.Bucket) error {
-	j.spool.Put(j.copies)
+	j.full = j.spool.Put(j.copies)
 	return nil
 }
 
-func (j *copyJob) finish(p *Publisher, _ clock.Time) { p.copying = false }
+func (j *copyJob) finish(p *Publisher, _ clock.Time) {
+	p.copying, p.spoolFull = false, j.full
+	for i, f := range j.feeds {
+		if f.spill(j.from[i]); !j.full {
+			p.noteSpooled(f)
+		}
+	}
+}
 
 // behind returns how old the room's head was when we claimed it.
 func (f *feedState) behind() time.Duration { return f.claimedAt.Sub(f.head.End()) }
@@ -167,8 +205,8 @@ func (j *adoptJob) finish(p *Publisher, now clock.Time) {
 			continue
 		}
 		for _, c := range byRoom[f.bid.Room] {
-			if c.Number == f.next() && c.Follows == f.lastChecksum(len(f.parts)) && len(f.parts) < Window {
-				c.copied, c.lent = false, true
+			if c.Number == f.next() && c.Follows == f.lastChecksum(len(f.parts)) {
+				c.copied, c.lent, c.sum = false, true, c.Sum
 				f.parts, f.cleared = append(f.parts, c.Part), max(f.cleared, c.Cleared)
 			}
 		}
@@ -177,6 +215,7 @@ func (j *adoptJob) finish(p *Publisher, now clock.Time) {
 			continue
 		}
 		p.counts.Adopted += uint64(len(f.parts))
+		f.spooled = f.next()
 		p.enqueue(f)
 		p.resume(f, 0)
 	}

@@ -15,15 +15,35 @@ import (
 type shelf struct {
 	copies []Copy
 	away   bool
+	full   bool
 }
 
-func (s *shelf) Put(copies []Copy) { s.copies = append(s.copies, copies...) }
+func (s *shelf) Put(copies []Copy) bool {
+	s.copies = append(s.copies, copies...)
+	return s.full
+}
 
-func (s *shelf) Get(context.Context, map[room.ID]feed.Part, time.Duration) ([]Copy, time.Duration) {
+func (s *shelf) Load(_ context.Context, keys []Key) (map[Key][]byte, bool) {
+	found := map[Key][]byte{}
+	for _, c := range s.copies {
+		if !s.away && slices.Contains(keys, c.Key()) {
+			found[c.Key()] = c.Data
+		}
+	}
+	return found, s.away
+}
+
+func (s *shelf) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) ([]Copy, time.Duration) {
 	if s.away {
 		return nil, 5 * time.Second
 	}
-	return slices.Clone(s.copies), 0
+	copies := slices.Clone(s.copies)
+	for i, c := range copies {
+		if c.Number >= from[c.Room]+feed.Part(Window) {
+			copies[i].Data = nil
+		}
+	}
+	return copies, 0
 }
 
 // inAnOutage returns a mixer that has committed one part of its room, and whose stores are now down.

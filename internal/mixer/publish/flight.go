@@ -82,7 +82,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
-	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.search(now), p.watchHandovers(now)} {
+	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.load(now), p.search(now), p.watchHandovers(now)} {
 		if job != nil {
 			jobs = append(jobs, job)
 		}
@@ -108,7 +108,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 		}
 	}
 	// A room that waits for its turn, a copy or a check may add no part that would have us polled.
-	if len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.searching)+len(p.flights) > 0 {
+	if len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.searching)+len(p.unloaded)+len(p.flights) > 0 {
 		due(now.Add(packInterval))
 	}
 	return jobs, wake
@@ -134,9 +134,12 @@ func (p *Publisher) SaveLatency(now clock.Time) time.Duration {
 	return p.lastSave
 }
 
+// packable reports whether the room has a part in memory that may go in the next pack.
+func (f *feedState) packable() bool { return f.packed < len(f.parts) && !f.parts[f.packed].spilled() }
+
 // enqueue lines a room up for a pack, if it has parts that are in none.
 func (p *Publisher) enqueue(f *feedState) {
-	if !f.queued && !f.leaving && f.packed < len(f.parts) {
+	if !f.queued && !f.leaving && f.packable() {
 		f.queued, p.gathering = true, append(p.gathering, f)
 	}
 }
@@ -175,7 +178,7 @@ func (p *Publisher) seal(now clock.Time) {
 			p.backlogged = append(p.backlogged, f)
 			continue
 		}
-		if f.packed < len(f.parts) {
+		if f.packable() {
 			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
 			job.propose(len(fl.shares) - 1)
 		}
@@ -206,10 +209,10 @@ func (f *feedState) pack(b *pack.Builder) share {
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
-	for _, part := range f.parts[f.packed:min(f.packed+maxShare, len(f.parts))] {
+	for ; len(s.refs) < maxShare && f.packable(); f.packed++ {
+		part := &f.parts[f.packed]
 		s.refs = append(s.refs, b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}, part.Data))
 	}
-	f.packed += len(s.refs)
 	f.draining = f.draining && f.packed < len(f.parts)
 	return s
 }
@@ -289,7 +292,9 @@ func (p *Publisher) committed(s share) {
 		}
 	}
 	f.headSeatsRev = f.parts[n-1].SeatsRev
-	f.parts, f.packed = slices.Delete(f.parts, 0, n), f.packed-n
+	clear(f.parts[:n])
+	f.parts, f.packed = f.parts[n:], f.packed-n
+	p.wantLoad(f)
 	f.pagePacked = f.pagePacked && s.page.Size == 0
 	p.counts.Committed += uint64(n)
 	p.checkpointIfBehind(f, s.checkpoint)

@@ -4,7 +4,7 @@
 // A room is claimed, and is then told where to resume. From there it adds parts
 // in order, without waiting for each. The publisher keeps every part until it is
 // committed, so an outage of the ledger or the stores only delays them. Meanwhile
-// it copies them to a spool, from which a successor can take them.
+// it copies them to a spool, from which a successor can take them, and where all but the first of a long backlog live.
 //
 // If a part was composed under seats from which a speaker has since gone off the
 // air, and cannot be shown to precede that, it and those behind it are dropped, and the
@@ -24,8 +24,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Window is how many of a room's parts may await their commit. It bounds the memory
-// that an outage takes. A room should stop cutting when it has that many out: any
+// Window is how many of a room's parts may be neither committed nor spooled. It bounds the memory
+// that an outage takes once the spool's disk is full. A room should stop cutting when it has that many out: any
 // more are dropped.
 const Window = int(feed.MaxBacklog/feed.SegmentDuration) * feed.PartsPerSegment
 
@@ -51,8 +51,9 @@ type Part struct {
 	// Last ends the feed.
 	Last bool
 
-	lent   bool // an abandoned pack or a spool may still be reading Data
-	copied bool // to the spool
+	lent   bool   // an abandoned pack or a spool may still be reading Data
+	copied bool   // to the spool
+	sum    uint32 // of Data, once that has been spilled
 }
 
 // Kind says what has become of a room's claim or parts.
@@ -70,6 +71,8 @@ const (
 	Deposed
 	// Searching says that the room is ours, but that Resume may be some time in coming. It should keep its packets from now on.
 	Searching
+	// Spooled says that the room's [Window] has moved on, although nothing has been committed.
+	Spooled
 )
 
 // An Outcome is news for one room.
@@ -78,6 +81,8 @@ type Outcome struct {
 	Epoch uint64 // of the claim that this answers
 	Kind  Kind
 	Head  feed.Head // shares memory with the publisher, and must not be changed
+	// Spooled is the number before which all uncommitted parts are in a spool.
+	Spooled feed.Part
 
 	// These are for Resume.
 	Turn     uint64
@@ -113,6 +118,12 @@ type Publisher struct {
 	leaving             []*feedState
 	copiedAt, watchedAt clock.Time
 	copying, watching   bool
+	spoolFull           bool
+
+	// See spill.go.
+	unloaded []*feedState
+	loadAt   clock.Time
+	loading  bool
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
@@ -145,6 +156,9 @@ type feedState struct {
 
 	// claimedAt is when the search for its copies began, and searchAt when it may go on.
 	claimedAt, searchAt clock.Time
+	// The parts before spooled are on some spool's disk, and those before uncopied are in our own spool.
+	spooled, uncopied feed.Part
+	missingSince      clock.Time // since when no spool has had a spilled part, or 0
 
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
@@ -154,6 +168,7 @@ type feedState struct {
 	saved      bool // a pack of it is durable, and has not been committed
 	committing bool // a commit has been sent, and its outcome is not known
 	leaving    bool // it has been handed over
+	loading    bool // it is in the publisher's unloaded
 	initPacked bool
 	pagePacked bool
 }
@@ -200,7 +215,7 @@ func (p *Publisher) Add(part Part) {
 	if f == nil || f.turn == 0 || f.turn != part.Turn {
 		return
 	}
-	if len(f.parts) == Window || part.Number != f.next() {
+	if len(f.parts)-f.from(f.spooled) == Window || part.Number != f.next() {
 		p.counts.Overflowed++
 		p.resume(f, part.SeatsRev)
 		return
@@ -231,7 +246,7 @@ func (p *Publisher) Outcomes() []Outcome {
 func (p *Publisher) Counts() Counts { return p.counts }
 
 func (p *Publisher) tell(f *feedState, o Outcome) {
-	o.Room, o.Epoch, o.Turn = f.bid.Room, f.bid.Epoch, f.turn
+	o.Room, o.Epoch, o.Turn, o.Spooled = f.bid.Room, f.bid.Epoch, f.turn, f.spooled
 	p.outcomes = append(p.outcomes, o)
 }
 
@@ -242,7 +257,7 @@ func (p *Publisher) resume(f *feedState, seatsRev int64) {
 		return
 	}
 	p.turns++
-	f.turn = p.turns
+	f.turn, f.spooled, f.uncopied = p.turns, min(f.spooled, f.next()), min(f.uncopied, f.next())
 	head := f.head.Head
 	for _, part := range f.parts {
 		if !part.Last {

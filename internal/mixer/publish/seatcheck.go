@@ -128,7 +128,11 @@ func (p *Publisher) Seat(id room.ID, seats room.Seats, rev int64) {
 // dropRefused goes back to the first part that the latest known seats refuse, unless a commit of it may have applied before they changed.
 func (p *Publisher) dropRefused(f *feedState) {
 	for i := f.clearedParts(); i < len(f.parts); i++ {
-		if part := &f.parts[i]; part.SeatsVersion >= f.seats.Version || f.seats.Permits(part.SeatsVersion, part.Position) || f.committing && i < f.packed {
+		part := &f.parts[i]
+		if part.SeatsVersion >= f.seats.Version {
+			return // The later ones have no older seats.
+		}
+		if f.seats.Permits(part.SeatsVersion, part.Position) || f.committing && i < f.packed {
 			continue
 		}
 		p.counts.Refused++

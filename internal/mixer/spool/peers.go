@@ -25,6 +25,8 @@ import (
 const (
 	// route takes a batch with PUT, and answers a POST with the records of the rooms that it names.
 	route = "/spool"
+	// loadRoute answers a POST with the records of the keys that it names.
+	loadRoute = route + "/parts"
 	// stallTimeout is how long a batch may take to send, and how long an answer that has begun may stand still.
 	stallTimeout = 2 * time.Second
 	// maxSendLag is how long a batch may be unsent while the spool still counts as held by another mixer.
@@ -82,8 +84,10 @@ func (s *Spool) sendAll(ctx context.Context, to ledger.Node) error {
 		if to.Run == 0 || !b.unsent(to) || len(b.records) == 0 {
 			continue
 		}
+		var data []byte
+		s.open(b, func(r io.ReaderAt) { data, _ = io.ReadAll(io.NewSectionReader(r, 0, int64(b.size))) }) // A damaged file has less to give.
 		sending, cancel := context.WithTimeout(ctx, stallTimeout)
-		body, err := s.ask(sending, http.MethodPut, to, s.read(b, 0, b.records[len(b.records)-1].to))
+		body, err := s.ask(sending, http.MethodPut, to, route, data)
 		if err == nil {
 			body.Close()
 		}
@@ -97,8 +101,8 @@ func (s *Spool) sendAll(ctx context.Context, to ledger.Node) error {
 	return nil
 }
 
-func (s *Spool) ask(ctx context.Context, method string, peer ledger.Node, body []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Addr+route, bytes.NewReader(body))
+func (s *Spool) ask(ctx context.Context, method string, peer ledger.Node, path string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+peer.Addr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +123,12 @@ func (s *Spool) servePut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	if full := s.flush(); !full.IsZero() && time.Since(full) > feed.MaxBacklog {
+		http.Error(w, "the spool's disk is full", http.StatusInsufficientStorage)
+		return
+	}
 	s.keep(data, time.Time{})
+	s.flush()
 }
 
 func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request) {
@@ -128,7 +137,41 @@ func (s *Spool) serveGet(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	s.writeRecords(w, from)
+	s.answer(w, startingAt(from))
+}
+
+func (s *Spool) serveLoad(w http.ResponseWriter, r *http.Request) {
+	var keys []publish.Key
+	if err := json.NewDecoder(r.Body).Decode(&keys); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	s.answer(w, named(keys))
+}
+
+func (s *Spool) answer(w io.Writer, q query) {
+	var buf []byte
+	s.find(q, func(c publish.Copy) {
+		buf = appendRecord(buf[:0], c)
+		_, _ = w.Write(buf) // The peer notices a short answer.
+	})
+}
+
+// Load is that of [publish.Spool]. It asks the others, one by one, only for what is still missing.
+func (s *Spool) Load(ctx context.Context, keys []publish.Key) (found map[publish.Key][]byte, away bool) {
+	found = map[publish.Key][]byte{}
+	note := func(c publish.Copy) { found[c.Key()] = c.Data }
+	s.find(named(keys), note)
+	others := s.others()
+	for _, down := range [...]bool{false, true} {
+		for _, peer := range others {
+			keys = slices.DeleteFunc(slices.Clone(keys), func(k publish.Key) bool { return found[k] != nil })
+			if len(keys) > 0 && down == (peer.State == ledger.Down) && !s.getFrom(ctx, peer, loadRoute, keys, time.Now().Add(stallTimeout), note) {
+				away = true
+			}
+		}
+	}
+	return found, away
 }
 
 // Get is that of [publish.Spool]. Every copy was on two mixers, so there is hope only if two are away.
@@ -143,14 +186,12 @@ func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience ti
 	var away atomic.Int32
 	for _, peer := range s.others() {
 		asking.Go(func() {
-			if !s.getFrom(ctx, peer, from, time.Now().Add(patience), found) {
+			if !s.getFrom(ctx, peer, route, from, time.Now().Add(patience), found) {
 				away.Add(1)
 			}
 		})
 	}
-	var own bytes.Buffer
-	s.writeRecords(&own, from)
-	_ = readRecords(&own, func(c publish.Copy, _, _ int) { found(c) }) // A damaged file has less to give.
+	s.find(startingAt(from), found)
 	switch asking.Wait(); {
 	case away.Load() < 2:
 		return copies, 0
@@ -162,8 +203,8 @@ func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience ti
 
 // getFrom asks one mixer, and asks again until a deadline unless it is down. One that is down may only be cut off
 // from control. It reports whether the mixer answered.
-func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]feed.Part, deadline time.Time, found func(publish.Copy)) bool {
-	question, _ := json.Marshal(from) // It fails only for types that JSON cannot express.
+func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, path string, what any, deadline time.Time, found func(publish.Copy)) bool {
+	question, _ := json.Marshal(what) // It fails only for types that JSON cannot express.
 	for {
 		wait := max(fetch.PeerTimeout/2, time.Until(deadline))
 		if peer.State == ledger.Down {
@@ -171,9 +212,9 @@ func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, from map[room.ID]
 		}
 		asking, cancel := context.WithCancel(ctx)
 		stalled := time.AfterFunc(wait, cancel)
-		body, err := s.ask(asking, http.MethodPost, peer, question)
+		body, err := s.ask(asking, http.MethodPost, peer, path, question)
 		if err == nil {
-			err = readRecords(bufio.NewReader(body), func(c publish.Copy, _, _ int) {
+			err = readRecords(bufio.NewReader(body), func(c publish.Copy) {
 				stalled.Reset(stallTimeout)
 				found(c)
 			})

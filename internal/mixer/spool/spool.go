@@ -8,8 +8,6 @@ package spool
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +20,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -36,14 +36,14 @@ const (
 	collectInterval = 3 * time.Second
 	// fullBatch, in bytes, closes a batch, so that sending one takes a bounded time.
 	fullBatch = 4 << 20
-	// recordHeader is the lengths of a copy's description and of its data, and the checksum of both.
-	recordHeader = 12
-	// maxRecord, in bytes, is far more than any part takes.
-	maxRecord = 64 << 20
 )
 
-// leaveFree is what the spool leaves on its disk, which a store or the ledger may share. With less, batches stay in memory.
-var leaveFree = space.Amount{Bytes: 1 << 30, Inodes: 10_000}
+// A store or the ledger may share the spool's disk. So the spool leaves leaveFree, or leaveShare of the disk if that is more,
+// since a store refuses media below 2%. It also leaves as much as it takes, or its parts could never be saved. With less, batches stay in memory.
+var (
+	leaveFree  = space.Amount{Bytes: 1 << 30, Inodes: 10_000}
+	leaveShare = 0.025
+)
 
 // A Spool is one mixer's. It is safe for concurrent use.
 type Spool struct {
@@ -54,41 +54,47 @@ type Spool struct {
 	client *http.Client
 	others func() []ledger.Node // the other mixers, the best one to hold our copies first
 	wake   chan struct{}
+	warn   rate.Sometimes
 
-	mu      sync.Mutex
-	batches []*batch
-	holder  ledger.Node // who was sent the last batch
+	files sync.Mutex   // It is held while files are written or erased, and taken before mu.
+	taken space.Amount // by them
+
+	mu        sync.Mutex
+	batches   []*batch
+	unwritten []*batch    // those of them that are in memory
+	holder    ledger.Node // who was sent the last batch
 }
 
 // A batch is records, end to end.
 type batch struct {
 	path    string
+	size    int
 	records []record
 	// data is set until the file has been written, which may be never.
 	data []byte
+	came time.Time
 	// made is when this process made the batch, and sentTo the run of the mixer that has it. Both are zero in another's.
 	made   time.Time
 	sentTo uint64
 }
 
-// A record is where a batch has one copy.
-type record struct {
-	room     room.ID
-	number   feed.Part
-	from, to int
-}
+func (b *batch) space() space.Amount { return space.Amount{Bytes: int64(b.size), Inodes: 1} }
 
 // Open returns the spool in dir, with whatever an earlier process left there, and serves it to the other mixers on mux.
 func Open(dir string, mux *http.ServeMux, client *http.Client, others func() []ledger.Node) *Spool {
-	s := &Spool{dir: dir, client: client, others: others, wake: make(chan struct{}, 1)}
+	s := &Spool{dir: dir, client: client, others: others, wake: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}}
 	files, _ := os.ReadDir(dir) // It is made with the first batch.
 	for _, file := range files {
-		path := filepath.Join(dir, file.Name())
-		data, _ := os.ReadFile(path) // What cannot be read has no records, and is erased.
-		s.batches = append(s.batches, &batch{path: path, records: index(data)})
+		b := &batch{path: filepath.Join(dir, file.Name())}
+		if info, err := file.Info(); err == nil {
+			b.size = int(info.Size())
+		}
+		s.open(b, func(r io.ReaderAt) { b.records = index(r, b.size) }) // What cannot be read has no records, and is erased.
+		s.batches, s.taken = append(s.batches, b), s.taken.Plus(b.space())
 	}
 	mux.HandleFunc("PUT "+route, s.servePut)
 	mux.HandleFunc("POST "+route, s.serveGet)
+	mux.HandleFunc("POST "+loadRoute, s.serveLoad)
 	return s
 }
 
@@ -101,7 +107,7 @@ func (s *Spool) Run(ctx context.Context, kv ledger.KV) {
 }
 
 // Put is that of [publish.Spool].
-func (s *Spool) Put(copies []publish.Copy) {
+func (s *Spool) Put(copies []publish.Copy) (full bool) {
 	var data []byte
 	for i, c := range copies {
 		if data = appendRecord(data, c); len(data) >= fullBatch || i == len(copies)-1 {
@@ -109,33 +115,54 @@ func (s *Spool) Put(copies []publish.Copy) {
 			data = nil
 		}
 	}
+	return !s.flush().IsZero()
 }
 
 func (s *Spool) keep(data []byte, made time.Time) {
-	b := &batch{path: filepath.Join(s.dir, fmt.Sprintf("%016x", rand.Uint64())), records: index(data), data: data, made: made}
+	b := &batch{
+		path: filepath.Join(s.dir, fmt.Sprintf("%016x%016x", time.Now().UnixNano(), rand.Uint64())),
+		size: len(data), records: index(bytes.NewReader(data), len(data)), data: data, came: time.Now(), made: made,
+	}
 	s.mu.Lock()
-	s.batches = append(s.batches, b)
+	s.batches, s.unwritten = append(s.batches, b), append(s.unwritten, b)
 	s.mu.Unlock()
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
+}
 
-	err := os.MkdirAll(s.dir, 0o700)
-	if free, _, _ := space.Of(s.dir); err == nil && !free.Covers(leaveFree) {
-		err = errors.New("the disk is nearly full")
-	}
-	if err == nil {
-		err = os.WriteFile(b.path, data, 0o600)
-	}
+// flush writes the batches that are in memory. It returns when the oldest came for which the disk has no space, or zero.
+func (s *Spool) flush() time.Time {
+	s.files.Lock()
+	defer s.files.Unlock()
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil && slices.Contains(s.batches, b) {
-		b.data = nil
-		return
+	unwritten := slices.Clone(s.unwritten)
+	s.mu.Unlock()
+	for _, b := range unwritten {
+		if err := s.write(b); err != nil {
+			s.warn.Do(func() {
+				slog.Warn("a backlog stays in memory, where it cannot grow for long", "dir", s.dir, "err", err)
+			})
+			_ = os.Remove(b.path) // There may be none.
+			return b.came
+		}
+		s.taken = s.taken.Plus(b.space())
+		s.mu.Lock()
+		b.data, s.unwritten = nil, slices.Delete(s.unwritten, 0, 1)
+		s.mu.Unlock()
 	}
-	slog.Debug("a copy of a backlog stays in memory", "err", err)
-	_ = os.Remove(b.path) // There may be none.
+	return time.Time{}
+}
+
+func (s *Spool) write(b *batch) error {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	if free, size, _ := space.Of(s.dir); !free.Minus(s.taken).Covers(leaveFree) || free.Minus(s.taken).Bytes < size.Times(leaveShare).Bytes {
+		return errors.New("the disk is nearly full")
+	}
+	return os.WriteFile(b.path, b.data, 0o600)
 }
 
 // list returns the batches, oldest first.
@@ -145,36 +172,53 @@ func (s *Spool) list() []*batch {
 	return slices.Clone(s.batches)
 }
 
-// read returns some of a batch's bytes. It returns nil if they cannot be read, as when the batch has just been erased.
-func (s *Spool) read(b *batch, from, to int) []byte {
+// open calls use with a batch's bytes, unless they cannot be read, as when the batch has just been erased.
+func (s *Spool) open(b *batch, use func(io.ReaderAt)) {
 	s.mu.Lock()
 	data := b.data
 	s.mu.Unlock()
 	if data != nil {
-		return data[from:to]
+		use(bytes.NewReader(data))
+	} else if file, err := os.Open(b.path); err == nil {
+		defer file.Close()
+		use(file)
 	}
-	file, err := os.Open(b.path)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	data = make([]byte, to-from)
-	if _, err := file.ReadAt(data, int64(from)); err != nil {
-		return nil
-	}
-	return data
 }
 
-// writeRecords writes those of some rooms, each from a number on.
-func (s *Spool) writeRecords(w io.Writer, from map[room.ID]feed.Part) {
+// A query says of each record whether its copy is wanted, and if so whether with its data.
+type query func(publish.Key) (wanted, whole bool)
+
+// startingAt asks for the copies of some rooms, each from a number on, and for the data of the first window of them.
+func startingAt(from map[room.ID]feed.Part) query {
+	return func(k publish.Key) (wanted, whole bool) {
+		first, wanted := from[k.Room]
+		return wanted && k.Number >= first, k.Number < first+feed.Part(publish.Window)
+	}
+}
+
+func named(keys []publish.Key) query {
+	set := make(map[publish.Key]bool, len(keys))
+	for _, k := range keys {
+		set[k] = true
+	}
+	return func(k publish.Key) (wanted, whole bool) { return set[k], true }
+}
+
+// find calls visit with each sound copy that a query wants.
+func (s *Spool) find(q query, visit func(publish.Copy)) {
 	for _, b := range s.list() {
-		for _, r := range b.records {
-			if first, wanted := from[r.room]; wanted && r.number >= first {
-				if _, err := w.Write(s.read(b, r.from, r.to)); err != nil {
-					return
+		if !slices.ContainsFunc(b.records, func(r record) bool { wanted, _ := q(r.Key); return wanted }) {
+			continue
+		}
+		s.open(b, func(file io.ReaderAt) {
+			for _, r := range b.records {
+				if wanted, whole := q(r.Key); wanted {
+					if c, _, err := readRecord(io.NewSectionReader(file, int64(r.from), int64(r.to-r.from)), whole); err == nil {
+						visit(c)
+					}
 				}
 			}
-		}
+		})
 	}
 }
 
@@ -183,7 +227,7 @@ func (s *Spool) collect(ctx context.Context, kv ledger.KV) {
 	batches, heads := s.list(), map[room.ID]ledger.Head{}
 	for _, b := range batches {
 		for _, r := range b.records {
-			heads[r.room] = ledger.Head{}
+			heads[r.Room] = ledger.Head{}
 		}
 	}
 	ids := slices.Collect(maps.Keys(heads))
@@ -194,58 +238,22 @@ func (s *Spool) collect(ctx context.Context, kv ledger.KV) {
 	for i, id := range ids {
 		heads[id] = read[i]
 	}
-	needed := func(r record) bool { h := heads[r.room]; return h.Rev != 0 && !h.Ended && r.number >= h.Next }
+	needed := func(r record) bool { h := heads[r.Room]; return h.Rev != 0 && !h.Ended && r.Number >= h.Next }
+	s.erase(slices.DeleteFunc(batches, func(b *batch) bool { return slices.ContainsFunc(b.records, needed) }))
+}
+
+func (s *Spool) erase(batches []*batch) {
+	s.files.Lock()
+	defer s.files.Unlock()
+	erased := map[*batch]bool{}
 	for _, b := range batches {
-		if !slices.ContainsFunc(b.records, needed) {
-			s.mu.Lock()
-			s.batches = slices.DeleteFunc(s.batches, func(other *batch) bool { return other == b })
-			s.mu.Unlock()
-			_ = os.Remove(b.path) // There may be none.
+		if erased[b] = true; b.data == nil {
+			s.taken = s.taken.Minus(b.space())
+			_ = os.Remove(b.path) // One that stays is found again by the next process.
 		}
 	}
-}
-
-func appendRecord(dst []byte, c publish.Copy) []byte {
-	data := c.Data
-	c.Data = nil
-	description, _ := json.Marshal(c) // It fails only for types that JSON cannot express.
-	start := len(dst)
-	dst = append(append(append(dst, make([]byte, recordHeader)...), description...), data...)
-	binary.BigEndian.PutUint32(dst[start:], uint32(len(description)))
-	binary.BigEndian.PutUint32(dst[start+4:], uint32(len(data)))
-	binary.BigEndian.PutUint32(dst[start+8:], feed.Checksum(dst[start+recordHeader:]))
-	return dst
-}
-
-// readRecords calls visit with each sound copy in r, and with where it lies. It returns nil at the end of the last record.
-func readRecords(r io.Reader, visit func(c publish.Copy, from, to int)) error {
-	var header [recordHeader]byte
-	for from := 0; ; {
-		if _, err := io.ReadFull(r, header[:]); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		described := int(binary.BigEndian.Uint32(header[:]))
-		size := described + int(binary.BigEndian.Uint32(header[4:]))
-		if size > maxRecord {
-			return errors.New("a record's length is damaged")
-		}
-		body := make([]byte, size)
-		if _, err := io.ReadFull(r, body); err != nil {
-			return err
-		}
-		var c publish.Copy
-		if feed.Checksum(body) == binary.BigEndian.Uint32(header[8:]) && json.Unmarshal(body[:described], &c) == nil {
-			c.Data = body[described:]
-			visit(c, from, from+recordHeader+size)
-		}
-		from += recordHeader + size
-	}
-}
-
-// index returns the sound records of a batch, which may have been cut short.
-func index(data []byte) (records []record) {
-	_ = readRecords(bytes.NewReader(data), func(c publish.Copy, from, to int) { records = append(records, record{c.Room, c.Number, from, to}) })
-	return records
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batches = slices.DeleteFunc(s.batches, func(b *batch) bool { return erased[b] })
+	s.unwritten = slices.DeleteFunc(s.unwritten, func(b *batch) bool { return erased[b] })
 }

@@ -1,12 +1,14 @@
 package spool
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	leaveFree = space.Amount{}
+	leaveFree, leaveShare = space.Amount{}, 0
 	os.Exit(m.Run())
 }
 
@@ -116,4 +118,39 @@ func TestCopiesAreErasedOnceTheyAreOfNoUse(t *testing.T) {
 	if files, _ := os.ReadDir(m.dir); len(files) != 1 || m.letters(t, "needed", 0) != "ab" {
 		t.Errorf("%d files are left, and the room that needs its copies has %q", len(files), m.letters(t, "needed", 0))
 	}
+}
+
+func TestALongBacklogIsListedAndThenLoaded(t *testing.T) {
+	holder := start(t, 1, t.TempDir())
+	holder.Put(copiesOf("red", strings.Repeat("a", publish.Window)+"z"))
+	m := start(t, 3, t.TempDir(), start(t, 2, holder.dir))
+	copies, _ := m.Get(t.Context(), map[room.ID]feed.Part{"red": 0}, time.Minute)
+	if len(copies) != publish.Window+1 || copies[publish.Window].Data != nil {
+		t.Fatalf("the copies are %+v", copies)
+	}
+	key := copies[publish.Window].Key()
+	if found, away := m.Load(t.Context(), []publish.Key{key}); string(found[key]) != "z" || away {
+		t.Errorf("the last part is %q, and away is %v", found[key], away)
+	}
+}
+
+func TestASpoolOfFormat3IsRead(t *testing.T) {
+	dir, body := t.TempDir(), []byte(`{"Room":"red","Number":0}a`)
+	header, _ := binary.Append(nil, binary.BigEndian, []uint32{uint32(len(body) - 1), 1, feed.Checksum(body)})
+	if err := os.WriteFile(filepath.Join(dir, "0123456789abcdef"), append(header, body...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	start(t, 2, t.TempDir(), start(t, 1, dir)).await(t, "red", "a")
+}
+
+func TestBatchesAreWrittenOnceTheDiskTakesThem(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "spool")
+	if err := os.WriteFile(dir, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	m := start(t, 1, dir)
+	if !m.Put(copiesOf("red", "ab")) || os.Remove(dir) != nil || m.Put(nil) {
+		t.Fatal("the spool is not full while a file is in its way, or stays so")
+	}
+	start(t, 2, dir).await(t, "red", "ab")
 }
