@@ -27,7 +27,7 @@ func showOnMixers(t *testing.T, mixers int) (*manualCell, room.ID, *manualNode) 
 	return c, id, c.node(must(c.operator.Room(t.Context(), id)).Mixer)
 }
 
-// expectWhole ends a show, and fails if its recording skips time or lacks a speaker, or if a mixer keeps copies of it.
+// expectWhole ends a show, and fails if its recording skips time or lacks a speaker, or if a node keeps copies of it.
 func (c *manualCell) expectWhole(id room.ID) {
 	c.t.Helper()
 	asked := time.Now()
@@ -37,7 +37,7 @@ func (c *manualCell) expectWhole(id room.ID) {
 	expectKeptUntil(c.t, moved[0], asked, answered)
 	expectKeptUntil(c.t, moved[1], asked, answered)
 	eventually(c.t, "the spools to be emptied", func() bool {
-		return !slices.ContainsFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
+		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Edge), func(n *manualNode) bool {
 			files, _ := os.ReadDir(filepath.Join(n.dir, "spool")) // There may never have been one.
 			return n.running() && len(files) > 0
 		})
@@ -121,20 +121,36 @@ func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
 
 //e2e:cores 2
 func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
-	bug := knownbug.Expect(t, "A backlog is lost if both mixers that hold it are away")
 	c, id, mixer := showOnMixers(t, 3)
+	if skipped := c.skippedWithout(id, mixer); skipped > 0 {
+		t.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+//e2e:cores 2
+func TestABacklogOutlivesAllThreeNodesThatHoldIt(t *testing.T) {
+	bug := knownbug.Expect(t, "A backlog is lost if all three nodes that hold it are away")
+	c, id, mixer := showOnMixers(t, 3)
+	if skipped := c.skippedWithout(id, mixer, c.node("edge-0")); skipped > 0 {
+		bug.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+// skippedWithout kills the mixers that hold a room's backlog 10 s into an outage of 18 s, and restarts some edges on empty
+// folders. It returns how much the recording skips.
+func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*manualNode) time.Duration {
 	suspendFor(18*time.Second, c.ofRole(ledger.Store)[:2]...)
 	time.Sleep(10 * time.Second)
 	holders := slices.DeleteFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
 		_, err := os.Stat(filepath.Join(n.dir, "spool"))
 		return n != mixer && err != nil
 	})
-	killNodes(holders...)
+	killNodes(append(holders, edges...)...)
+	wipeNodes(edges...)
+	startNodes(edges...)
 	time.Sleep(8 * time.Second)
 	c.awaitProgress(id, 10)
-	if skipped := skippedTime(c, id); skipped > 0 {
-		bug.Errorf("the recording leaves out %v", skipped)
-	}
+	return skippedTime(c, id)
 }
 
 //e2e:cores 2

@@ -12,6 +12,7 @@ package mixer
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -128,7 +129,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
-	m.spool = spool.Open(filepath.Join(n.Dir, "spool"), n.Mesh.Mux, n.Mesh.HTTP, m.otherMixers)
+	m.spool = spool.Open(filepath.Join(n.Dir, spool.Folder), n.Mesh.Mux, n.Mesh.HTTP, func() []ledger.Node { return append(m.otherMixers(), m.edges()...) })
 	m.spool.CannotSave = func() bool { return n.Unready() != nil }
 	go m.spool.Run(ctx, n.Ledger)
 	m.publisher = publish.NewService(n.Ledger, m.bucket, m.spool, n.Clock, n.Metrics)
@@ -213,6 +214,21 @@ func (m *mixer) otherMixers() []ledger.Node {
 	}
 	slices.SortStableFunc(others, func(a, b ledger.Node) int { return rank(a) - rank(b) })
 	return others
+}
+
+// edges returns them with those of other zones first, and within that from one that differs among the mixers.
+func (m *mixer) edges() []ledger.Node {
+	var elsewhere, here []ledger.Node
+	edges := m.node.Mirror.Nodes(ledger.Edge)
+	first := int(crc32.ChecksumIEEE([]byte(m.node.Name)) >> 1)
+	for i := range edges {
+		if n := edges[(first+i)%len(edges)]; n.Zone == m.node.Zone {
+			here = append(here, n)
+		} else {
+			elsewhere = append(elsewhere, n)
+		}
+	}
+	return append(elsewhere, here...)
 }
 
 // follow brings the trunks and the posts into line with the ledger.

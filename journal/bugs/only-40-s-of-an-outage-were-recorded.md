@@ -21,7 +21,7 @@ Other places had relied on the 40 s:
 **What is left.** A refusal that goes back more than 47 s has no input to compose again. That takes a mixer that mixed for so long without hearing of an exit, and is a [known issue](../../docs/known-issues.md).
 Keeping the speakers' packets on disk as well would close it, at several times the disk and a second encoding of the whole cut. We have not built that.
 
-**Cost.** An outage takes disk on two mixers for as long as it lasts: 10 MB a minute for a standard room on each, and 0.5 KB of memory for each part. A feed is live again only when its backlog is saved, at up to 40 times real time (calculated).
+**Cost.** An outage takes disk on each node that holds a copy, for as long as it lasts: 10 MB a minute for a standard room on each, and 0.5 KB of memory for each part. A feed is live again only when its backlog is saved, at up to 40 times real time (calculated).
 SIGTERM can take as long as an outage. A feed holds while the only nodes that have a spilled part are away. The seats of a room with many exits stay up to 2.4 KB larger. The spool's records changed with format 4.
 
 **Test.** `TestARecordingOutlastsAnOutageOfAnyLength` and `TestALongBacklogOutlivesItsMixerAndItsRoom` in `e2e`, `spill_test.go` in the publisher, and `TestARoomCutsOnWhileItsPartsAreSpooled` in the mixer.

@@ -40,6 +40,23 @@ const (
 	retry = 100 * time.Millisecond
 )
 
+// A holder is the other node that keeps our batches, of one role.
+type holder int
+
+// The second copy is on a mixer. The third is on an edge, which has little else to do in an outage, and does not share a mixer's faults.
+const (
+	onMixer holder = iota
+	onEdge
+	holders
+)
+
+func holderOf(n ledger.Node) holder {
+	if n.Role == ledger.Edge {
+		return onEdge
+	}
+	return onMixer
+}
+
 // Holder returns the name of the other mixer that has all of our batches, but for those of the last moment. It is empty if none does.
 func (s *Spool) Holder() string {
 	s.mu.Lock()
@@ -51,35 +68,43 @@ func (s *Spool) Holder() string {
 }
 
 func (b *batch) unsent(to ledger.Node) bool {
-	return !b.made.IsZero() && (b.sentTo == 0 || b.sentTo != to.Run)
+	return !b.made.IsZero() && (to.Run == 0 || b.sentTo[holderOf(to)] != to.Run)
 }
 
-// send keeps all of our batches on one other mixer. When that fails or restarts, they all go to the next.
+// send keeps all of our batches on one other mixer and on one edge, until ctx ends.
 func (s *Spool) send(ctx context.Context) {
+	go s.sendTo(ctx, onEdge)
+	s.sendTo(ctx, onMixer)
+}
+
+// sendTo keeps all of our batches on one node. When that fails or restarts, they all go to the next.
+func (s *Spool) sendTo(ctx context.Context, h holder) {
 	var to ledger.Node
 	for failures := 0; ctx.Err() == nil; {
-		others := slices.DeleteFunc(s.others(), func(n ledger.Node) bool { return n.State == ledger.Down })
+		others := slices.DeleteFunc(s.others(), func(n ledger.Node) bool { return n.State == ledger.Down || holderOf(n) != h })
 		if len(others) > 0 && !slices.ContainsFunc(others, func(n ledger.Node) bool { return n.Run == to.Run }) {
 			to = others[failures%len(others)]
 		}
+		if h == onMixer {
+			s.mu.Lock()
+			s.holder = to
+			s.mu.Unlock()
+		}
 		if err := s.sendAll(ctx, to); err != nil {
-			slog.Debug("another mixer takes no copy of our backlog", "peer", to.Name, "err", err)
+			slog.Debug("another node takes no copy of our backlog", "peer", to.Name, "err", err)
 			to, failures = ledger.Node{}, failures+1
 			clock.Sleep(ctx, retry)
 			continue
 		}
 		select {
 		case <-ctx.Done():
-		case <-s.wake:
+		case <-s.wake[h]:
 		case <-time.After(maxSendLag):
 		}
 	}
 }
 
 func (s *Spool) sendAll(ctx context.Context, to ledger.Node) error {
-	s.mu.Lock()
-	s.holder = to
-	s.mu.Unlock()
 	for _, b := range s.list() {
 		if to.Run == 0 || !b.unsent(to) || len(b.records) == 0 {
 			continue
@@ -95,7 +120,7 @@ func (s *Spool) sendAll(ctx context.Context, to ledger.Node) error {
 			return err
 		}
 		s.mu.Lock()
-		b.sentTo = to.Run
+		b.sentTo[holderOf(to)] = to.Run
 		s.mu.Unlock()
 	}
 	return nil
@@ -123,7 +148,7 @@ func (s *Spool) servePut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if full := s.flush(); !full.IsZero() && time.Since(full) > feed.MaxBacklog {
+	if full := s.flush(); !full.IsZero() && time.Since(full) > s.inMemoryFor {
 		http.Error(w, "the spool's disk is full", http.StatusInsufficientStorage)
 		return
 	}
@@ -175,6 +200,7 @@ func (s *Spool) Load(ctx context.Context, keys []publish.Key) (found map[publish
 }
 
 // Get is that of [publish.Spool]. Every copy was on two mixers, so there is hope only if two are away.
+// Nobody waits for an edge but by that hope.
 func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []publish.Copy, hope time.Duration) {
 	var mu sync.Mutex
 	found := func(c publish.Copy) {
@@ -186,8 +212,13 @@ func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience ti
 	var away atomic.Int32
 	for _, peer := range s.others() {
 		asking.Go(func() {
-			if !s.getFrom(ctx, peer, route, from, time.Now().Add(patience), found) {
-				away.Add(1)
+			switch {
+			case holderOf(peer) == onMixer:
+				if !s.getFrom(ctx, peer, route, from, time.Now().Add(patience), found) {
+					away.Add(1)
+				}
+			case peer.State != ledger.Down:
+				s.getFrom(ctx, peer, route, from, time.Now(), found)
 			}
 		})
 	}
@@ -201,8 +232,8 @@ func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience ti
 	return copies, hopeOfRestart
 }
 
-// getFrom asks one mixer, and asks again until a deadline unless it is down. One that is down may only be cut off
-// from control. It reports whether the mixer answered.
+// getFrom asks one node, and asks again until a deadline unless it is down. One that is down may only be cut off
+// from control. It reports whether the node answered.
 func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, path string, what any, deadline time.Time, found func(publish.Copy)) bool {
 	question, _ := json.Marshal(what) // It fails only for types that JSON cannot express.
 	for {
@@ -225,7 +256,7 @@ func (s *Spool) getFrom(ctx context.Context, peer ledger.Node, path string, what
 			return err == nil
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, retry) {
-			slog.Warn("a mixer that may hold some rooms' backlogs does not answer", "peer", peer.Name, "err", err)
+			slog.Warn("a node that may hold some rooms' backlogs does not answer", "peer", peer.Name, "err", err)
 			return false
 		}
 	}

@@ -1,7 +1,7 @@
 // Package spool keeps copies of the parts that an outage holds up, so that they outlive their mixer.
 //
-// Each batch of copies is a file in the mixer's folder, and is sent on to one other mixer, which keeps it
-// likewise (peers.go). Nothing is synced: a process's death loses no file, and a machine's leaves the other's.
+// Each batch of copies is a file in the mixer's folder, and is sent on to one other mixer and to one edge, which keep it
+// likewise (peers.go). Nothing is synced: a process's death loses no file, and a machine's leaves the others'.
 // A batch is erased once the ledger shows that its rooms have no more use for it.
 package spool
 
@@ -27,9 +27,13 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 )
+
+// Folder is the spool's, within its node's.
+const Folder = "spool"
 
 const (
 	// collectInterval is how often the heads of the spooled rooms are read.
@@ -45,16 +49,18 @@ var (
 	leaveShare = 0.025
 )
 
-// A Spool is one mixer's. It is safe for concurrent use.
+// A Spool is one node's. It is safe for concurrent use.
 type Spool struct {
 	// CannotSave may be set before the spool is used. It reports whether the stores are out.
 	CannotSave func() bool
 
 	dir    string
 	client *http.Client
-	others func() []ledger.Node // the other mixers, the best one to hold our copies first
-	wake   chan struct{}
+	others func() []ledger.Node // the other mixers and the edges, the best ones to hold our copies first
+	wake   [holders]chan struct{}
 	warn   rate.Sometimes
+	// inMemoryFor is for how long others' batches are still taken once the disk is full.
+	inMemoryFor time.Duration
 
 	files sync.Mutex   // It is held while files are written or erased, and taken before mu.
 	taken space.Amount // by them
@@ -62,7 +68,7 @@ type Spool struct {
 	mu        sync.Mutex
 	batches   []*batch
 	unwritten []*batch    // those of them that are in memory
-	holder    ledger.Node // who was sent the last batch
+	holder    ledger.Node // the mixer that was sent the last batch
 }
 
 // A batch is records, end to end.
@@ -73,16 +79,23 @@ type batch struct {
 	// data is set until the file has been written, which may be never.
 	data []byte
 	came time.Time
-	// made is when this process made the batch, and sentTo the run of the mixer that has it. Both are zero in another's.
+	// made is when this process made the batch, and sentTo the runs of the nodes that have it. Both are zero in another's.
 	made   time.Time
-	sentTo uint64
+	sentTo [holders]uint64
 }
 
 func (b *batch) space() space.Amount { return space.Amount{Bytes: int64(b.size), Inodes: 1} }
 
 // Open returns the spool in dir, with whatever an earlier process left there, and serves it to the other mixers on mux.
 func Open(dir string, mux *http.ServeMux, client *http.Client, others func() []ledger.Node) *Spool {
-	s := &Spool{dir: dir, client: client, others: others, wake: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute}}
+	return open(dir, mux, &Spool{client: client, others: others, inMemoryFor: feed.MaxBacklog})
+}
+
+func open(dir string, mux *http.ServeMux, s *Spool) *Spool {
+	s.dir, s.warn.Interval = dir, time.Minute
+	for h := range s.wake {
+		s.wake[h] = make(chan struct{}, 1)
+	}
 	files, _ := os.ReadDir(dir) // It is made with the first batch.
 	for _, file := range files {
 		b := &batch{path: filepath.Join(dir, file.Name())}
@@ -98,9 +111,18 @@ func Open(dir string, mux *http.ServeMux, client *http.Client, others func() []l
 	return s
 }
 
-// Run sends our batches to another mixer, and erases those that are done with, until ctx ends.
+// Hold has a node that mixes nothing keep the mixers' copies, on its disk alone, until ctx ends.
+func Hold(ctx context.Context, n *node.Node) {
+	open(filepath.Join(n.Dir, Folder), n.Mesh.Mux, &Spool{}).tidy(ctx, n.Ledger)
+}
+
+// Run sends our batches to their holders, and erases those that are done with, until ctx ends.
 func (s *Spool) Run(ctx context.Context, kv ledger.KV) {
 	go s.send(ctx)
+	s.tidy(ctx, kv)
+}
+
+func (s *Spool) tidy(ctx context.Context, kv ledger.KV) {
 	for clock.Sleep(ctx, collectInterval) {
 		s.collect(ctx, kv)
 	}
@@ -126,9 +148,11 @@ func (s *Spool) keep(data []byte, made time.Time) {
 	s.mu.Lock()
 	s.batches, s.unwritten = append(s.batches, b), append(s.unwritten, b)
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
+	for _, wake := range s.wake {
+		select {
+		case wake <- struct{}{}:
+		default:
+		}
 	}
 }
 

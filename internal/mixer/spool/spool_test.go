@@ -85,6 +85,19 @@ func TestAllCopiesGoToTheNextMixerWhenTheirHolderFails(t *testing.T) {
 	start(t, 4, t.TempDir(), first, second).await(t, "blue", "x")
 }
 
+func TestAnEdgeHasTheCopiesOfTwoMixersThatAreAway(t *testing.T) {
+	holder, edge := start(t, 1, t.TempDir()), start(t, 2, t.TempDir())
+	edge.node.Role = ledger.Edge
+	owner := start(t, 3, t.TempDir(), holder, edge)
+	go owner.send(t.Context())
+	owner.Put(copiesOf("red", "abc"))
+	holder.await(t, "red", "abc")
+	holder.server.Close()
+	edge.await(t, "red", "abc")
+	owner.server.Close()
+	start(t, 4, t.TempDir(), owner, holder, edge).await(t, "red", "abc")
+}
+
 func TestARestartFindsTheCopiesThatAreSound(t *testing.T) {
 	m := start(t, 1, t.TempDir())
 	m.Put(copiesOf("red", "abcd"))
