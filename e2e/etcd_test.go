@@ -90,6 +90,23 @@ func planCellOnEtcd(t *testing.T) (c *manualCell, etcd *manualNode) {
 	return planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca", tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key")), etcd
 }
 
+// Nothing tells a quick restart from a restore to the last moment, which would lack the last parts.
+//
+//e2e:cores 2
+func TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart(t *testing.T) {
+	c, etcd := planCellOnEtcd(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(1)
+	c.letRun(id, 2)
+	killNodes(append(c.ofRole(ledger.Store), etcd)...)
+	etcd.start()
+	c.node("edge-0").awaitUnready("waits for store-0")
+	startNodes(c.ofRole(ledger.Store)...)
+	awaitReady(c.nodes...)
+	c.letRun(id, 2)
+}
+
 // The etcd is restored to a copy that lacks a kick. One control node has been paused since before the copy, and the others start on new folders.
 //
 //e2e:cores 2

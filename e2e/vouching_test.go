@@ -272,9 +272,17 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *te
 //
 //e2e:cores 3
 func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A restore of the control disks to under a second before can change a feed's last parts")
-	c := startManualCell(t)
-	id := c.openShow(1)
+	startManualCell(t).rollBackAPart()
+}
+
+//e2e:cores 3
+func TestARollbackOfAMomentChangesNoPartOnS3(t *testing.T) {
+	c, _ := startOnS3(t)
+	c.rollBackAPart()
+}
+
+func (c *manualCell) rollBackAPart() {
+	t, id := c.t, c.openShow(1)
 	c.letRun(id, 2)
 	stores := c.ofRole(ledger.Store)
 	killNodes(stores...) // They then renew their stamps at the same time.
@@ -292,7 +300,7 @@ func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
 	coldStartOn(c.ofRole(ledger.Control), copies...)
 	var served []byte
 	if within(15*time.Second, func() (ok bool) { served, ok = tryDownload(next); return ok }) && !bytes.Equal(served, announced) {
-		bug.Errorf("%s is served with other bytes", hint[1])
+		t.Errorf("%s is served with other bytes", hint[1])
 	}
 }
 

@@ -36,6 +36,8 @@ import "fmt"
 //	   - the eras of registrars, the keys that each holds, and the marks that it has copied to its catalog.
 //	   - the ledger's key `in-service`, and the operator's word in an exchange of directories.
 //	   - a relay's ICE checks to its speakers.
+//	   - in the spool, a checksum of each description, a route for spilled parts, and copies in the edges' folders.
+//	   - in packs, each proposal's cursors and fence; a store's address in its voucher, and the mark of a finished commit.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

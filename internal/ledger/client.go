@@ -55,6 +55,9 @@ type Config struct {
 	// BucketStamps returns the stamps in S3: the shared one, and those of the named control nodes.
 	// A control node of a cell on S3 needs it.
 	BucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
+	// Addr is where the node's packs can be read, if it is a store. A control node needs a Finisher.
+	Addr     string
+	Finisher Finisher
 	// OthersStayed is for an etcd of the operator's, which may be restored without a cold start of ours.
 	// It reports whether some other node is running on the ledger, and has not been away from it.
 	OthersStayed func(context.Context) bool
@@ -65,7 +68,7 @@ func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
 	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps}, stamp: cfg.Stamp, replaced: make(chan struct{})}
-	c.fence.othersStayed = cfg.OthersStayed
+	c.fence.othersStayed, c.fence.addr, c.fence.finisher = cfg.OthersStayed, cfg.Addr, cfg.Finisher
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {
 		c.Close()

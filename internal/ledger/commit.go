@@ -237,9 +237,10 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 	if len(advances) == 0 {
 		ops = append(ops, enrol(pack.Writer)) // a writer of checkpoints alone may never have won a claim
 	}
+	kept := packKey(keptPrefix, pack)
 	res, err := kv.Do(ctx, Txn{
 		If:   []Compare{Absent(packKey(voidPrefix, pack))},
-		Then: append(ops, Put(packKey(keptPrefix, pack), nil)),
+		Then: append(ops, Nest(Txn{If: []Compare{Absent(kept)}, Then: []Op{Put(kept, nil)}})),
 	})
 	if err == nil && !res.OK {
 		err = ErrVoid

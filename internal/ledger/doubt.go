@@ -94,6 +94,7 @@ func deleteAll(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix))
 type voucher struct {
 	Role    Role   `json:"role"`
 	Storage string `json:"storage,omitempty"`
+	Addr    string `json:"addr,omitempty"`
 	// Witness says that the node has obeyed this lineage before. A new disk has seen nothing, and proves nothing.
 	Witness bool `json:"witness,omitempty"`
 }
@@ -199,7 +200,8 @@ func (h hearing) complete() bool {
 
 // A witness is a node's part in the hearings of every ledger that it meets.
 type witness struct {
-	name         string
+	name, addr   string
+	finisher     Finisher
 	bucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
 
 	mu sync.Mutex // One member's ledger is judged at a time.
@@ -242,7 +244,7 @@ func (w *witness) vouch(ctx context.Context, kv KV, found inspection, stamp Stam
 	if e, err := read(ctx, kv, key); err != nil || e.Rev != 0 {
 		return err
 	}
-	v := voucher{stamp.Role, stamp.Storage, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
+	v := voucher{stamp.Role, stamp.Storage, w.addr, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
 	_, err := kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
 	return err
 }
@@ -298,8 +300,7 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 	t := Txn{If: append(slices.Clip(found.unchanged), Unchanged(doubtKey, h.doubt.Rev))}
 	switch {
 	case doubt == nil && (h.complete() || w.graceIsOver(h)):
-		t.Then = []Op{Delete(doubtKey), deleteAll(vouchersPrefix), Put(storageKey, []byte(storage))}
-		if res, err := kv.Do(ctx, t); err != nil || res.OK {
+		if err := w.lift(ctx, inDoubt{kv, t.If}, h, storage); !errors.Is(err, ErrChanged) {
 			return err
 		}
 		return found.doubt
@@ -313,6 +314,17 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 		_, _ = kv.Do(ctx, t) // It is only the reason, and the next hearing writes it again.
 	}
 	return doubt
+}
+
+// lift ends a doubt, once the ledger has every part that may have been announced. That may outlast the caller's deadline.
+func (w *witness) lift(ctx context.Context, kv inDoubt, h hearing, storage string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
+	defer cancel()
+	err := w.finishCommits(ctx, kv, h, storage)
+	if err == nil {
+		_, err = kv.Do(ctx, Txn{Then: []Op{Delete(doubtKey), deleteAll(vouchersPrefix), Put(storageKey, []byte(storage))}})
+	}
+	return err
 }
 
 // weigh returns nil if nobody objects to the ledger, and enough of those who hold its data have vouched for it.

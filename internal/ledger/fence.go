@@ -100,7 +100,7 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 		return kv.Do(ctx, t)
 	}
 	sent := time.Now()
-	if f.wasAbsent() {
+	if f.wasAbsent(kv) {
 		return Result{}, errFenced
 	}
 	// etcd sends every nested transaction through its log, even one that only reads.
@@ -120,6 +120,8 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 		return Result{}, err
 	case !res.OK:
 		return Result{}, errFenced
+	case f.reconnected(kv):
+		return Result{}, errors.New("the connection to etcd was broken, so this may have been an older copy of it")
 	case writes:
 		f.advance(res.Rev, sent)
 	}
@@ -138,10 +140,25 @@ func (f *fence) advance(rev int64, at time.Time) {
 	}
 }
 
-func (f *fence) wasAbsent() bool {
+func (f *fence) wasAbsent(kv KV) bool {
+	if f.reconnected(kv) {
+		return true
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.othersStayed != nil && time.Since(f.present) > maxAbsence
+}
+
+// reconnected reports whether kv is a member of the operator's etcd that may have restarted, on a copy, since the node was last present.
+func (f *fence) reconnected(kv KV) bool {
+	member, ok := kv.(connection)
+	if !ok || f.othersStayed == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	dialled := member.endpoint.dialled.Load()
+	return dialled != nil && dialled.After(f.present)
 }
 
 // rejoin ends the node's absence. Unless others have stayed on the ledger, it puts that in doubt, if it has not been so since it was inspected.
@@ -165,7 +182,7 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}
-	if bound != nil && (err == nil || found.doubt != nil && !Refused(err)) && f.wasAbsent() {
+	if bound != nil && (err == nil || found.doubt != nil && !Refused(err)) && f.wasAbsent(kv) {
 		return cmp.Or(f.rejoin(ctx, kv, found), err)
 	}
 	return err

@@ -68,7 +68,14 @@ type Writer struct {
 	// probably void, but nothing proves it, so a copy that turns up is kept.
 	Missing []Span
 
-	rev int64
+	rev      int64
+	finished []uint64 // those of Marked that [Finish] has marked
+}
+
+// Committed reports whether the ledger has seen the writer's own commit of a pack that is not settled.
+func (w Writer) Committed(seq uint64) bool {
+	_, marked := slices.BinarySearch(w.Marked, seq)
+	return marked && !slices.Contains(w.finished, seq)
 }
 
 // A Span is the packs of one writer in [From, To).
@@ -93,13 +100,15 @@ func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list the writers of packs: %w", err)
 	}
-	marked := map[uint64][]uint64{}
+	marked, finished := map[uint64][]uint64{}, map[uint64][]uint64{}
 	for _, e := range res.Ops[1].Entries {
 		id, err := parsePackKey(keptPrefix, e.Key)
 		if err != nil {
 			return nil, err
 		}
-		marked[id.Writer] = append(marked[id.Writer], id.Seq)
+		if marked[id.Writer] = append(marked[id.Writer], id.Seq); len(e.Value) > 0 {
+			finished[id.Writer] = append(finished[id.Writer], id.Seq)
+		}
 	}
 	closed := map[string]Entry{}
 	for _, e := range res.Ops[2].Entries {
@@ -122,6 +131,7 @@ func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 		}
 		// A commit that is repeated late marks its pack again.
 		w.Marked = slices.DeleteFunc(marked[w.ID], func(seq uint64) bool { return seq < w.Settled })
+		w.finished = finished[w.ID]
 		writers = append(writers, w)
 	}
 	return writers, nil
@@ -176,9 +186,10 @@ func Voids(ctx context.Context, kv KV, writer, from, to uint64) ([]uint64, error
 }
 
 // Disown takes back a pack's mark, so that it can be collected. The caller must
-// have tried to commit the pack exactly once, and been refused for every room.
+// have tried to commit the pack exactly once, and been refused for every room. A mark that [Finish] made stays.
 func Disown(ctx context.Context, kv KV, pack feed.PackID) error {
-	if _, err := kv.Do(ctx, Txn{Then: []Op{Delete(packKey(keptPrefix, pack))}}); err != nil {
+	kept := packKey(keptPrefix, pack)
+	if _, err := kv.Do(ctx, Txn{If: []Compare{ValueIs(kept, Less, finishedMark)}, Then: []Op{Delete(kept)}}); err != nil {
 		return fmt.Errorf("disown pack %s: %w", pack, err)
 	}
 	return nil

@@ -47,6 +47,8 @@ type endpoint struct {
 	conn  atomic.Pointer[grpc.ClientConn]
 	wake  chan struct{}
 	view  view // Guarded by the router's lock.
+	// dialled is when a connection was last attempted, or nil. The member has not restarted since, if it answers.
+	dialled atomic.Pointer[time.Time]
 	// overdue says that the probe under way has used half of its timeout.
 	overdue atomic.Bool
 	// refused says that the member was found to hold another ledger than the node's.
@@ -88,6 +90,10 @@ func (e *endpoint) redial() error {
 	conn, err := grpc.NewClient("passthrough:///"+e.addr,
 		grpc.WithTransportCredentials(e.creds),
 		grpc.WithNoProxy(),
+		grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			defer func() { e.dialled.Store(new(time.Now())) }()
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}),
 		// A snapshot of the state comes as one message.
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		// A fixed window spares the ping with which gRPC measures each answer.

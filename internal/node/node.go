@@ -70,6 +70,8 @@ type Options struct {
 	Prepare func(*Node) error
 	// OpenStamps returns the way to the stamps in S3. It is called if the node has packs there.
 	OpenStamps func(*Node) (StampBucket, error)
+	// Finisher returns a control node's.
+	Finisher func(*Node) ledger.Finisher
 }
 
 // ErrRestart says that the node's process must start again, to forget all that it has read:
@@ -119,7 +121,11 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		defer n.member.Close()
 		n.memberUp.Store(true)
 	}
-	if n.Ledger, err = n.dialLedger(identity, n.seeds(), n.ledgerConfig()); err != nil {
+	config := n.ledgerConfig()
+	if options.Finisher != nil {
+		config.Finisher = options.Finisher(n)
+	}
+	if n.Ledger, err = n.dialLedger(identity, n.seeds(), config); err != nil {
 		return err
 	}
 	defer n.Ledger.Close()

@@ -5,6 +5,8 @@
 // says, or the head that its mixer last proposed to commit. A recording is deleted only
 // if a tombstone says so. Recovery adds packs and never changes or removes one, and its
 // last step alone makes the ledger usable, so it can be interrupted and run again.
+//
+// A ledger that lacks only its last moment needs no command: a [Finisher] brings it up to the packs at every cold start.
 package recovery
 
 import (

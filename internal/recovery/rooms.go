@@ -118,13 +118,19 @@ func (inv *inventory) countLost(ctx context.Context, r *recording) error {
 	return nil
 }
 
+// A proposal is the head that the commit of a pack asks for.
+type proposal struct {
+	feed.Head
+	pack feed.PackID
+}
+
+func latestFirst(a, b proposal) int {
+	return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.pack.Seq, a.pack.Seq), cmp.Compare(b.Next, a.Next))
+}
+
 // followProposals advances a recording to its latest proposal whose parts were saved. That is the last one
 // of the last epoch, whose packs have one writer. It includes all that was committed, and at most some parts that were about to be.
 func (inv *inventory) followProposals(ctx context.Context, r *recording, entries []pack.Entry) error {
-	type proposal struct {
-		feed.Head
-		seq uint64
-	}
 	var proposals []proposal
 	for _, e := range entries {
 		data, err := inv.read(ctx, e.Ref)
@@ -142,12 +148,10 @@ func (inv *inventory) followProposals(ctx context.Context, r *recording, entries
 			return err
 		}
 		if head.Epoch >= r.head.Epoch && head.Next >= r.head.Next {
-			proposals = append(proposals, proposal{head, e.Ref.Pack.Seq})
+			proposals = append(proposals, proposal{head, e.Ref.Pack})
 		}
 	}
-	slices.SortFunc(proposals, func(a, b proposal) int {
-		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.seq, a.seq), cmp.Compare(b.Next, a.Next))
-	})
+	slices.SortFunc(proposals, latestFirst)
 	for _, p := range proposals {
 		switch err := inv.checkParts(ctx, p.Head, r.head); {
 		case err == nil:

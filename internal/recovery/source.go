@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type source interface {
 	Shelves(ctx context.Context) ([]pack.Shelf, error)
 	// List returns the sequence numbers of the packs on a shelf.
 	List(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
+	// Walk calls visit, from several goroutines, with each pack that lies in its writer's span.
+	Walk(ctx context.Context, span func(writer uint64) ledger.Span, visit func(feed.PackID)) error
 	// Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
 	Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 	// Read returns the bytes that ref proves.
@@ -43,6 +46,21 @@ type s3Source struct{ *bucket.S3 }
 
 func (s s3Source) List(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
 	return s.S3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+}
+
+func (s s3Source) Walk(ctx context.Context, span func(uint64) ledger.Span, visit func(feed.PackID)) error {
+	writers, err := s.Writers(ctx)
+	if err != nil {
+		return err
+	}
+	writers = slices.DeleteFunc(writers, func(writer uint64) bool { return span(writer).To == 0 })
+	return inParallel(ctx, writers, func(ctx context.Context, writer uint64) error {
+		seqs, err := s.S3.List(ctx, writer, span(writer).From, span(writer).To)
+		for _, seq := range seqs {
+			visit(feed.PackID{Writer: writer, Seq: seq})
+		}
+		return err
+	})
 }
 
 // requestTimeout bounds one request to a store, whose disk may be busy with all the others.
@@ -74,6 +92,25 @@ func (s storeSource) List(ctx context.Context, shelf pack.Shelf) (seqs []uint64,
 	return seqs, err
 }
 
+func (s storeSource) Walk(ctx context.Context, span func(uint64) ledger.Span, visit func(feed.PackID)) error {
+	shelves, err := s.Shelves(ctx)
+	if err != nil {
+		return err
+	}
+	shelves = slices.DeleteFunc(shelves, func(shelf pack.Shelf) bool {
+		return shelf.First+pack.ShelfSize <= span(shelf.Writer).From || shelf.First >= span(shelf.Writer).To
+	})
+	return inParallel(ctx, shelves, func(ctx context.Context, shelf pack.Shelf) error {
+		seqs, err := s.List(ctx, shelf)
+		for _, seq := range seqs {
+			if span := span(shelf.Writer); span.From <= seq && seq < span.To {
+				visit(shelf.Pack(seq))
+			}
+		}
+		return err
+	})
+}
+
 func (s storeSource) Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
 	return s.call(ctx, http.MethodGet, fmt.Sprintf("%s/tail/%d", packPath(id), size), nil)
 }
@@ -102,7 +139,7 @@ func (s storeSource) call(ctx context.Context, method, path string, body []byte)
 	}
 	res, err := s.mesh.Do(req)
 	if err != nil {
-		return nil, err
+		return nil, &ledger.StoreFailure{Addr: s.addr, Err: err}
 	}
 	defer res.Body.Close()
 	switch body, err = io.ReadAll(res.Body); {
@@ -116,7 +153,7 @@ func (s storeSource) call(ctx context.Context, method, path string, body []byte)
 	default:
 		err = errors.New(string(bytes.TrimSpace(body)))
 	}
-	return nil, fmt.Errorf("%s %s on the store at %s: %w", method, path, s.addr, err)
+	return nil, fmt.Errorf("%s %s on %w", method, path, &ledger.StoreFailure{Addr: s.addr, Err: err})
 }
 
 // These differ from 404 and 500, so that a node without the routes is not taken for an empty store.
@@ -125,7 +162,7 @@ const (
 	statusUnreadable = http.StatusUnprocessableEntity
 )
 
-// ServeDisk lets `kiteline recover` read the packs in a store's folder, and add new ones.
+// ServeDisk lets `kiteline recover` and a [Finisher] read the packs in a store's folder, and add new ones.
 // It needs no ledger, and touches nothing in the folder until it is asked to.
 func ServeDisk(n *node.Node) error {
 	serveDisk(n.Mesh.Mux, n.Dir)

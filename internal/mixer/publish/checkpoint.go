@@ -30,7 +30,9 @@ const (
 func (f *feedState) checkpoint() checkpoint { return checkpoint{room: f.bid.Room, head: f.head.Head} }
 
 func (c checkpoint) packAs(kind pack.Kind, b *pack.Builder) {
-	c.head.Cursors = nil // a recovered room is never resumed
+	if kind == pack.Checkpoint {
+		c.head.Cursors = nil // a recovered room is never resumed
+	}
 	b.Add(pack.Label{Room: c.room, Kind: kind, Part: c.head.Next}, c.head.Encode())
 }
 

@@ -56,7 +56,7 @@ type share struct {
 	refs       []feed.Ref // of the parts from first on
 	init, page feed.Ref
 	checkpoint feed.Part // the Next of the committed head that was packed with the parts
-	// fence is the latest revision that the commit may compare. It is one that fails if the pack has no proposal.
+	// fence is the revision since which the commit allows no exit. It fails if the pack has no proposal.
 	fence int64
 }
 
@@ -180,7 +180,7 @@ func (p *Publisher) seal(now clock.Time) {
 		}
 		if f.packable() {
 			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
-			job.propose(len(fl.shares) - 1)
+			job.propose(fl.shares[len(fl.shares)-1])
 		}
 		f.queued = false
 		p.enqueue(f)
@@ -199,7 +199,7 @@ func (p *Publisher) seal(now clock.Time) {
 
 // pack puts the room's next parts into b, with whatever else its head needs saved.
 func (f *feedState) pack(b *pack.Builder) share {
-	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next, fence: ledger.AnySeats}
+	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next}
 	f.checkpoint().packAs(pack.Checkpoint, b)
 	if f.head.Init.Size == 0 && !f.initPacked {
 		s.init, f.initPacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Init}, f.init), true
@@ -213,6 +213,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 		part := &f.parts[f.packed]
 		s.refs = append(s.refs, b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}, part.Data))
 	}
+	s.fence = f.fence(f.packed)
 	f.draining = f.draining && f.packed < len(f.parts)
 	return s
 }
@@ -235,7 +236,7 @@ func (fl *flight) commit() Job {
 
 func (s share) advance() ledger.Advance {
 	f := s.feed
-	return ledger.Advance{Room: f.bid.Room, From: f.head.Rev, SeatsRev: min(s.fence, f.fence(len(s.refs))), Head: s.extend(f.head.Head, f.parts)}
+	return ledger.Advance{Room: f.bid.Room, From: f.head.Rev, SeatsRev: s.fence, Head: s.extend(f.head.Head, f.parts)}
 }
 
 // extend returns a head with the share added to it. parts begin with the share's.
@@ -271,7 +272,12 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 			p.repack(f)
 		case verdicts[i].Committed:
 			f.head = verdicts[i].Head
-			p.committed(s)
+			p.committed(s, len(s.refs))
+		case f.reachedBy(verdicts[i].Head):
+			n := int(verdicts[i].Head.Next - f.head.Next)
+			p.repack(f)
+			f.head, f.packed = verdicts[i].Head, n
+			p.committed(s, n)
 		case verdicts[i].Head.Rev != f.head.Rev:
 			f.head, f.cleared, f.headSeatsRev = verdicts[i].Head, 0, unknownSeats // None of the parts continues this head.
 			p.refuse(f, verdicts[i].Exit.Rev)
@@ -283,9 +289,19 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 	}
 }
 
-// committed lets go of a share's parts, which the room's head now holds.
-func (p *Publisher) committed(s share) {
-	f, n := s.feed, len(s.refs)
+// reachedBy reports whether a head is the room's with some of its parts added, as when a cold start of the ledger has finished our commits.
+func (f *feedState) reachedBy(h ledger.Head) bool {
+	if h.Epoch != f.bid.Epoch || h.Next <= f.head.Next || h.Next > f.next() {
+		return false
+	}
+	parts, refs := f.parts[:h.Next-f.head.Next], h.Recent
+	n := min(len(parts), len(refs))
+	return slices.EqualFunc(parts[len(parts)-n:], refs[len(refs)-n:], func(part Part, ref feed.Ref) bool { return part.checksum() == ref.CRC })
+}
+
+// committed lets go of the room's first n parts, which its head holds after the commit of a share.
+func (p *Publisher) committed(s share, n int) {
+	f := s.feed
 	for _, part := range f.parts[:n] {
 		if !part.lent {
 			recycle(part.Data)

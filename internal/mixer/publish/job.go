@@ -90,11 +90,6 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 	}
 	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
 	p.savedAt = now
-	for _, proposal := range j.unproven {
-		if proposal.refuted {
-			j.flight.shares[proposal.share].fence = proposal.seatsRev
-		}
-	}
 	for _, s := range j.flight.shares {
 		s.feed.saved = s.feed.saved || !s.stale()
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -18,16 +19,22 @@ import (
 // start before every exit that its seats lack. That is so for the parts that are committed or cleared,
 // since those ended before such exits, and for the one that starts where they end. In a steady feed that
 // is the only part in the pack. For any other, the write first reads the room's last exit.
+//
+// A cold start of the ledger finishes the commits whose packs it finds saved. So that it can tell which of those were
+// refused, a proposal is followed by its commit's fence, and the commit asks for no more than that.
 
 // unknownSeats is later than any revision.
 const unknownSeats = math.MaxInt64
 
-// A proposal is one that awaits the read of its room's last exit.
+// A proposal is the head that a commit will ask for, and its fence.
 type proposal struct {
 	checkpoint
-	share    int   // in the flight
 	seatsRev int64 // no exit may be later
-	refuted  bool
+}
+
+func (p proposal) pack(b *pack.Builder) {
+	p.packAs(pack.Proposal, b)
+	b.Add(pack.Label{Room: p.room, Kind: pack.Fence, Part: feed.Part(p.seatsRev)}, nil)
 }
 
 // proposable returns how many of the room's uncommitted parts may be proposed as they are.
@@ -43,17 +50,16 @@ func (f *feedState) proposable() int {
 }
 
 // propose adds to the job the head that a room will have after its share, which is the last that it has packed.
-func (j *writeJob) propose(share int) {
-	s := j.flight.shares[share]
+func (j *writeJob) propose(s share) {
 	f := s.feed
 	if s.first == f.head.Next {
 		f.proposed = f.head.Head
 	}
 	f.proposed = s.extend(f.proposed, f.parts[s.first-f.head.Next:])
-	if c := (checkpoint{room: f.bid.Room, head: f.proposed}); f.packed <= f.proposable() {
-		c.packAs(pack.Proposal, j.builder)
+	if p := (proposal{checkpoint{room: f.bid.Room, head: f.proposed}, s.fence}); f.packed <= f.proposable() {
+		p.pack(j.builder)
 	} else {
-		j.unproven = append(j.unproven, proposal{checkpoint: c, share: share, seatsRev: f.fence(f.packed)})
+		j.unproven = append(j.unproven, p)
 		j.reading.Store(true)
 	}
 }
@@ -68,10 +74,9 @@ func (j *writeJob) finishPack(ctx context.Context, kv ledger.KV) error {
 	if err != nil {
 		return err
 	}
-	for i := range j.unproven {
-		p := &j.unproven[i]
-		if p.refuted = exits[i] > p.seatsRev; !p.refuted {
-			p.packAs(pack.Proposal, j.builder)
+	for i, p := range j.unproven {
+		if exits[i] <= p.seatsRev {
+			p.pack(j.builder)
 		}
 	}
 	j.pack, j.builder = j.builder.Finish(), nil

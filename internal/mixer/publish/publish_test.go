@@ -277,7 +277,7 @@ func TestAPartThatNoSeatCheckCoveredIsRefusedByItsCommit(t *testing.T) {
 	m.add("red", "b") // after the ledger answered, and before the publisher hears the answer
 	m.Finish(w.now, check)
 	w.storesDown = false
-	m.want("red committed 1, red resume 1")
+	m.want("red resume 1, red committed 1")
 	w.wantFeed("red", "^a")
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -173,10 +174,7 @@ func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error
 
 // Shelves returns the shelves that hold any pack, at the cost of one request for each.
 func (s *S3) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
-	root := ""
-	if s.prefix != "" {
-		root = path.Clean(s.prefix) + "/"
-	}
+	root := s.root()
 	for after := ""; ; {
 		key, err := s.keyAfter(ctx, root, after)
 		if key == "" {
@@ -191,6 +189,29 @@ func (s *S3) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
 			after = root + folder + "0" // It is no writer's, and '0' follows '/'.
 		}
 	}
+}
+
+// Writers lists those that have packs in the bucket.
+func (s *S3) Writers(ctx context.Context) (writers []uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.root()}) {
+		if object.Err != nil {
+			return nil, fmt.Errorf("list the S3 bucket %s: %w", s.bucket, object.Err)
+		}
+		var writer uint64
+		if _, err := fmt.Sscanf(strings.TrimPrefix(object.Key, s.root()), "%x/", &writer); err == nil {
+			writers = append(writers, writer)
+		}
+	}
+	return slices.Compact(writers), ctx.Err()
+}
+
+func (s *S3) root() string {
+	if s.prefix == "" {
+		return ""
+	}
+	return path.Clean(s.prefix) + "/"
 }
 
 // keyAfter returns the first key with a prefix that sorts after another, or "".

@@ -44,13 +44,14 @@ const (
 	Checkpoint  // a copy of a head that the ledger has committed
 	Tombstone   // the catalog's keys of deleted recordings; it is no room's, so it outlasts their erasure
 	Proposal    // the head that the commit of a pack asks for
+	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no exit
 )
 
 // A Label says whose an entry is.
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, or the Next of a Checkpoint or a Proposal
+	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, or a Fence's revision
 }
 
 // An Entry is one row of the table of contents.

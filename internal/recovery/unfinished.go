@@ -1,0 +1,232 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// Stores stamp the ledger once a second, so they may vouch for a copy that lacks the last commits. Nothing
+// tells such a copy from a ledger that stopped just before those commits. In both, their packs are saved and
+// unmarked, and each proposes a head. So before any ledger is served after a doubt, those commits are finished.
+//
+// That is safe if they were never made, since a proposal has no part that an exit should have refused.
+
+// storeTimeout is how long a cell's start waits for a store that has vouched and has then fallen silent.
+const storeTimeout = 5 * time.Second
+
+// Finisher returns a control node's [ledger.Finisher].
+func Finisher(n *node.Node) ledger.Finisher {
+	impatient := *n.Mesh.HTTP
+	impatient.Timeout = storeTimeout
+	s3 := sync.OnceValues(func() (*bucket.S3, error) {
+		return bucket.OpenS3(&node.Node{Flags: n.Flags, Metrics: prometheus.NewRegistry()})
+	})
+	return func(ctx context.Context, kv ledger.KV, stores []string) error {
+		var sources []source
+		if n.S3 == "" {
+			for _, addr := range stores {
+				sources = append(sources, storeSource{&impatient, addr})
+			}
+		} else if s3, err := s3(); err == nil {
+			sources = []source{s3Source{s3}}
+		} else {
+			return err
+		}
+		return finishCommits(ctx, kv, sources)
+	}
+}
+
+// unfinished is the packs that are saved, and of which the ledger has seen no commit.
+type unfinished struct {
+	*inventory
+	holders map[feed.PackID][]source
+	offers  map[room.ID][]offer
+	sound   sync.Map // a func() error for each pack that has been checked
+}
+
+// An offer is a proposal, with the terms of its commit.
+type offer struct {
+	pack.Entry
+	seatsRev int64
+	ends     bool
+}
+
+func finishCommits(ctx context.Context, kv ledger.KV, sources []source) error {
+	writers, err := ledger.Writers(ctx, kv)
+	if err != nil {
+		return err
+	}
+	u := &unfinished{inventory: newInventory(sources), holders: map[feed.PackID][]source{}, offers: map[room.ID][]offer{}}
+	if err := u.list(ctx, writers); err != nil {
+		return err
+	}
+	if err := inParallel(ctx, slices.Collect(maps.Keys(u.holders)), u.readOffers); err != nil {
+		return err
+	}
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(u.offers)), ledger.HeadsPerTxn) {
+		if err := u.finish(ctx, kv, ids); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// list finds the packs. A writer that the ledger does not know may have enrolled in its last moment, and then has only a few.
+func (u *unfinished) list(ctx context.Context, writers []ledger.Writer) error {
+	known := map[uint64]ledger.Writer{}
+	for _, w := range writers {
+		known[w.ID] = w
+	}
+	span := func(id uint64) ledger.Span {
+		switch w, ok := known[id]; {
+		case !ok:
+			return ledger.Span{To: pack.ShelfSize}
+		case !w.Closed:
+			return ledger.Span{From: w.Settled, To: math.MaxUint64}
+		}
+		return ledger.Span{}
+	}
+	return inParallel(ctx, u.sources, func(ctx context.Context, s source) error {
+		return s.Walk(ctx, span, func(id feed.PackID) {
+			if !known[id.Writer].Committed(id.Seq) {
+				u.mu.Lock()
+				defer u.mu.Unlock()
+				u.holders[id] = append(u.holders[id], s)
+			}
+		})
+	})
+}
+
+func (u *unfinished) readOffers(ctx context.Context, id feed.PackID) error {
+	entries, err := firstSound(u.holders[id], func(s source) ([]pack.Entry, error) { return pack.ReadTable(ctx, id, s.Tail) })
+	if errors.Is(err, errUnreadable) {
+		return nil
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	ends := map[room.ID]bool{}
+	for i, e := range entries {
+		switch e.Kind {
+		case pack.Part:
+			ends[e.Room] = e.Ref.Size == 0
+		case pack.Fence:
+			u.offers[e.Room] = append(u.offers[e.Room], offer{entries[i-1], int64(e.Part), ends[e.Room]})
+		}
+	}
+	return err
+}
+
+// finish advances some rooms' heads to their latest proposals.
+func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) error {
+	heads, err := ledger.Heads(ctx, kv, ids)
+	if err != nil {
+		return err
+	}
+	exits, err := ledger.ExitRevs(ctx, kv, ids)
+	if err != nil {
+		return err
+	}
+	var advances []ledger.Advance
+	var packs []feed.PackID
+	err = inParallel(ctx, ids, func(ctx context.Context, id room.ID) error {
+		i := slices.Index(ids, id)
+		head, needed, err := u.latest(ctx, id, heads[i], exits[i])
+		if len(needed) > 0 {
+			u.mu.Lock()
+			defer u.mu.Unlock()
+			head.Epoch = heads[i].Epoch // The ledger may lack a claim, and will give that epoch out again.
+			advances, packs = append(advances, ledger.Advance{Room: id, From: heads[i].Rev, Head: head}), append(packs, needed...)
+		}
+		return err
+	})
+	if err != nil || len(advances) == 0 {
+		return err
+	}
+	slog.Info("committing parts that were saved as the ledger stopped", "rooms", len(advances))
+	return ledger.Finish(ctx, kv, packs, advances)
+}
+
+// latest returns the last proposal of the last epoch that the ledger could have accepted, and the packs that it adds to the
+// head. It includes every other that the ledger did accept. There are no packs if there is no such proposal.
+func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, exitRev int64) (feed.Head, []feed.PackID, error) {
+	var proposals []proposal
+	for _, o := range u.offers[id] {
+		if head.Rev == 0 || head.Ended || head.Damaged || o.seatsRev < exitRev || o.Part < head.Next || o.Part == head.Next && !o.ends {
+			continue
+		}
+		data, err := u.read(ctx, o.Ref)
+		if err != nil && !errors.Is(err, errUnreadable) {
+			return feed.Head{}, nil, err
+		}
+		if proposed, err := feed.DecodeHead(data); err == nil && proposed.Epoch >= head.Epoch {
+			proposals = append(proposals, proposal{proposed, o.Ref.Pack})
+		}
+	}
+	slices.SortFunc(proposals, latestFirst)
+	for _, p := range proposals {
+		if packs, err := u.extension(ctx, &head.Head, p); !errors.Is(err, errUnreadable) {
+			return p.Head, packs, err
+		}
+	}
+	return feed.Head{}, nil, nil
+}
+
+// extension returns the packs that a proposal adds to a head, once each is durable. The error
+// is errUnreadable if it does not continue the head, or if one of them was not saved.
+func (u *unfinished) extension(ctx context.Context, head *feed.Head, p proposal) ([]feed.PackID, error) {
+	packs := []feed.PackID{p.pack}
+	for part := max(head.Next, 1) - 1; part < p.Next; part++ {
+		ref, err := feed.Locate(&p.Head, part, func(page feed.Ref) ([]byte, error) { return u.read(ctx, page) })
+		switch {
+		case err != nil:
+			return nil, err
+		case part >= head.Next:
+			packs = append(packs, ref.Pack)
+		case ref != head.Recent[len(head.Recent)-1]:
+			return nil, errUnreadable
+		}
+	}
+	for _, id := range packs {
+		secure, _ := u.sound.LoadOrStore(id, sync.OnceValue(func() error { return u.secure(ctx, id) }))
+		if err := secure.(func() error)(); err != nil {
+			return nil, err
+		}
+	}
+	return packs, nil
+}
+
+// secure verifies a pack, and gives it a second copy if its write was cut short. If no store has space, their audits do that later.
+func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
+	holders := u.holders[id]
+	if len(holders) == 0 {
+		return fmt.Errorf("%w: %w", errUnreadable, fs.ErrNotExist)
+	}
+	data, err := firstSound(holders, func(s source) ([]byte, error) {
+		data, err := s.Tail(ctx, id, pack.MaxSize)
+		return data, cmp.Or(err, pack.Verify(id, data))
+	})
+	for i, copies := 0, len(holders); err == nil && copies < bucket.Quorum && i < len(u.sources); i++ {
+		if s := u.sources[i]; !slices.Contains(holders, s) && s.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}) == nil {
+			copies++
+		}
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// snapshot returns a copy of the ledger as it is now, but for its revisions.
+func (c *cell) snapshot() *memory.Ledger {
+	kv := memory.New()
+	for _, e := range must(c.kv.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetRange("!", "~", 0)}})).Ops[0].Entries {
+		must(kv.Do(c.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(e.Key, e.Value)}}))
+	}
+	return kv
+}
+
+// queue gives the publisher a part for each letter, and runs none of its jobs.
+func (c *cell) queue(id room.ID, letters string) {
+	for _, letter := range letters {
+		part := c.next[id]
+		part.Data, part.Cursors = []byte{byte(letter)}, []byte{byte(letter)}
+		c.publisher.Add(part)
+		part.Number++
+		c.next[id] = part
+	}
+}
+
+// wantLive finishes the commits, collects every pack that can be, and checks what a viewer would get.
+func (c *cell) wantLive(id room.ID, want string) ledger.Head {
+	c.Helper()
+	check(finishCommits(c.Context(), c.kv, c.sources))
+	for _, w := range must(ledger.Writers(c.Context(), c.kv)) {
+		check(ledger.Settle(c.Context(), c.kv, w, uint64(c.written), uint64(c.written)))
+		for _, seq := range must(ledger.Voids(c.Context(), c.kv, w.ID, 0, uint64(c.written))) {
+			c.lose(feed.PackID{Writer: w.ID, Seq: seq}, 3)
+		}
+	}
+	head, got := must(ledger.Heads(c.Context(), c.kv, []room.ID{id}))[0], ""
+	read := func(ref feed.Ref) ([]byte, error) { return c.Read(c.Context(), ref) }
+	for part := range head.Next {
+		got += string(must(read(must(feed.Locate(&head.Head, part, read)))))
+	}
+	if head.Ended {
+		got += "."
+	}
+	if got != want {
+		c.Fatalf("the feed of %s is %q, want %q", id, got, want)
+	}
+	return head
+}
+
+// lose removes up to so many copies of a pack, and returns how many that was.
+func (c *cell) lose(id feed.PackID, copies int) (lost int) {
+	for _, d := range c.disks {
+		if lost < copies && !errors.Is(os.Remove(d.Path(id)), fs.ErrNotExist) {
+			lost++
+		}
+	}
+	return lost
+}
+
+func TestALedgerThatLacksItsLastCommitsGetsThemFromThePacks(t *testing.T) {
+	for _, lost := range []string{"", "c", "cd.", ".", strings.Repeat("cde", 15)} {
+		c := newCell(t)
+		c.publish("red", "ab")
+		older := c.snapshot()
+		c.publish("red", lost)
+		c.kv, c.sources = older, c.sources[1:]
+		check(finishCommits(t.Context(), c.kv, c.sources))
+		c.wantLive("red", "ab"+lost)
+	}
+}
+
+func TestALostCommitOfALostClaimReplacesAnEarlierMixersPart(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab")
+	c.queue("red", "x")
+	c.step()
+	older := c.snapshot()
+	c.publisher = publish.New(2)
+	c.publisher.Claim(ledger.Bid{Room: "red", Epoch: 2}, nil)
+	c.settle()
+	c.queue("red", "c")
+	c.settle()
+	c.kv = older
+	if head := c.wantLive("red", "abc"); head.Epoch != 1 || string(head.Cursors) != "c" {
+		t.Errorf("the head has epoch %d and the cursors %q", head.Epoch, head.Cursors)
+	}
+}
+
+func TestACommitThatAnExitRefusesIsNotFinished(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab")
+	c.queue("red", "x")
+	c.step()
+	c.kick("red")
+	c.wantLive("red", "ab")
+}
+
+func TestAFinishedCommitsPackGetsItsSecondCopy(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "a")
+	c.queue("red", "b")
+	c.step()
+	id := feed.PackID{Writer: 1, Seq: 1}
+	c.lose(id, 1)
+	if c.wantLive("red", "ab"); c.lose(id, 3) != 2 {
+		t.Error("the pack does not have two copies")
+	}
+}
+
+func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "a")
+	var writes []publish.Job
+	for _, letters := range []string{"b", "cd"} {
+		c.queue("red", letters)
+		c.now = c.now.Add(feed.SegmentDuration)
+		jobs, _ := c.publisher.Poll(c.now)
+		writes = append(writes, jobs...)
+	}
+	for _, job := range writes {
+		check(job.Run(t.Context(), c.kv, c))
+		c.publisher.Finish(c.now, job)
+	}
+	c.queue("red", "efg")
+	check(finishCommits(t.Context(), c.kv, c.sources))
+	if head := must(ledger.Heads(t.Context(), c.kv, []room.ID{"red"}))[0]; head.Next != 4 {
+		t.Fatalf("the head is at part %d", head.Next)
+	}
+	c.settle()
+	c.wantLive("red", "abcdefg")
+}
