@@ -33,7 +33,7 @@ const (
 // A Copy is a part that awaits its commit, as a spool keeps it.
 type Copy struct {
 	Part
-	// Epoch is its mixer's. With the part's turn, it tells the newest copy of one number.
+	// Epoch is that of the mixer that composed the part, whichever has copied it. With that mixer's turn, it tells the newest part of one number.
 	Epoch uint64
 	// Sum is the checksum of the part's bytes. Follows is that of the part before, or 0 for a feed's first.
 	Sum, Follows uint32
@@ -107,7 +107,7 @@ func (f *feedState) appendCopies(copies []Copy) []Copy {
 		part := &f.parts[i]
 		if !part.copied && len(part.Data) > 0 {
 			part.copied, part.lent = true, true
-			copies = append(copies, Copy{*part, f.bid.Epoch, part.checksum(), f.lastChecksum(i), min(f.cleared, part.Number+1)})
+			copies = append(copies, Copy{*part, cmp.Or(part.epoch, f.bid.Epoch), part.checksum(), f.lastChecksum(i), min(f.cleared, part.Number+1)})
 		}
 		if part.copied && part.Number == f.uncopied {
 			f.uncopied++
@@ -190,7 +190,7 @@ func (p *Publisher) search(now clock.Time) Job {
 func (j *adoptJob) Run(ctx context.Context, _ ledger.KV, _ bucket.Bucket) error {
 	j.copies, j.hope = j.spool.Get(ctx, j.from, j.patience)
 	slices.SortStableFunc(j.copies, func(a, b Copy) int {
-		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Turn, a.Turn))
+		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Turn, a.Turn), cmp.Compare(b.Cleared, a.Cleared))
 	})
 	return nil
 }
@@ -206,7 +206,7 @@ func (j *adoptJob) finish(p *Publisher, now clock.Time) {
 		}
 		for _, c := range byRoom[f.bid.Room] {
 			if c.Number == f.next() && c.Follows == f.lastChecksum(len(f.parts)) {
-				c.copied, c.lent, c.sum = false, true, c.Sum
+				c.copied, c.lent, c.sum, c.epoch = false, true, c.Sum, c.Epoch
 				f.parts, f.cleared = append(f.parts, c.Part), max(f.cleared, c.Cleared)
 			}
 		}

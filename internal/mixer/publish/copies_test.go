@@ -137,6 +137,25 @@ func TestOnlyCopiesThatContinueEachOtherAreAdopted(t *testing.T) {
 	m.successor(2).want("red resume 5") // f and g would not decode after E.
 }
 
+func TestASecondSuccessorAdoptsWhatTheFirstComposedAgain(t *testing.T) {
+	w, m := inAnOutage(t)
+	for range 5 { // The first mixer has had more turns than the second will.
+		m.Claim(m.feeds["red"].bid, nil)
+		m.want("red resume 1")
+	}
+	m.add("red", "bcdefg")
+	m.run(m.copyBacklogs(w.now.Add(copyInterval)))
+	w.kickAt("red", 1, 4)
+	m = m.successor(2)
+	m.want("red resume 7")
+	m.want("red resume 4")
+	m.add("red", "EFGHI")
+	m.want("")
+	w.storesDown = false
+	m.successor(3).drain()
+	w.wantFeed("red", "^abcdEFGHI")
+}
+
 func TestAMixerThatHandsARoomOverRecordsUntilItIsClaimed(t *testing.T) {
 	w, m := inAnOutage(t)
 	w.storesDown = false

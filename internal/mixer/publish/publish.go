@@ -54,6 +54,7 @@ type Part struct {
 	lent   bool   // an abandoned pack or a spool may still be reading Data
 	copied bool   // to the spool
 	sum    uint32 // of Data, once that has been spilled
+	epoch  uint64 // of the mixer that composed it, if that was another
 }
 
 // Kind says what has become of a room's claim or parts.

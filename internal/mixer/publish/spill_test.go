@@ -55,14 +55,14 @@ func TestALongBacklogLivesInTheSpoolAndHonoursAKick(t *testing.T) {
 func TestASuccessorCopiesALongBacklogAgain(t *testing.T) {
 	w, m := inAnOutage(t)
 	letters, spool := m.record(), m.spool.(*shelf)
-	m = m.successor(2)
+	m, original := m.successor(2), len(spool.copies)
 	m.want(fmt.Sprint("red resume ", 1+len(letters)))
 	for range 100 {
 		if m.want(""); m.inMemory() > Window+recopyShare {
 			t.Fatalf("%d parts are in memory", m.inMemory())
 		}
 	}
-	spool.copies = slices.DeleteFunc(spool.copies, func(c Copy) bool { return c.Epoch == 1 })
+	spool.copies = spool.copies[original:]
 	m.successor(3).drain()
 	w.wantFeed("red", "^a"+letters)
 }
