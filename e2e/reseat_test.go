@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -51,24 +52,39 @@ func TestAKickedGuestCannotSilenceTheNextInTheirSeat(t *testing.T) {
 	}
 }
 
-// cutRelaysFromLedger drops the TCP connections from some relays to the control nodes, and any new one to the
-// same ports. The relays' heartbeats, which are datagrams, still arrive.
-func (c *manualCell) cutRelaysFromLedger(relays ...string) {
+// cutTCP drops the TCP connections from one node to others, and any new one to the same ports.
+func (c *manualCell) cutTCP(from *manualNode, to ...*manualNode) {
 	shell(c.t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'")
-	for _, control := range c.ofRole(ledger.Control) {
-		for _, relay := range relays {
-			shell(c.t, `ss -Htnp state established dport ge :%d and dport lt :%d | grep 'pid=%d,' | while read _ _ from to _; do
-				nft add rule ip cut in tcp dport ${to##*:} tcp flags syn drop
-				nft add rule ip cut in tcp sport ${from##*:} tcp dport ${to##*:} drop
-				nft add rule ip cut in tcp dport ${from##*:} tcp sport ${to##*:} drop
-			done`, control.port, control.port+portsPerNode, c.node(relay).cmd.Process.Pid)
+	for _, n := range to {
+		shell(c.t, `ss -Htnp state established dport ge :%d and dport lt :%d | grep 'pid=%d,' | while read _ _ from to _; do
+			nft add rule ip cut in tcp dport ${to##*:} tcp flags syn drop
+			nft add rule ip cut in tcp sport ${from##*:} tcp dport ${to##*:} drop
+			nft add rule ip cut in tcp dport ${from##*:} tcp sport ${to##*:} drop
+		done`, n.port, n.port+portsPerNode, from.cmd.Process.Pid)
+	}
+}
+
+// cutFromLedger keeps some nodes from the control nodes. Those still reach them, and get their heartbeats, which are datagrams.
+func (c *manualCell) cutFromLedger(names ...string) {
+	for _, name := range names {
+		c.cutTCP(c.node(name), c.ofRole(ledger.Control)...)
+	}
+}
+
+// cutFromControl keeps the control nodes from some nodes.
+func (c *manualCell) cutFromControl(names ...string) {
+	for _, name := range names {
+		for _, control := range c.ofRole(ledger.Control) {
+			c.cutTCP(control, c.node(name))
 		}
 	}
 }
 
 //e2e:cores 2
 func TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger(t *testing.T) {
-	bug := knownbug.Expect(t, "An unmute or a join does nothing until the room's relays hear of it")
+	if !inOwnNetwork(t) {
+		return
+	}
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
 	listener, guest := c.talkAs(id, c.seatNewGuest(id)), c.seatNewGuest(id)
@@ -77,9 +93,74 @@ func TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger(t *testin
 	must(c.operator.Change(t.Context(), id, room.Mute, guest.Speaker))
 	time.Sleep(time.Second)
 
-	c.cutRelaysFromLedger("relay-0")
-	if _, err := c.operator.Change(t.Context(), id, room.Unmute, guest.Speaker); err == nil && listener.audioIn(guest.Speaker, 5*time.Second) == 0 {
-		bug.Errorf("the guest is not heard in the 5 s after their unmute")
+	c.cutFromLedger("relay-0")
+	if must(c.operator.Change(t.Context(), id, room.Unmute, guest.Speaker)); listener.audioIn(guest.Speaker, 5*time.Second) == 0 {
+		t.Error("the guest is not heard in the 5 s after their unmute")
+	}
+	next := c.seatNewGuest(id)
+	c.talkAs(id, next)
+	eventually(t, "a guest who joins in the cut to be heard", func() bool { return listener.count(next.Speaker, media.Audio) > 0 })
+}
+
+//e2e:cores 2
+func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	id := c.openShow(2)
+	c.expectSpeakers(id, 2)
+	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
+	c.cutFromLedger("mixer-0")
+	must(c.operator.Change(t.Context(), id, room.Unmute, room.Host+1))
+	time.Sleep(5 * time.Second)
+	asked := time.Now()
+	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
+	answered := time.Now()
+	shell(t, "nft delete table ip cut")
+	must(c.operator.EndRoom(t.Context(), id))
+	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+}
+
+// The mixer restarts as the cut ends, so the feed continues from the parts in its spool.
+//
+//e2e:cores 2
+func TestAMuteWhileTheMixerIsCutOffErasesNobodyElse(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	id, mixer := c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(id, 2)
+	c.cutFromLedger(mixer.name)
+	time.Sleep(2 * time.Second)
+	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
+	time.Sleep(12 * time.Second)
+	killNodes(mixer)
+	shell(t, "nft delete table ip cut")
+	startNodes(mixer)
+	awaitReady(mixer)
+	time.Sleep(3 * time.Second)
+	asked := time.Now()
+	must(c.operator.EndRoom(t.Context(), id))
+	expectKeptUntil(t, c.lastMoves(id)[0], asked, time.Now()) // It fails too if the recording skips.
+}
+
+//e2e:cores 2
+func TestAStandbyThatCannotHearOfAKickLosesTheRoom(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t, ledger.Relay)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	guest := c.seatNewGuest(id)
+	var standby string
+	eventually(t, "a standby", func() bool { standby = must(c.operator.Room(t.Context(), id)).Standby; return standby != "" })
+	c.cutFromLedger(standby)
+	c.cutFromControl(standby)
+	must(c.operator.Change(t.Context(), id, room.Kick, guest.Speaker))
+	if r := must(c.operator.Room(t.Context(), id)); r.Standby == standby || r.Relay == standby {
+		t.Errorf("%s still has the room, with the kicked speaker seated", standby)
 	}
 }
 
@@ -109,7 +190,8 @@ type played struct {
 
 // kickAndReseat has the host kick a guest who goes on sending, while some relays have lost the ledger. Another guest
 // takes the seat, and sends nothing. It returns what a browser plays there.
-func kickAndReseat(t *testing.T, firefox bool, cut ...string) played {
+// If the relays are deaf, control cannot reach them either, and must acknowledge neither change.
+func kickAndReseat(t *testing.T, firefox, deaf bool, cut ...string) played {
 	c := startOpenManualCell(t, ledger.Relay)
 	var id room.ID
 	eventually(t, "a room", func() bool {
@@ -126,10 +208,21 @@ func kickAndReseat(t *testing.T, firefox bool, cut ...string) played {
 		return got.Talking && got.Enabled && (got.Sound && got.Picture && got.ShowsVideo || firefox) // Firefox has no H.264, and may have no sound card.
 	})
 
-	c.cutRelaysFromLedger(cut...)
-	must(c.operator.Change(t.Context(), id, room.Kick, kicked.Speaker))
+	change := func(op room.Op, who room.Speaker) { must(c.operator.Change(t.Context(), id, op, who)) }
+	if c.cutFromLedger(cut...); deaf {
+		c.cutFromControl(cut...)
+		change = func(op room.Op, who room.Speaker) {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if _, err := c.operator.Change(ctx, id, op, who); err == nil {
+				t.Errorf("a %s that no relay has heard of is acknowledged", op)
+			}
+		}
+	}
+	change(room.Kick, kicked.Speaker)
 	time.Sleep(5 * time.Second)
-	next := c.seatNewGuest(id)
+	next := must(c.operator.Invite(t.Context(), id))
+	change(room.Join, next.Speaker)
 	b.until(`speaker.seats.some((seat) => seat.speaker === %d)`, next.Speaker)
 	if got := eval[played](b, watchSeat, next.Speaker); got != (played{Packets: got.Packets}) {
 		t.Errorf("the browser plays the kicked speaker under the name of the next guest: %+v", got)
@@ -145,7 +238,17 @@ func TestARelayWithoutTheLedgerLosesItsRooms(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	if got := kickAndReseat(t, false, "relay-0"); got != (played{}) {
+	if got := kickAndReseat(t, false, false, "relay-0"); got != (played{}) {
+		t.Errorf("12 s after the kick, the browser still gets the kicked speaker: %+v", got)
+	}
+}
+
+//e2e:cores 3
+func TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	if got := kickAndReseat(t, false, false, "relay-0", "relay-1"); got != (played{}) {
 		t.Errorf("12 s after the kick, the browser still gets the kicked speaker: %+v", got)
 	}
 }
@@ -157,13 +260,8 @@ func TestChromiumPlaysNobodyUnderAnothersName(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	bug := knownbug.Expect(t, "Relays that have all lost the ledger forward a kicked speaker")
-	got := kickAndReseat(t, false, "relay-0", "relay-1")
-	if got != (played{Packets: got.Packets}) {
-		t.Errorf("the browser plays the kicked speaker: %+v", got)
-	}
-	if got.Packets > 0 {
-		bug.Errorf("12 s after the kick, %d of their packets came in 2 s", got.Packets)
+	if got := kickAndReseat(t, false, true, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
+		t.Errorf("want packets that are not played, and got %+v", got)
 	}
 }
 
@@ -174,7 +272,7 @@ func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	if got := kickAndReseat(t, true, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
+	if got := kickAndReseat(t, true, true, "relay-0", "relay-1"); got.Packets == 0 || got != (played{Packets: got.Packets}) {
 		t.Errorf("want packets that are not played, and got %+v", got)
 	}
 }

@@ -47,6 +47,7 @@ type Request struct {
 	Refusal   *api.Error
 	Event     room.Event     // The change that was made.
 	Placement room.Placement // Of the room that was opened.
+	State     ledger.Room    // The room at the change, or later.
 
 	heldSince clock.Time // see placeExits
 }
@@ -122,18 +123,21 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 	if len(amendments) == 0 {
 		return nil
 	}
-	written, err := ledger.Amend(ctx, kv, warrant, amendments)
+	written, rev, err := ledger.Amend(ctx, kv, warrant, amendments)
 	for i, ok := range written {
-		if ok {
-			answer(byRoom[amendments[i].ID])
+		if a := &amendments[i]; ok {
+			if a.Reseated {
+				a.SeatsRev = rev
+			}
+			answer(byRoom[a.ID], &a.Room)
 		}
 	}
 	return err
 }
 
-func answer(requests []*Request) {
+func answer(requests []*Request, state *ledger.Room) {
 	for _, r := range requests {
-		r.Answered = true
+		r.Answered, r.State = true, *state
 	}
 }
 
@@ -162,7 +166,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			amendments, size = append(amendments, u.Amendment), size+u.Size()
 			wishes = wishes || u.Admits && b.admission.Contended(&u.Placement)
 		} else {
-			answer(byRoom[file.ID])
+			answer(byRoom[file.ID], &file.Room)
 		}
 	}
 	// Rounds that meet are unlikely to draw the same lane. Wishes may all be for one node.

@@ -129,6 +129,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	})
 	n.Unready = s.cells.Standing
 	s.ledgerLost, s.queue.awaitWitnesses = n.Ledger.Lost, n.AwaitWitnesses
+	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -184,6 +185,7 @@ type server struct {
 	register    func(context.Context, room.ID) error // See [catalog.Registrar].
 	lastCatalog atomic.Pointer[ledger.Catalog]       // that the batcher has seen
 
+	sendSeats    func(ctx context.Context, via string, to room.Post, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
 

@@ -30,6 +30,8 @@ type queue struct {
 	metrics *metrics
 	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
 	awaitWitnesses func(context.Context)
+	// notify returns nil once a request that has succeeded is in force.
+	notify func(context.Context, *Request) *api.Error
 }
 
 type ticket struct {
@@ -39,7 +41,7 @@ type ticket struct {
 }
 
 func newQueue(m *metrics) *queue {
-	return &queue{make(chan ticket, queueLength), m, func(context.Context) {}}
+	return &queue{make(chan ticket, queueLength), m, func(context.Context) {}, func(context.Context, *Request) *api.Error { return nil }}
 }
 
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
@@ -57,6 +59,7 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	case <-t.done:
 		if r.Refusal == nil {
 			q.awaitWitnesses(ctx)
+			r.Refusal = q.notify(ctx, r)
 		}
 		q.metrics.answered(r.Refusal)
 		return r.Refusal

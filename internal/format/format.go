@@ -38,6 +38,7 @@ import "fmt"
 //	   - a relay's ICE checks to its speakers.
 //	   - in the spool, a checksum of each description, a route for spilled parts, and copies in the edges' folders.
 //	   - in packs, each proposal's cursors and fence; a store's address in its voucher, and the mark of a finished commit.
+//	   - the route by which seats are sent to relays and mixers, a revision in heartbeats, and the seat's spell in an offer.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

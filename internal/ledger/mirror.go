@@ -24,8 +24,8 @@ type Room struct {
 }
 
 // Mirror is a node's copy of the ledger's state. It always shows the ledger as
-// it was at some one revision, and never goes back. It may be behind, so what
-// is decided from it must be fenced by a compare.
+// it was at some one revision, but for the seats given to [Mirror.Reseat], and never goes back.
+// It may be behind, so what is decided from it must be fenced by a compare.
 //
 // A Mirror is safe for concurrent use. What it returns shares memory with it,
 // and must not be changed.
@@ -36,6 +36,7 @@ type Mirror struct {
 	advanced chan struct{} // Closed and replaced whenever rev grows.
 	nodes    map[string]Node
 	rooms    map[room.ID]Room
+	ahead    map[room.ID]Room // the seats that are later than rev
 	subs     map[*Subscription]struct{}
 }
 
@@ -45,6 +46,7 @@ func NewMirror() *Mirror {
 		advanced: make(chan struct{}),
 		nodes:    map[string]Node{},
 		rooms:    map[room.ID]Room{},
+		ahead:    map[room.ID]Room{},
 		subs:     map[*Subscription]struct{}{},
 	}
 }
@@ -170,8 +172,36 @@ func (m *Mirror) Apply(u Update) {
 		}
 	}
 	m.rev = u.Rev
+	for id, later := range m.ahead {
+		if later.SeatsRev <= m.rev {
+			delete(m.ahead, id)
+		} else {
+			m.setSeats(later)
+		}
+	}
 	close(m.advanced)
 	m.advanced = make(chan struct{})
+}
+
+// Reseat takes a room's seats as the ledger had them at rev, from a node that has read them there.
+// It does nothing, and reports false, if the mirror does not hold the room.
+func (m *Mirror) Reseat(id room.ID, seats room.Seats, rev int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, ok := m.rooms[id]
+	if ok && rev > max(m.rev, r.SeatsRev) {
+		m.ahead[id] = Room{ID: id, Seats: seats, SeatsRev: rev}
+		m.setSeats(m.ahead[id])
+	}
+	return ok
+}
+
+// setSeats gives a room that the mirror holds the seats of later, unless it has them.
+func (m *Mirror) setSeats(later Room) {
+	if r, ok := m.rooms[later.ID]; ok && r.SeatsRev < later.SeatsRev {
+		r.Seats, r.SeatsRev = later.Seats, later.SeatsRev
+		m.setRoom(r.ID, r)
+	}
 }
 
 // set records one key, which is absent if its revision is 0.

@@ -64,3 +64,31 @@ func TestMirrorOfTheNodesAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestSeatsThatCameAheadOfTheLedgerStayUntilItHasLaterOnes(t *testing.T) {
+	l, m := memory.New(), ledger.NewMirror()
+	var updates []ledger.Update
+	for version := range uint64(4) {
+		after := l.Since(ledger.StatePrefix, 0).Rev
+		write(t, l, ledger.PutJSON(ledger.SeatsKey("a"), room.Seats{Version: version}))
+		updates = append(updates, l.Since(ledger.StatePrefix, after))
+	}
+	expect := func(step string, want uint64) {
+		t.Helper()
+		if r, _ := m.Room("a"); r.Seats.Version != want || r.SeatsRev != updates[want].Rev {
+			t.Errorf("%s: version %d at revision %d, want version %d", step, r.Seats.Version, r.SeatsRev, want)
+		}
+	}
+	if m.Reseat("a", room.Seats{Version: 2}, updates[2].Rev) {
+		t.Error("the mirror takes the seats of a room that it does not hold")
+	}
+	m.Apply(updates[0])
+	m.Reseat("a", room.Seats{Version: 2}, updates[2].Rev)
+	m.Reseat("a", room.Seats{Version: 1}, updates[1].Rev)
+	expect("sent out of order", 2)
+	updates[1].Snapshot = true
+	m.Apply(updates[1])
+	expect("after an earlier snapshot", 2)
+	m.Apply(updates[3])
+	expect("after a later change", 3)
+}

@@ -151,13 +151,13 @@ type Amendment struct {
 	Admits bool
 }
 
-// Amend writes up to [RoomsPerTxn] files, and reports which of them it wrote.
+// Amend writes up to [RoomsPerTxn] files, and reports which of them it wrote, and at what revision.
 // Each is written only if it is still as it was read. One that takes capacity is
 // written only if the warrant still holds.
 //
 // After an error, read the files again: their answers show what was written, and
 // a try that lands late excludes any other made from the same read.
-func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) ([]bool, error) {
+func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) (written []bool, rev int64, _ error) {
 	fence := warrant.txn()
 	var txns []Txn
 	var admits bool
@@ -171,11 +171,11 @@ func Amend(ctx context.Context, kv KV, warrant Warrant, amendments []Amendment) 
 	if admits {
 		txns = append(txns, fence)
 	}
-	written, _, err := DoEach(ctx, kv, txns)
+	written, rev, err := DoEach(ctx, kv, txns)
 	if err != nil {
-		return nil, fmt.Errorf("change %d rooms: %w", len(amendments), err)
+		return nil, 0, fmt.Errorf("change %d rooms: %w", len(amendments), err)
 	}
-	return written[:len(amendments)], nil
+	return written[:len(amendments)], rev, nil
 }
 
 // Size returns about how many bytes the amendment adds to a transaction.

@@ -26,7 +26,7 @@ func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		r := report()
-		r.LedgerLost = n.Ledger.Lost()
+		r.LedgerLost, r.Rev = n.Ledger.Lost(), n.Mirror.LastChange()
 		r.Busy, r.WakeDelay = busy, time.Duration(wakeDelay.Load())
 		return r
 	}

@@ -184,6 +184,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	if role == ledger.Store {
 		n.Mesh.Mux.Handle("POST "+member.PledgePath, member.Witness(flags.Dir, n.Stamp))
 	}
+	n.Mesh.Mux.HandleFunc("PUT "+seatsRoute, n.takeSeats)
 	return n, identity, nil
 }
 

@@ -5,7 +5,7 @@
 // listener's slots is numbered without a break, and names whoever is behind it; that every
 // packet bears its capture time on the room clock; and that the last seconds of
 // each stream can be had again. It waits for no other node: with the ledger gone
-// it carries on with the seats that it last saw.
+// it carries on with the seats that it last saw there, or was sent by control.
 //
 // A loop for each core owns a UDP port and some rooms, and drives a core, which
 // holds all the logic and is handed the time. A packet goes
@@ -77,6 +77,7 @@ type posting struct {
 	expires clock.Time // never, while the room is ours and has not ended
 	primary string
 	weight  int
+	told    toldSeats
 }
 
 // weigh books the room's work on its loop, in place of what was booked before.
@@ -260,10 +261,11 @@ func (r *relay) update(id room.ID) *loop {
 	case p == nil && !ours:
 		return nil
 	case p == nil:
-		p = &posting{loop: r.loopFor(primary)}
+		p = &posting{loop: r.loopFor(primary), told: toldSeats{seats: state.Seats.Seat}}
 		r.rooms[id] = p
 	}
 	p.weigh(primary, weightOf(state))
+	r.tellMixer(&p.told, state)
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		// The speakers may not have been told yet, and they move before they let go.
@@ -336,6 +338,16 @@ func (r *relay) allowOffer(who seated) bool {
 	return allowed
 }
 
+// awaitSeat returns once we know the room and the seat that an offer is for. Control may have sent us the seat ahead of the ledger.
+func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
+	state, _ := r.node.Mirror.Room(o.Room)
+	_, ours := r.assignmentOf(o.Room, state)
+	if i := state.Seats.Find(o.Speaker); ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since {
+		return nil
+	}
+	return r.node.Mirror.WaitFor(ctx, o.Revision)
+}
+
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	who := seated{o.Room, o.Speaker}
@@ -343,7 +355,7 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 		r.counters[countOfferRefused].Inc()
 		return "", trunk.ErrTooManyOffers
 	}
-	if err := r.node.Mirror.WaitFor(ctx, o.Revision); err != nil {
+	if err := r.awaitSeat(ctx, o); err != nil {
 		return "", err
 	}
 	audio, video := rtc.PCMU, rtc.H264

@@ -36,8 +36,9 @@ type Offer struct {
 	Client string        `json:"client,omitempty"`
 	Age    time.Duration `json:"age,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The
-	// relay waits until it has seen that far.
+	// relay waits until it has seen that far, unless it has the room and the seat's [room.Seat.Since].
 	Revision int64  `json:"revision"`
+	Since    uint64 `json:"since"`
 	SDP      string `json:"-"`
 }
 

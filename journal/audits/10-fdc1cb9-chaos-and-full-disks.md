@@ -2,7 +2,7 @@
 
 `go run ./audit --runs 'chaos,cold,full,outage-random,backlog-stores-pause' --jobs 1 --seed 4202`, on four cores that builds shared at times.
 
-- `outage-random`: a guest was unmuted while no relay could hear control, which is [an open bug](../bugs/an-unmute-that-no-relay-heard.md).
+- `outage-random`: a guest was unmuted while no relay could hear control, which was [a bug](../bugs/an-unmute-that-no-relay-heard.md).
 - `full`: a hole of 533 ms, where 500 are allowed, while the stores had no inodes. The audit lagged 45 ms, so short holes are not judged. It was not traced.
 
 | | promise | result | evidence | not checked by any run |

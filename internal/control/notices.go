@@ -1,0 +1,173 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A change to a seat is in force only where it is known: a relay forwards, and a mixer records, by the seats that it
+// last saw. Either may have lost the ledger. So before a control node acknowledges such a change, it
+// sends the seats to the room's nodes itself, and waits until each has them by either way, or has lost its post.
+
+const (
+	// noticeInterval is how often a change that waits looks at the heartbeats, and repeats a send that has failed.
+	noticeInterval = 50 * time.Millisecond
+	// standbyPatience is how long a change waits for a standby that is cut off. It is two of its heartbeats.
+	standbyPatience = 400 * time.Millisecond
+)
+
+// A recipient is one incarnation of a node that a change has been sent to.
+type recipient struct {
+	node string
+	run  uint64
+}
+
+// progress is how far the sends to one recipient have got.
+type progress struct {
+	tries            int
+	sending, arrived bool
+	refused          bool // Its port refused the last connection.
+}
+
+// A receipt is the outcome of one send.
+type receipt struct {
+	to     *progress
+	err    error
+	direct bool
+}
+
+// A notice brings one change to the nodes of its room, whichever those are by now.
+type notice struct {
+	*server
+	op       room.Op
+	state    ledger.Room
+	progress map[recipient]*progress
+	receipts chan receipt
+}
+
+// notify returns nil once the change that r has made is in force at the room's nodes.
+func (s *server) notify(ctx context.Context, r *Request) *api.Error {
+	if r.Open != nil || r.Event.Seat < 0 && r.Event.Op != room.End || r.State.SeatsRev == 0 {
+		return nil
+	}
+	n := &notice{s, r.Event.Op, r.State, map[recipient]*progress{}, make(chan receipt)}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, tick := time.Now(), time.NewTicker(noticeInterval)
+	defer tick.Stop()
+	for n.send(ctx); slices.ContainsFunc(n.posts(), n.unconfirmed); {
+		select {
+		case got := <-n.receipts:
+			if got.to.sending, got.to.arrived = false, got.err == nil; got.direct {
+				got.to.refused = errors.Is(got.err, syscall.ECONNREFUSED)
+			}
+		case <-tick.C:
+			n.send(ctx)
+			if node, dispensable := n.awaited(); node == "" {
+				return nil
+			} else if dispensable && time.Since(began) > standbyPatience {
+				n.dropStandby(ctx)
+			}
+		case <-ctx.Done():
+			if node, _ := n.awaited(); node != "" {
+				return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; ask again with the same %s", r.Room, node, api.KeyHeader)
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// posts returns those whose holders must have the change. An exit fences the mixer's commits, and the primary relay tells it of that.
+func (n *notice) posts() []room.Post {
+	p := &n.state.Placement
+	if slices.Contains([]room.Op{room.Kick, room.Mute, room.Leave, room.End}, n.op) {
+		return []room.Post{p.Relay, p.Standby}
+	}
+	return []room.Post{p.Relay, p.Standby, p.Mixer}
+}
+
+func (n *notice) progressOf(post room.Post) *progress {
+	to := recipient{post.Node, post.Run}
+	if n.progress[to] == nil {
+		n.progress[to] = new(progress)
+	}
+	return n.progress[to]
+}
+
+func (n *notice) unconfirmed(post room.Post) bool {
+	return !post.Vacant() && !n.progressOf(post).arrived
+}
+
+// send starts a send to each of the room's present nodes that needs one.
+func (n *notice) send(ctx context.Context) {
+	if now, _ := n.mirror.Room(n.state.ID); now.PlacementRev > n.state.PlacementRev {
+		n.state.Placement, n.state.PlacementRev = now.Placement, now.PlacementRev
+	}
+	state, p := n.state, &n.state.Placement
+	for _, post := range n.posts() {
+		to := n.progressOf(post)
+		if to.sending || !n.unconfirmed(post) {
+			continue
+		}
+		via := post.Node
+		if post == p.Mixer && to.tries%2 == 1 {
+			via = p.Relay.Node // A mixer that is cut off from control alone is still recording.
+		}
+		to.sending, to.tries = true, to.tries+1
+		go func() {
+			select {
+			case n.receipts <- receipt{to, n.sendSeats(ctx, via, post, &state), via == post.Node}:
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
+// awaited names a node that the change must still wait for, if there is one, and says whether the room can do without it.
+//
+// It does not wait for a node that is dead, since the next reads the ledger first. An end does not
+// wait for one that is missing either, so that a room whose machines have gone can be ended.
+func (n *notice) awaited() (name string, dispensable bool) {
+	n.cell.Open()
+	defer n.cell.Close()
+	p, primaryHasIt := &n.state.Placement, false
+	for _, post := range n.posts() {
+		node := n.cell.Assignee(post)
+		switch {
+		case node == nil && n.unconfirmed(post) && n.cell.Rev() < n.state.PlacementRev:
+			return post.Node, false
+		case node == nil:
+		case !n.unconfirmed(post) || node.Report.Rev >= n.state.SeatsRev:
+			primaryHasIt = primaryHasIt || post == p.Relay
+		case node.Missing() && (n.op == room.End || n.progressOf(post).refused):
+		default:
+			cutOff := node.Missing() || node.State == ledger.Degraded || node.Report.LedgerLost > standbyPatience
+			return post.Node, post == p.Standby && primaryHasIt && cutOff && !node.Report.Shelters.Has(n.state.ID)
+		}
+	}
+	return "", false
+}
+
+// dropStandby takes the room from a standby that cannot be told of its seats, so that it never takes over with old ones.
+// Until the room has settled, speakers may still be on their way from it.
+func (n *notice) dropStandby(ctx context.Context) {
+	p, now := n.state.Placement, n.clock.Now()
+	if now.Sub(p.Since).Abs() < room.MoveTime {
+		return
+	}
+	name := p.Standby.Node
+	p.Version, p.Since, p.Standby = p.Version+1, now, room.Post{}
+	if res, err := n.ledger.Do(ctx, ledger.Place(n.state.ID, n.state.PlacementRev, p)); err == nil && res.OK {
+		n.state.Placement, n.state.PlacementRev = p, res.Rev
+		slog.Warn("took a room from a standby that cannot be told of its seats", "room", n.state.ID, "peer", name)
+	}
+}

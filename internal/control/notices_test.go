@@ -1,0 +1,56 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+func TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt(t *testing.T) {
+	for _, c := range []struct {
+		op    room.Op
+		deaf  ledger.Role
+		waits bool
+	}{
+		{room.Kick, ledger.Relay, true},
+		{room.Unmute, ledger.Relay, true},
+		{room.Unmute, ledger.Mixer, true},
+		{room.Kick, ledger.Mixer, false},
+	} {
+		f := newFront(t, Config{})
+		id, _ := f.show(1)
+		var healed atomic.Bool
+		s := f.servers[0]
+		s.sendSeats = func(_ context.Context, _ string, to room.Post, _ *ledger.Room) error {
+			if strings.HasPrefix(to.Node, string(c.deaf)) && !healed.Load() {
+				return errors.New("no route")
+			}
+			return nil
+		}
+		try := func(patience time.Duration) *api.Error {
+			r := &Request{Room: id, Key: "key", Change: room.Change{Op: c.op, Speaker: 2, By: room.Host}}
+			if refusal := s.queue.submit(t.Context(), r); refusal != nil {
+				t.Fatal(refusal)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			return s.notify(ctx, r)
+		}
+		for i := 0; c.waits && i < 2; i++ {
+			if refusal := try(3 * noticeInterval); refusal == nil || refusal.Code != api.Unavailable || !strings.Contains(refusal.Reason, "has not heard") {
+				t.Errorf("try %d of a %s that the %s has not heard of gets %v", i+1, c.op, c.deaf, refusal)
+			}
+		}
+		healed.Store(c.waits)
+		if refusal := try(time.Minute); refusal != nil {
+			t.Errorf("a %s gets %v", c.op, refusal)
+		}
+	}
+}
