@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -47,6 +49,35 @@ var budgets = map[string]struct {
 	anonymousClass: {32, 256, ledger.Viewers},
 }
 
+// A room forgets no answer of a host or a guest, so those have quotas for its whole life too. The host and the operator have one each.
+// Guests are also bounded together, since the host can invite any number of them.
+const (
+	hostQuota   = 8 * ledger.AnswersKept
+	guestQuota  = 2 * ledger.AnswersKept
+	guestsQuota = 4 * guestQuota
+)
+
+// withinQuota reports whether a caller on that side may have one more answer. Once they may not, they never may again.
+func (u *update) withinQuota(c ledger.Caller, side ledger.Side) bool {
+	if side == ledger.Guests {
+		return u.Accounts[c].Total < guestQuota && u.Tally.Sides[side].Count < guestsQuota
+	}
+	return side == ledger.Viewers || u.Accounts[c].Total < hostQuota
+}
+
+// afford refuses a change whose answer would be one too many. withdraws says that it succeeds, and is exempt from the budgets.
+// Such a refusal is not recorded, so it must either hold for good or leave the key open.
+func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) *api.Error {
+	switch within := u.withinQuota(c, budgets[class].side); {
+	case withdraws && (within || change.Op == room.End || u.Seats.Admits(change.Speaker)): // No quota bounds the asks that could be declined.
+	case !within && !slices.Contains(exitOps, change.Op):
+		return refuse(api.Full, "room %s has had as many changes from this caller as it can remember, and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
+	case !within || !u.withinBudget(c, class):
+		return refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
+	}
+	return nil
+}
+
 func (u *update) classOf(r *Request) string {
 	switch by := r.Change.By; {
 	case r.Caller.Role == token.Operator:
@@ -76,11 +107,14 @@ func (u *update) record(q ledger.Question, class string, a ledger.Answer) {
 		u.Tally.Classes = map[string]ledger.Rate{}
 	}
 	account := u.Accounts[q.Caller]
-	account.Rate = account.With(u.now)
+	account.Rate, account.Total = account.With(u.now), account.Total+1
 	u.Accounts[q.Caller], u.Tally.Classes[class], u.Tally.At = account, u.Tally.Classes[class].With(u.now), u.now
 	a.Event.Name = ""
 	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: budgets[class].side}), true
 }
+
+// exitOps are the changes that can take someone off the air.
+var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End}
 
 // withdraws reports whether a change that leads to next takes someone off the air or out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.

@@ -13,7 +13,6 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -65,7 +64,6 @@ func TestACopyOfARequestChangesNothingHoweverLateItComes(t *testing.T) {
 }
 
 func TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers(t *testing.T) {
-	bug := knownbug.Expect(t, "A request that outlasts 4,096 later changes can happen again")
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	unmute := w.Changing(id, room.Unmute, 2)
@@ -76,7 +74,81 @@ func TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers(t *testing.T) {
 		w.Ask(w.Changing(id, room.Mute, 2))
 	}
 	if w.Ask(&held); held.Event != unmute.Event {
-		bug.Errorf("the unmute was %+v, and its copy %+v", unmute.Event, held.Event)
+		t.Errorf("the unmute was %+v, and its copy %+v", unmute.Event, held.Event)
+	}
+}
+
+// by turns a request of the host's into a guest's.
+func by(who room.Speaker, r *control.Request) *control.Request {
+	r.Change.By, r.Caller.Role = who, token.Guest
+	return r
+}
+
+func TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	asking := func(key string) *control.Request {
+		ask := room.Change{Op: room.Ask, Origin: room.Origin{Viewer: 7, At: w.Now}}
+		return &control.Request{Room: id, Key: key, Caller: control.Caller{Role: token.Audience, ID: 7}, Change: ask}
+	}
+	ask := asking("old")
+	w.Ask(ask)
+	early := by(ask.Event.Speaker, w.Changing(id, room.Join, ask.Event.Speaker))
+	held := *early
+	w.Ask(early, w.Changing(id, room.Accept, ask.Event.Speaker))
+	crowdAsks(w, id, 3*ledger.AnswersKept)
+	w.Now = w.Now.Add(time.Hour)
+
+	before, _ := w.Mirror.Room(id)
+	again := asking("old")
+	w.Ask(again, &held)
+	if after, _ := w.Mirror.Room(id); CodeOf(again) != api.KeyReused || CodeOf(&held) != api.KeyReused || after.Seats.Version != before.Seats.Version {
+		t.Errorf("the copy of the ask gets %v, and that of the refused join %v", again.Refusal, held.Refusal)
+	}
+	fresh, join := asking("new"), by(ask.Event.Speaker, w.Changing(id, room.Join, ask.Event.Speaker))
+	if w.Ask(fresh, join); fresh.Refusal != nil || join.Refusal != nil {
+		t.Errorf("under new keys, the ask gets %v and the join %v", fresh.Refusal, join.Refusal)
+	}
+}
+
+func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 4})[0]
+	fill := func(request func() *control.Request, perMinute, most int) {
+		for made := 0; ; made += perMinute {
+			round := make([]*control.Request, perMinute)
+			for i := range round {
+				round[i] = request()
+			}
+			w.Now = w.Now.Add(2 * time.Minute)
+			if w.Ask(round...); CodeOf(round[perMinute-1]) == api.Full {
+				return
+			} else if made > most {
+				t.Fatalf("the room has taken %d changes of one caller", made)
+			}
+		}
+	}
+	expect := func(want api.Code, requests ...*control.Request) {
+		t.Helper()
+		for _, r := range requests {
+			if w.Ask(r); CodeOf(r) != want {
+				t.Errorf("%+v gets %v, want %q", r.Change, r.Refusal, want)
+			}
+		}
+	}
+	fill(func() *control.Request { return by(2, w.Changing(id, room.MicOn, 2)) }, 64, 2*ledger.AnswersKept)
+	expect("", by(3, w.Changing(id, room.MicOff, 3)), by(2, w.Changing(id, room.Mute, 2)), by(2, w.Changing(id, room.Leave, 2)))
+	expect(api.Full, by(2, w.Changing(id, room.Join, 2)))
+
+	fill(func() *control.Request { return w.Changing(id, room.Spotlight, 99) }, 100, 8*ledger.AnswersKept)
+	operators := w.Changing(id, room.Invite, 0)
+	operators.Caller = control.Caller{Role: token.Operator, ID: 1}
+	expect("", operators, by(3, w.Changing(id, room.MicOn, 3)), w.Changing(id, room.Mute, 3), w.Changing(id, room.Kick, 4))
+	expect(api.RateLimited, w.Changing(id, room.Mute, 3))
+	expect("", w.Changing(id, room.End, 0))
+
+	if err := ledger.TrimAnswers(t.Context(), w.KV, id); err != nil || keysUnder(w, "answers/") > ledger.AnswersKept {
+		t.Errorf("%d keys are left for the move to the catalog (%v)", keysUnder(w, "answers/"), err)
 	}
 }
 

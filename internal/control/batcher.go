@@ -240,8 +240,12 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
-	if !u.withinBudget(q.Caller, class) && (err != nil || !u.withdraws(c.Op, &next)) {
-		return room.Event{}, refuse(api.RateLimited, "room %s has been asked for too many changes in the last minute; ask again shortly, with the same key", u.ID)
+	// An asker's leave always succeeds, so a known caller's cannot be among what was forgotten.
+	if budgets[class].side != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
+		return room.Event{}, refuse(api.KeyReused, "that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
+	}
+	if tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next)); tooMany != nil {
+		return room.Event{}, tooMany
 	}
 	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {
 		return room.Event{}, tooSoon(u.ID, wait)

@@ -25,7 +25,7 @@ type InRoom struct {
 
 // Keyed is the part of a request that makes it safe to repeat.
 type Keyed struct {
-	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Unguessable text that is new to this change, such as a UUID. Each caller has keys of their own. It is remembered until a minute after the room ends, or the host, the guests or the viewers have used 4,096 more among them, and for a room's opening for good."`
+	Key string `header:"Idempotency-Key" maxLength:"128" doc:"Unguessable text that is new to this change, such as a UUID. Each caller has keys of their own. It is remembered until a minute after the room ends, and for a room's opening for good."`
 }
 
 func (k Keyed) key() string {

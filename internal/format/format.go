@@ -39,6 +39,7 @@ import "fmt"
 //	   - in the spool, a checksum of each description, a route for spilled parts, and copies in the edges' folders.
 //	   - in packs, each proposal's cursors and fence; a store's address in its voucher, and the mark of a finished commit.
 //	   - the route by which seats are sent to relays and mixers, a revision in heartbeats, and the seat's spell in an offer.
+//	   - a filter of the keys that a room's viewers have used, and accounts for each side, with totals. Only the viewers' answers are dropped.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -12,14 +13,15 @@ import (
 // the same few hundred bytes however much the room remembers. No clock forgets an answer: a copy of
 // its request may wait in a paused node or a socket for any length of time, and must then find it.
 //
-// What bounds them is their number. Each [Side] of a room fills one of two generations. When that
-// has AnswersKept, the other is emptied and takes the next.
+// The answers of hosts and guests last as long as the room, and control bounds their number. Those of
+// viewers fill one of two generations. When that has AnswersKept, the other is emptied and takes the next, and
+// only a trace of its answers is left (filter.go). In format 3 every [Side] had two generations, so both are read.
 //
 // These keys lie outside the state, so that recording a refusal wakes no mirror. They
 // outlast the state, and go when the head moves to the catalog.
 const answersPrefix = "answers/"
 
-// AnswersKept is how many of each side's latest answers a room remembers at least. It may have twice as many.
+// AnswersKept is how many of its viewers' latest answers a room remembers at least. It may have twice as many.
 const AnswersKept = 4096
 
 func answersOf(id room.ID) string { return answersPrefix + string(id) + "/" }
@@ -30,8 +32,10 @@ func generationOf(id room.ID, side Side, generation int) string {
 	return fmt.Sprintf("%s%d.%d/", answersOf(id), side, generation%2)
 }
 
-// accountsOf is emptied with every generation, which bounds the accounts too.
-func accountsOf(id room.ID) string { return answersOf(id) + "accounts/" }
+// accountsOf the viewers is emptied with each of their generations, which bounds their accounts too.
+func accountsOf(id room.ID, side Side) string {
+	return fmt.Sprintf("%saccounts/%d/", answersOf(id), side)
+}
 
 // listKey holds all the answers that format 2 gave in a room, as one list. It is no longer written.
 func listKey(id room.ID) string { return answersPrefix + string(id) }
@@ -56,15 +60,15 @@ type Caller struct {
 
 func (c Caller) name() string { return fmt.Sprintf("%d.%x", c.By, c.ID) }
 
-// sides returns those on which the caller may have been.
+// sides returns those on which the caller may have been, the one that counts last.
 func (c Caller) sides() []Side {
 	switch c.By {
 	case room.Host:
 		return []Side{Hosts}
 	case room.Nobody:
-		return []Side{Hosts, Viewers} // The host may ask for a seat on a viewer's behalf.
+		return []Side{Viewers, Hosts} // The host may ask for a seat on a viewer's behalf.
 	}
-	return []Side{Guests, Viewers}
+	return []Side{Viewers, Guests}
 }
 
 // A Question is what all tries of one change have in common.
@@ -74,17 +78,21 @@ type Question struct {
 	Key    uint64 // a hash of the idempotency key
 }
 
+func (q Question) name() string { return fmt.Sprintf("%s.%x", q.Caller.name(), q.Key) }
+
 func (q Question) keyIn(side Side, generation int) string {
-	return fmt.Sprintf("%s%s.%x", generationOf(q.Room, side, generation), q.Caller.name(), q.Key)
+	return generationOf(q.Room, side, generation) + q.name()
 }
 
-func (q Question) accountKey() string { return accountsOf(q.Room) + q.Caller.name() }
+func (q Question) accountKey(side Side) string { return accountsOf(q.Room, side) + q.Caller.name() }
 
-// reads returns the reads of the caller's account, and then of each key that may hold the answer.
+// reads returns the reads of q's shard of the filter, and then for each side those of the caller's
+// account and of the two keys that may hold the answer.
 func (q Question) reads() []Op {
-	reads := []Op{Get(q.accountKey())}
+	shard, _ := q.trace()
+	reads := []Op{Get(shard)}
 	for _, side := range q.Caller.sides() {
-		reads = append(reads, Get(q.keyIn(side, 0)), Get(q.keyIn(side, 1)))
+		reads = append(reads, Get(q.accountKey(side)), Get(q.keyIn(side, 0)), Get(q.keyIn(side, 1)))
 	}
 	return reads
 }
@@ -120,9 +128,11 @@ func (r Rate) With(now clock.Time) Rate {
 	return Rate{r.Since, r.Count + 1}
 }
 
-// An Account is what a room knows of one caller's recent changes.
+// An Account is what a room knows of one caller's changes.
 type Account struct {
 	Rate
+	// Total counts all their answers. A viewer's starts again with each generation.
+	Total int `json:"total,omitempty"`
 	// BackAt is when a guest who has taken themselves off the air may go on it again.
 	BackAt clock.Time `json:"back_at,omitempty"`
 }
@@ -166,10 +176,16 @@ func (t Tally) Old(now clock.Time) bool { return now.Sub(t.At) > room.AnswerLife
 
 // learn takes in the results of q's reads.
 func (f *File) learn(q Question, found []Result) (err error) {
-	f.Accounts[q.Caller], err = Decode[Account](found[0].Entry())
-	for _, got := range found[1:] {
-		if e := got.Entry(); e.Rev != 0 && err == nil {
-			f.Answers[q], err = Decode[Answer](e)
+	shard, _ := q.trace()
+	f.shards[shard] = found[0].Entry().Value
+	for side := range slices.Chunk(found[1:], 3) {
+		if e := side[0].Entry(); e.Rev != 0 && err == nil {
+			f.Accounts[q.Caller], err = Decode[Account](e)
+		}
+		for _, got := range side[1:] {
+			if e := got.Entry(); e.Rev != 0 && err == nil {
+				f.Answers[q], err = Decode[Answer](e)
+			}
 		}
 	}
 	return err
@@ -192,28 +208,41 @@ func (f *File) learnList(e Entry) error {
 
 // remember returns the steps that write the decisions, the accounts and the tally.
 func (a *Amendment) remember() []Op {
-	var steps, emptied []Op
-	tally := a.Tally
+	steps, tally := a.traces(), a.Tally
 	for _, d := range a.Decisions {
 		steps = append(steps, PutJSON(d.keyIn(d.Side, tally.Sides[d.Side].Number), d.Answer))
 		tally.Sides[d.Side].Count++
 	}
-	for side, g := range tally.Sides {
-		if g.Count >= AnswersKept {
-			tally.Sides[side] = Generation{Number: g.Number + 1}
-			emptied = append(emptied, deletePrefix(generationOf(a.ID, Side(side), g.Number+1)))
-		}
+	viewers := &tally.Sides[Viewers]
+	full := viewers.Count >= AnswersKept
+	if full {
+		*viewers = Generation{Number: viewers.Number + 1}
+		steps = append(steps, deletePrefix(generationOf(a.ID, Viewers, viewers.Number)), deletePrefix(accountsOf(a.ID, Viewers)))
 	}
-	if len(emptied) > 0 {
-		steps = append(append(steps, emptied...), deletePrefix(accountsOf(a.ID)))
-	} else {
-		for i, d := range a.Decisions {
-			if !slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool { return earlier.Caller == d.Caller }) {
-				steps = append(steps, PutJSON(d.accountKey(), a.Accounts[d.Caller]))
-			}
+	for i, d := range a.Decisions {
+		written := slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool { return earlier.Caller == d.Caller && earlier.Side == d.Side })
+		if !written && (!full || d.Side != Viewers) {
+			steps = append(steps, PutJSON(d.accountKey(d.Side), a.Accounts[d.Caller]))
 		}
 	}
 	return append(bundle(steps), PutJSON(tallyKey(a.ID), tally))
+}
+
+// TrimAnswers deletes the answers of a room that is retired, and whose tally is [Tally.Old], until fewer than
+// [AnswersKept] are left. The ledger does nothing else during a deletion, so it makes many small ones.
+func TrimAnswers(ctx context.Context, kv KV, id room.ID) error {
+	for {
+		res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(answersOf(id), tallyKey(id), AnswersKept)}})
+		if err == nil && len(res.Ops[0].Entries) < AnswersKept {
+			return nil
+		}
+		if err == nil {
+			_, err = kv.Do(ctx, Txn{Then: []Op{DeleteRange(answersOf(id), res.Ops[0].Entries[AnswersKept-1].Key+"\x00")}})
+		}
+		if err != nil {
+			return fmt.Errorf("delete the answers of room %s: %w", id, err)
+		}
+	}
 }
 
 // forgetAnswers is the step that deletes all of a room's answers.

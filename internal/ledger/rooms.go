@@ -51,6 +51,7 @@ type File struct {
 	// Answers has those that the file's questions have had, and Accounts those of their callers.
 	Answers  map[Question]Answer
 	Accounts map[Caller]Account
+	shards   map[string][]byte // of the filters, by key
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -120,7 +121,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question)
 }
 
 func decodeFile(id room.ID, got Result) (File, error) {
-	f := File{Room: Room{ID: id}, Answers: map[Question]Answer{}, Accounts: map[Caller]Account{}}
+	f := File{Room: Room{ID: id}, Answers: map[Question]Answer{}, Accounts: map[Caller]Account{}, shards: map[string][]byte{}}
 	var errs [4]error
 	f.Tally, f.TallyRev, errs[0] = decodeWithRev[Tally](got.Ops[0].Entry())
 	errs[1] = f.learnList(got.Ops[1].Entry())

@@ -78,9 +78,15 @@ func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired [
 	files, err := ledger.ReadFiles(ctx, a.kv, ids)
 	answers := 0
 	for i, file := range files {
-		if file.Retired && file.Tally.Old(a.now()) && answers < answersPerMove {
-			retired, answers = append(retired, feeds[i]), answers+file.Tally.Kept()
+		if !file.Retired || !file.Tally.Old(a.now()) || answers >= answersPerMove {
+			continue
 		}
+		if file.Tally.Kept() > answersPerMove {
+			if err := ledger.TrimAnswers(ctx, a.kv, file.ID); err != nil {
+				return nil, err
+			}
+		}
+		retired, answers = append(retired, feeds[i]), answers+file.Tally.Kept()
 	}
 	return retired, err
 }

@@ -13,7 +13,7 @@ that is bounded cannot hold every key of a room that never ends, so a room keeps
 operator, the guests, and the viewers with the askers. Nobody pushes out the answers of someone more trusted. Apart from that, the batcher
 drops a request whose deadline has passed by the clock, after its read; a later pause is safe, since the write compares what was read. A
 repeat now takes a request that is held outside any node's sight while its own side makes 4,096 more changes in that room, which the budgets
-stretch over minutes at the least.
+stretch over minutes at the least. That was [closed later](a-very-late-copy-happened-again.md).
 
 **Cost.** The ledger holds about 150 bytes for each change of a live room, and at most about 37,000 keys for a room (calculated). The
 archivist moves fewer rooms at a time if they have many.

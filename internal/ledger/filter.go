@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Any number of viewers may ask for a seat, so a room cannot keep all their answers. But it keeps a trace of each
+// in a Bloom filter, which is never cleared. A question that the filter lacks is surely new.
+//
+// The filter is in shards, so that a question reads and writes one small key. It mistakes a new question for an old one
+// in under 1 of 100,000 cases after 20,000 answers, in 1 of 1,000 after 100,000, and in 1 of 15 after 370,000.
+const (
+	shardBits  = 12 // A shard has 4,096 bits,
+	shardsBits = 9  // and a filter 512 shards.
+	filterBits = 4  // A question sets so many.
+)
+
+// trace returns the key of q's shard, and its bits there. Those who wait for a seat have a filter apart from
+// the crowd's, since it is still consulted when they are guests.
+func (q Question) trace() (key string, bits [filterBits]uint64) {
+	hash := xxhash.Sum64String(q.name())
+	for i := range bits {
+		bits[i], hash = hash%(1<<shardBits), hash>>shardBits
+	}
+	return fmt.Sprintf("%sfilter/%d.%x", answersOf(q.Room), min(q.Caller.By, room.Host), hash%(1<<shardsBits)), bits
+}
+
+// MayHaveForgotten reports whether q, which has no answer in the file, may once have had one. If so, it always will.
+func (f *File) MayHaveForgotten(q Question) bool {
+	key, bits := q.trace()
+	shard := f.shards[key]
+	return f.Tally.Sides[Viewers].Number > 1 && len(shard) == 1<<shardBits/8 &&
+		!slices.ContainsFunc(bits[:], func(bit uint64) bool { return shard[bit/8]&(1<<(bit%8)) == 0 })
+}
+
+// traces returns the steps that add the viewers' decisions to the filters. An asker who has left
+// needs no trace, as the room refuses them everything from then on.
+func (a *Amendment) traces() (steps []Op) {
+	for _, d := range a.Decisions {
+		if d.Side != Viewers || d.Event.Op == room.Leave {
+			continue
+		}
+		key, bits := d.trace()
+		i := slices.IndexFunc(steps, func(step Op) bool { return step.Key == key })
+		if i < 0 {
+			i, steps = len(steps), append(steps, Put(key, make([]byte, 1<<shardBits/8)))
+			copy(steps[i].Value, a.shards[key])
+		}
+		for _, bit := range bits {
+			steps[i].Value[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return steps
+}

@@ -1,0 +1,22 @@
+# A request that outlasted 4,096 later changes happened again
+
+**Found by** a developer, as what was left of [an earlier bug](a-resumed-node-repeated-an-unmute.md).
+
+**How it showed.** A copy of an unmute that came after 8,192 more changes of the host's put the guest back on air.
+
+**Cause.** A room kept two generations of 4,096 answers for each side, and took a key that it had forgotten for a new one.
+
+**Fix.** Keys say nothing of their age, so bounded memory must refuse something. A room now refuses, and never forgets that a key was used.
+
+- The answers of the host, the operator and the guests stay for the room's life. Each caller has a quota, and beyond it is told `full`. A change that takes someone off the air or out of the room is exempt: it undoes one that was counted.
+  Such a change that would do nothing is `rate_limited`, which leaves its key open, since it might succeed later.
+- A quota for viewers would let a flood, or just a large audience, close the queue for good. So their answers are dropped as before, but each leaves a trace in a Bloom filter. A key that the filter may hold, and that has no answer,
+  is `key_reused`. The filter is not consulted until an answer has been dropped. Those who wait for a seat have a filter of their own, so that the crowd's asks cannot get a guest refused.
+
+A live room that is upgraded from format 3 has no trace of its viewers' earlier keys. An opening that was *refused* is still remembered only for a minute; its key has then opened no room, and may open one.
+
+**Cost.** The host and the operator get 32,768 answers each in one room, which is 85 minutes at their budget's pace. A guest gets 8,192, and all guests 32,768. A room at all its quotas has about 110,000 keys, and its exempt changes can nearly double that, where
+the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A viewer's answer writes 512 bytes more, and a room's two filters take up to 512 KB. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
+and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated); another key gets through. Speed was not measured. Format 4.
+
+**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
