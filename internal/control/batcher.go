@@ -251,7 +251,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		return room.Event{}, tooSoon(u.ID, wait)
 	}
 	if err == nil && next.Silences(&u.Seats) {
-		if unheard := u.unplaceable(); unheard != nil {
+		if unheard := u.unplaceable(c.Op); unheard != nil {
 			return room.Event{}, unheard
 		}
 	}

@@ -14,11 +14,14 @@ keep the speaker, also when they are composed later, or by a successor. The rela
 and the mixer's can only lower the position. An exit with no position refuses everything, as before. The wait of 500 ms is gone.
 
 The audit then showed that control, when cut off from all of a room's nodes but not from its clients, has no position to give. Adding the time that has passed on its own clock would rest the absence on a clock.
-So it answers `unavailable`, for up to 40 s. What happens after that is a known issue.
+So it answers `unavailable`. At first it did so only for 40 s, and not at all after a restart in the cut, or when it heard only one of two relays; the exit then erased the whole cut. A tester of the feed showed the last with a standby that died while control was down.
+Now a kick, a mute or a leave is refused for as long as the cut lasts, or until the room has other nodes. A room whose nodes are dead must still end, so after 40 s an end is taken, and it alone is dated by control's clock.
+If the nodes turn out to be alive, the feed keeps all up to then, give or take the clocks' drift: 0.4 s an hour at 100 ppm. The absence of a kicked or muted speaker still rests on no clock.
 
-**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused for up to 40 s while none of the room's nodes is heard. Speed was not measured.
+**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused while none of the room's nodes is heard: an end for 40 s, and any other without limit. Speed was not measured.
 
-**Test.** `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard` in control,
+**Test.** `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard`, `TestAnExitInALongCutKeepsWhatWasSaid`,
+`TestAMuteWaitsOutACutOfAnyLength`, `TestAnExitWaitsForARelayThatWasNeverHeard` and `TestAControlNodeThatStartedInACutErasesNothing` in control,
 and `TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition` in the publisher.
 
 **Tests that changed.** `TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse` demanded the loss. Its successor, `...KeepsEveryoneUpToTheExit`, demands the same of an exit with no position,
