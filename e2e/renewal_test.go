@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,36 @@ func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
 	}
 	if _, err := client.Change(t.Context(), id, room.Mute, app.Speaker); err != nil {
 		t.Errorf("a client that follows the room has not renewed its token: %v", err)
+	}
+}
+
+// The steps are those of "Rotation" in docs/control.md.
+//
+//e2e:cores 3
+func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Mixer)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	b := c.joinWith(c.openChromiumOr(false), must(c.operator.Invite(t.Context(), id)).Token)
+	b.until("speaker.relay")
+	c.expectSpeakers(id, 1)
+	for _, step := range []string{"add", "use", "drop"} {
+		check(mesh.RotateSecret(c.secretFile(), step))
+		for _, n := range c.nodes {
+			eventually(t, "a drain", func() bool { _, err := c.operator.Drain(t.Context(), n.name); return err == nil })
+			eventually(t, n.name+" to exit", func() bool { return !n.running() })
+			n.start()
+			awaitReady(n)
+			eventually(t, "standbys", func() bool {
+				nodes, err := c.operator.Nodes(t.Context())
+				return err == nil && !slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Exposed > 0 })
+			})
+		}
+		c.AdminToken = token.ForOperator(must(mesh.ReadSecret(c.secretFile())), time.Hour)
+		c.operator = api.NewClient(c.API, c.AdminToken, nil)
+		time.Sleep(5 * time.Second)
+	}
+	if !eval[bool](b, `return speaker.state === "seated" && Boolean(speaker.relay)`) {
+		t.Errorf("the rotation has taken a seated speaker off the air: %s", eval[string](b, "return speaker.state"))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -228,3 +229,25 @@ func TestOneMachinesWrongClockDeletesNothingOnOwnEtcd(t *testing.T) {
 //
 //e2e:cores 2
 func TestOneMachinesWrongClockDeletesNothing(t *testing.T) { wrongMachine(t, planCell(t), "control-2") }
+
+// The operator restores a backup, sees that it was not the latest, and restores the latest.
+//
+//e2e:cores 2
+func TestASecondRestoreBringsTheCellBack(t *testing.T) {
+	c := startOpenManualCell(t)
+	store := c.node("store-0")
+	c.recordShow(2)
+	older := c.backUpStore(store)
+	id, announced := c.recordShow(2)
+	for _, backup := range []string{older, c.backUpStore(store)} {
+		wipeNodes(c.ofRole(ledger.Control, ledger.Store)...)
+		shell(t, "cp -a %s %s", backup, store.dir)
+		store.start()
+		time.Sleep(time.Second)
+		startNodes(slices.DeleteFunc(slices.Clone(c.nodes), (*manualNode).running)...)
+		must(c.recover())
+		awaitReady(c.nodes...)
+		c.recordShow(5)
+	}
+	c.wantServed(id, announced)
+}

@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -43,4 +46,29 @@ func TestTheWebhookIsToldOfARoomThatARecoveryEnded(t *testing.T) {
 	awaitReady(c.nodes...)
 	c.awaitEnded(id)
 	eventually(t, "the webhook of the recovered room's end", func() bool { _, told := ended.Load(id); return told })
+}
+
+//e2e:cores 2
+func TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt(t *testing.T) {
+	const receiver = "10.9.0.1:9099"
+	var version atomic.Uint64
+	c := startMachines(t, "--webhook", "http://"+receiver)
+	server := &httptest.Server{Listener: must(net.Listen("tcp", receiver)), Config: &http.Server{ReadHeaderTimeout: time.Minute}}
+	server.Config.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var d api.Delivery
+		_ = json.NewDecoder(r.Body).Decode(&d) // What is no delivery has no events.
+		for _, e := range d.Events {
+			version.Store(e.Version)
+		}
+	})
+	server.Start()
+	defer server.Close()
+	id := c.openRoomOfThree(room.Synthetic).ID
+	must(c.operator.Invite(t.Context(), id))
+	eventually(t, "the first event", func() bool { return version.Load() == 1 })
+	c.shell(nil, `nft 'add table ip w; add chain ip w in { type filter hook input priority 0; }; add rule ip w in ip saddr %s tcp dport 9099 drop'`, c.node("control-0").host)
+	end := must(c.operator.EndRoom(t.Context(), id))
+	if !within(90*time.Second, func() bool { return version.Load() == end.Version }) {
+		t.Error("two control nodes reach the receiver, and it has not heard of the end")
+	}
 }

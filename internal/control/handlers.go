@@ -220,7 +220,8 @@ func (s *server) follow(ctx context.Context, in *struct {
 	st.operator = holder(ctx).Role == token.Operator
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
-		st.lease = lease{expires: token.Expiry(bearer(ctx, token.Guest)), sign: func() string { return s.sign(st.room, st.who) }}
+		held := bearer(ctx, token.Guest)
+		st.lease = lease{expires: token.Expiry(held), outgoing: !s.tokens.Signs(held), sign: func() string { return s.sign(st.room, st.who) }}
 		if forwarded(ctx.Context()) && r.Seats.Admits(st.who) {
 			w.Header().Set(admittedHeader, "1")
 		}

@@ -12,14 +12,16 @@ type lease struct {
 	expires time.Time
 	// renewable is set while the client has a seat. They would otherwise go off the air with their token.
 	renewable bool
-	sign      func() string
+	// outgoing says that the token is under a secret which a rotation is about to drop.
+	outgoing bool
+	sign     func() string
 }
 
-// appendRenewal appends a new token to a stream's text, once half of a token's life is left.
+// appendRenewal appends a new token to a stream's text, once half of a token's life is left, or if its secret is outgoing.
 func (l *lease) appendRenewal(text []byte, now time.Time) []byte {
-	if !l.renewable || l.expires.Sub(now) > tokenLife/2 {
+	if !l.renewable || !l.outgoing && l.expires.Sub(now) > tokenLife/2 {
 		return text
 	}
-	l.expires = now.Add(tokenLife)
+	l.expires, l.outgoing = now.Add(tokenLife), false
 	return api.AppendSignal(slices.Clip(text), api.Signal{Token: l.sign()})
 }

@@ -35,6 +35,8 @@ const (
 	deliveryTimeout = 5 * time.Second
 	// maxDeliveryBackoff is the ceiling of the backoff after a room's delivery has failed.
 	maxDeliveryBackoff = 30 * time.Second
+	// standInAfter is how long the other nodes leave a room to the first, which may be unable to reach the receiver.
+	standInAfter = 2 * deliveryTimeout
 	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
 	maxDeliveries = 3 * ledger.RoomsPerTxn
 )
@@ -52,7 +54,7 @@ func WebhookSecret(secret mesh.Secret) string {
 //
 // It has no queue. The events are in the room's history, and the ledger holds how
 // far the receiver has accepted them, so whichever control node is first carries
-// on where the last one stopped.
+// on where the last one stopped. The others deliver what it leaves undelivered.
 type webhook struct {
 	*server
 	client *http.Client
@@ -73,6 +75,9 @@ type delivery struct {
 type backoff struct {
 	at       time.Time
 	failures int
+	// stalled is how far the room had been told when a node that is not first found it behind, at stalledAt.
+	stalled   ledger.Told
+	stalledAt time.Time
 }
 
 func (s *server) newWebhook() *webhook {
@@ -109,11 +114,7 @@ func (s *server) callWebhook(ctx context.Context) {
 				w.behind[id] = backoff{}
 			}
 		}
-		err := w.finish(ctx)
-		if s.isFirst() {
-			err = cmp.Or(w.start(ctx), err)
-		}
-		if err != nil {
+		if err := cmp.Or(w.finish(ctx), w.start(ctx, s.isFirst())); err != nil {
 			slog.Warn("the webhook is behind, and will be tried again", "err", err)
 		}
 	}
@@ -123,13 +124,17 @@ func (s *server) callWebhook(ctx context.Context) {
 // A recovery restarts every node, so no more can come while this one runs.
 func (s *server) tellOfRecovery(ctx context.Context) {
 	w := s.newWebhook()
+	left, advanced := 0, time.Now()
 	for passes := 0; clock.Sleep(ctx, retry.BackoffUpTo(maxDeliveryBackoff, passes)); passes++ {
 		untold, err := ledger.Untold(ctx, s.ledger)
 		if err == nil && len(untold) == 0 {
 			return
 		}
+		if len(untold) != left {
+			left, advanced = len(untold), time.Now()
+		}
 		for ids := range slices.Chunk(slices.Collect(maps.Keys(untold)), ledger.RoomsPerTxn) {
-			if err == nil && s.isFirst() {
+			if err == nil && (s.isFirst() || time.Since(advanced) > standInAfter) {
 				err = w.tellEnds(ctx, ids, untold)
 			}
 		}
@@ -155,10 +160,10 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 
 // start begins a delivery for each room that is due, and forgets those that are up to date.
 // It waits for none of them, so a receiver that hangs on one room delays no other.
-func (w *webhook) start(ctx context.Context) error {
+func (w *webhook) start(ctx context.Context, first bool) error {
 	var due []room.ID
 	for id, r := range w.behind {
-		if !w.inFlight[id] && time.Now().After(r.at) {
+		if !w.inFlight[id] && time.Now().After(r.at) && (first || time.Since(r.stalledAt) > standInAfter) {
 			due = append(due, id)
 		}
 	}
@@ -176,6 +181,10 @@ func (w *webhook) start(ctx context.Context) error {
 				delete(w.behind, id)
 				continue
 			}
+			if b := w.behind[id]; !first && (b.stalledAt.IsZero() || b.stalled != told[i]) {
+				w.behind[id] = backoff{stalled: told[i], stalledAt: time.Now()}
+				continue
+			}
 			w.inFlight[id] = true
 			go func() { w.done <- delivery{id, ledger.Tell(id, told[i], r.Seats.Version), w.deliver(ctx, r, told[i])} }()
 		}
@@ -190,8 +199,9 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 		d := <-w.done
 		delete(w.inFlight, d.room)
 		if d.err != nil {
-			failures := w.behind[d.room].failures
-			w.behind[d.room], err = backoff{time.Now().Add(retry.BackoffUpTo(maxDeliveryBackoff, failures)), failures + 1}, d.err
+			b := w.behind[d.room]
+			b.at, b.failures = time.Now().Add(retry.BackoffUpTo(maxDeliveryBackoff, b.failures)), b.failures+1
+			w.behind[d.room], err = b, d.err
 			continue
 		}
 		// The room stays behind until the next read shows that this was recorded.

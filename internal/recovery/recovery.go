@@ -308,7 +308,8 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 			next.Lineage = max(next.Lineage, seen.Lineage)
 		}
 	}
-	next.Lineage++
+	// A backup knows nothing of later recoveries, whose lineages other nodes and cells may have seen. The time sets this one above those.
+	next.Lineage = max(next.Lineage+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
 }
 

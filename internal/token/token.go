@@ -120,6 +120,12 @@ func Expiry(text string) time.Time {
 	return c.ExpiresAt.Time
 }
 
+// Signs reports whether a token is under the secret that k signs with. It checks nothing else.
+func (k Key) Signs(text string) bool {
+	t, _, err := jwt.NewParser().ParseUnverified(text, &claims{})
+	return err == nil && t.Header["kid"] == k.id
+}
+
 func (k Key) find(t *jwt.Token) (any, error) {
 	id, _ := t.Header["kid"].(string)
 	if key, ok := k.accepted[id]; ok {
