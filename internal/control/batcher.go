@@ -37,7 +37,7 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
-	// Session is the WHIP session that the change is made for, if any. See [update.trackSession].
+	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
 	Session uint64
 	// Abandoned, if set, reports whether the request is past its deadline, or its client has gone.
 	Abandoned func() bool

@@ -155,7 +155,11 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	if c.Op != room.Spotlight {
 		c.Speaker = cmp.Or(c.Speaker, holder(ctx).Speaker)
 	}
-	return respond(s.change(ctx, in.Room, in.Keyed, c))
+	r := &Request{Room: in.Room, Key: in.key(), Change: c}
+	if r.Change.By = holder(ctx).Speaker; in.Body.Client != "" && c.Speaker == r.Change.By {
+		r.Session = hashOf(in.Body.Client)
+	}
+	return respond(s.submit(ctx, r))
 }
 
 func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invitation], error) {

@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // This file is WHIP (RFC 9725), with which an encoder takes a seat and connects in one request.
@@ -19,22 +21,32 @@ import (
 // A seat has one session, which is named after the key of the request that opened it. The ledger
 // knows which, so the end of an earlier session cannot free the seat of a later one. A request that fails frees none.
 
-const sdpType = "application/sdp"
+const (
+	sdpType = "application/sdp"
+	// hangUpPatience is the longest that an encoder's answer waits for the standby, which the encoder does not need.
+	hangUpPatience = 500 * time.Millisecond
+)
 
-var errReplaced = errors.New("that WHIP session has ended, and a later connection has the seat")
+var errReplaced = errors.New("that session has ended, and a later connection has the seat")
 
 // offerRefused is the change that records that the relay has refused a session's offer. It makes no event, so it is always refused.
 const offerRefused room.Op = "offer_refused"
 
-// checkSession refuses the leave of a session that no longer has the seat.
+// checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices.
 func (u *update) checkSession(c room.Change, session uint64) error {
 	if c.Op == offerRefused {
 		return room.ErrSeated
 	}
-	if seat := u.Seats.Find(c.Speaker); c.Op == room.Leave && session != 0 && seat >= 0 {
-		if s := u.Tally.Sessions[seat]; session != s.Latest && (session != s.Earlier || !s.Refused) {
-			return errReplaced
-		}
+	seat := u.Seats.Find(c.Speaker)
+	if session == 0 || seat < 0 {
+		return nil
+	}
+	switch s := u.Tally.Sessions[seat]; {
+	case session == s.Latest || session == s.Earlier && s.Refused:
+	case c.Op == room.Leave:
+		return errReplaced
+	case c.Op.SwitchesDevice():
+		return trunk.ErrReplaced
 	}
 	return nil
 }
@@ -125,7 +137,7 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:
-		refusal = e.resetDevices(ctx)
+		refusal = e.takeOver(ctx)
 	case slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
 		_ = e.do(ctx, offerRefused, "") // If this fails too, the earlier session's seat times out when it has gone.
 		// The session keeps the seat, since a copy of the request may yet connect. So the refusal must not say that nothing happened.
@@ -134,10 +146,16 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	return answer.SDP, refusal
 }
 
-// resetDevices undoes what an earlier client in the seat has said of its devices. An encoder says nothing
-// of its own, so its video would otherwise stay hidden.
-func (e encoder) resetDevices(ctx context.Context) *api.Error {
+// takeOver undoes what an earlier client in the seat has left. An encoder says nothing of its devices, so its video would
+// otherwise stay hidden. And it makes no offer to the standby, to which that client would otherwise move.
+func (e encoder) takeOver(ctx context.Context) *api.Error {
 	r, refusal := e.lookUp(ctx, e.room, nothing)
+	if standby, ok := e.mirror.Node(r.Placement.Standby.Node); ok {
+		ctx, cancel := context.WithTimeout(ctx, hangUpPatience)
+		defer cancel()
+		// If this fails, that client stops once it has given up its old connection to the primary.
+		_, _ = trunk.Offer{Room: e.room, Speaker: e.who, HangUp: true}.Send(ctx, e.peers, standby.Addr)
+	}
 	i := r.Seats.Find(e.who)
 	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {
 		refusal = e.do(ctx, room.CameraOn, "")

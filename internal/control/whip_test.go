@@ -2,6 +2,7 @@ package control
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -124,4 +125,25 @@ func TestASessionCanStillLeaveAfterTheRelayHasRefusedLaterOffers(t *testing.T) {
 	s.expect(http.StatusConflict, "DELETE "+replaced, "", "")
 	s.expect(http.StatusOK, "DELETE "+connected, "", "")
 	s.expectSeated(false)
+}
+
+func TestAClientThatWasReplacedCannotChangeTheSeat(t *testing.T) {
+	s := newStudio(t)
+	change := func(status int, client string, op room.Op) {
+		t.Helper()
+		s.expect(status, "POST /v1/rooms/"+string(s.id)+"/changes", "", fmt.Sprintf(`{"op":%q,"client":%q}`, op, client))
+	}
+	change(http.StatusOK, "laptop", room.Join)
+	change(http.StatusOK, "laptop", room.MicOff)
+	change(http.StatusConflict, "phone", room.Join)
+	change(http.StatusConflict, "laptop", room.VideoOff)
+	change(http.StatusConflict, "laptop", room.Leave)
+	change(http.StatusOK, "phone", room.ScreenOn)
+	session := s.post(http.StatusCreated, "", goodOffer)
+	change(http.StatusConflict, "phone", room.VideoOff)
+	change(http.StatusConflict, "phone", room.Leave)
+	if seat := must(s.operator.Room(t.Context(), s.id)).State.Seat[1]; seat.Speaker != 2 || seat.Devices != (room.Devices{}) {
+		t.Errorf("the encoder's seat is %+v", seat)
+	}
+	s.expect(http.StatusOK, "DELETE "+session, "", "")
 }

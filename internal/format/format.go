@@ -35,11 +35,11 @@ import "fmt"
 //	   - the time of a drain, in a node's record.
 //	   - the eras of registrars, the keys that each holds, and the marks that it has copied to its catalog.
 //	   - the ledger's key `in-service`, and the operator's word in an exchange of directories.
-//	   - a relay's ICE checks to its speakers.
 //	   - in the spool, a checksum of each description, a route for spilled parts, and copies in the edges' folders.
 //	   - in packs, each proposal's cursors and fence; a store's address in its voucher, and the mark of a finished commit.
 //	   - the route by which seats are sent to relays and mixers, a revision in heartbeats, and the seat's spell in an offer.
 //	   - a filter of the keys that a room's viewers have used, and accounts for each side, with totals. Only the viewers' answers are dropped.
+//	   - a relay's ICE checks to its speakers, the client of a change, and the hang-up in place of an offer.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -149,7 +149,7 @@ type Tally struct {
 	Sessions   [room.MaxSeats]Sessions `json:"sessions,omitzero"`
 }
 
-// Sessions are a seat's last two WHIP sessions. Any other client is session 0.
+// Sessions are a seat's last two clients, or WHIP sessions. A client that gives no name is session 0.
 type Sessions struct {
 	Latest  uint64 `json:"latest,omitempty"`
 	Earlier uint64 `json:"earlier,omitempty"`

@@ -143,6 +143,16 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	return fresh, nil
 }
 
+// hangUp closes a speaker's connections.
+func (c *core) hangUp(o trunk.Offer) {
+	if s := c.stagesByRoom[o.Room]; s != nil {
+		if i, ok := s.seatOf(o.Speaker); ok {
+			c.close(s.seats[i].pending)
+			c.close(s.seats[i].conn)
+		}
+	}
+}
+
 // secure takes the outcome of a handshake: its keys, or nil.
 func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 	if conn.closed {

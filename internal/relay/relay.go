@@ -350,6 +350,12 @@ func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
+	if o.HangUp {
+		if l := r.update(o.Room); l != nil {
+			l.post(func(clock.Time) { l.core.hangUp(o) })
+		}
+		return "", nil
+	}
 	who := seated{o.Room, o.Speaker}
 	if !r.allowOffer(who) {
 		r.counters[countOfferRefused].Inc()

@@ -32,7 +32,10 @@ const (
 	VideoOff Op = "video_off"
 )
 
-var deviceOps = []Op{MicOn, MicOff, CameraOn, ScreenOn, VideoOff}
+// SwitchesDevice reports whether op is one of those.
+func (op Op) SwitchesDevice() bool {
+	return slices.Contains([]Op{MicOn, MicOff, CameraOn, ScreenOn, VideoOff}, op)
+}
 
 func (d *Devices) apply(op Op) {
 	switch op {

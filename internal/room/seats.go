@@ -215,7 +215,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 // permit lets the host do anything but switch a guest's devices, a guest look after their own seat,
 // a viewer ask, and the cell make the change that a reason stands for.
 func (s *Seats) permit(c Change) error {
-	device := slices.Contains(deviceOps, c.Op)
+	device := c.Op.SwitchesDevice()
 	own := c.Speaker == c.By && (device || slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op))
 	switch {
 	case s.Ended:

@@ -127,10 +127,11 @@ export class Control {
    * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | DeviceOp} op
    * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
    * @param {string} [name] What to call whoever joins.
+   * @param {string} [client] As in an offer. It then cannot change a seat that a later client has joined.
    * @returns {Promise<SeatEvent>}
    */
-  change(op, speaker = this.speaker, name) {
-    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name });
+  change(op, speaker = this.speaker, name, client) {
+    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name, client });
   }
 
   /** @returns {Promise<SeatEvent>} */

@@ -59,7 +59,7 @@ export class Speaker extends EventTarget {
   state = "new";
   /**
    * Why the state is "refused", which is by signaling, or "failed", which is for want of a media connection.
-   * It is "replaced" once another client with our token has taken over our connections.
+   * It is "replaced" once another client with our token has taken over our seat.
    * While the state is "seated", it is why we have none at the moment, and are trying again.
    * @type {import("./control.js").Failure | undefined}
    */
@@ -122,9 +122,10 @@ export class Speaker extends EventTarget {
   /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. A failure to connect comes later, as `error`. */
   async join(name = "") {
     try {
-      this.#joinedAt = (await this.#control.change("join", undefined, name)).version;
+      this.#joinedAt = (await this.#change("join", name)).version;
     } catch (error) {
       if (!(error instanceof Refusal && error.code === "seated")) throw error;
+      this.#announced = [undefined, undefined]; // Signaling may not yet show the last change of the client before us.
     }
     this.state = "seated";
     this.#began = Date.now();
@@ -164,7 +165,12 @@ export class Speaker extends EventTarget {
   /** Gives up the seat. */
   async leave() {
     this.#finish("left");
-    await this.#control.change("leave");
+    await this.#change("leave");
+  }
+
+  /** Changes our own seat, unless a later client has it. @param {"join" | "leave" | import("./control.js").DeviceOp} op @param {string} [name] */
+  #change(op, name) {
+    return this.#control.change(op, undefined, name, this.#client);
   }
 
   /** The taken seats, in order. @returns {Seat[]} */
@@ -284,9 +290,10 @@ export class Speaker extends EventTarget {
       if (i < 0) break;
       try {
         announced[i] = undefined; // A request that fails may have been applied.
-        await this.#control.change(wanted[i]);
+        await this.#change(wanted[i]);
         announced[i] = wanted[i];
       } catch (error) {
+        if (error instanceof Refusal && error.code === "seated") this.#giveWay(error);
         if (isFinal(error)) return; // We have lost the seat or the token, and #announcing stays set.
         await backOff(++failures, error);
       }
@@ -325,10 +332,7 @@ export class Speaker extends EventTarget {
 
   /** Handles the end of a connection, or of an attempt at one. @param {Connection} connection */
   #lost(connection) {
-    if (connection.failure?.code === "seated") {
-      this.error = connection.failure;
-      return this.#finish("replaced");
-    }
+    if (connection.failure?.code === "seated") return this.#giveWay(connection.failure);
     if (connection.successor) connection.close(); // The two would replace each other's offers.
     if (this.#active === connection) this.#move(undefined);
     if (this.#active || this.state !== "seated" || !this.#connections.includes(connection)) return;
@@ -336,7 +340,7 @@ export class Speaker extends EventTarget {
     // A speaker who has been connected keeps trying, as the outage may be a tunnel. The cell frees their seat in the end.
     if (!this.#movedAt && this.#connections.every((c) => c.strikes >= STRIKES)) {
       this.#finish("failed");
-      this.#control.change("leave").catch(() => {}); // If this fails too, the seat times out.
+      this.#change("leave").catch(() => {}); // If this fails too, the seat times out.
     } else {
       this.dispatchEvent(new Event("change"));
     }
@@ -431,6 +435,12 @@ export class Speaker extends EventTarget {
     to?.send(this.#devices.stream);
     this.#guardSlots();
     this.dispatchEvent(new Event("change"));
+  }
+
+  /** Leaves the seat to a later client. @param {import("./control.js").Failure} refusal */
+  #giveWay(refusal) {
+    this.error = refusal;
+    this.#finish("replaced");
   }
 
   /** @param {string} state @param {Speaker["reason"]} [reason] */

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A guest is in a browser, which has a standby, and starts an encoder with the same token.
+//
+//e2e:cores 3
+func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	token := must(c.operator.Invite(t.Context(), id)).Token
+	b := c.openChromiumOr(false)
+	eval[any](b, `
+		const add = RTCPeerConnection.prototype.addTransceiver;
+		window.peers = new Set();
+		RTCPeerConnection.prototype.addTransceiver = function (...kind) { return peers.add(this), add.call(this, ...kind); };`)
+	c.joinWith(b, token).until(`speaker.relay && [...peers].filter((peer) => peer.connectionState === "connected").length === 2`)
+	eval[any](b, `
+		window.peer = new RTCPeerConnection({bundlePolicy: "max-bundle"});
+		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: true});
+		for (const track of media.getTracks()) peer.addTransceiver(track, {direction: "sendonly"});
+		await peer.setLocalDescription();
+		const response = await fetch("%s/v1/rooms/%s/whip", {method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
+		await peer.setRemoteDescription({type: "answer", sdp: await response.text()});`, c.API[0], id, token)
+	b.until(`peer.connectionState === "connected"`)
+	// A browser that the standby still served would go on for 15 s, until its connection to the primary had failed.
+	if !within(8*time.Second, func() bool { return eval[bool](b, `return speaker.state === "replaced"`) }) {
+		t.Errorf("the browser still talks through %s", eval[string](b, `return String(speaker.relay)`))
+	}
+}
+
+// A later client has joined, and the earlier one hears of it only when its camera ends.
+//
+//e2e:cores 2
+func TestABrowserThatWasReplacedHidesNobodysVideo(t *testing.T) {
+	c := startOpenManualCell(t)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	guest := must(c.operator.Invite(t.Context(), id))
+	older := c.joinWith(c.openChromiumOr(false), guest.Token)
+	older.until("speaker.relay")
+	_, _ = c.operator.As(guest.Token).Change(t.Context(), id, room.Join, guest.Speaker) // It is refused as seated.
+	eval[any](older, `speaker.setTrack("camera", null)`)
+	video := func() room.VideoSource { return must(c.operator.Room(t.Context(), id)).State.Seat[1].Video }
+	eventually(t, "the change's answer", func() bool { return video() != room.Camera || eval[bool](older, `return speaker.state === "replaced"`) })
+	if video() != room.Camera {
+		t.Error("the client that was replaced has hidden the later one's video")
+	}
+}
