@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -39,6 +40,8 @@ const (
 
 	retry = 100 * time.Millisecond
 )
+
+var errFull = errors.New("the spool's disk is full")
 
 // A holder is the other node that keeps our batches, of one role.
 type holder int
@@ -93,6 +96,9 @@ func (s *Spool) sendTo(ctx context.Context, h holder) {
 		if err := s.sendAll(ctx, to); err != nil {
 			slog.Debug("another node takes no copy of our backlog", "peer", to.Name, "err", err)
 			to, failures = ledger.Node{}, failures+1
+			if errors.Is(err, errFull) {
+				clock.Sleep(ctx, maxSendLag) // Each try sends a whole batch.
+			}
 			clock.Sleep(ctx, retry)
 			continue
 		}
@@ -137,6 +143,9 @@ func (s *Spool) ask(ctx context.Context, method string, peer ledger.Node, path s
 	}
 	if response.StatusCode != http.StatusOK {
 		response.Body.Close()
+		if response.StatusCode == http.StatusInsufficientStorage {
+			return nil, errFull
+		}
 		return nil, fmt.Errorf("%s answers %s", peer.Name, response.Status)
 	}
 	return response.Body, nil
@@ -149,7 +158,7 @@ func (s *Spool) servePut(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if full := s.flush(); !full.IsZero() && time.Since(full) > s.inMemoryFor {
-		http.Error(w, "the spool's disk is full", http.StatusInsufficientStorage)
+		http.Error(w, errFull.Error(), http.StatusInsufficientStorage)
 		return
 	}
 	s.keep(data, time.Time{})
@@ -203,9 +212,15 @@ func (s *Spool) Load(ctx context.Context, keys []publish.Key) (found map[publish
 // Nobody waits for an edge but by that hope.
 func (s *Spool) Get(ctx context.Context, from map[room.ID]feed.Part, patience time.Duration) (copies []publish.Copy, hope time.Duration) {
 	var mu sync.Mutex
+	data := map[publish.Key][]byte{}
 	found := func(c publish.Copy) {
 		mu.Lock()
 		defer mu.Unlock()
+		if same := data[c.Key()]; same != nil {
+			c.Data = same // Several nodes send each part.
+		} else if c.Data != nil {
+			data[c.Key()] = c.Data
+		}
 		copies = append(copies, c)
 	}
 	var asking sync.WaitGroup

@@ -98,6 +98,17 @@ func TestAnEdgeHasTheCopiesOfTwoMixersThatAreAway(t *testing.T) {
 	start(t, 4, t.TempDir(), owner, holder, edge).await(t, "red", "abc")
 }
 
+func TestAHolderWithAFullDiskIsPassedOver(t *testing.T) {
+	full, other := start(t, 1, filepath.Join(os.DevNull, "spool")), start(t, 2, t.TempDir())
+	full.inMemoryFor = 0
+	full.Put(copiesOf("blue", "x"))
+	owner := start(t, 3, t.TempDir(), full, other)
+	go owner.send(t.Context())
+	owner.Put(copiesOf("red", "abc"))
+	other.await(t, "red", "abc")
+	full.await(t, "red", "")
+}
+
 func TestARestartFindsTheCopiesThatAreSound(t *testing.T) {
 	m := start(t, 1, t.TempDir())
 	m.Put(copiesOf("red", "abcd"))
