@@ -7,7 +7,12 @@ type mutant struct {
 	breaks   string // the promise
 	// The bug is planted by replacing the one occurrence of old in file.
 	file, old, new string
+	// also is a second replacement, in another file, that removes a defence behind which the bug would not show.
+	also *mutant
 }
+
+// uninformedMixer keeps a mixer that has lost the ledger from hearing of exits by way of its relay.
+var uninformedMixer = &mutant{file: "internal/relay/relay.go", old: "r.tellMixer(&p.told, state)", new: ""}
 
 var mutants = []mutant{
 	{
@@ -17,6 +22,7 @@ var mutants = []mutant{
 		file: "internal/mixer/publish/seatcheck.go",
 		old:  "return f.parts[i].SeatsRev",
 		new:  "return ledger.AnySeats",
+		also: uninformedMixer,
 	},
 	{
 		// The same, but only the commit's compare is missing.
@@ -24,6 +30,7 @@ var mutants = []mutant{
 		file: "internal/ledger/commit.go",
 		old:  ", NotSince(ExitKey(a.Room), a.SeatsRev)",
 		new:  "",
+		also: uninformedMixer,
 	},
 	{
 		// A mixer may commit after it was replaced. A claim raises the epoch by rewriting the head, so the compare of

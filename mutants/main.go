@@ -78,19 +78,23 @@ func (c cli) run(ctx context.Context) (failures error) {
 
 // build compiles a package of the repository at root, with the bug planted, into a file in dir that has the mutant's name.
 func (m mutant) build(ctx context.Context, root, dir, pkg string) error {
-	original, err := filepath.Abs(filepath.Join(root, m.file))
-	if err != nil {
-		return err
+	output, replace := filepath.Join(dir, m.name), map[string]string{}
+	for edit := &m; edit != nil; edit = edit.also {
+		original, err := filepath.Abs(filepath.Join(root, edit.file))
+		if err != nil {
+			return err
+		}
+		source, err := os.ReadFile(original)
+		if n := strings.Count(string(source), edit.old); err != nil || n != 1 {
+			return errors.Join(fmt.Errorf("%s no longer applies: %s has %q %d times; update mutants/bugs.go", m.name, edit.file, edit.old, n), err)
+		}
+		replace[original] = fmt.Sprint(output, len(replace), ".go")
+		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), edit.old, edit.new, 1)), 0o600); err != nil {
+			return err
+		}
 	}
-	source, err := os.ReadFile(original)
-	if n := strings.Count(string(source), m.old); err != nil || n != 1 {
-		return errors.Join(fmt.Errorf("%s no longer applies: %s has %q %d times; update mutants/bugs.go", m.name, m.file, m.old, n), err)
-	}
-	output := filepath.Join(dir, m.name)
-	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {original: output + ".go"}})
-	err = errors.Join(err, os.WriteFile(output+".json", overlay, 0o600),
-		os.WriteFile(output+".go", []byte(strings.Replace(string(source), m.old, m.new, 1)), 0o600))
-	if err != nil {
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replace})
+	if err = errors.Join(err, os.WriteFile(output+".json", overlay, 0o600)); err != nil {
 		return err
 	}
 	cmd := exec.CommandContext(ctx, "go", "build", "-overlay", output+".json", "-o", output, pkg)

@@ -1,4 +1,4 @@
-# The only mixer is cut off from control, and goes on mixing speakers who are muted or kicked meanwhile.
+# The only mixer is cut off from control. Unless its relays tell it of them, it goes on mixing speakers who are muted or kicked meanwhile.
 # When the cut heals, only the seat fence keeps those parts out of the feed. After a long cut the seat check
 # refuses them first, and after a short one the commit's own compare must.
 name: stale-seats
