@@ -25,16 +25,21 @@ func (c *cell) lastMoves(id room.ID) map[int]time.Time {
 	if dates := strings.Count(playlist, "#EXT-X-PROGRAM-DATE-TIME"); dates != 1 {
 		c.t.Errorf("the recording skips time %d times", dates-1)
 	}
-	var reader synthetic.Reader
 	moved := map[int]time.Time{}
+	c.eachFrame(id, playlist, func(at clock.Time, inputs []synthetic.Input) { c.noteMoves(moved, at, inputs) })
+	return moved
+}
+
+// eachFrame visits the frames of a synthetic feed, given its replay's playlist.
+func (c *cell) eachFrame(id room.ID, playlist string, visit func(at clock.Time, inputs []synthetic.Input)) {
+	var reader synthetic.Reader
 	for n := range strings.Count(playlist, "#EXTINF") {
 		for _, data := range synthetic.Split(download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))) {
 			for _, frame := range must(reader.Read(data)).Frames {
-				c.noteMoves(moved, frame.At, frame.Inputs)
+				visit(frame.At, frame.Inputs)
 			}
 		}
 	}
-	return moved
 }
 
 func (c *cell) noteMoves(moved map[int]time.Time, at clock.Time, inputs []synthetic.Input) {

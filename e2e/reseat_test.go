@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -144,6 +147,59 @@ func TestAMuteWhileTheMixerIsCutOffErasesNobodyElse(t *testing.T) {
 	asked := time.Now()
 	must(c.operator.EndRoom(t.Context(), id))
 	expectKeptUntil(t, c.lastMoves(id)[0], asked, time.Now()) // It fails too if the recording skips.
+}
+
+// muteInACut cuts a room's relay and mixer off from control but for their heartbeats, and asks for a mute some time later.
+// The mixer restarts as the cut ends. It returns the longest time for which the recording lacks the host.
+func muteInACut(t *testing.T, after time.Duration) (gap time.Duration) {
+	c := startOpenManualCell(t)
+	id, mixer := c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(id, 2)
+	c.cutFromLedger(mixer.name)
+	c.cutFromControl("relay-0")
+	c.cutFromLedger("relay-0")
+	time.Sleep(after)
+	ctx, cancel := context.WithTimeout(t.Context(), 11*time.Second)
+	defer cancel()
+	if _, err := c.operator.Change(ctx, id, room.Mute, room.Host+1); err == nil {
+		t.Error("a mute that no relay has heard of is acknowledged")
+	}
+	killNodes(mixer)
+	shell(t, "nft delete table ip cut")
+	startNodes(mixer)
+	back := clock.At(time.Now().Add(time.Second))
+	eventually(t, "the host to be in the feed again", func() bool {
+		var last clock.Time
+		playlist, _ := tryDownload(c.file(id, "replay.m3u8"))
+		c.eachFrame(id, string(playlist), func(at clock.Time, inputs []synthetic.Input) {
+			if slices.ContainsFunc(inputs, func(in synthetic.Input) bool { return in.Seat == 0 && !in.Held }) {
+				gap, last = max(gap, at.Sub(cmp.Or(last, at))), at
+			}
+		})
+		return last > back
+	})
+	return gap
+}
+
+//e2e:cores 2
+func TestAMuteWhileTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	if gap := muteInACut(t, 4*time.Second); gap > 3*time.Second {
+		t.Errorf("the recording lacks %v of the host", gap)
+	}
+}
+
+//e2e:cores 2
+func TestAMuteAsTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	bug := knownbug.ExpectByChance(t, "An exit just as its relay and mixer are cut off can leave a gap in the recording")
+	if gap := muteInACut(t, 0); gap > 3*time.Second {
+		bug.Errorf("the recording lacks %v of the host", gap)
+	}
 }
 
 //e2e:cores 2

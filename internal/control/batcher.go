@@ -61,10 +61,13 @@ type Request struct {
 type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
+	reaches   func(relay string) bool // Whether that has lately answered this node on the mesh.
 }
 
 // NewBatcher returns a batcher that admits to c as a allows.
-func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher { return &Batcher{c, a} }
+func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
+	return &Batcher{c, a, func(string) bool { return true }}
+}
 
 // Decide tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
 // unanswered, with or without an error, may yet take effect; another round finds out.
@@ -251,8 +254,8 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		return room.Event{}, tooSoon(u.ID, wait)
 	}
 	if err == nil && next.Silences(&u.Seats) {
-		if unheard := u.unplaceable(c.Op); unheard != nil {
-			return room.Event{}, unheard
+		if notYet := cmp.Or(u.unplaceable(c.Op), u.untellable(c.Op)); notYet != nil {
+			return room.Event{}, notYet
 		}
 	}
 	if refusal == nil {

@@ -202,6 +202,7 @@ type server struct {
 	limiters  *otter.Cache[any, *rate.Limiter]
 
 	requested atomic.Bool // An API request has passed its guard since trackPresence last looked.
+	reported  sync.Map    // When each relay, by its name, last answered trackPresence.
 }
 
 func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
@@ -222,7 +223,9 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 // work runs all that no request drives, until ctx ends.
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { s.queue.serve(ctx, NewBatcher(s.cell, s.admission), s.ledger, s.clock, roundInterval) })
+	batcher := NewBatcher(s.cell, s.admission)
+	batcher.reaches = s.reaches
+	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })

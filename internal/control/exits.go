@@ -43,6 +43,19 @@ func (u *update) unplaceable(op room.Op) *api.Error {
 	return refuse(api.Unavailable, "control has not heard how far the nodes of room %s have got; ask again shortly, with the same key", u.ID)
 }
 
+// untellable refuses an exit that the room's mixer could not learn of, from the ledger or by way of the primary relay.
+// It would go on composing parts that the exit refuses, and with those would go the speech of everybody else.
+func (u *update) untellable(op room.Op) *api.Error {
+	cutOff := func(post room.Post) bool {
+		n := u.cell.Assignee(post)
+		return n != nil && (n.Health.Overdue || n.Report.LedgerLost > ledger.MaxElection)
+	}
+	if p := &u.Placement; op == room.End || !cutOff(p.Mixer) || !cutOff(p.Relay) || u.reaches(p.Relay.Node) {
+		return nil
+	}
+	return refuse(api.Unavailable, "the relay and the mixer of room %s are cut off from control; ask again shortly, with the same key", u.ID)
+}
+
 // placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers.
 // It reports false if the room's requests, of which first is the oldest, should wait for a newer position:
 // a node that wakes from a pause or a cut finds its clients' requests before it has heard the relays again.

@@ -420,7 +420,7 @@ func TestARoomCutsOnWhileItsPartsAreSpooled(t *testing.T) {
 
 // The mixer is cut off from the ledger, and no other takes its room. A guest is kicked early in that time.
 func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "An exit that a mixer hears of over 47 s late leaves a gap in the recording")
+	bug := knownbug.Expect(t, "An exit just as its relay and mixer are cut off can leave a gap in the recording")
 	s := started(t)
 	s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
 	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})

@@ -11,7 +11,9 @@ With the mixers cut off from control, an unmuted guest was missing until the cut
 **Fix.** Control also sends the seats to the room's relays and mixer, whose mirrors take them ahead of the ledger, and [answers only when they have them](../../docs/control.md#changes-in-force). Each heartbeat has its
 node's revision, so either way to a node is enough. A node that neither way reaches must first lose the room, or be dead. The primary relay passes every change on to the mixer by itself, so one that gets a room's media also gets its seats. A relay takes the offer of a speaker whose seat came that way.
 
-Refusing changes while the relays report a lost ledger would have left the moment before they notice, and would have kept a kick out of the feed. So the change is always written, and only its answer waits.
+Refusing changes while the relays report a lost ledger would have left the moment before they notice, and would have kept a kick out of the feed. So the change is written, and only its answer waits.
+The exception is an exit that could reach the mixer in no way, which is refused. Control takes up to 2 s to notice that, and an exit in that time is [a known issue](../../docs/known-issues.md). Closing it takes
+the mixer's input in the spool, or the mixer's consent before each exit is written, which would let any pause of a mixer keep a kick out of the feed. We have built neither.
 No relay waits for anything, and speakers talk on without control as before.
 
 A refused connection to a node that is not heard is taken for its death. A firewall that rejects both looks the same. A relay that has lost a room in a cut still forwards between speakers who have lost their signaling too, and so stay on it.
@@ -20,7 +22,7 @@ A refused connection to a node that is not heard is taken for its death. A firew
 take over it is `unavailable`. A room whose standby is cut off has none from its next change until that is back. Format 4.
 
 **Test.** In e2e, `TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger`, `TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger`, `TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker`,
-`TestAMuteWhileTheMixerIsCutOffErasesNobodyElse` and `TestAStandbyThatCannotHearOfAKickLosesTheRoom`. `TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt` in control, and `TestSeatsThatCameAheadOfTheLedgerStayUntilItHasLaterOnes` in the ledger.
+`TestAMuteWhileTheMixerIsCutOffErasesNobodyElse`, `TestAMuteWhileTheRoomIsCutOffErasesNobodyElse` and `TestAStandbyThatCannotHearOfAKickLosesTheRoom`. `TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt` in control, and `TestSeatsThatCameAheadOfTheLedgerStayUntilItHasLaterOnes` in the ledger.
 
 **Tests that changed.** `TestChromiumPlaysNobodyUnderAnothersName` and its twin for Firefox need a kicked speaker's packets to go on coming. So control is now cut off from the relays too, and they demand that the kick and the join are not acknowledged.
 Their earlier case is `TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker`.
