@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	crand "crypto/rand"
+	"errors"
 	"hash/crc32"
 	"log"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,11 +41,13 @@ func members(s *trial) error {
 	return nil
 }
 
-// forceQuorum loses one control node, restarts another, and follows "A lost majority" in docs/operating.md.
+// forceQuorum loses one control node as another restarts, and follows "A lost majority" in docs/operating.md.
+// Both stop at one moment. If the lost one went first, the others would serve by themselves.
 func forceQuorum(s *trial) error {
 	s.crowd(true)
 	s.talk(2)
 	control := s.shuffled("control")
+	s.must(errors.Join(control[0].process.Signal(syscall.SIGSTOP), control[1].process.Signal(syscall.SIGSTOP)))
 	lost := s.hit("wipe", true, control[0])
 	s.wait(3)
 	s.hit("kill", true, control[1])()

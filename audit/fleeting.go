@@ -5,6 +5,7 @@ import (
 	crand "crypto/rand"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -105,6 +106,14 @@ func (s *trial) fleet() {
 		return
 	}
 	var erased response
+	eachEdge := func(heard func(*node, int)) {
+		var edges sync.WaitGroup
+		for _, n := range s.role("edge") {
+			edges.Go(func() { heard(n, getWithin(s.ctx, overdue, n.public()+"/live/"+r.log.ID+"/"+partName(2)).status) })
+		}
+		edges.Wait()
+	}
+	eachEdge(func(*node, int) {}) // They should have something to forget.
 	s.expect("deletes", eventually(func() bool {
 		erased = s.insist(request{method: "DELETE", path: "/rooms/" + r.log.ID + "/recording", token: s.admin})
 		s.expect("deletes", erased.status == 200 || erased.status == 0, "the end of room %s was acknowledged, and its deletion gets %s", r.log.ID, gist(erased))
@@ -113,6 +122,9 @@ func (s *trial) fleet() {
 	if erased.status != 200 {
 		return
 	}
+	eachEdge(func(n *node, status int) {
+		s.expect("gone", status != 200, "%s serves room %s after its deletion got %s", n.name, r.log.ID, erased.body)
+	})
 	recorded("absent")
 	s.ask(open, false, heard)
 	s.actors.Go(func() {

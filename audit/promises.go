@@ -97,6 +97,7 @@ var promises = []promise{
 	{"Rooms leave a degraded node", "placed", "a degraded mixer"}, // P80
 	{"Speakers are told of trouble", "warned", ""},
 	{"S3 and an outside etcd", "*@own-*", "time limits"},
+	{"A deletion holds from its acknowledgement", "gone", ""},
 }
 
 func (p promise) restsOn(check, run string) bool {
