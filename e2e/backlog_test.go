@@ -107,7 +107,6 @@ func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
 
 //e2e:cores 2
 func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
-	bug := knownbug.Expect(t, "A mixer that dies while control is down leaves a gap in the recording")
 	c, id, mixer := showOnMixers(t, 2)
 	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
 	time.Sleep(6 * time.Second)
@@ -115,8 +114,114 @@ func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	time.Sleep(10 * time.Second)
 	c.awaitProgress(id, 10)
 	if skipped := skippedTime(c, id); skipped > 0 {
+		t.Errorf("the recording leaves out %v", skipped)
+	}
+	c.expectNoHole(id)
+}
+
+// While the cell has no mixer, a guest is muted, unmuted and kicked, the relay dies, and the room ends.
+//
+//e2e:cores 2
+func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
+	c := planCell(t)
+	c.add(ledger.Relay)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(2)
+	c.expectSpeakers(id, 2)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	killNodes(c.node(r.Mixer))
+	type change struct{ asked, answered time.Time }
+	after := func(d time.Duration, op room.Op) change {
+		time.Sleep(d)
+		asked := time.Now()
+		must(c.operator.Change(t.Context(), id, op, room.Host+1))
+		return change{asked, time.Now()}
+	}
+	mute, unmute, kick := after(5*time.Second, room.Mute), after(2*time.Second, room.Unmute), after(5*time.Second, room.Kick)
+	killNodes(c.node(r.Relay))
+	time.Sleep(4 * time.Second)
+	asked := time.Now()
+	must(c.operator.EndRoom(t.Context(), id))
+	answered := time.Now()
+	time.Sleep(3 * time.Second)
+	c.node(r.Mixer).start()
+	eventually(t, "the playlist to end", func() bool { _, ended := c.segments(id); return ended })
+
+	var reader synthetic.Reader
+	moves := map[int][]time.Time{}
+	for _, segment := range c.announced(id) {
+		for _, data := range synthetic.Split(segment) {
+			part := must(reader.Read(data))
+			absent := func(seat int, at time.Time) {
+				if seat == 1 && (at.After(mute.answered) && at.Before(unmute.asked) || at.After(kick.answered)) {
+					t.Fatalf("the guest is in the recording %v after the mute", at.Sub(mute.answered))
+				}
+			}
+			for _, span := range part.Spans {
+				absent(span.Seat, span.At.UTC())
+			}
+			for _, frame := range part.Frames {
+				for _, input := range frame.Inputs {
+					if absent(input.Seat, frame.At.UTC()); !input.Held {
+						moves[input.Seat] = append(moves[input.Seat], frame.At.UTC())
+					}
+				}
+			}
+		}
+	}
+	for seat, times := range moves {
+		for i, at := range times[1:] {
+			muted := seat == 1 && times[i].After(mute.asked.Add(-2*time.Second)) && at.Before(unmute.answered.Add(2*time.Second))
+			if gap := at.Sub(times[i]); gap > 2*time.Second && !muted {
+				t.Errorf("seat %d is missing for %v", seat, gap)
+			}
+		}
+	}
+	expectKeptUntil(t, moves[0][len(moves[0])-1], asked, answered)
+	expectKeptUntil(t, moves[1][len(moves[1])-1], kick.asked, kick.answered)
+}
+
+//e2e:cores 2
+func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	c, id, mixer := showOnMixers(t, 1)
+	relay := c.node("relay-0")
+	killNodes(mixer)
+	time.Sleep(9 * time.Second)
+	killNodes(relay)
+	startNodes(relay, mixer)
+	c.awaitProgress(id, 4)
+	if skipped := max(skippedTime(c, id), c.longestHole(id)); skipped > 0 {
 		bug.Errorf("the recording leaves out %v", skipped)
 	}
+}
+
+// The mixer hears nobody for a while: its relay's port is closed to it, and control is down.
+//
+//e2e:cores 2
+func TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap(t *testing.T) {
+	c, id, _ := showOnMixers(t, 1)
+	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
+	time.Sleep(3 * time.Second)
+	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
+	time.Sleep(10 * time.Second)
+	shell(t, "nft delete table ip cut")
+	time.Sleep(7 * time.Second)
+	c.expectWhole(id)
+	c.expectNoHole(id)
+}
+
+//e2e:cores 2
+func TestAMixersPauseInAnOutageOfControlLeavesNoGap(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
+	time.Sleep(2 * time.Second)
+	suspendFor(12*time.Second, mixer)
+	time.Sleep(18 * time.Second)
+	c.expectWhole(id)
+	c.expectNoHole(id)
 }
 
 //e2e:cores 2
@@ -137,7 +242,7 @@ func TestABacklogOutlivesAllThreeNodesThatHoldIt(t *testing.T) {
 }
 
 // skippedWithout kills the mixers that hold a room's backlog 10 s into an outage of 18 s, and restarts some edges on empty
-// folders. It returns how much the recording skips.
+// folders. It returns how much the recording skips, or has with a seat missing.
 func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*manualNode) time.Duration {
 	suspendFor(18*time.Second, c.ofRole(ledger.Store)[:2]...)
 	time.Sleep(10 * time.Second)
@@ -150,7 +255,7 @@ func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*man
 	startNodes(edges...)
 	time.Sleep(8 * time.Second)
 	c.awaitProgress(id, 10)
-	return skippedTime(c, id)
+	return max(skippedTime(c, id), c.longestHole(id))
 }
 
 //e2e:cores 2
@@ -180,7 +285,6 @@ func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
 
 //e2e:cores 2
 func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A relay and a mixer that die together take a second of pictures with them")
 	c := planCell(t)
 	c.add(ledger.Relay)
 	c.add(ledger.Mixer)
@@ -205,7 +309,7 @@ func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 		}
 	}
 	if lost := died.Sub(moved); lost > 500*time.Millisecond {
-		bug.Errorf("the recording lacks the pictures of the last %v before the fault", lost)
+		t.Errorf("the recording lacks the pictures of the last %v before the fault", lost)
 	}
 }
 
@@ -250,7 +354,19 @@ func TestAMixerThatWaitsForASuccessorHandsOverWithoutAHole(t *testing.T) {
 	startNodes(stores...)
 	time.Sleep(4 * time.Second)
 	c.expectWhole(id)
+	c.expectNoHole(id)
+}
 
+// expectNoHole fails if a seat's video stands still or is missing in the middle of a recording.
+func (c *manualCell) expectNoHole(id room.ID) {
+	c.t.Helper()
+	if hole := c.longestHole(id); hole > 0 {
+		c.t.Errorf("a seat is missing for %v", hole)
+	}
+}
+
+// longestHole returns the longest such time, or 0 if none is over 500 ms.
+func (c *manualCell) longestHole(id room.ID) (hole time.Duration) {
 	var reader synthetic.Reader
 	last := map[int]time.Time{}
 	for _, segment := range c.announced(id) {
@@ -261,11 +377,12 @@ func TestAMixerThatWaitsForASuccessorHandsOverWithoutAHole(t *testing.T) {
 						continue
 					}
 					if before, seen := last[input.Seat]; seen && frame.At.UTC().Sub(before) > 500*time.Millisecond {
-						t.Errorf("seat %d is missing for %v", input.Seat, frame.At.UTC().Sub(before))
+						hole = max(hole, frame.At.UTC().Sub(before))
 					}
 					last[input.Seat] = frame.At.UTC()
 				}
 			}
 		}
 	}
+	return hole
 }

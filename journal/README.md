@@ -74,7 +74,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Mouth to ear](mouth-to-ear.md): a browser's audio does not wait for its video, and the relay bounds the video's buffer.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
-- [A relay and its mixer together](relay-and-mixer-together.md) take no sound with them: the standby has a copy.
+- [A relay and its mixer together](relay-and-mixer-together.md) take nothing with them: the standby has a copy.
 - [A relay that lacks CPU](falling-behind.md) gives up listeners' video, then incoming video, and keeps audio.
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.

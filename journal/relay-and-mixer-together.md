@@ -1,5 +1,8 @@
 # What is left when a room's relay and its mixer die at once?
 
+**The rule.** The standby keeps a copy of all that the mixer gets. At first it kept only the audio, for the reasons below.
+[The video was added](bugs/pictures-died-with-a-relay-and-a-mixer.md) for 8% of the relays' CPU and 29% of their memory.
+
 ## The problem
 
 A part is committed 0.45 to 1.05 s after its frames were captured. Until then they are on the relay and the mixer, and a fault
@@ -15,8 +18,8 @@ someone who says little else. It is the sound that breaks the promise.
 |---|---|
 | Commit sooner | The mixer waits 300 ms for repair, and saving takes 150. That leaves 50 ms for a part. |
 | Speakers send their last second again when they move | Free until the fault, but a browser cannot do it. And the standby, which places a stream by when its packets arrive, would start with a burst of old ones. |
-| The standby keeps a copy of everything | Built, for its price. The feed would lose next to nothing. |
-| **The standby keeps a copy of the sound** | That is 6% of the bytes in the standard profile. It comes in batches, every 200 ms, and listeners never get it. |
+| **The standby keeps a copy of everything** | Built, for its price. The feed would lose next to nothing. |
+| The standby keeps a copy of the sound | That is 6% of the bytes in the standard profile. It comes in batches, every 200 ms, and listeners never get it. |
 
 A replay includes that copy whatever its scope, marked as spare, so that the mixer does not take the standby for one that is in use.
 The packets keep their stream and their numbers, so the successor goes on from the head's cursors as it always does.
@@ -29,12 +32,12 @@ for the lab, so those runs are invalid, but all three met the same noise. The me
 | the standby keeps | relays' cores | relays' memory, MB |
 |---|---|---|
 | nothing | 0.379, 0.385 | 260 to 263 |
-| **the sound** | 0.386, 0.386 | 281 to 285 |
+| the sound | 0.386, 0.386 | 281 to 285 |
 | everything | 0.411, 0.404 | 390 to 394 |
 
 The cores of those valid runs, made in turn on a busy machine, say less: 0.49 to 0.55, 0.48 to 0.63, and 0.52 to 0.68. One of them,
-with no copy, broke `seat_order` by a join of 2.3 s. The copy of everything is the copy of the sound without the test in
-`trunk.AppendSound`. It takes 7% more of the role that limits a cell, and half as much memory again, to save half a second of
+with no copy, broke `seat_order` by a join of 2.3 s. The copy of everything
+took 7% more of the role that limits a cell, and half as much memory again, to save half a second of
 pictures in a double fault.
 
 ## Every run of together.yaml

@@ -11,6 +11,9 @@ import (
 	"slices"
 )
 
+// usualMemory, in bytes, stands in for that of a machine which does not tell.
+const usualMemory = 8 << 30
+
 // Resources is what one process may use. It does not change while the process runs.
 // The zero value stands for one core of typical speed, on a machine of its own.
 type Resources struct {

@@ -41,6 +41,17 @@ func quota() (cores float64, cgroup uint64) {
 // cgroup that has it. The inode is the same in every cgroup namespace, and the path is not.
 // membership is the process's /proc/PID/cgroup.
 func quotaIn(mount, membership string) (cores float64, cgroup uint64) {
+	for _, dir := range cgroupsIn(mount, membership) {
+		var stat unix.Stat_t
+		if own := quotaOf(dir); own > 0 && (cores == 0 || own <= cores) && unix.Stat(dir, &stat) == nil {
+			cores, cgroup = own, stat.Ino
+		}
+	}
+	return cores, cgroup
+}
+
+// cgroupsIn returns the folders of a process's cgroups, each followed by its ancestors.
+func cgroupsIn(mount, membership string) (dirs []string) {
 	for line := range strings.Lines(membership) {
 		fields := strings.SplitN(strings.TrimSpace(line), ":", 3) // The hierarchy, its controllers (none in v2), and the path.
 		if len(fields) < 3 {
@@ -48,13 +59,26 @@ func quotaIn(mount, membership string) (cores float64, cgroup uint64) {
 		}
 		root := filepath.Join(mount, fields[1])
 		for dir := filepath.Join(root, fields[2]); strings.HasPrefix(dir, root); dir = filepath.Dir(dir) {
-			var stat unix.Stat_t
-			if own := quotaOf(dir); own > 0 && (cores == 0 || own <= cores) && unix.Stat(dir, &stat) == nil {
-				cores, cgroup = own, stat.Ino
-			}
+			dirs = append(dirs, dir)
 		}
 	}
-	return cores, cgroup
+	return dirs
+}
+
+// Memory returns how many bytes the machine has, or the tightest limit of the process's cgroups if that is less.
+func Memory() (bytes int64) {
+	var kB int64
+	if _, err := fmt.Sscanf(readText("/proc/meminfo"), "MemTotal: %d", &kB); err != nil {
+		kB = usualMemory >> 10
+	}
+	bytes = kB << 10
+	for _, dir := range cgroupsIn("/sys/fs/cgroup", readText("/proc/self/cgroup")) {
+		var limit int64
+		if _, err := fmt.Sscan(readText(dir, "memory.max")+readText(dir, "memory.limit_in_bytes"), &limit); err == nil {
+			bytes = min(bytes, limit)
+		}
+	}
+	return bytes
 }
 
 // quotaOf returns the CPU quota of one cgroup, v2 or v1, in cores. It is not positive if there is none.

@@ -24,4 +24,7 @@ func affinity() CPUSet {
 
 func quota() (cores float64, cgroup uint64) { return 0, 0 }
 
+// Memory returns how many bytes the machine is taken to have.
+func Memory() int64 { return usualMemory }
+
 func linkSpeed(*net.Interface) float64 { return 0 }

@@ -18,6 +18,8 @@ type order struct {
 	post *post
 	due  clock.Time
 	real bool
+	// adrift allows the room to skip time, as the relays have said what they have of it.
+	adrift bool
 }
 
 // A receipt says that an order is done with.

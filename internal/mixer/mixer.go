@@ -61,6 +61,8 @@ type mixer struct {
 	posts  map[room.ID]*post
 	due    []*post
 	orders []order
+	// spoolHeld says that, as of this round, another mixer has our copies.
+	spoolHeld bool
 
 	cutters cutters
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
@@ -94,6 +96,7 @@ type post struct {
 	id        room.ID
 	placement room.Placement
 	taps      taps
+	copies    copyMark
 	claimed   bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
 	leaving   bool       // the room has been given to another mixer, which has yet to claim it
@@ -101,8 +104,10 @@ type post struct {
 
 	// These say when to cut, and spare each round a look into every room.
 	due            clock.Time // 0 while the room waits for something else
-	backlog, since clock.Time // see Room.backlogSince and Room.Since
+	backlog, since clock.Time // see Room.backlogSince and Room.Unmixed
 	ready          clock.Time // since when its next part has waited only for a cutter, or 0
+	adrift         bool       // see Room.adrift
+	punctual       time.Time  // when it was last on time
 	urgency        Urgency
 	pace           pace
 	late           []room.Speaker
@@ -159,6 +164,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 				return asked.Err()
 			}
 		}
+		m.spoolHeld = m.spool.Holder() != ""
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
 		m.hearOutcomes()
@@ -291,7 +297,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(feed.Replayable)}
-	p.taps = taps{room: id, deliver: func(run trunk.Run) {
+	p.taps = taps{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.room.Receive(run)
@@ -316,8 +322,16 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	p.taps.want(p.room.Wants())
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
-		p.backlog, p.since = p.room.backlogSince(now), p.room.Since(now)
+		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
+		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying()
+		p.taps.report(progress{p.since, max(p.room.Uncommitted(), p.copies.advance(now, p.since, m.spoolHeld))})
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
+		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
+		if now.Sub(p.since) < longestFill/2 {
+			p.punctual = time.Now()
+		} else if p.adrift && !p.taps.replaying && time.Since(p.punctual) > feed.Replayable {
+			p.taps.rewind(p.since)
+		}
 	}
 }
 
@@ -347,6 +361,10 @@ func (m *mixer) hearOutcomes() {
 		case o.Kind == publish.Searching:
 			m.buffer(p)
 		case o.Kind == publish.Deposed || o.Head.Ended:
+			if o.Head.Ended {
+				now := m.node.Clock.Now()
+				p.taps.report(progress{now, now.Add(progressStep)})
+			}
 			if m.retire(p); p.leaving {
 				delete(m.posts, p.id)
 			}

@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// longestReplay is how long it waits for a replay from a relay that it hears. In a storm
 	// that only has to wait its turn, and to go on without it would hold the picture for longer.
 	longestReplay = 4 * time.Second
+	// longestCatchUp is how long a feed that catches up by a replay from long ago waits for its relays, heard or not.
+	// It is far behind in any case, and to go on would turn all that they still hold into silence.
+	longestCatchUp = 10 * time.Second
 	// lastWords is how late a part may become for the sake of a relay that was primary,
 	// and may have lost that post for being slow. A viewer's buffer is a little longer.
 	lastWords = 1100 * time.Millisecond
@@ -59,22 +63,29 @@ func (r *relay) silent() bool { return r.quiet > silence }
 
 // A tap is one room's subscription at one relay.
 type tap struct {
-	relay *relay
-	sub   *trunk.Subscription
-	scope trunk.Scope
-	asked time.Time   // when it was subscribed
-	used  atomic.Bool // a speaker has sent through it
-	led   bool        // its relay is the primary, or has been
+	relay   *relay
+	sub     *trunk.Subscription
+	scope   trunk.Scope
+	since   clock.Time
+	resumes clock.Time  // see trunk.Subscription.Resumes
+	asked   time.Time   // when it was subscribed
+	used    atomic.Bool // a speaker has sent through it
+	led     bool        // its relay is the primary, or has been
 }
 
 // taps pull one room's packets from its two relays. Each gives the speakers who
 // send to it. If we cannot hear one, the other is asked for its speakers too.
 type taps struct {
 	room    room.ID
+	epoch   uint64
 	deliver func(trunk.Run)
 
 	primary, standby *tap // nil where the post is vacant
 	wants            trunk.Wants
+	progress         progress
+	replaying        bool // see Room.Replaying
+	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
+	unannounced bool
 	// waited is for how long the feed has waited for its relays. Like a relay's silence it is counted in rounds, so that a pause of our own is not.
 	waited time.Duration
 }
@@ -110,14 +121,26 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	if tp.sub != nil {
 		tp.sub.Close()
 	}
-	tp.scope, tp.asked = scope, time.Now()
-	tp.sub = tp.relay.trunk.Subscribe(t.room, scope, since, t.wants, func(run trunk.Run) {
+	tp.scope, tp.since, tp.resumes, tp.asked = scope, since, 0, time.Now()
+	tp.sub = tp.relay.trunk.Mix(t.room, t.epoch, scope, since, t.wants, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
 		if !run.Spare {
 			tp.used.Store(true)
 		}
 		t.deliver(run)
 	})
+	if t.progress.since != 0 {
+		tp.sub.Progress(t.progress.since, t.progress.safe)
+	}
+}
+
+// rewind has both relays replay from a time, unless they have been asked to.
+func (t *taps) rewind(since clock.Time) {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil && tp.since != since {
+			t.subscribe(tp, tp.scope, since)
+		}
+	}
 }
 
 // reroute has each relay cover for the other while that is needed. A change of
@@ -159,9 +182,15 @@ func (t *taps) delivered(now, due clock.Time) bool {
 		t.waited = 0
 		return true
 	}
+	if !heard && t.unannounced {
+		return false
+	}
 	t.waited += round
 	if !heard {
 		patience = 2 * silence
+	}
+	if t.replaying {
+		patience = longestCatchUp
 	}
 	return t.waited > patience+round
 }
@@ -175,6 +204,32 @@ func (t *taps) want(wants trunk.Wants) {
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil {
 			tp.sub.Want(wants)
+		}
+	}
+}
+
+// resumes returns the earliest time from which a relay's replay from long ago goes on, and whether either has just said so.
+func (t *taps) resumes() (from clock.Time, news bool) {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp == nil {
+			continue
+		}
+		if own := tp.sub.Resumes(); own != 0 {
+			from, news, tp.resumes = min(cmp.Or(from, own), own), news || own != tp.resumes, own
+		}
+	}
+	return from, news
+}
+
+// report tells both relays how far the room has got, if that has changed by enough to matter.
+func (t *taps) report(p progress) {
+	if p.since.Sub(t.progress.since).Abs() < progressStep && p.safe.Sub(t.progress.safe).Abs() < progressStep {
+		return
+	}
+	t.progress = p
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil {
+			tp.sub.Progress(p.since, p.safe)
 		}
 	}
 }

@@ -164,6 +164,27 @@ func TestAFeedGoesOnWithoutRelaysAfterOneWait(t *testing.T) {
 	})
 }
 
+func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
+	for name, test := range map[string]struct {
+		state func(*taps)
+		want  time.Duration
+	}{
+		"without the ledger": {func(t *taps) { t.unannounced = true }, time.Minute},
+		"far behind":         {func(t *taps) { t.replaying = true }, longestCatchUp},
+	} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			test.state(taps)
+			for _, end := range ends {
+				end.set(func(f *farEnd) { f.cut = true })
+				defer time.AfterFunc(time.Minute, func() { end.set(func(f *farEnd) { f.cut = false }) }).Stop()
+			}
+			if waited := wait(); waited < test.want || waited > test.want+time.Second {
+				t.Errorf("%s, it waited %v, want %v", name, waited, test.want)
+			}
+		})
+	}
+}
+
 func TestAPauseOfOurOwnIsNotCountedAgainstTheRelays(t *testing.T) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
 		ends[0].set(func(f *farEnd) { f.behind = time.Hour })

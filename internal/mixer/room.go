@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"hash/crc32"
 	"time"
 
@@ -18,8 +19,8 @@ const (
 	// It leaves a good link time for parity and a resend, and every millisecond of it puts
 	// viewers further from live.
 	Deadline = 340 * time.Millisecond
-	// longestFill is how far behind the present a room may fall and still cut every part. That
-	// allows for a relay's replay of about 4 s, and as much of held pictures as a failover may show.
+	// longestFill is how far behind the present a room may fall and cut every part without asking what the relays have. That
+	// allows for a relay's history of about 4 s, and as much of held pictures as a failover may show.
 	longestFill = 7 * time.Second
 	// keptInput is for how long before its next part a room keeps the input of parts that may yet be refused.
 	keptInput = feed.MaxBacklog + longestFill
@@ -50,6 +51,8 @@ type Room struct {
 	jumpTo clock.Time
 	// droppedTo is the time before which no input is kept, not even that of uncommitted parts.
 	droppedTo clock.Time
+	// replayedFrom is where the relays' replay goes on, while the room catches up by one from long ago. Otherwise it is 0.
+	replayedFrom clock.Time
 
 	turn turn
 }
@@ -155,6 +158,22 @@ func (r *Room) Since(now clock.Time) clock.Time {
 	return start.Add(-r.aligner.Reach())
 }
 
+// Unmixed returns the time from which the next part needs the room's packets, however long ago that is. A driver
+// that subscribes from then must pass on where the relays say that their replay goes on, before it has the room cut.
+func (r *Room) Unmixed(now clock.Time) clock.Time {
+	return min(r.Since(now), r.start(r.turn.next).Add(-r.aligner.Reach()))
+}
+
+// Uncommitted returns the time from which a successor would need the room's packets, if it found no copies.
+func (r *Room) Uncommitted() clock.Time { return r.start(r.turn.committed).Add(-r.aligner.Reach()) }
+
+// Replay takes the relays' word that they will send all packets from a time on, and have none that the
+// room needs before that. However far behind it is, it then skips no further than to that time.
+func (r *Room) Replay(from clock.Time) { r.replayedFrom = from }
+
+// Replaying reports whether the room is catching up by a replay from long ago.
+func (r *Room) Replaying() bool { return r.replayedFrom != 0 }
+
 // adrift reports whether the next part is too far from the present to be filled:
 // behind it after an outage that filled the spool, or ahead of it after the whole
 // cell restarted with another idea of the time.
@@ -162,6 +181,7 @@ func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
 	behind := now.Sub(r.start(t.next))
 	held := t.next < t.redo || r.start(t.next) < r.heldTo && behind <= keptInput
+	held = held || r.Replaying() && r.replayedFrom.Sub(r.start(t.next)) < feed.SegmentDuration
 	return behind > longestFill && !held || -behind > longestFill
 }
 
@@ -176,7 +196,7 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	// The end comes when the next part would have. If it came with the last part,
 	// hls.js would never load that part.
 	if r.adrift(now) {
-		return now.Add(-feed.SegmentDuration), true // There is nothing to wait for.
+		return min(now, cmp.Or(r.replayedFrom, now).Add(3*feed.SegmentDuration)).Add(-feed.SegmentDuration), true // There is nothing more to wait for.
 	}
 	return r.start(t.next + 1).Add(Deadline), true
 }
@@ -206,7 +226,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
 	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seatsVersion}, encoder: t.encoder}
 	opens := t.next.Index() == 0
-	if r.ending && opens && t.next > 0 && (r.adrift(now) || !r.aligner.Lingers(r.start(t.next+1))) {
+	if r.ending && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
 		t.number, p.Last = 0, true
 		return p
 	}
@@ -216,7 +236,17 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	if skip != 0 {
 		t.origin, t.jumped, r.heldTo = t.origin.Add(skip), t.next, now
-		r.aligner.Jump()
+		if r.Replaying() && skip > 0 {
+			r.aligner.Skip()
+		} else {
+			r.aligner.Jump()
+		}
+	}
+	if r.Replaying() {
+		r.aligner.Backdate(r.start(t.next))
+	}
+	if now.Sub(r.start(t.next)) <= longestFill {
+		r.replayedFrom = 0
 	}
 	if skip != 0 || t.next == 0 {
 		p.Anchor = r.start(t.next)
@@ -238,6 +268,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 func (r *Room) astray(now clock.Time) time.Duration {
 	if r.jumpTo.Sub(r.start(r.turn.next)) > longestFill/2 {
 		now = min(now, max(r.jumpTo, now.Add(-feed.MaxBacklog)))
+	}
+	if r.Replaying() && r.replayedFrom > r.start(r.turn.next) {
+		now = min(now, r.replayedFrom.Add(r.start(r.turn.next+1).Sub(r.start(r.turn.next))+Deadline))
 	}
 	behind := now.Sub(r.start(r.turn.next + 1).Add(Deadline))
 	if behind < 0 {

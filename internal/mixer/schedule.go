@@ -45,7 +45,7 @@ func byUrgency(now clock.Time) func(a, b *post) int {
 // cutDue orders a part of each room that is due, the most urgent first. What has not
 // been begun by the next round takes its place in that one's order.
 func (m *mixer) cutDue() {
-	now := m.node.Clock.Now()
+	now, lost := m.node.Clock.Now(), m.node.Ledger.Lost() > 0
 	m.due, m.orders = m.due[:0], m.orders[:0]
 	for _, p := range m.posts {
 		if now >= p.bufferAt {
@@ -58,8 +58,12 @@ func (m *mixer) cutDue() {
 		if p.ready = 0; p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
+		p.taps.unannounced = lost
 		p.taps.reroute(now, p.since)
-		if p.taps.delivered(now, p.due) {
+		delivered := p.taps.delivered(now, p.due)
+		if from, news := p.taps.resumes(); news { // It comes before what the replay delivers.
+			m.change(p, func(clock.Time) { p.room.Replay(from) })
+		} else if delivered {
 			p.ready, m.due = ready, append(m.due, p)
 			p.pace.begin(now)
 		} else {
@@ -68,7 +72,7 @@ func (m *mixer) cutDue() {
 	}
 	slices.SortFunc(m.due, byUrgency(now))
 	for _, p := range m.due {
-		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real})
+		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift})
 	}
 	m.cutters.assign(m.orders)
 }
@@ -95,7 +99,8 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 	p := o.post
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if due, ok := p.room.Due(now); !ok || due > o.due && !p.room.adrift(now) {
+	skips := o.adrift && p.room.adrift(now)
+	if due, ok := p.room.Due(now); !ok || due > o.due && !skips {
 		return Draft{}, receipt{post: p}
 	}
 	draft := p.room.Cut(now)

@@ -148,13 +148,14 @@ func (r *testRelay) follow(peer string, id room.ID, scope trunk.Scope, since clo
 
 // A tap is a subscriber with one subscription.
 type tap struct {
-	relay      *testRelay
-	subscriber *subscriber
-	deliver    func(trunk.Run)
-	stalled    bool
-	current    bool
-	upTo       clock.Time
-	got        []tapped
+	relay            *testRelay
+	subscriber       *subscriber
+	deliver          func(trunk.Run)
+	stalled          bool
+	current          bool
+	upTo             clock.Time
+	resumes, reached clock.Time // as a mixer was last told them
+	got              []tapped
 }
 
 type tapped struct {
@@ -164,6 +165,10 @@ type tapped struct {
 }
 
 func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
+	return r.subscribe(trunk.Request{Scope: scope}, since)
+}
+
+func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *tap {
 	t := &tap{relay: r}
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
@@ -172,7 +177,8 @@ func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
 		}
 	}
 	r.core.attach(t.subscriber)
-	t.ask(trunk.Request{Verb: trunk.Subscribe, Room: testRoom, Scope: scope, Since: since.Add(r.core.lead)})
+	request.Verb, request.Room, request.Since = trunk.Subscribe, testRoom, since.Add(r.core.lead)
+	t.ask(request)
 	return t
 }
 
@@ -209,6 +215,10 @@ func (t *tap) send(batch []byte) []byte {
 				t.deliver(m.Run)
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Resumes:
+				t.resumes = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Reached:
+				t.reached = m.UpTo.Add(-t.relay.core.lead)
 			default:
 				t.current = t.current || m.Kind == trunk.Current
 			}

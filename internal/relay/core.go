@@ -47,6 +47,7 @@ type core struct {
 	lead         time.Duration
 	shedder      shedder
 	payloadTypes rtc.PayloadTypes
+	archives     *archiveBudget
 
 	stages       []*stage // oldest first, which is the order in which they are served
 	stagesByRoom map[room.ID]*stage
@@ -77,7 +78,7 @@ type core struct {
 // from any other core's.
 func newCore(d driver, index uint8, seed trunk.Stream) *core {
 	return &core{
-		driver: d, tick: shortTick, index: index, lastStream: seed,
+		driver: d, tick: shortTick, index: index, lastStream: seed, archives: new(archiveBudget),
 		stagesByRoom: map[room.ID]*stage{}, byUfrag: map[string]*conn{}, byAddr: map[netip.AddrPort]*conn{},
 		outbox: outbox{write: d.write}, feedback: make([]byte, 0, rtc.MaxDatagram),
 	}
@@ -92,7 +93,7 @@ func (c *core) nextStream(since uint64) trunk.Stream {
 func (c *core) carry(now clock.Time, ch assignment) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
-		s = &stage{core: c, talkers: bwe.NewTalkers()}
+		s = &stage{core: c, talkers: bwe.NewTalkers(), archive: archive{spare: &c.spare, safe: now}}
 		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].assignment.opened > ch.opened })
 		c.stages, c.stagesByRoom[ch.room] = slices.Insert(c.stages, i, s), s
 	}
@@ -102,6 +103,8 @@ func (c *core) carry(now clock.Time, ch assignment) {
 // drop lets a room go.
 func (c *core) drop(id room.ID) {
 	if s := c.stagesByRoom[id]; s != nil {
+		s.archive.safe = never
+		s.archive.setOverdue(false, c.archives)
 		s.update(s.ticked, assignment{room: id})
 		s.gone = true
 		delete(c.stagesByRoom, id)

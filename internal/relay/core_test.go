@@ -433,29 +433,6 @@ func TestTheStandbyTakesOver(t *testing.T) {
 	c.expectAll(since, 700*ms, guests...)
 }
 
-// A mixer that dies with the primary has committed all but the last second or so.
-func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
-	c, guests := start(t, clean, clean, clean)
-	died := c.now
-	c.relays[primary].dead = true
-	c.run(time.Second)
-	since, until := died.Add(-1200*ms), died.Add(-500*ms)
-	successor := c.relays[standby].tap(trunk.Local, since.Add(-captureError))
-	c.run(100 * ms)
-
-	heard := map[frameID]bool{}
-	for _, p := range successor.got {
-		heard[frameID{p.Speaker, p.Video, p.Frame}] = true
-	}
-	for _, g := range guests {
-		for id, captured := range g.captured {
-			if captured >= since && captured < until && heard[id] == id.video {
-				t.Fatalf("%+v, captured %v before the fault, is in the replay: %v", id, died.Sub(captured), heard[id])
-			}
-		}
-	}
-}
-
 func TestASpeakerComesBack(t *testing.T) {
 	for name, trouble := range map[string]func(*cell, *guest){
 		"from a new address": func(_ *cell, g *guest) {

@@ -21,31 +21,32 @@ type cursor struct {
 // export sends what is new in each of the room's streams.
 func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
+	if s.scope == trunk.Backup {
+		s.wants = s.stage.archive.wants
+	}
 	for i := range s.cursors {
 		c := &s.cursors[i]
-		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.AudioOnly || !s.covers(c.stream)}
+		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !s.covers(c.stream)}
 		s.send(to, run, &c.stream.history, &c.at)
-		if !run.Spare && c.stream.simulcast() {
+		if c.stream.simulcast() {
 			s.exportLayers(now, to, run, c)
 		}
 	}
-	s.since = now
+	if s.until == never {
+		s.since = now
+	}
 }
 
 // send sends the records of a history from a position on, and moves the position past them.
 func (s *subscription) send(to *subscriber, run trunk.Run, from *history, at *position) {
-	for core := s.stage.core; ; {
-		if run.Records, *at = from.after(*at); run.Records == nil {
+	for {
+		records, next := from.after(*at)
+		if records == nil || s.until != never && firstCapture(records) > s.until {
 			return
 		}
-		if run.Spare {
-			core.records = trunk.AppendAudio(core.records[:0], run.Records)
-			run.Records = core.records
-		}
-		if len(run.Records) > 0 {
-			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
-			trunk.Shift(to.batch[len(to.batch)-len(run.Records):], core.lead)
-		}
+		run.Records, *at = records, next
+		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+		trunk.Shift(to.batch[len(to.batch)-len(records):], s.stage.core.lead)
 	}
 }
 

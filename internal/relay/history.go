@@ -27,6 +27,8 @@ type history struct {
 	spare   *sparePages
 	pages   []page
 	dropped int64 // how many pages came before those
+	// unbounded is for a history whose owner bounds it, in place of maxPages.
+	unbounded bool
 }
 
 type page struct {
@@ -56,7 +58,7 @@ func (h *history) locate(at position) (page, offset int) {
 
 func (h *history) append(now clock.Time, p *trunk.Packet) position {
 	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+trunk.RecordHeader+len(p.Payload) >= pageSize {
-		if n == maxPages {
+		if n == maxPages && !h.unbounded {
 			h.drop(1)
 		}
 		h.pages = append(h.pages, page{records: h.spare.take()})
@@ -113,16 +115,24 @@ func (h *history) written(at position) clock.Time {
 	return never
 }
 
-// forget drops the pages in which nothing has arrived since t.
-func (h *history) forget(t clock.Time) {
+// firstCapture returns the capture time of the first of some records.
+func firstCapture(records []byte) clock.Time {
+	var p trunk.Packet
+	p.Read(records)
+	return p.Capture
+}
+
+// before returns the pages in which nothing has arrived since t.
+func (h *history) before(t clock.Time) []page {
 	n := 0
 	for n < len(h.pages) && h.pages[n].written < t {
 		n++
 	}
-	h.drop(n)
+	return h.pages[:n]
 }
 
-func (h *history) clear() { h.drop(len(h.pages)) }
+// forget drops those pages.
+func (h *history) forget(t clock.Time) { h.drop(len(h.before(t))) }
 
 func (h *history) drop(n int) {
 	for _, page := range h.pages[:min(n, maxSparePages-len(*h.spare))] {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// replayTime is the longest outage that a mixer can fill from a replay. A history reaches back to the
-	// keyframe before that, if there is one within keyframeReach.
+	// replayTime is for how long a history holds a packet, after which only the room's archive may. It reaches
+	// back to the keyframe before that, if there is one within keyframeReach.
 	replayTime    = 4 * time.Second
 	keyframeReach = 4 * time.Second
 	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
@@ -191,7 +191,7 @@ func (l *layer) forget(now clock.Time) {
 		}
 		l.keyframes = slices.Delete(l.keyframes, 0, 1)
 	}
-	l.history.forget(keep)
+	l.stream.forget(l, keep)
 }
 
 // A meter measures a bitrate. It keeps sums of bits and of time that decay together, so it is right from its first reading.

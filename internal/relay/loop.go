@@ -86,6 +86,7 @@ func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *lo
 	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(index), trunk.Stream(rand.Uint64()))
+	l.core.archives = &r.archives
 	return l
 }
 

@@ -3,9 +3,9 @@
 //
 // It guarantees that only seated, unmuted speakers are passed on; that each of a
 // listener's slots is numbered without a break, and names whoever is behind it; that every
-// packet bears its capture time on the room clock; and that the last seconds of
-// each stream can be had again. It waits for no other node: with the ledger gone
-// it carries on with the seats that it last saw there, or was sent by control.
+// packet bears its capture time on the room clock; and that whatever no mixer has
+// called safe can be had again, as far as memory allows. It waits for no other node: with the
+// ledger gone it carries on with the seats that it last saw there, or was sent by control.
 //
 // A loop for each core owns a UDP port and some rooms, and drives a core, which
 // holds all the logic and is handed the time. A packet goes
@@ -34,6 +34,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
@@ -56,6 +57,7 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
+	archives archiveBudget
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP netip.AddrPort
 
@@ -78,6 +80,8 @@ type posting struct {
 	primary string
 	weight  int
 	told    toldSeats
+	// ended says that the room has ended, and that we hold its post until its feed has. Its mixer may still need our archive.
+	ended bool
 }
 
 // weigh books the room's work on its loop, in place of what was booked before.
@@ -136,7 +140,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
-	r.offers = map[seated]tokenBucket{}
+	r.offers, r.archives.bytes = map[seated]tokenBucket{}, machine.Memory()/archiveDivisor
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -266,6 +270,7 @@ func (r *relay) update(id room.ID) *loop {
 	}
 	p.weigh(primary, weightOf(state))
 	r.tellMixer(&p.told, state)
+	p.ended = state.Seats.Ended && ch.epoch != 0
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		// The speakers may not have been told yet, and they move before they let go.
@@ -308,9 +313,11 @@ func (r *relay) sweep() int {
 	defer r.mu.Unlock()
 	now := r.node.Clock.Now()
 	for id, p := range r.rooms {
-		if p.expires <= now {
+		if p.expires > now {
+			continue
+		}
+		if p.weigh("", 0); !p.ended || r.node.IsDraining() {
 			p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
-			p.weigh("", 0)
 			delete(r.rooms, id)
 		}
 	}

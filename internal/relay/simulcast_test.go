@@ -317,7 +317,7 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 }
 
 func TestAnIndexThatGrowsTakesNoSequenceNumberTwice(t *testing.T) {
-	tr := newStream(1, room.Host, new(sparePages)).layer(trunk.OnlyLayer)
+	tr := newStream(1, room.Host, &archive{spare: new(sparePages)}).layer(trunk.OnlyLayer)
 	now, seq := epoch, int64(0)
 	for ; len(tr.index) == firstVideoIndex; seq++ {
 		if seq < 2*firstVideoIndex {

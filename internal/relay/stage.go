@@ -63,6 +63,7 @@ type stage struct {
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
+	archive       archive
 	presence      roomPresence
 	talkers       bwe.Talkers
 	gallery       bool // see galleryCeiling
@@ -70,17 +71,16 @@ type stage struct {
 	link       link
 	linkNeeded clock.Time
 	linkWants  trunk.Wants // what the link was last told
-	// audioLink takes the link's place on a standby that needs none. What the feed has not
+	// backupLink takes the link's place on a standby that needs none. What the feed has not
 	// committed is otherwise only on the primary and the mixer, and both may die at once.
-	audioLink link
+	backupLink link
 }
 
-// update applies the ledger's word. All that is held of a speaker ends with
-// their spell on air, whatever they go on sending.
+// update applies the ledger's word. A speaker's streams end with their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to assignment) {
 	if to.peer != s.assignment.peer {
 		unlink(&s.link)
-		unlink(&s.audioLink)
+		unlink(&s.backupLink)
 	}
 	if to.epoch > max(s.assignment.epoch, firstEpoch) {
 		s.inherited = now
@@ -128,11 +128,11 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	st := newStream(id, seat.Speaker, &s.core.spare)
+	st := newStream(id, seat.Speaker, &s.archive)
 	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {
-		sub.follow(st, 0)
+		sub.follow(st)
 	}
 	return st
 }
@@ -177,19 +177,16 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	if !ok || !seat.Live() {
 		return
 	}
-	from := seat.find(run.Stream)
-	if from == nil {
-		from = s.open(i, run.Stream, false)
+	if run.Spare {
+		s.receiveBackup(now, i, run)
+		return
 	}
+	from := s.remote(i, run.Stream)
 	if run.States {
 		from.setStates(run)
 		return
 	}
 	for p := range run.Packets() {
-		if run.Spare {
-			from.audio.add(now, &p)
-			continue
-		}
 		if seat.accept(now, from, &p, run.Replay) {
 			s.hurry()
 		}
@@ -197,6 +194,25 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 			c.elsewhere = true
 		}
 	}
+}
+
+// receiveBackup keeps a copy that no listener is to get. Its video needs no index and no chain.
+func (s *stage) receiveBackup(now clock.Time, seat int, run trunk.Run) {
+	for p := range run.Packets() {
+		if p.Video {
+			s.archive.add(now, run.Speaker, run.Stream, false, &p)
+		} else {
+			s.remote(seat, run.Stream).audio.add(now, &p)
+		}
+	}
+}
+
+// remote returns a seat's stream from the other relay, which it opens if it is new.
+func (s *stage) remote(seat int, id trunk.Stream) *stream {
+	if st := s.seats[seat].find(id); st != nil {
+		return st
+	}
+	return s.open(seat, id, false)
 }
 
 // tick gives each speaker all that has gathered for them.
@@ -258,6 +274,7 @@ func (s *stage) tidy(now clock.Time) {
 	elapsed := now.Sub(s.tidied)
 	s.tidied = now
 	s.notePresence(now)
+	s.archive.tidy(now, s.core.archives)
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
@@ -278,9 +295,9 @@ func (s *stage) tidy(now clock.Time) {
 		unlink(&s.link)
 	}
 	if s.link != nil || s.assignment.primary {
-		unlink(&s.audioLink)
+		unlink(&s.backupLink)
 	} else {
-		s.follow(&s.audioLink, trunk.AudioOnly, now.Add(-time.Second))
+		s.follow(&s.backupLink, trunk.Backup, now.Add(-time.Second))
 	}
 }
 
@@ -288,7 +305,7 @@ func (s *stage) tidy(now clock.Time) {
 // did not before.
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
-	unlink(&s.audioLink)
+	unlink(&s.backupLink)
 	s.follow(&s.link, trunk.Peer, since)
 }
 

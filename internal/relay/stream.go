@@ -24,6 +24,7 @@ type stream struct {
 
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
 	history history
+	archive *archive // the room's
 	audio   track
 	layers  []*layer   // lowest first
 	keyed   clock.Time // the capture time of the latest whole keyframe, in any layer
@@ -33,8 +34,8 @@ type stream struct {
 	first  layer
 }
 
-func newStream(id trunk.Stream, speaker room.Speaker, spare *sparePages) *stream {
-	s := &stream{id: id, speaker: speaker, history: history{spare: spare}}
+func newStream(id trunk.Stream, speaker room.Speaker, archive *archive) *stream {
+	s := &stream{id: id, speaker: speaker, history: history{spare: archive.spare}, archive: archive}
 	s.audio, s.layers = track{history: &s.history, index: make([]position, firstAudioIndex)}, s.ranked[:0]
 	return s
 }
@@ -157,16 +158,29 @@ func (s *stream) tidy(now clock.Time) (holds bool) {
 		holds = holds || len(l.history.pages) > 0
 	}
 	if len(s.layers) == 0 || s.simulcast() {
-		s.history.forget(now.Add(-replayTime))
+		s.forget(nil, now.Add(-replayTime))
 	}
 	s.revision++
 	return holds || len(s.history.pages) > 0
 }
 
+// forget drops the pages in which nothing has arrived since t from the history of a layer, or the stream's own
+// if that is nil. They go to the archive if a mixer may still need them.
+func (s *stream) forget(l *layer, t clock.Time) {
+	h, needed := &s.history, s.ended || s.archive.overdue
+	if l != nil && l.simulcast() {
+		h, needed = l.history, needed && (l.stopped || s.layersFor(s.archive.wants[s.seat]).Has(l.id))
+	}
+	if needed {
+		s.archive.take(s, h.before(t))
+	}
+	h.forget(t)
+}
+
 func (s *stream) end() {
 	s.ended = true
-	s.history.clear()
+	s.forget(nil, never)
 	for _, l := range s.layers {
-		l.history.clear()
+		s.forget(l, never)
 	}
 }

@@ -14,7 +14,7 @@ const (
 	// exportEvery is how often a mixer gets a batch and every subscriber a tick.
 	// A mixer works 300 ms behind capture, and each batch costs it CPU.
 	exportEvery = 50 * time.Millisecond
-	// spareEvery is the same interval for a standby relay's backup copy of the audio. When we die it must
+	// spareEvery is the same interval for a standby relay's backup copy. When we die it must
 	// have all that was captured over 500 ms before, and retransmission may have taken half of that.
 	spareEvery = 200 * time.Millisecond
 
@@ -67,6 +67,11 @@ type subscription struct {
 	since   clock.Time // from when the next export must be decodable
 	ready   bool       // for its replay
 	ended   bool
+
+	// These are for a mixer, which has an epoch. Its replay goes no further than until, and has been sent up to reached.
+	epoch          uint64
+	until, reached clock.Time
+	archived       map[*archivedTrack]position
 }
 
 func newSubscriber(p pipe) *subscriber {
@@ -82,9 +87,9 @@ func (s *subscriber) say(m trunk.Message) {
 
 func (s *subscription) covers(st *stream) bool { return st.local || s.scope == trunk.Everything }
 
-func (s *subscription) follow(st *stream, from position) {
+func (s *subscription) follow(st *stream) {
 	if s.covers(st) {
-		s.cursors = append(s.cursors, cursor{stream: st, at: from})
+		s.cursors = append(s.cursors, cursor{stream: st})
 	}
 }
 
@@ -100,9 +105,18 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 		from.end(sub)
 	case sub == nil:
 	case r.Verb == trunk.Choose:
-		sub.wants = r.Wants
+		sub.want(r.Wants)
+	case r.Verb == trunk.Progress:
+		sub.stage.archive.hear(sub.epoch, r.Safe.Add(-c.lead))
+		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
 		sub.requestKeyframe(now, r.Source)
+	}
+}
+
+func (s *subscription) want(wants trunk.Wants) {
+	if s.wants = wants; s.epoch != 0 {
+		s.stage.archive.wants = wants
 	}
 }
 
@@ -125,17 +139,16 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, wants: r.Wants, asked: now, since: r.Since}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since, epoch: r.Epoch, until: never}
+	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > replayTime {
+		sub.until = 0
+		sub.advance(now, r.Since, s)
+	}
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
-			switch {
-			case !st.local && r.Scope == trunk.Local: // Its audio is replayed, since ours may be the last copy.
-				sub.cursors = append(sub.cursors, cursor{stream: st, at: st.history.seek(r.Since)})
-			case len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.keyed == 0 || st.captured() >= r.Since):
-				sub.follow(st, st.layers[0].replayFrom(r.Since))
-			default: // Its own history has only audio, or another stream had taken over by then.
-				sub.follow(st, st.history.seek(r.Since))
+			if sub.covers(st) || r.Scope == trunk.Local { // Ours may be the last copy of the other relay's streams.
+				sub.cursors = append(sub.cursors, sub.replayOf(seat, st, r.Since))
 			}
 		}
 	}
@@ -144,7 +157,22 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
 	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
-	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.AudioOnly
+	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.Backup
+}
+
+// replayOf returns the cursor with which the replay of one of a seat's streams begins.
+func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor {
+	if len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.keyed == 0 || st.captured() >= since) {
+		return cursor{stream: st, at: st.layers[0].replayFrom(since)}
+	}
+	// Its own history has only audio, or another stream had taken over by then.
+	c := cursor{stream: st, at: st.history.seek(since)}
+	for _, l := range st.layers {
+		if s.epoch != 0 && st.archive.find(trackID{st.speaker, l.source(), true, st.local}) != nil {
+			c.following = c.following.With(l.id) // It goes on from the archive, and may have no keyframe of its own.
+		}
+	}
+	return c
 }
 
 func (s *subscriber) end(sub *subscription) {
@@ -200,6 +228,12 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if sub.ended {
 			return true
 		}
+		if sub.stage.gone {
+			sub.until = never
+		}
+		if sub.reached == sub.until {
+			return false
+		}
 		if link := sub.stage.link; !sub.ready && sub.scope == trunk.Everything && link != nil {
 			// The link's packets reach us a step after it shows them as delivered.
 			sub.ready = link.UpTo() != 0 || now.Sub(min(sub.asked, c.nextTick(link))) > linkWait
@@ -214,7 +248,15 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if left <= 0 {
 			return false
 		}
+		if sub.epoch != 0 {
+			sub.exportArchive(s)
+		}
 		sub.export(now, s, true)
+		if sub.reached = sub.until; sub.until != never {
+			s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, UpTo: sub.until.Add(c.lead)})
+			return false
+		}
+		sub.archived = nil
 		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Loop: c.index})
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {

@@ -54,7 +54,10 @@ type Subscription struct {
 	client  *Client
 	request Request
 	deliver func(Run)
-	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended
+	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended, or waits for progress
+	resumes atomic.Int64
+	// progress is the last that was reported, if its Verb is set. client.mu guards it.
+	progress Request
 }
 
 // Connect returns a client for the relay whose mesh address is addr. It lasts
@@ -83,11 +86,17 @@ func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
 // a client's deliveries come from one goroutine. A Run points into the read
 // buffer, and is valid only during the call.
 func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Wants, deliver func(Run)) *Subscription {
+	return c.Mix(id, 0, scope, since, wants, deliver)
+}
+
+// Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
+// speakers sent before they went off the air, so the mixer must go by the positions of their exits.
+func (c *Client) Mix(id room.ID, epoch uint64, scope Scope, since clock.Time, wants Wants, deliver func(Run)) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastID++
 	s := &Subscription{client: c, deliver: deliver}
-	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since, Wants: wants}
+	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since, Epoch: epoch, Wants: wants}
 	c.subs[c.lastID] = s
 	c.send(s.request)
 	return s
@@ -109,6 +118,18 @@ func (s *Subscription) Heard() clock.Time { return s.client.Heard() }
 // Queued reports whether the first replay has yet to end, and the relay has not
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.loop.Load() == nil }
+
+// Resumes returns the time from which the relay last said that a replay from long ago goes on, or 0.
+func (s *Subscription) Resumes() clock.Time { return clock.Time(s.resumes.Load()) }
+
+// Progress tells the relay that the mixer's next part needs the packets since one time, and that no mixer will need those before safe.
+func (s *Subscription) Progress(since, safe clock.Time) {
+	c := s.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.progress = Request{Verb: Progress, ID: s.request.ID, Since: since, Safe: safe}
+	c.send(s.progress)
+}
 
 // RequestKeyframe asks the sender of a layer for a keyframe. The relay merges
 // and paces such requests, so ask again if none has come after a second.
@@ -158,7 +179,9 @@ func (c *Client) send(r Request) {
 func (c *Client) resume(s *Subscription) {
 	r := s.request
 	r.Since = max(r.Since, s.UpTo().Add(-overlap))
-	c.send(r)
+	if c.send(r); s.progress.Verb != 0 {
+		c.send(s.progress)
+	}
 }
 
 // session serves one connection until it fails.
@@ -273,10 +296,19 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		loop.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
 		s.loop.Store(loop)
 	case m.Kind == Unknown:
-		stopped := new(atomic.Int64)
-		stopped.Store(int64(s.UpTo()))
-		s.loop.Store(stopped)
+		s.standAt(s.UpTo())
+	case m.Kind == Reached:
+		s.standAt(m.UpTo)
+	case m.Kind == Resumes:
+		s.resumes.Store(int64(m.UpTo))
 	default:
 		s.deliver(m.Run)
 	}
+}
+
+// standAt makes UpTo a time that no tick moves.
+func (s *Subscription) standAt(t clock.Time) {
+	stopped := new(atomic.Int64)
+	stopped.Store(int64(t))
+	s.loop.Store(stopped)
 }

@@ -8,6 +8,9 @@
 // replay may repeat what an earlier connection, or the other relay, delivered.
 // Ticks say how far the relay has sent, which lets a subscriber tell a silent
 // room from its own lag.
+//
+// A mixer reports its progress. The relay keeps all that the mixer has not called
+// safe, and a replay from long ago runs only some seconds ahead of that progress.
 package trunk
 
 import (
@@ -154,18 +157,6 @@ func Shift(records []byte, by time.Duration) {
 	for b := records; len(b) >= RecordHeader; b = b[min(len(b), RecordHeader+int(le.Uint16(b))):] {
 		le.PutUint64(b[captureAt:], le.Uint64(b[captureAt:])+uint64(by))
 	}
-}
-
-// AppendAudio appends to b those of some whole records that are audio.
-func AppendAudio(b, records []byte) []byte {
-	for len(records) > 0 {
-		size := RecordHeader + int(le.Uint16(records))
-		if records[2]&flagVideo == 0 {
-			b = append(b, records[:size]...)
-		}
-		records = records[size:]
-	}
-	return b
 }
 
 // A Run is some packets of one stream.

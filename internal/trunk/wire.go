@@ -9,7 +9,7 @@ import (
 )
 
 // Protocol is the name under which a relay serves trunks on the mesh.
-const Protocol = "kiteline-trunk/3"
+const Protocol = "kiteline-trunk/4"
 
 // A Scope says which of a room's streams a subscription is for.
 type Scope uint8
@@ -22,8 +22,8 @@ const (
 	// Peer is Local for the other relay, whose speakers are waiting: packets are
 	// sent as they come, where a mixer gets them in larger and cheaper batches.
 	Peer
-	// AudioOnly is the audio of Local, in rare batches, for the standby to keep.
-	AudioOnly
+	// Backup is what the mixer gets of Local, in rare batches, for the standby to keep.
+	Backup
 )
 
 // A Verb is what a subscriber asks for.
@@ -31,10 +31,11 @@ type Verb uint8
 
 // The verbs, with the fields of Request that each one uses beside ID.
 const (
-	Subscribe   Verb = iota + 1 // Room, Scope, Since, Wants
+	Subscribe   Verb = iota + 1 // Room, Scope, Since, Wants, Epoch
 	Unsubscribe                 // none
 	Keyframe                    // Source
 	Choose                      // Wants
+	Progress                    // Since, Safe
 )
 
 // A Request goes from a subscriber to a relay.
@@ -43,18 +44,21 @@ type Request struct {
 	ID     uint32 // the subscriber's number for the subscription
 	Scope  Scope
 	Since  clock.Time
+	Safe   clock.Time // no mixer will need what was captured before
+	Epoch  uint64     // of a mixer's post; 0 from a relay
 	Source Source
 	Wants  Wants
 	Room   room.ID
 }
 
 // requestHeader is a request without the room's name, whose length ends it.
-const requestHeader = 24 + room.MaxSeats*wantSize
+const requestHeader = 40 + room.MaxSeats*wantSize
 
 // Append appends the request to b.
 func (r Request) Append(b []byte) []byte {
 	b = le.AppendUint32(append(b, byte(r.Verb), byte(r.Scope)), r.ID)
 	b = le.AppendUint64(b, uint64(r.Since))
+	b = le.AppendUint64(le.AppendUint64(b, uint64(r.Safe)), r.Epoch)
 	b = le.AppendUint64(b, uint64(r.Source.Stream))
 	b = r.Wants.append(append(b, byte(r.Source.Layer)))
 	return append(append(b, byte(len(r.Room))), r.Room...)
@@ -72,9 +76,10 @@ func ReadRequest(r io.Reader) (Request, error) {
 	}
 	req := Request{
 		Verb: Verb(h[0]), Scope: Scope(h[1]), ID: le.Uint32(h[2:]),
-		Since: clock.Time(le.Uint64(h[6:])), Source: Source{Stream(le.Uint64(h[14:])), Layer(h[22])}, Wants: readWants(h[23:]), Room: room.ID(name),
+		Since: clock.Time(le.Uint64(h[6:])), Safe: clock.Time(le.Uint64(h[14:])), Epoch: le.Uint64(h[22:]),
+		Source: Source{Stream(le.Uint64(h[30:])), Layer(h[38])}, Wants: readWants(h[39:]), Room: room.ID(name),
 	}
-	if req.Verb < Subscribe || req.Verb > Choose || req.Scope > AudioOnly {
+	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Backup {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil
@@ -94,6 +99,11 @@ const (
 	Unknown
 	// Tick says that all the packets that Loop had at time UpTo have been sent.
 	Tick
+	// Resumes says that a mixer's replay from long ago, for ID, goes on from UpTo: the relay has nothing between the
+	// mixer's progress and then. It opens such a replay, and comes again before each long gap.
+	Resumes
+	// Reached says that the replay for ID has had all that the relay had at time UpTo, and waits for Progress.
+	Reached
 )
 
 const (
@@ -132,7 +142,7 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.States {
 		kind |= statesBit
 	}
-	if m.Kind == Tick {
+	if m.Kind >= Tick {
 		value = uint64(m.UpTo)
 	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
@@ -154,7 +164,7 @@ func (m *Message) Read(b []byte) (int, error) {
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
 		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[messageHeader:size]}
-	case Tick:
+	case Tick, Resumes, Reached:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:
 	default:

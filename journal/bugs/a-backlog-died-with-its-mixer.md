@@ -16,8 +16,7 @@ have every successor mix 40 s again, and holds nothing of a speaker who has left
 A second tester of the feed found three faults in this. A full backlog that was adopted never drained, because the publisher asked to be woken before it knew that it had to. A mixer that had put off stopping left
 before control had heard of its copies, and so cost 1.5 s; it now stays for that long. And a restart of both holders threw the copies away, as a third mixer asked only once. That one now waits for them while it keeps the room's packets.
 
-**What is left.** Time with no mixer at all, as when one dies while control is down, is kept only as far as the relay can replay it: the last 3 to 4 s. Two ways to keep more were thought through, and not built: the relay could hold a room's
-packets until its mixer acknowledges them, or the holder of the copies could subscribe when they stop coming. [The loss of both mixers](a-backlog-was-lost-with-two-mixers.md) has its own file.
+**What is left.** Time with no mixer at all was [a bug of its own](a-time-with-no-mixer-was-lost.md). [The loss of both mixers](a-backlog-was-lost-with-two-mixers.md) has its own file.
 
 **Cost.** In an outage a mixer writes its feeds to its disk, and sends them to another. A takeover of a feed that is over 2 s behind waits up to 250 ms for a mixer that does not answer, or 2 s if it is over 3 s behind and that mixer is not down. With two mixers away, a feed that is over 4.5 s behind waits 5 s more.
 SIGTERM can take up to 40 s in an outage. Speed was not measured.

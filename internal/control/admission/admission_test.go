@@ -119,12 +119,12 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			limited.Cores, limited.Quota, limited.Cgroup = 1.5, 1.5, 7
 			w.Equip(limited, "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2")
 		}, 1.5 / (admission.SixOnRelay + admission.SixOnMixer)},
-		// A link of 1 Gbit/s can be booked for 100 MB/s. A room of six sends 36 streams of 43 kB/s, and its feed has 102 kB/s.
-		{"the relays' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1") }, 100e6 / (36 * 43e3)},
+		// A link of 1 Gbit/s can be booked for 100 MB/s. A room of six sends 42 streams of 43 kB/s, and its feed has 102 kB/s.
+		{"the relays' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1") }, 100e6 / (42 * 43e3)},
 		{"the mixers' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 100}, "mixer-0", "mixer-1", "mixer-2") }, 2 * 10e6 / (3 * 102e3)},
 		{"a link that a relay and a store share", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", LinkMbps: 1000}, "relay-0", "store-0")
-		}, 100e6 / (36*43e3 + 1.5*102e3)},
+		}, 100e6 / (42*43e3 + 1.5*102e3)},
 		{"an edge's link, with its viewers", Config{}, 2, func(w *World) {
 			w.Start(ledger.Edge, 0, "z0")
 			w.Equip(machine.Resources{LinkMbps: 100}, "edge-0")

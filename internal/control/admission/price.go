@@ -67,7 +67,7 @@ var (
 )
 
 // price returns what a room uses with that many speakers. A relay sends each speaker to every other
-// speaker and to the mixer. The edges send at least one copy of the feed, as they do to a CDN.
+// speaker, to the mixer and to the standby. The edges send at least one copy of the feed, as they do to a CDN.
 func price(p *room.Placement, speakers int) (u usage) {
 	t, n := standardTariff, int64(speakers)
 	pairs := n * (n - 1)
@@ -78,7 +78,7 @@ func price(p *room.Placement, speakers int) (u usage) {
 	case p.Profile == feed.Thin:
 		t = thinTariff
 	}
-	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*pairs, t.stream*(pairs+n)
+	u[relayCPU], u[relayBytes] = t.receive*n+t.forward*pairs, t.stream*(pairs+2*n)
 	if p.Engine != room.Real {
 		u[syntheticCPU] = u[relayCPU]
 	}

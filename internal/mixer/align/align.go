@@ -121,6 +121,17 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 	}
 }
 
+// Backdate is for time that no mixer followed, in which we cannot tell when a spell began. Each then takes all of its
+// own streams from a time on. A relay lets nothing into those that may have been captured before the join or the unmute.
+func (a *Aligner) Backdate(to clock.Time) {
+	for i := range a.spells {
+		a.spells[i].from = min(a.spells[i].from, to)
+	}
+	for i := range a.ended {
+		a.ended[i].from = min(a.ended[i].from, to)
+	}
+}
+
 // Lingers reports whether the part that ends at a time holds anyone who has since gone off the air.
 func (a *Aligner) Lingers(end clock.Time) bool {
 	return slices.ContainsFunc(a.ended, func(e endedSpell) bool { return end <= e.until })

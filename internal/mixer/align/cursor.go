@@ -194,6 +194,11 @@ func (a *Aligner) Rewind(cursors []byte) {
 // cursors keep their places: it may be only our own clock that was wrong.
 func (a *Aligner) Jump() {
 	a.ended = nil
+	a.Skip()
+}
+
+// Skip is a jump to a time in the past, in which those who have since gone off the air may still be on it.
+func (a *Aligner) Skip() {
 	for i := range a.cursors {
 		a.cursors[i].audioEnd = 0
 	}

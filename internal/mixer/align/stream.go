@@ -31,7 +31,11 @@ type inbox struct {
 
 // add keeps p unless it is a duplicate, and returns how many packets made way. The last part was composed for a time.
 func (in *inbox) add(p *trunk.Packet, composed clock.Time) (dropped int) {
-	behind := min(p.Capture.Sub(composed), feed.MaxBacklog)
+	newest := p.Capture
+	if len(in.packets) > 0 {
+		newest = max(newest, in.packets[len(in.packets)-1].Capture) // A replay may come after what followed it.
+	}
+	behind := min(newest.Sub(composed), feed.MaxBacklog)
 	if len(in.packets) >= maxWaiting*(1+int(max(0, behind)/waitingTime)) {
 		dropped = len(in.packets) / 2
 		in.drop(dropped)

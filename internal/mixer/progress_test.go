@@ -1,0 +1,99 @@
+package mixer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// takeOverLate has a successor catch up by a replay in steps, from a relay whose oldest packet is from a time. It returns the feed.
+func (s *show) takeOverLate(oldest clock.Time) string {
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.refuse()
+	s.room.Replay(oldest)
+	var lines []string
+	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
+		for ; len(s.history) > 0; s.history = s.history[1:] {
+			var p trunk.Packet
+			if p.Read(s.history[0].Records); p.Capture > due {
+				break
+			} else if p.Capture >= oldest {
+				s.room.Receive(s.history[0])
+			}
+		}
+		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+		lines = append(lines, s.commit()...)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func expectPictures(t *testing.T, got, pattern string, from, to int) {
+	t.Helper()
+	for picture := from; picture < to; picture++ {
+		if want := fmt.Sprintf(pattern, picture); !strings.Contains(got, want) {
+			t.Fatalf("the feed lacks %s:\n%s", want, got)
+		}
+	}
+}
+
+func TestASuccessorMixesAllThatTheRelayHasKept(t *testing.T) {
+	s := started(t)
+	s.wait(3 * time.Minute)
+	expectPictures(t, s.takeOverLate(opening), "[%d %[1]d]", 4, 900)
+	if skipped := s.catchUp(); skipped != 0 || s.room.Replaying() {
+		t.Errorf("the recording leaves out %v, or the room has not caught up", skipped)
+	}
+}
+
+func TestASuccessorSkipsOnlyWhatTheRelayHasNotKept(t *testing.T) {
+	s := started(t)
+	s.wait(time.Minute)
+	s.change(room.End, 0)
+	s.wait(10 * time.Second)
+	got := s.takeOverLate(opening.Add(29900 * time.Millisecond))
+	expectPictures(t, got, "[%d %[1]d]", 150, 300)
+	if len(s.head.Anchors) != 2 || !s.head.Ended || strings.Contains(got, "[306") {
+		t.Errorf("the feed has %d anchors, or does not end at picture 305:\n%s", len(s.head.Anchors), got)
+	}
+}
+
+func TestASuccessorFollowsTheSeatsOfATimeWithNoMixer(t *testing.T) {
+	s := started(t)
+	s.wait(10 * time.Second)
+	s.change(room.Mute, 2)
+	s.wait(4 * time.Second) // The guest's relay has not heard of the mute, and goes on.
+	s.change(room.Unmute, 2)
+	s.cameras[1].RequestKeyframe()
+	s.wait(10 * time.Second)
+	s.change(room.Kick, 2)
+	s.wait(10 * time.Second)
+	got := s.takeOverLate(opening)
+	expectPictures(t, got, "[%d %[1]d]", 4, 52)
+	expectPictures(t, got, "[%d]", 56, 76)
+	expectPictures(t, got, "[%d %[1]d]", 76, 122)
+	expectPictures(t, got, "[%d]", 126, 170)
+}
+
+func TestPartsAreSafeOnlyOnceAnotherMixerHasHadTimeToCopyThem(t *testing.T) {
+	var c copyMark
+	for i, step := range []struct {
+		after     time.Duration
+		cut, want clock.Time
+		held      bool
+	}{
+		{0, 10, 0, true}, {copyTime / 2, 20, 0, true}, {copyTime, 30, 10, true}, {2 * copyTime, 40, 30, true},
+		{2 * copyTime, 25, 25, true}, {3 * copyTime, 50, 25, true}, {4 * copyTime, 60, 0, false}, {5 * copyTime, 70, 0, true},
+	} {
+		if got := c.advance(opening.Add(step.after), step.cut, step.held); got != step.want {
+			t.Errorf("step %d: copied up to %d, want %d", i, got, step.want)
+		}
+	}
+}

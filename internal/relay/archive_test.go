@@ -1,0 +1,269 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// mixer subscribes as the mixer of an epoch does.
+func (r *testRelay) mixer(epoch uint64, since clock.Time) *tap {
+	return r.subscribe(trunk.Request{Epoch: epoch}, since.Add(-captureError))
+}
+
+func (t *tap) progress(since, safe clock.Time) {
+	lead := t.relay.core.lead
+	t.ask(trunk.Request{Verb: trunk.Progress, Since: since.Add(lead), Safe: safe.Add(lead)})
+}
+
+// catchUp follows a replay to its end, as a mixer that takes all that it is sent.
+func (t *tap) catchUp() {
+	c := t.relay.cell
+	for c.run(20 * ms); !t.current; c.run(20 * ms) {
+		t.progress(t.reached, t.reached.Add(-time.Second))
+	}
+}
+
+// missed counts the frames of a guest's, from a span, of which the tap lacks a packet.
+func (t *tap) missed(g *guest, video bool, since, until clock.Time) (n int) {
+	parts, whole := map[frameID]uint8{}, map[frameID]bool{}
+	for _, p := range t.got {
+		id := frameID{p.Speaker, p.Video, p.Frame}
+		parts[id] |= 1 << p.Part
+		whole[id] = parts[id] == 1<<p.Parts-1
+	}
+	for id, captured := range g.captured {
+		if id.video == video && captured >= since && captured < until && !whole[id] {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *tap) expectAll(since, until clock.Time, guests ...*guest) {
+	c := t.relay.cell
+	c.Helper()
+	for _, g := range guests {
+		if audio, video := t.missed(g, false, since, until), t.missed(g, true, since, until); audio+video > 0 {
+			c.Errorf("the replay lacks %d audio and %d video frames of speaker %d", audio, video, g.id)
+		}
+	}
+}
+
+// withArchives returns a room of three on relays that have so much memory for archives.
+func withArchives(t *testing.T, bytes int64) (*cell, []*guest) {
+	c, guests := start(t, clean, clean, clean)
+	for _, r := range c.relays {
+		r.core.archives.bytes = bytes
+	}
+	return c, guests
+}
+
+func (r *testRelay) archivedBytes() (bytes int64) {
+	for _, t := range r.core.stages[0].archive.tracks {
+		bytes += int64(len(t.pages)) * pageSize
+	}
+	return bytes
+}
+
+// A mixer that dies with the primary has committed all but the last second or so.
+func TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary(t *testing.T) {
+	for phase := range time.Duration(8) {
+		c, guests := withArchives(t, 1<<30)
+		mixer := c.relays[standby].mixer(1, c.now)
+		for range 20 + phase {
+			mixer.progress(c.now, c.now.Add(-1200*ms))
+			c.run(270 * ms)
+		}
+		died := c.now
+		c.relays[primary].dead = true
+		c.run(time.Second)
+		since, until := died.Add(-1200*ms), died.Add(-500*ms)
+		successor := c.relays[standby].mixer(2, since)
+		c.run(100 * ms)
+		for _, g := range guests {
+			keyed := since
+			for id, captured := range g.captured {
+				if id.video && id.number%g.keyEvery == 0 && captured <= since && since.Sub(captured) < 2*time.Second {
+					keyed = captured
+				}
+			}
+			if audio, video := successor.missed(g, false, since, until), successor.missed(g, true, keyed, until); audio+video > 0 {
+				t.Errorf("the replay lacks %d audio frames of speaker %d, and %d video frames since their keyframe", audio, g.id, video)
+			}
+		}
+	}
+}
+
+func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
+	c, guests := withArchives(t, 1<<30)
+	since := c.now
+	c.run(30 * time.Second)
+	until := c.now.Add(-500 * ms)
+	for _, r := range c.relays {
+		mixer := r.mixer(1, since)
+		c.run(time.Second)
+		if last := mixer.got[len(mixer.got)-1]; mixer.current || mixer.resumes > since || last.Captured.Sub(since) > 2*lookahead {
+			t.Errorf("the replay skips %v, and has run %v ahead of its mixer", mixer.resumes.Sub(since), last.Captured.Sub(since))
+		}
+		mixer.expectAll(since, mixer.reached.Add(-100*ms), guests...)
+		mixer.catchUp()
+		mixer.expectAll(since, until, guests...)
+	}
+}
+
+func TestAnArchiveHoldsNothingThatIsSafe(t *testing.T) {
+	c, _ := withArchives(t, 1<<30)
+	c.run(20 * time.Second)
+	r := c.relays[primary]
+	mixer := r.mixer(1, c.now)
+	for range 12 {
+		mixer.progress(c.now, c.now.Add(-2*time.Second))
+		c.run(time.Second)
+	}
+	if bytes, rooms := r.archivedBytes(), r.core.archives.rooms.Load(); bytes > 0 || rooms > 0 {
+		t.Errorf("it holds %d bytes, and %d rooms share the budget", bytes, rooms)
+	}
+}
+
+func TestADeposedMixerReleasesNothing(t *testing.T) {
+	c, guests := withArchives(t, 1<<30)
+	r, since := c.relays[primary], c.now
+	deposed := r.mixer(1, since)
+	r.mixer(2, since).progress(since, since)
+	for range 12 {
+		deposed.progress(c.now, c.now)
+		c.run(time.Second)
+	}
+	successor := r.mixer(3, since)
+	successor.catchUp()
+	successor.expectAll(since, c.now.Add(-500*ms), guests...)
+}
+
+func TestAFullArchiveGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
+	const budget = 2 << 20
+	for length, audioKept := range map[time.Duration]time.Duration{40 * time.Second: 40 * time.Second, 2 * time.Minute: 45 * time.Second} {
+		c, guests := withArchives(t, budget)
+		r, since := c.relays[primary], c.now
+		c.run(length)
+		if bytes := r.archivedBytes(); bytes > budget*5/4 {
+			t.Errorf("after %v the archive holds %d bytes", length, bytes)
+		}
+		until := c.now.Add(-500 * ms)
+		mixer := r.mixer(1, since)
+		mixer.catchUp()
+		mixer.expectAll(until.Add(-replayTime), until, guests...)
+		if missed := mixer.missed(guests[0], false, until.Add(500*ms-audioKept), until); missed > 0 {
+			t.Errorf("after %v the replay lacks %d audio frames of the last %v", length, missed, audioKept)
+		}
+		if missed := mixer.missed(guests[0], false, mixer.resumes.Add(2*time.Second), until); missed > 0 {
+			t.Errorf("after %v the replay lacks %d audio frames since where it began", length, missed)
+		}
+	}
+}
+
+func TestAnArchiveOutlastsAnyTimeWithoutAMixer(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	c, guests := withArchives(t, 1<<20)
+	since := c.now
+	c.run(time.Minute)
+	mixer := c.relays[primary].mixer(1, since)
+	mixer.catchUp()
+	if missed := mixer.missed(guests[0], false, since, c.now.Add(-500*ms)); missed > 0 {
+		bug.Errorf("the replay lacks %d audio frames", missed)
+	}
+}
+
+func TestAReplaySkipsALongTimeInWhichNobodyWasOnAir(t *testing.T) {
+	c, guests := withArchives(t, 1<<30)
+	since := c.now
+	c.run(10 * time.Second)
+	muted := c.now
+	for _, op := range []room.Op{room.Mute, room.Unmute} {
+		for _, g := range guests {
+			c.change(op, g.id)
+		}
+		c.run(30 * time.Second)
+	}
+	unmuted := c.now.Add(-30 * time.Second)
+	mixer := c.relays[primary].mixer(1, since)
+	c.run(20 * ms)
+	for at := since; at < muted.Add(time.Second); at = at.Add(time.Second) {
+		if mixer.resumes > since {
+			t.Fatalf("the mixer is told to skip %v before the mutes", muted.Sub(at))
+		}
+		mixer.progress(at, at)
+		c.run(20 * ms)
+	}
+	if mixer.resumes.Sub(unmuted).Abs() > 200*ms {
+		t.Errorf("the replay goes on %v after the unmutes", mixer.resumes.Sub(unmuted))
+	}
+	mixer.catchUp()
+	mixer.expectAll(since, muted.Add(-100*ms), guests...)
+	mixer.expectAll(unmuted.Add(200*ms), c.now.Add(-500*ms), guests...)
+}
+
+func TestOnlyAMixerIsReplayedWhatWasSaidBeforeAKick(t *testing.T) {
+	c, guests := withArchives(t, 1<<30)
+	r, since, kicked := c.relays[primary], c.now.Add(-time.Second), c.now
+	c.change(room.Kick, guests[1].id)
+	c.run(10 * time.Second)
+	mixer, peer := r.mixer(1, since), r.tap(trunk.Peer, since)
+	mixer.catchUp()
+	mixer.expectAll(since, kicked.Add(-100*ms), guests[1])
+	for _, p := range mixer.got {
+		if p.Speaker == guests[1].id && p.Captured > kicked {
+			t.Fatalf("the mixer got %+v, from after the kick", p)
+		}
+	}
+	for _, p := range peer.got {
+		if p.Speaker == guests[1].id {
+			t.Fatalf("the other relay got %+v", p)
+		}
+	}
+}
+
+// With no mixer, nobody asks a browser for keyframes.
+func TestAnArchiveKeepsTheChainsOfTheMixersLayers(t *testing.T) {
+	c := newRealCell(newCell(t))
+	cam := c.joinWithCamera(clean, low, middle, high)
+	for _, r := range c.relays {
+		r.core.archives.bytes = 1 << 30
+	}
+	c.run(3 * time.Second)
+	first := c.relays[primary].subscribe(trunk.Request{Epoch: 1, Wants: tileFor(middle)}, c.now)
+	c.run(3 * time.Second)
+	since := c.now
+	first.progress(since, since)
+	first.Close()
+	cam.keyEvery = 0
+	c.run(20 * time.Second)
+	until := c.now.Add(-500 * ms)
+
+	got := new(tile)
+	successor := c.relays[primary].subscribe(trunk.Request{Epoch: 2, Wants: tileFor(middle)}, since)
+	seen := map[mark]bool{}
+	successor.deliver = func(run trunk.Run) {
+		for p := range run.Packets() {
+			if p.Video && !seen[readMark(p.Payload)] {
+				seen[readMark(p.Payload)], got.packets = true, append(got.packets, readMark(p.Payload))
+			}
+		}
+	}
+	successor.catchUp()
+	for _, e := range []encoding{low, middle} {
+		last := since
+		for _, m := range got.decodable(e) {
+			if m.Captured.Sub(last) < 100*ms {
+				last = max(last, m.Captured)
+			}
+		}
+		if last < until {
+			t.Errorf("layer %s can be decoded for only %v", e.rid, last.Sub(since))
+		}
+	}
+}
