@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -12,6 +14,10 @@ const (
 	maxAudioGap = 50
 	// audioLeadIn is how many packets a slot's first may have overtaken.
 	audioLeadIn = 3
+	// maxTail is the most packets that a stream's end may lack at a move, for a slot to keep their numbers free.
+	// A longer gap is more likely a pause in speech. usualPacket is a packet's length where the stream does not show it.
+	maxTail     = 4
+	usualPacket = 20 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
 	sentAudioSize = 64
 
@@ -25,13 +31,20 @@ const (
 // It adds a fixed offset to the sequence numbers of each source.
 type audioSlot struct {
 	numbering
+	audioSource
+	codec rtc.Codec
+	// former is the source before the speaker's move, or nil. It has the numbers below first, as its last packets may yet be repaired.
+	former *audioSource
+	// sent is nil unless the listener has RED or transport-cc. Without those, a packet follows from its source alone.
+	sent *[sentAudioSize]sentAudio
+}
+
+// An audioSource is a stream as one slot numbers it.
+type audioSource struct {
 	from       *stream
-	codec      rtc.Codec
 	first      rtc.Seq // the first sequence number of this source
 	seqOffset  int64
 	timeOffset uint32
-	// sent is nil unless the listener has RED or transport-cc. Without those, a packet follows from its source alone.
-	sent *[sentAudioSize]sentAudio
 }
 
 type sentAudio struct {
@@ -43,7 +56,12 @@ type sentAudio struct {
 func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
 	onRoomClock := uint32(p.Codec().Ticks(p.Capture))
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
-		s.from, s.codec, s.first = from, p.Codec(), s.newest+1
+		var tail rtc.Seq
+		if s.former = nil; s.from != nil && s.from != from && !s.from.ended && s.from.speaker == from.speaker {
+			former := s.audioSource
+			s.former, tail = &former, s.missingTail(p)
+		}
+		s.from, s.codec, s.first = from, p.Codec(), s.newest+1+tail
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
 		// Before a slot's first packet, sequence numbers can be kept free without making a gap.
 		if s.newest == 0 && !from.audio.get(p.Seq-1, &trunk.Packet{}) {
@@ -58,13 +76,60 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	return h, h.Seq >= s.first
 }
 
-func (s *audioSlot) header(p *trunk.Packet) rtc.Header {
+// missingTail returns how many packets were captured between the slot's newest and p, which opens the speaker's
+// stream after a move. The timestamps leave that time open in any case, so the free numbers conceal nothing more.
+func (s *audioSlot) missingTail(p *trunk.Packet) rtc.Seq {
+	var last, before trunk.Packet
+	if !s.get(s.newest, &last) {
+		return 0
+	}
+	gap, length := p.Capture.Sub(last.Capture), usualPacket
+	if p.Sender != 0 && last.Sender != 0 {
+		gap = p.Sender.Sub(last.Sender)
+	}
+	if s.get(s.newest-1, &before) {
+		length = max(audioFrameCost, time.Duration(last.Time-before.Time)*time.Second/time.Duration(last.AudioRate()))
+	}
+	if n := gap.Round(length)/length - 1; n > 0 && n <= maxTail {
+		return rtc.Seq(n)
+	}
+	return 0
+}
+
+// forwardLate returns the header for a packet of a stream that its speaker has left, if the slot has a number for it.
+func (s *audioSlot) forwardLate(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
+	if s.former == nil || s.former.from != from {
+		return rtc.Header{}, false
+	}
+	h := s.former.header(p)
+	if s.sourceOf(h.Seq) != s.former {
+		return h, false
+	}
+	s.note(now, h.Seq, p)
+	return h, true
+}
+
+// sourceOf returns the source that has a sequence number, or nil. That never changes to another.
+func (s *audioSlot) sourceOf(seq rtc.Seq) *audioSource {
+	switch {
+	case s.from == nil || seq > s.newest:
+		return nil
+	case seq >= s.first:
+		return &s.audioSource
+	case s.former != nil && seq >= s.former.first:
+		return s.former
+	}
+	return nil
+}
+
+func (s *audioSource) header(p *trunk.Packet) rtc.Header {
 	return rtc.Header{Seq: rtc.Seq(p.Seq + s.seqOffset), Time: uint32(p.Time) + s.timeOffset, CSRC: uint32(s.from.speaker), Marker: p.Marker}
 }
 
-// get sets p to the packet with a sequence number, if it is of the present source and still held.
+// get sets p to the packet with a sequence number, if it is still held.
 func (s *audioSlot) get(seq rtc.Seq, p *trunk.Packet) bool {
-	return s.from != nil && seq >= s.first && seq <= s.newest && s.from.audio.get(int64(seq)-s.seqOffset, p)
+	source := s.sourceOf(seq)
+	return source != nil && source.from.audio.get(int64(seq)-source.seqOffset, p)
 }
 
 // again finds a packet that the listener has NACKed, and how it was first sent.
@@ -73,11 +138,11 @@ func (s *audioSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, first wir
 	if !s.get(seq, p) {
 		return h, first, false
 	}
-	if s.sent == nil {
-		return s.header(p), first, true
+	if h = s.sourceOf(seq).header(p); s.sent == nil {
+		return h, first, true
 	}
 	sent := s.sent[seq%sentAudioSize]
-	return s.header(p), sent.wireRecord, sent.seq == uint32(seq)
+	return h, sent.wireRecord, sent.seq == uint32(seq)
 }
 
 // holds reports whether a packet could be retransmitted.
@@ -115,7 +180,11 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		if _, ok := c.formats.SlotType(p.Codec()); !ok {
 			continue
 		}
-		h, ok := d.audios[slot].forward(now, audio.from, &p)
+		forward := (*audioSlot).forward
+		if audio.late {
+			forward = (*audioSlot).forwardLate
+		}
+		h, ok := forward(&d.audios[slot], now, audio.from, &p)
 		if !ok {
 			continue
 		}
@@ -146,7 +215,7 @@ func (c *conn) addRED(next *outgoing, slot int, p *trunk.Packet, depth uint8) ui
 	s, out := &c.downlink.audios[slot], &c.core().outbox
 	blocks := make([]rtc.REDBlock, 0, maxREDDepth)
 	var earlier trunk.Packet
-	for len(blocks) < int(depth) && s.get(next.header.Seq-1-rtc.Seq(len(blocks)), &earlier) {
+	for seq := next.header.Seq - 1; len(blocks) < int(depth) && s.sourceOf(seq) == s.sourceOf(next.header.Seq) && s.get(seq, &earlier); seq-- {
 		blocks = append(blocks, rtc.REDBlock{Payload: earlier.Payload, Age: uint32(p.Time - earlier.Time)})
 	}
 	if len(blocks) > 0 {

@@ -106,7 +106,7 @@ func (d *downlink) stop() {
 	}
 	d.ticked = 0
 	for slot := range room.Slots {
-		d.audios[slot].from, d.videos[slot].from = nil, nil
+		d.audios[slot].from, d.audios[slot].former, d.videos[slot].from = nil, nil, nil
 	}
 }
 

@@ -214,7 +214,6 @@ func TestNACKsDoNotWaitForRareFeedback(t *testing.T) {
 }
 
 func TestAPacketThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
-	bug := knownbug.Expect(t, "A last packet of speech may not reach the other speakers")
 	c, guests := start(t, clean, clean)
 	g := guests[1]
 	last := frameID{g.id, false, g.frames[rtc.Audio]}
@@ -224,7 +223,48 @@ func TestAPacketThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
 	g.up.loss = 0
 	g.move(standby)
 	if c.run(time.Second); guests[0].whole[last] == 0 {
-		bug.Errorf("the last packet before a move was never heard")
+		t.Errorf("the last packet before a move was never heard")
+	}
+}
+
+// loseBeforeAMove has a speaker lose some of their last audio packets before a move. It returns the listener, and the share of the audio that they heard in time.
+func loseBeforeAMove(t *testing.T, lost ...bool) (*guest, float64) {
+	c, guests := start(t, clean, clean)
+	g, since := guests[1], c.now
+	for _, lose := range lost {
+		if g.up.loss = 0; lose {
+			g.up.loss = 1
+		}
+		for next := g.frames[rtc.Audio]; g.frames[rtc.Audio] == next; {
+			c.run(ms)
+		}
+	}
+	g.up.loss = 0
+	g.move(standby)
+	c.run(time.Second)
+	return guests[0], guests[0].share(g, false, since, c.now.Add(-400*ms), 400*ms)
+}
+
+func TestABurstThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech that is lost just before a move may not reach the other speakers")
+	if _, share := loseBeforeAMove(t, slices.Repeat([]bool{true}, maxTail+1)...); share != 1 {
+		bug.Errorf("%.0f%% of the audio was heard in time", 100*share)
+	}
+}
+
+func TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets(t *testing.T) {
+	for _, lost := range [][]bool{{}, {true, true}, {true, false}, {true, false, true}} {
+		listener, share := loseBeforeAMove(t, lost...)
+		if share != 1 {
+			t.Errorf("with %v lost, %.0f%% of the audio was heard in time", lost, 100*share)
+		}
+		got := listener.active.got[rtc.Audio]
+		slices.SortFunc(got, func(a, b rtc.Packet) int { return int(a.Seq - b.Seq) })
+		for i, p := range got[1:] {
+			if p.Seq != got[i].Seq+1 || readStamp(p.Payload).Frame <= readStamp(got[i].Payload).Frame {
+				t.Errorf("with %v lost, packet %d follows %d", lost, p.Seq, got[i].Seq)
+			}
+		}
 	}
 }
 

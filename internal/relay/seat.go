@@ -41,6 +41,7 @@ type audio struct {
 	from  *stream
 	seq   int64
 	level uint8
+	late  bool // its speaker has moved on to another stream
 }
 
 // onAir reports whether something that was captured no earlier than a time is sure to be from after the seat's
@@ -59,10 +60,10 @@ func (s *seat) accept(now clock.Time, from *stream, p *trunk.Packet, replay bool
 	if p.Capture > s.audioAt {
 		s.audio, s.audioAt = from, p.Capture
 	}
-	if s.audio != from || replay && now.Sub(p.Capture) > replayedAudio {
+	if replay && now.Sub(p.Capture) > replayedAudio {
 		return false
 	}
-	s.audios = append(s.audios, audio{from, p.Seq, p.Level})
+	s.audios = append(s.audios, audio{from, p.Seq, p.Level, s.audio != from})
 	return true
 }
 
