@@ -134,5 +134,6 @@ func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.
 	others[0].awaitUnready("has gone backward")
 
 	etcd.restartOn(own)
+	c.vouch(c.flags...)
 	s.audit("the restore was undone")
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -209,6 +208,7 @@ func TestARestoredLedgerIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	t.Log("On the real disks the cell starts, with one store down.")
 	killNodes(stores[2])
 	coldStartOn(controls, own...)
+	s.vouch()
 	s.audit("the restore was undone")
 }
 
@@ -255,7 +255,6 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick(t *testing.T) {
 //
 //e2e:cores 3
 func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *testing.T) {
-	bug := knownbug.Expect(t, "A restore of the control disks can undo a change that was made while the stores were down")
 	c := startManualCell(t)
 	id, others := c.openShow(3), c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)
 	killNodes(c.ofRole(ledger.Store)...)
@@ -264,8 +263,36 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *te
 	startNodes(append(others, c.ofRole(ledger.Store)...)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)
 	if c.showsInvited(id, 2, 30*time.Second) {
-		bug.Errorf("the API shows the speaker as invited, after their kick was acknowledged")
+		t.Errorf("the API shows the speaker as invited, after their kick was acknowledged")
 	}
+	c.node("control-0").awaitUnready("kiteline recover --vouch")
+	c.mustRecover()
+}
+
+// vouch tells a cell whose stand-ins have lost their folders that its control disks are the latest.
+func (c *manualCell) vouch(flags ...string) {
+	c.t.Helper()
+	must(runRecover(c.t, append([]string{"--vouch", "--secret-file", c.secretFile(), "--join", strings.Join(c.join, ",")}, flags...)...))
+}
+
+// The nodes that stood in for the stores keep their folders, and start last.
+//
+//e2e:cores 3
+func TestARollbackInAnOutageOfTheStoresWaitsForTheirStandIns(t *testing.T) {
+	c := startManualCell(t)
+	id, controls := c.openShow(3), c.ofRole(ledger.Control)
+	killNodes(c.ofRole(ledger.Store)...)
+	copies := c.snapshotAndKick(id, c.node("mixer-0"))
+	startNodes(c.ofRole(ledger.Store)...)
+	own := coldStartOn(controls, copies...)
+	c.wantKickHeld(id, 2)
+	controls[0].awaitUnready("waits for edge-0, mixer-0, relay-0")
+	startNodes(c.node("mixer-0"), c.node("relay-0"))
+	controls[0].awaitUnready("has gone backward")
+
+	t.Log("On the real disks the cell starts, with one stand-in down.")
+	coldStartOn(controls, own...)
+	awaitReady(c.ofRole(ledger.Control, ledger.Store, ledger.Mixer, ledger.Relay)...)
 }
 
 // A snapshot of the control disks is a moment older than a part's commit, and the cell then loses power.
@@ -298,6 +325,7 @@ func (c *manualCell) rollBackAPart() {
 
 	startNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)
+	c.vouch()
 	var served []byte
 	if within(15*time.Second, func() (ok bool) { served, ok = tryDownload(next); return ok }) && !bytes.Equal(served, announced) {
 		t.Errorf("%s is served with other bytes", hint[1])

@@ -29,7 +29,7 @@ type queue struct {
 	tickets chan ticket
 	metrics *metrics
 	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
-	awaitWitnesses func(context.Context)
+	awaitWitnesses func(context.Context) error
 	// notify returns nil once a request that has succeeded is in force.
 	notify func(context.Context, *Request) *api.Error
 }
@@ -41,7 +41,7 @@ type ticket struct {
 }
 
 func newQueue(m *metrics) *queue {
-	return &queue{make(chan ticket, queueLength), m, func(context.Context) {}, func(context.Context, *Request) *api.Error { return nil }}
+	return &queue{make(chan ticket, queueLength), m, func(context.Context) error { return nil }, func(context.Context, *Request) *api.Error { return nil }}
 }
 
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
@@ -58,8 +58,11 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	select {
 	case <-t.done:
 		if r.Refusal == nil {
-			q.awaitWitnesses(ctx)
-			r.Refusal = q.notify(ctx, r)
+			witnessed := make(chan error, 1) // A kick must reach the room's nodes though no witness answers.
+			go func() { witnessed <- q.awaitWitnesses(ctx) }()
+			if r.Refusal = q.notify(ctx, r); r.Refusal == nil && <-witnessed != nil {
+				r.Refusal = refuse(api.Unavailable, "the change was made, but neither the stores nor their stand-ins have confirmed it; ask again with the same %s", api.KeyHeader)
+			}
 		}
 		q.metrics.answered(r.Refusal)
 		return r.Refusal

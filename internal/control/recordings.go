@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -105,8 +106,7 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 		err = s.deleter.Delete(ctx, in.Room)
 	}
 	if deleted := time.Now(); err == nil && status != catalog.Unknown {
-		s.queue.awaitWitnesses(ctx)
-		err = ledger.AwaitLeases(ctx, deleted)
+		err = cmp.Or(s.queue.awaitWitnesses(ctx), ledger.AwaitLeases(ctx, deleted))
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }

@@ -41,6 +41,7 @@ import "fmt"
 //	   - a filter of the keys that a room's viewers have used, and accounts for each side, with totals. Only the viewers' answers are dropped.
 //	   - a relay's ICE checks to its speakers, the client of a change, and the hang-up in place of an offer.
 //	   - the fourth protocol of trunks: a mixer's progress, replays in steps, and the standby's copy of the video.
+//	   - the ledger's list of the stores' stand-ins.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 
 // A node's own stamp proves nothing if its folder is new, was restored together with the ledger,
 // or was last saved before the backup. So a ledger that may be new or restored is in doubt, and
-// the fence keeps every node out of it, until the stores have vouched for it.
+// the fence keeps every node out of it, until the stores and their stand-ins have vouched for it.
 //
 // Each node that meets the doubt checks its stamp, and leaves a voucher or an objection in the
 // ledger. A control node weighs them, and lifts the doubt. No node saves a mark of a ledger that is
@@ -114,6 +115,7 @@ type hearing struct {
 	doubt      Entry
 	hasRooms   bool
 	nodes      []Node
+	standIns   StandIns
 	vouchers   map[string]voucher
 	objections map[string]objection
 }
@@ -121,17 +123,18 @@ type hearing struct {
 func readHearing(ctx context.Context, kv KV) (h hearing, _ error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{
 		Get(doubtKey), Get(catalogKey), GetRange(HeadsPrefix, PrefixEnd(HeadsPrefix), 1),
-		GetPrefix(NodesPrefix), GetPrefix(vouchersPrefix), GetPrefix(objectionsPrefix),
+		GetPrefix(NodesPrefix), GetPrefix(vouchersPrefix), GetPrefix(objectionsPrefix), Get(standInsKey),
 	}})
 	if err != nil {
 		return h, fmt.Errorf("read who vouches for the ledger: %w", err)
 	}
 	h.rev, h.doubt, h.hasRooms = res.Rev, res.Ops[0].Entry(), len(res.Ops[1].Entries)+len(res.Ops[2].Entries) > 0
-	var errs [3]error
+	var errs [4]error
 	var nodes map[string]Node
 	nodes, errs[0] = decodeAll[Node](NodesPrefix, res.Ops[3].Entries)
 	h.vouchers, errs[1] = decodeAll[voucher](vouchersPrefix, res.Ops[4].Entries)
 	h.objections, errs[2] = decodeAll[objection](objectionsPrefix, res.Ops[5].Entries)
+	h.standIns, errs[3] = Decode[StandIns](res.Ops[6].Entry())
 	h.nodes = slices.SortedFunc(maps.Values(nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
 	return h, errors.Join(errs[:]...)
 }
@@ -241,11 +244,12 @@ func (w *witness) testify(ctx context.Context, kv KV, stamp Stamp) (inspection, 
 
 func (w *witness) vouch(ctx context.Context, kv KV, found inspection, stamp Stamp) error {
 	key := vouchersPrefix + w.name
-	if e, err := read(ctx, kv, key); err != nil || e.Rev != 0 {
+	v := voucher{stamp.Role, stamp.Storage, w.addr, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
+	e, err := read(ctx, kv, key)
+	if earlier, _ := Decode[voucher](e); err != nil || e.Rev != 0 && (earlier.Witness || !v.Witness) { // It may be back on its own disk.
 		return err
 	}
-	v := voucher{stamp.Role, stamp.Storage, w.addr, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
-	_, err := kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
+	_, err = kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
 	return err
 }
 
@@ -296,7 +300,7 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 	if err != nil || h.doubt.Rev == 0 {
 		return err
 	}
-	doubt := w.weigh(ctx, kv, h, storage)
+	doubt := cmp.Or(w.weigh(ctx, kv, h, storage), h.awaitStandIns())
 	t := Txn{If: append(slices.Clip(found.unchanged), Unchanged(doubtKey, h.doubt.Rev))}
 	switch {
 	case doubt == nil && (h.complete() || w.graceIsOver(h)):

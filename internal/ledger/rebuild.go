@@ -202,7 +202,8 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
-			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
+			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(standInsKey),
+			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},
 	}

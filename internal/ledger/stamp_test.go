@@ -137,3 +137,28 @@ func TestAnUpgradeKeepsTheSaltsOfALedgerThatNoNodeHasJoined(t *testing.T) {
 		t.Errorf("the ledger's salts are %x, without %x", salts, salt)
 	}
 }
+
+func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
+	kv := memory.New()
+	step := func(stamped bool, up ...string) ledger.StandIns {
+		var nodes []ledger.Node
+		for _, name := range up {
+			nodes = append(nodes, ledger.Node{Name: name, Role: ledger.Relay, State: ledger.Up})
+		}
+		err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return stamped })
+		s, unread := ledger.ReadStandIns(t.Context(), kv)
+		if err := errors.Join(err, unread); err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	write(t, kv, ledger.Put(ledger.HeadKey("room"), nil))
+	step(true, "a")
+	if s := step(true, "a"); !s.Settled {
+		t.Errorf("once the stores have stamped: %+v", s)
+	}
+	step(false, "b")
+	if s := step(false, "c"); s.Settled || !slices.Equal(s.Former, []string{"a"}) || !slices.Equal(s.Names, []string{"b"}) {
+		t.Errorf("while nobody has stamped: %+v", s)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,7 @@ type Node struct {
 	renewals   *rounds                 // of the node's own stamp
 	witnessed  *rounds                 // of other nodes' stamps, for a change of this node's
 	bucket     StampBucket             // of a node that has packs in S3
+	bucketTurn sync.Mutex              // of the writes of a control node's own stamp there
 	public     *http.Server            // of a control node or an edge
 	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
 	gate       gate
@@ -238,6 +240,9 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	}
 	go n.keepStamp(runtime)
 	go n.witnessed.serve(runtime, nil, n.callWitnesses)
+	if n.Role == ledger.Control {
+		go n.keepStandIns(runtime)
+	}
 	if n.bucket != nil && n.Role != ledger.Edge {
 		go n.keepBucketStamp(runtime)
 	}

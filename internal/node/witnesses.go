@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -12,10 +14,12 @@ import (
 const (
 	// renewRoute is where a node renews its mark, and answers once it has saved it.
 	renewRoute = "/stamp/renewed"
-	// storesTimeout bounds a change's wait for the stores or S3, and standInTimeout that for other nodes in their place.
-	storesTimeout  = 400 * time.Millisecond
-	standInTimeout = 200 * time.Millisecond
-	// maxWitnesses is how many of either are asked, since each makes a write to the ledger.
+	// standInsAfter is how long a change waits for the stores or S3 alone, and witnessTimeout how long any one node is waited for.
+	standInsAfter  = 400 * time.Millisecond
+	witnessTimeout = 3 * time.Second
+	// witnessPause is the time before witnesses that have failed are asked again.
+	witnessPause = 100 * time.Millisecond
+	// maxWitnesses is how many stores are asked, since each makes a write to the ledger.
 	maxWitnesses = 4
 )
 
@@ -31,28 +35,93 @@ type StampBucket interface {
 // AwaitWitnesses returns once two stores, or S3, have a stamp that is later than all that the ledger
 // had done before the call. They then refuse any copy of the ledger that lacks it.
 //
-// A kick must not wait for an outage of the stores to end. So if they do not answer, other nodes stand in.
-func (n *Node) AwaitWitnesses(ctx context.Context) { _ = n.witnessed.await(ctx) }
-
-func (n *Node) callWitnesses(ctx context.Context) error {
-	if !n.callStores(ctx) {
-		standIns := reachable(n.Mirror.Nodes(ledger.Mixer), n.Mirror.Nodes(ledger.Relay), n.Mirror.Nodes(ledger.Edge))
-		n.renewAt(ctx, standIns[:min(len(standIns), maxWitnesses)], ledger.WitnessQuorum, standInTimeout)
+// A kick must not wait for an outage of the stores to end. So if they do not answer, most of the [ledger.StandIns] will do.
+// It fails only when ctx ends.
+func (n *Node) AwaitWitnesses(ctx context.Context) error {
+	for n.witnessed.await(ctx) != nil {
+		if ctx.Err() != nil {
+			return errUnwitnessed
+		}
 	}
 	return nil
+}
+
+var errUnwitnessed = errors.New("neither the stores nor their stand-ins have confirmed that it is saved")
+
+func (n *Node) callWitnesses(ctx context.Context) error {
+	standIns := func() bool {
+		s, err := ledger.ReadStandIns(ctx, n.Ledger)
+		return err == nil && (s.Settled || n.callStandIns(ctx, s.Former)) && n.callStandIns(ctx, s.Names)
+	}
+	waiting, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	stamped := make(chan struct{}, 2)
+	alone, callForHelp := context.WithTimeout(waiting, standInsAfter)
+	defer callForHelp()
+	keepCalling := func(call func() bool) {
+		for waiting.Err() == nil {
+			if call() {
+				stamped <- struct{}{}
+				return
+			}
+			callForHelp()
+			clock.Sleep(waiting, witnessPause)
+		}
+	}
+	go keepCalling(func() bool { return n.callStores(ctx) })
+	go func() {
+		<-alone.Done()
+		keepCalling(standIns)
+	}()
+	select {
+	case <-stamped:
+		cancel()
+		return nil
+	case <-waiting.Done():
+		return errUnwitnessed
+	}
 }
 
 func (n *Node) callStores(ctx context.Context) (stamped bool) {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
-		up := reachable(stores)
-		return n.renewAt(ctx, up[:min(len(up), maxWitnesses)], min(ledger.WitnessQuorum, len(stores)), storesTimeout)
+		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
+		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], need, witnessTimeout)
 	}
-	ctx, cancel := context.WithTimeout(ctx, storesTimeout)
+	// A slower write might replace the stamp with an older one. So they take turns, and the shared stamp would not do.
+	if !n.bucketTurn.TryLock() {
+		return false
+	}
+	defer n.bucketTurn.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	stamp, err := n.Ledger.RenewStamp(ctx)
-	// The shared stamp would not do: a slower node may overwrite it with an older one.
 	return err == nil && n.bucket.SaveStamp(ctx, n.Name, stamp) == nil
+}
+
+// callStandIns reports whether most of the named nodes have renewed their stamps.
+func (n *Node) callStandIns(ctx context.Context, names []string) bool {
+	var addrs []string
+	for _, name := range names {
+		if peer, listed := n.Mirror.Node(name); listed {
+			addrs = append(addrs, peer.Addr)
+		}
+	}
+	return n.renewAt(ctx, addrs, ledger.Majority(names), witnessTimeout)
+}
+
+// keepStandIns has the first control node that is up replace the stand-ins that are not, until ctx ends.
+func (n *Node) keepStandIns(ctx context.Context) {
+	stamped := func(standIns []string) bool { return n.callStores(ctx) || n.callStandIns(ctx, standIns) }
+	for clock.Sleep(ctx, stampInterval/4) {
+		controls := n.Mirror.Nodes(ledger.Control)
+		if i := slices.IndexFunc(controls, func(c ledger.Node) bool { return c.State == ledger.Up }); i < 0 || controls[i].Name != n.Name {
+			continue
+		}
+		if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped); err != nil {
+			n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
+		}
+	}
 }
 
 // reachable returns the addresses of the nodes that are not down.

@@ -33,7 +33,10 @@ type Command struct {
 	DryRun bool `help:"Report what would be recovered, and change nothing."`
 	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
 	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
-	Force bool          `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
+	Force bool `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
+	// Vouch starts a cell whose relays, mixers and edges have lost their folders. There is no gain to measure. It is off because restored control
+	// disks may lack an acknowledged change. Turn it on only if they were not restored. See journal/bugs/a-rollback-in-an-outage-undid-a-kick.md.
+	Vouch bool          `env:"-" help:"Rebuild nothing, but say that the control disks are the latest, in place of relays, mixers and edges that cannot."`
 	Wait  time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
 	node.EtcdFlags `group:"An etcd of your own"`
@@ -41,7 +44,7 @@ type Command struct {
 
 // Run rebuilds the ledger.
 func (c *Command) Run(ctx context.Context) error {
-	if c.SecretFile == "" || len(c.Join)+len(c.Etcd) == 0 || len(c.Store) == 0 && c.S3 == "" {
+	if c.SecretFile == "" || len(c.Join)+len(c.Etcd) == 0 || len(c.Store) == 0 && c.S3 == "" && !c.Vouch {
 		return errors.New("give --secret-file, --join or --etcd, and --store or --s3")
 	}
 	secret, err := mesh.ReadSecret(c.SecretFile)
@@ -65,6 +68,9 @@ func (c *Command) Run(ctx context.Context) error {
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
 	}
+	if c.Vouch {
+		return r.vouch(ctx)
+	}
 	if c.S3 != "" {
 		err = c.openBucket(ctx, r, flags)
 	} else {
@@ -83,6 +89,17 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	c.awaitRestarts(ctx, r, peers)
+	return nil
+}
+
+func (r *recovery) vouch(ctx context.Context) error {
+	if r.dryRun {
+		return errors.New("--vouch has no --dry-run")
+	}
+	if err := r.write(ctx, func(ctx context.Context) error { return ledger.DismissStandIns(ctx, r.kv) }); err != nil {
+		return err
+	}
+	fmt.Fprintln(r.out, "The ledger is served as it is, once the stores have vouched for it too.")
 	return nil
 }
 

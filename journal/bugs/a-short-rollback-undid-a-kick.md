@@ -9,8 +9,8 @@
 **Fix.** Before it acknowledges an opening, a seat change or a deletion, a control node has two stores renew and sync their stamps, or saves its own in S3.
 All but one must [vouch](a-restored-ledger-was-served.md) after a cold start, so one of them objects. Changes that arrive together share one call.
 
-If the stores do not answer within 0.4 s, the change is acknowledged once two other nodes have stamped, or after 0.2 s more. Without that no kick could be acknowledged in an
-outage of the stores, and no speaker could join. What this leaves is in the [known issues](../../docs/known-issues.md). The same rollback [changed a feed's last parts](a-short-rollback-changed-a-part.md).
+If the stores do not answer within 0.4 s, [other nodes stand in](a-rollback-in-an-outage-undid-a-kick.md). Without that no kick could be acknowledged in an
+outage of the stores, and no speaker could join. The same rollback also [changed a feed's last parts](a-short-rollback-changed-a-part.md).
 
 **Cost.** Each batch of changes takes one more write to the ledger by each of up to four stores, and a sync on two. With 60 rooms on a disk that others were using, a change took 26 ms at the median and 131 at p99, where it had taken 8 and 34 (one run each). While stores are silent and not yet marked down, an answer takes 0.4 to 1.2 s longer (calculated).
 

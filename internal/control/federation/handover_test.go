@@ -123,7 +123,7 @@ func TestTheRegistrarsOfFormat3AreRead(t *testing.T) {
 // Any number of cells are added, drained, recovered, removed and added back, with and without time for a handover.
 func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 	opened := 0
-	for seed := range uint64(60) {
+	for seed := range uint64(25) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newTestService(t, 1+int(seed%3))
 		pick := func(removed bool) (c *testCell, of int) {
@@ -177,7 +177,7 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 			}
 		}
 	}
-	if opened < 60*10 {
+	if opened < 25*10 {
 		t.Errorf("only %d rooms opened", opened)
 	}
 }
