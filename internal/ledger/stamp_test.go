@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 )
@@ -160,5 +161,23 @@ func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
 	step(false, "b")
 	if s := step(false, "c"); s.Settled || !slices.Equal(s.Former, []string{"a"}) || !slices.Equal(s.Names, []string{"b"}) {
 		t.Errorf("while nobody has stamped: %+v", s)
+	}
+}
+
+func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "The ledger keeps a key for each start of a node")
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	cfg.Node, cfg.Stamp.Role = "control", ledger.Control
+	const starts = 20
+	for range starts {
+		node := dial(t, cfg)
+		bind(t, node)
+		cfg.Stamp = node.Stamp()
+	}
+	res, err := operator.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(ledger.MarksPrefix)}})
+	if must(t, err); len(res.Ops[0].Entries) >= starts {
+		bug.Errorf("%d starts have left %d marks", starts, len(res.Ops[0].Entries))
 	}
 }
