@@ -49,6 +49,12 @@ func (n *Node) AwaitWitnesses(ctx context.Context) error {
 var errUnwitnessed = errors.New("neither the stores nor their stand-ins have confirmed that it is saved")
 
 func (n *Node) callWitnesses(ctx context.Context) error {
+	n.firstChange.Do(func() { // The stores may fail as soon as a cell's first room is open.
+		if s, err := ledger.ReadStandIns(ctx, n.Ledger); err == nil && !s.Settled && s.Former == nil {
+			n.stepStandIns(ctx)
+			n.stepStandIns(ctx)
+		}
+	})
 	standIns := func() bool {
 		s, err := ledger.ReadStandIns(ctx, n.Ledger)
 		return err == nil && (s.Settled || n.callStandIns(ctx, s.Former)) && n.callStandIns(ctx, s.Names)
@@ -112,15 +118,18 @@ func (n *Node) callStandIns(ctx context.Context, names []string) bool {
 
 // keepStandIns has the first control node that is up replace the stand-ins that are not, until ctx ends.
 func (n *Node) keepStandIns(ctx context.Context) {
-	stamped := func(standIns []string) bool { return n.callStores(ctx) || n.callStandIns(ctx, standIns) }
 	for clock.Sleep(ctx, stampInterval/4) {
 		controls := n.Mirror.Nodes(ledger.Control)
-		if i := slices.IndexFunc(controls, func(c ledger.Node) bool { return c.State == ledger.Up }); i < 0 || controls[i].Name != n.Name {
-			continue
+		if i := slices.IndexFunc(controls, func(c ledger.Node) bool { return c.State == ledger.Up }); i >= 0 && controls[i].Name == n.Name {
+			n.stepStandIns(ctx)
 		}
-		if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped); err != nil {
-			n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
-		}
+	}
+}
+
+func (n *Node) stepStandIns(ctx context.Context) {
+	stamped := func(standIns []string) bool { return n.callStandIns(ctx, standIns) || n.callStores(ctx) }
+	if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped); err != nil {
+		n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
 	}
 }
 
