@@ -337,12 +337,12 @@ func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
 //
 //e2e:cores 3
 func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A browser without signaling may play a seat's next speaker for a moment")
 	c := startOpenManualCell(t, ledger.Relay)
 	id := c.openRoomOfThree(room.Synthetic).ID
 	b := c.openChromiumOr(false)
 	eval[any](b, `
-		const real = fetch, cut = (window.cut = new AbortController()), add = RTCPeerConnection.prototype.addTransceiver;
+		const real = fetch, add = RTCPeerConnection.prototype.addTransceiver;
+		window.cut = new AbortController();
 		window.fetch = (url, options) => real(url, url.endsWith("/signals") ? {...options, signal: cut.signal} : options);
 		window.receivers = [];
 		RTCPeerConnection.prototype.addTransceiver = function (...kind) { const t = add.call(this, ...kind); return receivers.push(t.receiver), t; };`)
@@ -352,16 +352,17 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	b.until(`speaker.seats.find((seat) => seat.speaker === %d)?.talking`, first.Speaker)
 	eval[any](b, `
 		cut.abort();
-		const [track] = speaker.seats.find((seat) => seat.speaker === %d).stream.getAudioTracks(), receiver = receivers.find((r) => r.track === track);
-		window.mistaken = [];
-		setInterval(() => receiver.getContributingSources().some(({source}) => source !== %[1]d) && mistaken.push(track.enabled), 5);`, first.Speaker)
+		window.mistaken = new Set();
+		const look = (receiver) => receiver.getContributingSources().some(({source}) => source !== %d) && mistaken.add(receiver.track.kind);
+		setInterval(() => receivers.forEach(look), 5);`, first.Speaker)
 	must(c.operator.Change(t.Context(), id, room.Kick, first.Speaker))
-	c.talkAs(id, c.seatNewGuest(id))
-	b.until("mistaken.length > 200")
-	switch looks := eval[int](b, "return mistaken.filter(Boolean).length"); {
-	case looks > 100:
-		t.Errorf("the next speaker was played as the first for over 500 ms")
-	case looks > 0:
-		bug.Errorf("the next speaker was played as the first for about %d ms", 5*looks)
+	next := c.seatNewGuest(id)
+	c.talkAs(id, next)
+	const packets = `(await inbound("audio"))[0].packetsReceived`
+	b.until(packets+" > %d", eval[int](b, "return "+packets)+200)
+	if kinds := eval[[]string](b, "return [...mistaken]"); len(kinds) > 0 {
+		t.Errorf("the next speaker's %v reached the tracks of the first", kinds)
 	}
+	eval[any](b, "window.cut = new AbortController()")
+	b.until(`speaker.seats.some((seat) => seat.speaker === %d && seat.talking && seat.showsVideo)`, next.Speaker)
 }

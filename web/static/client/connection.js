@@ -38,6 +38,7 @@ export class Connection {
   #sources = [];
   #overdueAt = Infinity;
   #counts = { bytes: 0, answers: 0 };
+  #gate;
   #lipSync = new LipSync();
   #closed = false;
   /** When the relay answered the present offer. */
@@ -49,9 +50,10 @@ export class Connection {
   /** @type {Promise<unknown>} */
   #configuring = Promise.resolve();
 
-  /** @param {import("./control.js").Post} post */
-  constructor(post) {
+  /** @param {import("./control.js").Post} post @param {import("./gate.js").Gate} gate */
+  constructor(post, gate) {
     this.post = post;
+    this.#gate = gate;
   }
 
   get ready() {
@@ -128,15 +130,16 @@ export class Connection {
 
   /** @param {RTCConfiguration} configuration */
   #open(configuration) {
-    const peer = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" });
+    const peer = (this.#peer = new RTCPeerConnection({ ...configuration, bundlePolicy: "max-bundle" }));
     for (const kind of KINDS) add(peer, kind, { direction: "sendonly", sendEncodings: kind === "video" ? offeredEncodings() : [{ active: false }] });
     // All the slots are agreed now, so a change of seats needs no new offer.
     const receivers = Array.from({ length: SLOTS }, () => KINDS.map((kind) => add(peer, kind, { direction: "recvonly" }).receiver));
     this.slots = receivers.map((pair) => new MediaStream(pair.map(({ track }) => track)));
     this.#sources = receivers.flatMap((pair, slot) => pair.map((receiver) => ({ slot, receiver })));
+    for (const { receiver, slot } of this.#sources) this.#gate.guard(receiver, slot);
     this.#counts = { bytes: 0, answers: 0 };
     this.#overdueAt = this.#answeredAt = Infinity;
-    return (this.#peer = peer);
+    return peer;
   }
 
   #hangUp() {
@@ -155,8 +158,8 @@ export class Connection {
   }
 
   /**
-   * Lets each slot play only the speaker who is named for it. A relay that is out of touch with the ledger may have
-   * another in that seat, so each packet names its speaker as a CSRC. Reports whether anything has changed.
+   * Lets each slot play only the speaker who is named for it. Each packet names its speaker as a CSRC. The gate drops
+   * any other's, but the last speaker's may have passed it before the seat changed. Reports whether anything has changed.
    * @param {(number | undefined)[]} speakers By slot.
    */
   playOnly(speakers) {

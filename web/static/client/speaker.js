@@ -4,6 +4,7 @@ import { Activity, SELF } from "./activity.js";
 import { Connection } from "./connection.js";
 import { backOff, HOST, isFinal, randomText, Refusal } from "./control.js";
 import { Devices } from "./devices.js";
+import { Gate } from "./gate.js";
 
 /**
  * @typedef {object} Seat A taken seat.
@@ -76,6 +77,7 @@ export class Speaker extends EventTarget {
   /** When we took the seat, by the wall clock, which runs on while the device sleeps. */
   #began = 0;
   #devices = new Devices();
+  #gate = new Gate();
   /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
   #announced;
   #announcing = false;
@@ -129,6 +131,7 @@ export class Speaker extends EventTarget {
     }
     this.state = "seated";
     this.#began = Date.now();
+    this.#gate.open();
     this.#updateDevices();
     this.#control.follow((signal) => this.#hear(signal), this.#stop.signal).catch((error) => {
       this.error = error;
@@ -198,8 +201,12 @@ export class Speaker extends EventTarget {
 
   /** Lets each slot play only the speaker whom we know to be in its seat, and reports whether that has changed anything. */
   #guardSlots() {
-    const others = this.#seats.filter(({ speaker }) => speaker !== this.#control.speaker);
-    return this.#active?.playOnly(others.map(({ speaker }) => speaker));
+    return this.#active?.playOnly(this.#others());
+  }
+
+  /** Returns the speaker of each slot. */
+  #others() {
+    return this.#seats.map(({ speaker }) => speaker).filter((speaker) => speaker !== this.#control.speaker);
   }
 
   /** Reports whether the last frame that a slot has decoded is fit to show. @param {number} seat @param {number} slot */
@@ -242,6 +249,7 @@ export class Speaker extends EventTarget {
     if (presence) [this.#disconnected, this.#codecs] = [presence.disconnected, presence.codecs ?? []];
     if (presence) this.#useCodec();
 
+    this.#gate.admit(this.#others());
     this.#guardSlots();
     const own = this.seats.find(({ self }) => self);
     this.#updateDevices();
@@ -324,7 +332,7 @@ export class Speaker extends EventTarget {
 
   /** @param {import("./control.js").Post} post */
   #connect(post) {
-    const connection = new Connection(post);
+    const connection = new Connection(post, this.#gate);
     const exchange = (/** @type {string} */ sdp) => this.#control.offer(post.node, sdp, { client: this.#client, age_ms: Math.max(0, Date.now() - this.#began) });
     connection.keep(exchange, this.#configuration, () => this.#lost(connection));
     return connection;
@@ -451,6 +459,7 @@ export class Speaker extends EventTarget {
     this.#stop.abort();
     for (const c of this.#connections) [c, c.successor].forEach((each) => each?.close());
     this.#devices.close();
+    this.#gate.close();
     this.#active = undefined;
     this.#seats = [];
     this.dispatchEvent(new Event("change"));

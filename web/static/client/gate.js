@@ -1,0 +1,50 @@
+// Drops each frame that names another speaker than its slot's, before it is decoded. A page hears of a frame only once
+// that has been played, so this runs in a worker, as an encoded transform.
+
+/** The worker's script. A page of another site can start it only from a blob, so it must stand alone. */
+function work() {
+  /** @type {(number | undefined)[]} */
+  let speakers = [];
+  self.addEventListener("message", ({ data }) => (speakers = data));
+  self.addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
+    let dropped = false;
+    const filter = new TransformStream({
+      transform(frame, out) {
+        const stranger = frame.getMetadata().contributingSources?.some((/** @type {number} */ source) => source !== speakers[transformer.options.slot]);
+        if (!stranger) out.enqueue(frame);
+        if (!stranger && dropped && frame.type === "delta") transformer.sendKeyFrameRequest?.().catch(() => {});
+        dropped = stranger;
+      },
+    });
+    transformer.readable.pipeThrough(filter).pipeTo(transformer.writable).catch(() => {}); // It fails when its connection closes.
+  });
+}
+
+export class Gate {
+  /** @type {Worker | undefined} */
+  #worker;
+  #failed = false;
+
+  /** Starts the worker, which lets nobody through until admit. */
+  open() {
+    const url = URL.createObjectURL(new Blob([`(${work})()`], { type: "text/javascript" }));
+    this.#worker = new Worker(url);
+    this.#worker.onerror = () => (this.#failed = true);
+    URL.revokeObjectURL(url);
+  }
+
+  /** Puts a slot's receiver behind the gate. It throws if the browser cannot. @param {RTCRtpReceiver} receiver @param {number} slot */
+  guard(receiver, slot) {
+    if (!this.#worker || this.#failed) throw new Error("the page's Content-Security-Policy must allow worker-src blob:");
+    receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot });
+  }
+
+  /** @param {(number | undefined)[]} speakers Whom each slot may play. */
+  admit(speakers) {
+    this.#worker?.postMessage(speakers);
+  }
+
+  close() {
+    this.#worker?.terminate();
+  }
+}
