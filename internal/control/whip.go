@@ -21,11 +21,10 @@ import (
 // A seat has one session, which is named after the key of the request that opened it. The ledger
 // knows which, so the end of an earlier session cannot free the seat of a later one. A request that fails frees none.
 
-const (
-	sdpType = "application/sdp"
-	// hangUpPatience is the longest that an encoder's answer waits for the standby, which the encoder does not need.
-	hangUpPatience = 500 * time.Millisecond
-)
+const sdpType = "application/sdp"
+
+// A hang-up is tried every hangUpEvery, for hangUpLife. A relay that is out of reach for longer has lost the room.
+const hangUpEvery, hangUpLife = time.Second, time.Minute
 
 var errReplaced = errors.New("that session has ended, and a later connection has the seat")
 
@@ -137,7 +136,7 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:
-		refusal = e.takeOver(ctx)
+		refusal = e.takeOver(ctx, answer.Relay)
 	case slices.Contains([]api.Code{api.BadRequest, api.Moved, api.RateLimited}, refusal.Code):
 		_ = e.do(ctx, offerRefused, "") // If this fails too, the earlier session's seat times out when it has gone.
 		// The session keeps the seat, since a copy of the request may yet connect. So the refusal must not say that nothing happened.
@@ -147,14 +146,13 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 }
 
 // takeOver undoes what an earlier client in the seat has left. An encoder says nothing of its devices, so its video would
-// otherwise stay hidden. And it makes no offer to the standby, to which that client would otherwise move.
-func (e encoder) takeOver(ctx context.Context) *api.Error {
+// otherwise stay hidden. And it connects to one relay, so that client could otherwise go on at the other.
+func (e encoder) takeOver(ctx context.Context, at room.Post) *api.Error {
 	r, refusal := e.lookUp(ctx, e.room, nothing)
-	if standby, ok := e.mirror.Node(r.Placement.Standby.Node); ok {
-		ctx, cancel := context.WithTimeout(ctx, hangUpPatience)
-		defer cancel()
-		// If this fails, that client stops once it has given up its old connection to the primary.
-		_, _ = trunk.Offer{Room: e.room, Speaker: e.who, HangUp: true}.Send(ctx, e.peers, standby.Addr)
+	for _, post := range []room.Post{r.Placement.Relay, r.Placement.Standby} {
+		if !post.Vacant() && post.Node != at.Node {
+			go e.hangUp(context.WithoutCancel(ctx), post)
+		}
 	}
 	i := r.Seats.Find(e.who)
 	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {
@@ -164,6 +162,22 @@ func (e encoder) takeOver(ctx context.Context) *api.Error {
 		refusal = e.do(ctx, room.MicOn, "")
 	}
 	return refusal
+}
+
+// hangUp has a relay close the connections of the speaker's earlier clients. It tries for as long as that relay has the room.
+func (e encoder) hangUp(ctx context.Context, post room.Post) {
+	for began := time.Now(); time.Since(began) < hangUpLife; time.Sleep(hangUpEvery) {
+		r, _ := e.mirror.Room(e.room)
+		relay, _ := e.mirror.Node(post.Node)
+		if r.Placement.Relay != post && r.Placement.Standby != post {
+			return
+		}
+		try, cancel := context.WithTimeout(ctx, 2*hangUpEvery)
+		_, err := trunk.Offer{Room: e.room, Speaker: e.who, HangUp: true, Age: time.Since(began)}.Send(try, e.peers, relay.Addr)
+		if cancel(); err == nil {
+			return
+		}
+	}
 }
 
 // trickle accepts an encoder's later ICE candidates, and discards them: a relay is ICE-lite, and

@@ -146,12 +146,15 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	return fresh, nil
 }
 
-// hangUp closes a speaker's connections.
-func (c *core) hangUp(o trunk.Offer) {
+// hangUp closes the connections of a speaker's clients that are older than o's.
+func (c *core) hangUp(now clock.Time, o trunk.Offer) {
 	if s := c.stagesByRoom[o.Room]; s != nil {
 		if i, ok := s.seatOf(o.Speaker); ok {
-			c.close(s.seats[i].pending)
-			c.close(s.seats[i].conn)
+			for _, conn := range [...]*conn{s.seats[i].pending, s.seats[i].conn} {
+				if conn != nil && conn.clientBegan < now.Add(-o.Age) {
+					c.close(conn)
+				}
+			}
 		}
 	}
 }

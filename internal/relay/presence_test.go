@@ -78,3 +78,14 @@ func TestARelayThatTakesARoomOverExpectsItsSpeakers(t *testing.T) {
 	c.change(room.Join, room.Host)
 	c.expectPresence("map[room:[1]] receiving=false expecting=true")
 }
+
+func TestAHangUpClosesOnlyOlderClients(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	core := c.relays[standby].core
+	for _, age := range []time.Duration{time.Hour, 0} {
+		core.hangUp(c.now, trunk.Offer{Room: testRoom, Speaker: guests[1].id, HangUp: true, Age: age})
+		if seats := &core.stages[0].seats; seats[0].conn == nil || (seats[1].conn == nil) != (age == 0) {
+			t.Errorf("after a hang-up for a client of age %v, the connections are %p and %p", age, seats[0].conn, seats[1].conn)
+		}
+	}
+}

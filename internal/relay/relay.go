@@ -359,7 +359,7 @@ func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if o.HangUp {
 		if l := r.update(o.Room); l != nil {
-			l.post(func(clock.Time) { l.core.hangUp(o) })
+			l.post(func(now clock.Time) { l.core.hangUp(now, o) })
 		}
 		return "", nil
 	}
