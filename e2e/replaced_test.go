@@ -52,3 +52,19 @@ func TestABrowserThatWasReplacedHidesNobodysVideo(t *testing.T) {
 		t.Error("the client that was replaced has hidden the later one's video")
 	}
 }
+
+// Each member is replaced as the runbook says, while a host is in a studio that came from one of them.
+//
+//e2e:cores 3
+func TestTheStudioOutlivesTheReplacementOfEveryMember(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	r := c.openRoomOfThree(room.Synthetic)
+	studio := openBrowser(t, c.API[0]+"/studio#token="+r.HostToken)
+	studio.enter("Ann")
+	for _, n := range c.ofRole(ledger.Control) {
+		c.run("node replace " + n.name + " " + c.startControl(n).name)
+		c.retire(n)
+	}
+	c.seatNewGuest(r.ID)
+	studio.until("tiles.children.length === 2")
+}

@@ -34,6 +34,7 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Dire
 	mux.HandleFunc("GET /static/cell.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("Cache-Control", "max-age=5")
+		w.Header().Set("Access-Control-Allow-Origin", "*") // a page asks another node when its own is gone
 		_ = json.NewEncoder(w).Encode(addressesOf(cell, directory()))
 	})
 	for route, page := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {

@@ -14,7 +14,10 @@ export const cell = await (await fetch("/static/cell.json")).json();
 /** Returns a client for a token, which asks the cell of the token's room first. */
 export function controlFor(token) {
   const home = /^(.+)-[^-]+$/.exec(new Control(cell.control, token).room ?? "")?.[1];
-  return new Control([...new Set([...(Object.hasOwn(cell.others, home) ? cell.others[home] : []), ...cell.control])], token);
+  const urlsIn = ({ others, control }) => [...new Set([...(Object.hasOwn(others, home) ? others[home] : []), ...control])];
+  const ask = async (origin) => urlsIn(await (await fetch(`${origin}/static/cell.json`, { signal: AbortSignal.timeout(5000) })).json());
+  // The page may itself have come from a control node that is gone.
+  return new Control(urlsIn(cell), token, () => Promise.any([location.origin, cell.edges[Math.floor(Math.random() * cell.edges.length)]].map(ask)));
 }
 
 /** Makes an element. Strings become text, never markup. */

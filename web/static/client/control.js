@@ -78,14 +78,20 @@ function claimsOf(token) {
 /** Speaks to a cell's control nodes with one token. */
 export class Control {
   #urls;
+  #discover;
   #token;
   #node = 0;
+  #passedOver = 0;
   #heardAt = -Infinity;
   #bulkyHedgeAt = -Infinity;
 
-  /** @param {string[]} urls @param {string} token An operator's, a host's or a guest's. */
-  constructor(urls, token) {
+  /**
+   * @param {string[]} urls @param {string} token An operator's, a host's or a guest's.
+   * @param {() => Promise<string[]>} [discover] Returns the present URLs. It is called when all have failed, as nodes may have been replaced.
+   */
+  constructor(urls, token, discover) {
     this.#urls = urls;
+    this.#discover = discover;
     this.#token = token;
     const claims = claimsOf(token);
     /** The room that the token is for. @type {string} */
@@ -270,7 +276,15 @@ export class Control {
 
   /** @param {number} node */
   #passOver(node) {
-    if (this.#node === node) this.#node = this.#after(node);
+    if (this.#node !== node) return;
+    this.#node = this.#after(node);
+    if (++this.#passedOver % this.#urls.length === 0) this.#discover?.().then((urls) => this.#learn(urls), () => {});
+  }
+
+  /** Turns to any nodes that are new. The old keep their places, which requests on their way go by. @param {string[]} urls */
+  #learn(urls) {
+    const added = urls.filter((url) => !this.#urls.includes(url));
+    if (added.length > 0) [this.#node, this.#urls] = [this.#urls.length, [...this.#urls, ...added]];
   }
 
   /** Returns the node to ask when one has failed. A cell can be lost whole, so a long list's halves take turns. @param {number} node */

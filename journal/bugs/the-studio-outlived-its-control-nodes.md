@@ -1,0 +1,13 @@
+# The studio lost signaling once all its control nodes had been replaced
+
+**Found by** a tester of the clients.
+
+**How it showed.** Each member was replaced as the runbook says. A host in the studio stayed on the air, saw no error, and neither saw nor heard a guest who then joined.
+
+**Cause.** A page read `/static/cell.json` once.
+
+**Fix.** Each time that it has passed over all its nodes, the client asks its page for the present ones. Our pages read that file again, from their own origin and from an edge.
+
+**Cost.** Two small requests for each round of failures. Another site's page must pass `discover` itself, and the Go client keeps the nodes that it was given.
+
+**Test.** `TestTheStudioOutlivesTheReplacementOfEveryMember` in e2e.
