@@ -30,6 +30,10 @@ const (
 	// maxWrites bounds those that are not durable yet, so that stores that come back
 	// from an outage are met by a few large packs and not by a stampede.
 	maxWrites = 8
+	// On a narrow link a pack can be overtaken by so long that the stores void it, and all behind it must be sent again.
+	// So after a void one pack is written at a time. One more is allowed for each write within quickSave, or each slowSaves others.
+	quickSave = time.Second
+	slowSaves = 4
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -91,7 +95,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	p.discountReads(now)
 	p.startDrains(now)
 	p.gather(now)
-	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < maxWrites {
+	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < p.writeLimit() {
 		// As in Nagle's algorithm, only a full pack leaves while a commit is unanswered. So a slow ledger gets fewer, larger ones.
 		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) > 0 || !due(p.sealAt)) {
 			break
@@ -156,6 +160,9 @@ func (p *Publisher) gather(now clock.Time) {
 		return true
 	})
 }
+
+// writeLimit returns how many packs may be on their way to the stores.
+func (p *Publisher) writeLimit() int { return maxWrites - (p.restraint+slowSaves-1)/slowSaves }
 
 // flightsAt counts the flights whose next job is a J.
 func flightsAt[J Job](p *Publisher) (n int) {

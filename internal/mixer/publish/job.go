@@ -89,7 +89,9 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		return
 	}
 	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
-	p.savedAt = now
+	if p.savedAt, p.restraint = now, max(0, p.restraint-1); p.lastSave < quickSave {
+		p.restraint = max(0, p.restraint-(slowSaves-1))
+	}
 	for _, s := range j.flight.shares {
 		s.feed.saved = s.feed.saved || !s.stale()
 	}
@@ -122,6 +124,7 @@ func (j *commitJob) finish(p *Publisher, now clock.Time) {
 		p.land(j.flight, j.verdicts)
 	case errors.Is(j.err, ledger.ErrVoid):
 		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
+		p.restraint = (maxWrites - 1) * slowSaves
 		p.land(j.flight, nil)
 	default:
 		// The commit may have applied. Only the same one again can tell.

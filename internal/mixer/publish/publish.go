@@ -128,10 +128,11 @@ type Publisher struct {
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
-	lastSave time.Duration // how long the last pack took to become durable
-	savedAt  clock.Time    // and when it did
-	outcomes []Outcome
-	counts   Counts
+	lastSave  time.Duration // how long the last pack took to become durable
+	savedAt   clock.Time    // and when it did
+	restraint int           // how many slow saves it takes until maxWrites are allowed again
+	outcomes  []Outcome
+	counts    Counts
 }
 
 // A feedState is one claim's hold on a room's feed.

@@ -398,6 +398,26 @@ func TestAPackGivenUpForLostIsPackedAgain(t *testing.T) {
 	w.wantFeed("red", "^a")
 }
 
+func TestAfterAVoidNoPackOvertakesAnother(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	m.add("red", strings.Repeat("a", 3*maxShare-1))
+	writers, err := ledger.Writers(t.Context(), w)
+	w.must(err)
+	w.must(ledger.Settle(t.Context(), w, writers[0], 1, 1))
+	m.run(m.poll()...)
+	var slow []Job
+	for range 20 {
+		slow = append(slow, m.poll()...)
+	}
+	if writes := flightsAt[*writeJob](m.Publisher); writes != 1 {
+		t.Errorf("%d packs share the link", writes)
+	}
+	m.run(slow...)
+	m.want("red committed 8, red committed 16, red committed 24")
+}
+
 func TestPartsBeyondTheWindowAreDropped(t *testing.T) {
 	w, m := started(t)
 	m.add("red", strings.Repeat("a", Window)+"bc")
