@@ -251,3 +251,41 @@ func TestASecondRestoreBringsTheCellBack(t *testing.T) {
 	}
 	c.wantServed(id, announced)
 }
+
+// The room's last part is from long before its end, since it had neither a mixer nor a speaker.
+//
+//e2e:cores 1
+func TestTheRetentionCountsFromTheRoomsEnd(t *testing.T) {
+	c := planOpenCell(t)
+	c.node("store-0").flags = []string{"--retention=60s"}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(1)
+	c.letRun(id, 3)
+	idle := c.ofRole(ledger.Mixer, ledger.Relay)
+	killNodes(idle...)
+	time.Sleep(50 * time.Second)
+	startNodes(c.ofRole(ledger.Relay)...)
+	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), id); return err == nil })
+	ended := time.Now()
+	startNodes(c.ofRole(ledger.Mixer)...)
+	if within(50*time.Second, func() bool {
+		status, _ := request(t, http.MethodGet, c.file(id, "0.m4s"), "", "")
+		return status == http.StatusNotFound
+	}) {
+		t.Errorf("with a retention of 60 s, the recording is gone %v after the room's end", time.Since(ended))
+	}
+}
+
+//e2e:cores 1
+func TestAStoreRestoresAShelfThatHasVanished(t *testing.T) {
+	c := startOpenManualCell(t)
+	c.recordShow(3)
+	time.Sleep(10 * time.Second)
+	store := c.node("store-0")
+	all := packsIn(store.dir)
+	shell(t, "rm -r %s/packs/*", store.dir)
+	if !within(45*time.Second, func() bool { return packsIn(store.dir) >= all }) {
+		t.Errorf("the store has %d of its %d packs", packsIn(store.dir), all)
+	}
+}

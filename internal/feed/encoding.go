@@ -30,6 +30,9 @@ func (h *Head) Encode() []byte {
 	e.refs(h.Index)
 	e.refs(h.Recent)
 	e.bytes(h.Cursors)
+	if h.EndedAt != 0 {
+		e.number(uint64(h.EndedAt))
+	}
 	return e.buf
 }
 
@@ -44,6 +47,9 @@ func DecodeHead(data []byte) (Head, error) {
 		h.Anchors = append(h.Anchors, Anchor{Segment: d.number(), At: clock.Time(d.number())})
 	}
 	h.Init, h.Index, h.Recent, h.Cursors = d.ref(), d.refs(), d.refs(), d.bytes()
+	if h.Ended && len(d.buf) > 0 {
+		h.EndedAt = clock.Time(d.number())
+	}
 	if !d.done() || !h.wellFormed() {
 		return Head{}, errors.New("the head is malformed")
 	}

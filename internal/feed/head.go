@@ -45,6 +45,8 @@ type Head struct {
 	Epoch   uint64 // of the only mixer that may commit
 	Next    Part   // the first part that is not saved yet
 	Ended   bool   // no part will follow; Next opens a segment, unless format 2 cut the feed short
+	// EndedAt is when the room ended, which may be long after its last part. It is 0 until Ended, and before format 4.
+	EndedAt clock.Time
 
 	// Anchors are in order, the first for segment 0. Another is added only after
 	// an outage too long to fill.
@@ -65,6 +67,9 @@ func (h *Head) End() clock.Time {
 	}
 	return h.CapturedAt(h.Next)
 }
+
+// RetainedFrom returns the time from which an ended feed's retention counts.
+func (h *Head) RetainedFrom() clock.Time { return max(h.End(), h.EndedAt) }
 
 // CapturedAt returns the time on the room clock of a part's first frame. The
 // head must have an anchor.

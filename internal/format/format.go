@@ -32,7 +32,7 @@ import "fmt"
 //	   - the registrars in each cell's record, and a mark in their catalogs for each idempotency key of an opening.
 //	   - the cell's name and its service's other cells in stamps, and whether it has joined them in its directory.
 //	4  What formats 2 and 3 stored is read as it is. New are:
-//	   - the time of a drain, in a node's record.
+//	   - the time of a drain, in a node's record, and that of a room's end, in its head.
 //	   - the eras of registrars, the keys that each holds, and the marks that it has copied to its catalog.
 //	   - the ledger's key `in-service`, and the operator's word in an exchange of directories.
 //	   - in the spool, a checksum of each description, a route for spilled parts, and copies in the edges' folders.

@@ -40,6 +40,7 @@ type Room struct {
 	seatsRev     int64
 	seatsVersion uint64
 	ending       bool
+	endedAt      clock.Time
 	// reached is when the furthest part so far was due. It does not follow a clock that is set back.
 	reached clock.Time
 	// heldTo is the time up to which we have all packets that are not mixed yet, as far as we can tell: the room
@@ -91,7 +92,7 @@ func NewRoom(id room.ID, profile feed.Profile, engine media.Engine) *Room {
 // Seat takes the room's seats as of a revision of the ledger, learned just now.
 func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 	if rev > r.seatsRev {
-		r.seatsRev, r.seatsVersion, r.ending = rev, seats.Version, seats.Ended
+		r.seatsRev, r.seatsVersion, r.ending, r.endedAt = rev, seats.Version, seats.Ended, seats.EndedAt
 		r.aligner.Seat(now, &seats)
 	}
 }
@@ -227,7 +228,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seatsVersion}, encoder: t.encoder}
 	opens := t.next.Index() == 0
 	if r.ending && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
-		t.number, p.Last = 0, true
+		t.number, p.Last, p.EndedAt = 0, true, r.endedAt
 		return p
 	}
 	var skip time.Duration

@@ -187,8 +187,11 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 // A room with no segment gets a record too, which keeps its id from being used again.
 func (r *recording) record(now clock.Time) catalog.Record {
 	head := r.head
+	if !head.Ended {
+		head.EndedAt = now
+	}
 	head.Ended, head.Cursors, head.Profile = true, nil, cmp.Or(head.Profile, feed.Standard)
-	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.End(), now)}
+	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now)}
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that

@@ -139,7 +139,7 @@ func (a *auditor) updateHomes(now time.Time) {
 		return now.Sub(a.downSince[s.Name]) >= absentAfter
 	})
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
-		a.stock.auditAllAgain()
+		a.stock.auditAllBut(nil)
 		a.covers.Store(nil)
 	}
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Rev == y.Rev }) {

@@ -67,7 +67,7 @@ func endedBefore(ctx context.Context, kv ledger.KV, c *catalog.Catalog, t clock.
 	for _, f := range ended {
 		if f.Deleted {
 			deleted = append(deleted, f.Room)
-		} else if f.End() < t {
+		} else if f.RetainedFrom() < t {
 			recent = append(recent, f.Room)
 		}
 	}

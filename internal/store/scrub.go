@@ -59,6 +59,7 @@ func (s *scrubber) scrub(ctx context.Context) error {
 		// This is how a file that has vanished from under us is noticed.
 		s.stock.auditAgain(shelf)
 	}
+	s.stock.auditAllBut(shelves) // And a whole shelf.
 	return nil
 }
 

@@ -76,10 +76,16 @@ func (s *stock) auditAgain(shelf pack.Shelf) {
 	delete(s.audited, shelf)
 }
 
-func (s *stock) auditAllAgain() {
+func (s *stock) auditAllBut(shelves []pack.Shelf) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	clear(s.audited)
+	kept := map[pack.Shelf]uint64{}
+	for _, shelf := range shelves {
+		if end, ok := s.audited[shelf]; ok {
+			kept[shelf] = end
+		}
+	}
+	s.audited = kept
 }
 
 // spoiled notes a damaged pack, and reports whether that is news.

@@ -256,7 +256,7 @@ func (s share) extend(h feed.Head, parts []Part) feed.Head {
 	}
 	for i, ref := range s.refs {
 		part := parts[i]
-		if h.Ended = part.Last; ref.Size > 0 {
+		if h.Ended, h.EndedAt = part.Last, part.EndedAt; ref.Size > 0 {
 			h.Recent = append(slices.Clip(h.Recent), ref)
 			extend(&h, part)
 		}

@@ -48,8 +48,9 @@ type Part struct {
 	Anchor clock.Time
 	// Cursors become the head's. They must not be changed afterwards.
 	Cursors []byte
-	// Last ends the feed.
-	Last bool
+	// Last ends the feed, of a room that ended at EndedAt.
+	Last    bool
+	EndedAt clock.Time
 
 	lent   bool   // an abandoned pack or a spool may still be reading Data
 	copied bool   // to the spool

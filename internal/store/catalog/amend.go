@@ -29,7 +29,7 @@ func (c *Catalog) Amend(ctx context.Context, root feed.Ref, feeds []ledger.Feed,
 	records := make([]Record, len(feeds))
 	for i, f := range feeds {
 		if records[i].Key = KeyOf(f.Room); !f.Deleted {
-			records[i].Room, records[i].Head, records[i].Ended = f.Room, f.Head.Head, f.End()
+			records[i].Room, records[i].Head, records[i].Ended = f.Room, f.Head.Head, f.RetainedFrom()
 		}
 	}
 	return c.Enter(ctx, root, records, b)

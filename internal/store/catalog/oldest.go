@@ -45,6 +45,6 @@ func (c *Catalog) Oldest(ctx context.Context, kv ledger.KV, limit int) ([]ledger
 		}
 	}
 	feeds = slices.DeleteFunc(feeds, func(f ledger.Feed) bool { return f.Deleted || f.Damaged })
-	slices.SortStableFunc(feeds, func(a, b ledger.Feed) int { return cmp.Compare(a.End(), b.End()) })
+	slices.SortStableFunc(feeds, func(a, b ledger.Feed) int { return cmp.Compare(a.RetainedFrom(), b.RetainedFrom()) })
 	return feeds[:min(limit, len(feeds))], nil
 }
