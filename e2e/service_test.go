@@ -320,3 +320,25 @@ func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
 	status.until(`summary.innerText.includes("not counting cell main") && nodes.innerText.includes("cell main cannot be reached")`)
 	status.screenshot("status-cell-lost")
 }
+
+//e2e:cores 2
+func TestTheRemovalOfAnotherCellsMemberShowsThatCellsMembers(t *testing.T) {
+	main := planOpenCell(t)
+	b := main.planPeer("b")
+	for _, n := range b.nodes {
+		n.name = "b-" + n.name
+	}
+	startNodes(slices.Concat(main.nodes, b.nodes)...)
+	awaitReady(slices.Concat(main.nodes, b.nodes)...)
+	main.awaitCells("b active, main active")
+	killNodes(b.node("b-control-2"))
+	var out string
+	eventually(t, "the removal", func() bool {
+		text, err := main.verb("node remove b-control-2")
+		out = text
+		return err == nil
+	})
+	if !strings.Contains(out, "b-control-0") {
+		t.Errorf("it printed:\n%s", out)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -70,5 +72,29 @@ func TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt(t *testing.T) {
 	end := must(c.operator.EndRoom(t.Context(), id))
 	if !within(90*time.Second, func() bool { return version.Load() == end.Version }) {
 		t.Error("two control nodes reach the receiver, and it has not heard of the end")
+	}
+}
+
+// The cell starts while its machines' clocks are ten minutes slow, and its room clock stays so when they are corrected.
+//
+//e2e:cores 1
+func TestAWebhooksTimestampFollowsTheWallClock(t *testing.T) {
+	var sent atomic.Int64
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		sent.Store(must(strconv.ParseInt(r.Header.Get("Webhook-Timestamp"), 10, 64)))
+	}))
+	defer receiver.Close()
+	c := planOpenCell(t)
+	seams := filepath.Join(c.dir, "seams")
+	check(os.WriteFile(seams, []byte(`{"wall_skew_ms": -600000}`), 0o600))
+	c.flags = append(c.flags, "--seams", seams)
+	c.flagControl("--webhook", receiver.URL)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	check(os.Remove(seams))
+	c.openRoomOfThree(room.Synthetic)
+	eventually(t, "a delivery", func() bool { return sent.Load() != 0 })
+	if off := time.Since(time.Unix(sent.Load(), 0)).Abs(); off > 5*time.Minute {
+		t.Errorf("the timestamp is %v off, which receivers refuse", off)
 	}
 }

@@ -110,7 +110,7 @@ func (c *nodeRemoveCmd) Run(ctx context.Context) error {
 	return operate(&c.operator, func(cell *api.Client) (api.Removal, error) {
 		removal, err := cell.RemoveNode(ctx, c.Node)
 		if removal.WasMember {
-			left, err = c.await(ctx, cell)
+			left, err = c.await(ctx, cell.In(removal.Cell))
 		}
 		return removal, err
 	}, func(w io.Writer, removal api.Removal) {

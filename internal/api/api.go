@@ -176,8 +176,9 @@ type NodeList struct {
 
 // Removal says whether there was such a node or cell to remove.
 type Removal struct {
-	Removed   bool `json:"removed"`
-	WasMember bool `json:"was_member,omitempty" doc:"The node was a member of the ledger, and is leaving it."`
+	Removed   bool   `json:"removed"`
+	WasMember bool   `json:"was_member,omitempty" doc:"The node was a member of the ledger, and is leaving it."`
+	Cell      string `json:"cell,omitempty" doc:"The cell that had the node."`
 }
 
 // Member is a control node that holds the ledger, or is about to.

@@ -130,7 +130,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Unready = s.cells.Standing
 	s.ledgerLost, s.queue.awaitWitnesses = n.Ledger.Lost, n.AwaitWitnesses
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
-	s.memberStates, s.onS3 = n.MemberStates, n.S3 != ""
+	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -189,6 +189,7 @@ type server struct {
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
 
+	wall       func() time.Time
 	monotonic  *clock.Clock // The room clock may be stepped, which would lengthen a silence or an absence.
 	ledgerLost func() time.Duration
 
@@ -212,7 +213,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 	metrics := newMetrics(registry, admitter)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
-		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret), metrics: metrics, health: monitor, monotonic: clock.New(),
+		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret), metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
 		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))

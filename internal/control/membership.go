@@ -356,7 +356,7 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.DropObjection(n.Name))
 		refusal = s.commit(ctx, c, []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}, steps...)
 	}
-	return respond(api.Removal{Removed: true, WasMember: c.isMember(n)}, refusal)
+	return respond(api.Removal{Removed: true, WasMember: c.isMember(n), Cell: s.cells.Name()}, refusal)
 }
 
 // awaitSilence refuses a node whose process answers, or from which a heartbeat comes within a few

@@ -249,7 +249,7 @@ func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) 
 // sign adds the headers of Standard Webhooks, with a signature for each line of
 // the cell's secret.
 func (w *webhook) sign(h http.Header, id string, body []byte) {
-	sent := strconv.FormatInt(w.clock.Now().UTC().Unix(), 10)
+	sent := strconv.FormatInt(w.wall().Unix(), 10) // A receiver compares it with its own wall clock.
 	var signatures []string
 	for _, secret := range w.secret.All() {
 		mac := hmac.New(sha256.New, secret.Key(webhookPurpose))
