@@ -9,12 +9,14 @@
 **Fix.** Every batch of the spool also goes to one edge, in another zone if there is one, and a successor asks the edges too. An edge has little to do in either kind of outage, and every cell has one.
 The stores may be what is down, the control nodes' disks belong to the ledger, and a relay's link to its speakers. A cell with one mixer now has a second copy, too.
 
-**What is left.** All three holders may be away when the room is claimed. No number of copies removes that case, and nor do the two other designs:
+**What is left.** All three holders may be away when the room is claimed. No number of copies removes that case, and nor do three other designs:
 
 - *Save the backlog when it returns.* Numbers are contiguous, and a part's number gives its time. Once the successor has announced the next number, the backlog has no place in the feed.
 - *Wait until the holders return or are removed.* The successor does not know where the backlog ends, so it cannot number what it would mix meanwhile, and it keeps only 40 s of packets. Past that, each second of waiting loses
   a second of new speech for certain, for an old one that may never come back. It could instead mix ahead under the numbers that the clock implies, and fill the gap later from the copies or with silence.
   That is possible, and we have not built it: nothing durable says that a backlog exists, so any late takeover with two mixers down would hold its feed until an operator came.
+- *Have the relays keep it too.* They archive what is not yet safe, and a part counts as safe once it is in two spools. If only a commit made it so, their memory would be a fourth copy of the last 20 s to minutes.
+  That is the next thing to try. It would fill every relay's archive in every outage, at the expense of the rooms whose mixer has died, so the archive must first learn which to drop.
 
 A successor that has adopted a backlog's descriptions knows both things. It [does wait](only-40-s-of-an-outage-were-recorded.md) for the bytes, without limit, and records on.
 
