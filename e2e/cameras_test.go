@@ -260,3 +260,23 @@ func TestACameraThatSendsKeyframesOnRequestOutlastsItsMixer(t *testing.T) {
 		t.Errorf("the camera is frozen or missing for %v", longest)
 	}
 }
+
+// With no mixer nobody asks it for keyframes, so the successor decodes one long chain.
+//
+//e2e:cores 3
+func TestACameraThatSendsKeyframesOnRequestOutlastsATimeWithNoMixer(t *testing.T) {
+	film, c := greyFilm(t, "640x360", 1500), startManualCell(t)
+	r := openRealRoom(c, api.NewRoom{Speakers: 2})
+	startFilmCamera(c, r.ID, film)
+	awaitMotion(c, r.ID)
+	c.letRun(r.ID, 2)
+	from, _ := c.segments(r.ID)
+	mixer := c.node("mixer-0")
+	killNodes(mixer)
+	time.Sleep(15 * time.Second)
+	mixer.start()
+	c.letRun(r.ID, 20)
+	if longest, _ := stillness(middleGreys(c, r.ID, from, from+20)); longest > 500*time.Millisecond || skippedTime(c, r.ID) > 0 {
+		t.Errorf("the camera is frozen or missing for %v, and the recording skips %v", longest, skippedTime(c, r.ID))
+	}
+}
