@@ -2,7 +2,7 @@
 
 Each is `go run ./audit --drill NAME --seed SEED --duration TIME`, three at a time on eight cores. `upgrade` started from 03ce295, and so went from format 3 to 4.
 
-- `backlog-control-kill`: the [known gap](../../docs/known-issues.md#a-mixer-that-dies-while-control-is-down-leaves-a-gap-in-the-recording) from a mixer's death until control returns.
+- `backlog-control-kill`: the known gap from a mixer's death until control returns.
 
 | | promise | result | evidence | not checked by any run |
 |---|---|---|---|---|

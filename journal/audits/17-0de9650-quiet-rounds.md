@@ -6,52 +6,52 @@ The lab's `frozen` and `unmutes`, which had each [failed once on an overloaded m
 
 | | promise | result | evidence | not checked by any run |
 |---|---|---|---|---|
-| P1 | Announced parts are never lost | held | 74664 cases |  |
-| P2 | Nor changed | held | 257624 cases |  |
-| P3 | Numbers are contiguous | held | 21790 cases |  |
-| P4 | Timestamps run on | held | 14660 cases |  |
-| P5 | The replay and the download are whole | held | 9586 cases |  |
-| P6 | What was said on air is recorded | held | 95 cases |  |
+| P1 | Announced parts are never lost | held | 98309 cases |  |
+| P2 | Nor changed | held | 389203 cases |  |
+| P3 | Numbers are contiguous | held | 28916 cases |  |
+| P4 | Timestamps run on | held | 18470 cases |  |
+| P5 | The replay and the download are whole | held | 14021 cases |  |
+| P6 | What was said on air is recorded | held | 104 cases |  |
 | P7 | Drains and upgrades lose nothing | not checked |  |  |
 | P8 | One bad store loses nothing | held | 33106 cases |  |
-| P9 | A store refills itself | held | 156 cases |  |
+| P9 | A store refills itself | held | 240 cases |  |
 | P10 | Acknowledged changes survive | held | 14532 cases |  |
 | P11 | An old or empty disk catches up first | held | 14532 cases | another cell's disk |
-| P12 | A deletion is for good | held | 75 cases |  |
-| P13 | A deleted recording leaves edges and disks | held | 184 cases |  |
-| P14 | Nothing else is deleted | held | 288 cases |  |
-| P15 | An ended room's recording is served | held | 42813 cases |  |
+| P12 | A deletion is for good | held | 145 cases |  |
+| P13 | A deleted recording leaves edges and disks | held | 541 cases |  |
+| P14 | Nothing else is deleted | held | 322 cases |  |
+| P15 | An ended room's recording is served | held | 42847 cases |  |
 | P16 | A full disk loses nothing | held | 313295 cases |  |
 | P17 | A loss of power loses nothing | not checked |  |  |
-| P18 | Seats are linearizable | held | 19467 cases |  |
-| P19 | Followers are told the order | held | 17126 cases |  |
-| P20 | A kicked or muted speaker is absent | held | 98812 cases |  |
+| P18 | Seats are linearizable | held | 23909 cases |  |
+| P19 | Followers are told the order | held | 21108 cases |  |
+| P20 | A kicked or muted speaker is absent | held | 120563 cases |  |
 | P21 | Their earlier words are kept | held | 21 cases |  |
 | P22 | Relays stop forwarding them | held | 2065 cases |  |
-| P23 | One key, one answer | held | 8684 cases |  |
-| P24 | Refusals have a code, and change nothing | held | 31132 cases |  |
-| P25 | A key opens one room | held | 2062 cases |  |
-| P26 | An ended room stays ended | held | 17084 cases |  |
+| P23 | One key, one answer | held | 9821 cases |  |
+| P24 | Refusals have a code, and change nothing | held | 34541 cases |  |
+| P25 | A key opens one room | held | 2423 cases |  |
+| P26 | An ended room stays ended | held | 17154 cases |  |
 | P27 | A kick is for good | held | 2 cases |  |
-| P28 | Nine seats | held | 19233 cases |  |
-| P29 | The lists tell the truth | held | 528 cases |  |
-| P30 | Changes are quick | held | 4173 cases | the 4 s of every request |
+| P28 | Nine seats | held | 23423 cases |  |
+| P29 | The lists tell the truth | held | 1030 cases |  |
+| P30 | Changes are quick | held | 4391 cases | the 4 s of every request |
 | P31 | Outages free no seat | not checked |  | a lost uplink |
-| P32 | Webhooks | held | 5786 cases |  |
+| P32 | Webhooks | held | 10863 cases |  |
 | P33 | The queue of asks | not checked |  | the shares of addresses |
-| P34 | Any cell answers for any room | not checked |  | the 1.5 s |
-| P35 | One key, one room, in several cells | not checked |  | cells that are added or removed |
-| P36 | Within 4 s of live | held | 17668 cases |  |
-| P37 | Holds of 3 s at most | held | 11734 cases |  |
-| P38 | Never backward | held | 57154 cases |  |
-| P39 | No stale playlist, no denial | held | 80954 cases |  |
-| P40 | The feed decodes, and is on time | held | 36959 cases | the 80 ms |
-| P41 | Speakers are in the feed | held | 28 cases |  |
-| P42 | A lossy speaker delays nobody | not checked |  |  |
-| P43 | Feeds start and end | held | 410 cases | the 5 s and the 2 s |
-| P44 | All comes back by itself | held | 290 cases |  |
-| P45 | Any edge serves any cell | not checked |  | headers, and the 600 ms |
-| P46 | 400 ms under 5% loss | not checked |  | links with delay and jitter; browsers |
+| P34 | Any cell answers for any room | held | 7858 cases | the 1.5 s |
+| P35 | One key, one room, in several cells | held | 404 cases | cells that are added or removed |
+| P36 | Within 4 s of live | held | 20673 cases |  |
+| P37 | Holds of 3 s at most | held | 13743 cases |  |
+| P38 | Never backward | held | 79429 cases |  |
+| P39 | No stale playlist, no denial | held | 118593 cases |  |
+| P40 | The feed decodes, and is on time | held | 49436 cases | the 80 ms |
+| P41 | Speakers are in the feed | held | 62 cases |  |
+| P42 | A lossy speaker delays nobody | held | 2646 cases |  |
+| P43 | Feeds start and end | held | 538 cases | the 5 s and the 2 s |
+| P44 | All comes back by itself | held | 587 cases |  |
+| P45 | Any edge serves any cell | held | 37720 cases | headers, and the 600 ms |
+| P46 | 400 ms under 5% loss | held | 28990 cases | links with delay and jitter; browsers |
 | P47 | Speakers talk through outages | held | 34700 cases |  |
 | P48 | A relay's death is short | held | 69493 cases | the half second |
 | P49 | No storm | held | 32 cases | signaling; 2,000 rooms |
@@ -68,14 +68,14 @@ The lab's `frozen` and `unmutes`, which had each [failed once on an overloaded m
 | P60 | Budgets are each caller's own | not checked |  | keys and asks |
 | P61 | Strangers get nothing | not checked |  | more connections than a node has files |
 | P62 | Hostile media harms nobody | not checked |  | the codec's sandbox; what is valid and costly |
-| P63 | Rotation | not checked |  |  |
-| P64 | A drained node exits | held | 7 cases |  |
+| P63 | Rotation | held | 54807 cases |  |
+| P64 | A drained node exits | held | 52 cases |  |
 | P65 | Members can be changed | not checked |  | that no room is interrupted |
 | P66 | force-quorum loses nothing | held | 10962 cases |  |
 | P67 | Recovery | not checked |  |  |
 | P68 | A backup restores | not checked |  |  |
 | P69 | A mistake destroys nothing | not checked |  | another cell's ledger; a newer format |
-| P70 | A draining cell opens no room | not checked |  | the removal of a cell that has only recordings |
+| P70 | A draining cell opens no room | held | 52 cases | the removal of a cell that has only recordings |
 | P71 | Readiness tells the truth | not checked |  | node list, capacity |
 | P72 | kiteline up restarts nodes | not checked |  |  |
 | P73 | Resources are bounded | not checked |  | memory, the ledger and the queues |
@@ -83,12 +83,12 @@ The lab's `frozen` and `unmutes`, which had each [failed once on an overloaded m
 | P75 | The retention deletes | not checked |  |  |
 | P76 | An older build's data is served unchanged | not checked |  |  |
 | P77 | Devices and the layout | not checked |  |  |
-| P78 | Slots run on | held | 1857 cases |  |
+| P78 | Slots run on | held | 2435 cases |  |
 | P79 | Offers and WHIP | not checked |  |  |
 | P80 | Rooms leave a degraded node | not checked |  | a degraded mixer |
 | P81 | Speakers are told of trouble | not checked |  |  |
 | P82 | S3 and an outside etcd | not checked |  | time limits |
-| P83 | A deletion holds from its acknowledgement | held | 162 cases |  |
+| P83 | A deletion holds from its acknowledgement | held | 519 cases |  |
 
 | run | seed | time | own lag at p99 | what failed |
 |---|---|---|---|---|
@@ -97,3 +97,6 @@ The lab's `frozen` and `unmutes`, which had each [failed once on an overloaded m
 | `outage-longer` | 6101 | 60s | 1ms | no check failed |
 | `rounds` | 6102 | 135s | 3ms | no check failed |
 | `full` | 6101 | 60s | 4ms | no check failed |
+| `rotate-drop` | 6102 | 45s | 4ms | no check failed |
+| `cells` | 6102 | 30s | 10ms | no check failed |
+| `lossy` | 6102 | 45s | 2ms | no check failed |

@@ -21,7 +21,8 @@ Failed runs are kept too. Each is a subset of the drills, and none was `--runs a
 | [14](14-03ce295-new-drills.md) | 03ce295 | 61 | P1, P6, P9, P16, P21, P22, P64, P82 | 14 |
 | [15](15-bfb58a3-outages-and-backlogs.md) | bfb58a3 | 50 | P6 | 32 |
 | [16](16-816bfc2-the-spool.md) | 816bfc2 | 51 | P6, P66 | 30 |
-| [17](17-0de9650-quiet-rounds.md) | 0de9650 | 50 | none | 33 |
+| [17](17-0de9650-quiet-rounds.md) | 0de9650 | 57 | none | 26 |
+| [18](18-14f6956-empty-edges.md) | 14f6956 | 0 | P1, P2, P6, P44 | 79 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
