@@ -198,6 +198,17 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 	}
 }
 
+//e2e:cores 2
+func TestAShortCutOfTheOnlyMixerLeavesNoGap(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	c.cutTCP(mixer, c.ofRole(ledger.Control, ledger.Relay)...)
+	time.Sleep(3 * time.Second)
+	shell(t, "nft flush ruleset")
+	time.Sleep(7 * time.Second)
+	c.expectWhole(id)
+	c.expectNoHole(id)
+}
+
 // The mixer hears nobody for a while: its relay's port is closed to it, and control is down.
 //
 //e2e:cores 2

@@ -86,6 +86,8 @@ type taps struct {
 	replaying        bool // see Room.Replaying
 	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
 	unannounced bool
+	// stranded is for how long that has been so while no relay was heard either.
+	stranded time.Duration
 	// waited is for how long the feed has waited for its relays. Like a relay's silence it is counted in rounds, so that a pause of our own is not.
 	waited time.Duration
 }
@@ -179,15 +181,18 @@ func (t *taps) delivered(now, due clock.Time) bool {
 		}
 	}
 	if heard && !behind {
-		t.waited = 0
+		t.waited, t.stranded = 0, 0
 		return true
 	}
+	t.waited += round
 	if !heard && t.unannounced {
+		if t.stranded += round; t.stranded > 2*silence {
+			t.waited = 0 // When the ledger is back, a trunk gets its time to connect again.
+		}
 		return false
 	}
-	t.waited += round
-	if !heard {
-		patience = 2 * silence
+	if !heard && t.stranded <= 2*silence {
+		patience, t.stranded = 2*silence, 0
 	}
 	if t.replaying {
 		patience = longestCatchUp

@@ -185,6 +185,24 @@ func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 	}
 }
 
+func TestAfterACutATrunkGetsTimeToFollowTheLedger(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		for _, end := range ends {
+			end.set(func(f *farEnd) { f.cut = true })
+		}
+		taps.unannounced = true
+		for due := clock.At(time.Now()); clock.At(time.Now()).Sub(due) < 3*time.Second; taps.delivered(clock.At(time.Now()), due) {
+			time.Sleep(round)
+			taps.primary.relay.listen()
+			taps.standby.relay.listen()
+		}
+		taps.unannounced = false
+		if waited := wait(); waited < longestWait || waited > longestWait+4*round {
+			t.Errorf("it waited %v, want %v", waited, longestWait)
+		}
+	})
+}
+
 func TestAPauseOfOurOwnIsNotCountedAgainstTheRelays(t *testing.T) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
 		ends[0].set(func(f *farEnd) { f.behind = time.Hour })

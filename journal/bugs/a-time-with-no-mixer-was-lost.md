@@ -13,7 +13,8 @@ and of any time in which a cell had no mixer.
 - What a speaker said before a mute, a kick or the end is kept too, for mixers alone. The position of the exit keeps them out of every later part, as it does in any feed that is behind.
   A join or an unmute in that time counts from its stream's first packet, since a relay starts a new stream for each.
 - Only the latest epoch's word releases anything, so a deposed mixer that goes on cutting cannot.
-- A mixer that hears neither the ledger nor a relay waits. It used to cut silence, which nobody could watch, in the place of speech that the relay had.
+- A mixer that hears neither the ledger nor a relay waits. It used to cut silence, which nobody could watch, in the place of speech that the relay had. A tester found that a cut of the only mixer for 3 s lost 2.5 s so.
+  If the ledger is back first, the trunks get 2 s to follow.
 
 The other design was a mixer that goes on without a claim: the holder of the copies, when they stop coming. Its feed would be live at once. But it needs a second mixer, and copies that had begun before the death,
 and does nothing for a cell with no mixer. An archive on disk would outlive a relay's restart, and be larger. We have not built that.
