@@ -212,6 +212,17 @@ func TestARestoredLedgerIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	s.audit("the restore was undone")
 }
 
+//e2e:cores 2
+func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Edge, ledger.Edge, ledger.Mixer, ledger.Relay)
+	id, announced := c.recordShow(2)
+	killNodes(c.nodes...)
+	wipeNodes(c.ofRole(ledger.Edge)...)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+}
+
 // A snapshot of the control disks is a moment older than a kick, and the cell then loses power.
 //
 //e2e:cores 3

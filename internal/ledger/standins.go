@@ -66,17 +66,24 @@ func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped func(standIn
 	return nil
 }
 
-// chooseStandIns takes a node from each zone in turn.
+// chooseStandIns spreads them over the roles and the zones, so that a cell starts when one of either has lost its folders.
+// An edge's folder is little more than a cache, so edges are never a majority.
 func chooseStandIns(nodes []Node) (names []string) {
-	turn, inZone := map[string]int{}, map[string]int{}
-	for _, n := range nodes {
-		if n.Role != Control && n.Role != Store && n.State != Down && !n.Drain {
-			names, turn[n.Name] = append(names, n.Name), inZone[n.Zone]
-			inZone[n.Zone]++
+	left := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role == Control || n.Role == Store || n.State == Down || n.Drain })
+	ofRole, inZone := map[Role]int{}, map[string]int{}
+	var edges []string
+	for len(left) > 0 && len(names)+len(edges) < maxStandIns {
+		n := slices.MinFunc(left, func(a, b Node) int { return cmp.Compare(ofRole[a.Role]+inZone[a.Zone], ofRole[b.Role]+inZone[b.Zone]) })
+		if n.Role == Edge {
+			edges = append(edges, n.Name)
+		} else {
+			names = append(names, n.Name)
 		}
+		ofRole[n.Role]++
+		inZone[n.Zone]++
+		left = slices.DeleteFunc(left, func(other Node) bool { return other.Name == n.Name })
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(turn[a], turn[b]) })
-	return slices.Sorted(slices.Values(names[:min(len(names), maxStandIns)]))
+	return slices.Sorted(slices.Values(append(names, edges[:min(len(edges), len(names))]...)))
 }
 
 // DismissStandIns is the operator's word that the ledger is no old copy. The stores must still vouch for it.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -34,5 +35,21 @@ func TestStandInsAreSpreadOverTheZones(t *testing.T) {
 	}
 	if got := chooseStandIns(nodes); !slices.Equal(got, []string{"a1", "a2", "b1", "b2", "c1"}) {
 		t.Errorf("they are %v", got)
+	}
+}
+
+func TestStandInsAreSpreadOverTheRoles(t *testing.T) {
+	for have, want := range map[string]string{
+		"e1 e2 e3 m1 m2 m3 r1 r2 r3": "e1 e2 m1 m2 r1",
+		"e1 e2 e3 m1 r1":             "e1 e2 m1 r1",
+		"e1 e2 e3":                   "",
+	} {
+		var nodes []Node
+		for name := range strings.FieldsSeq(have) {
+			nodes = append(nodes, Node{Name: name, Role: map[byte]Role{'e': Edge, 'm': Mixer, 'r': Relay}[name[0]], Zone: name, State: Up})
+		}
+		if got := strings.Join(chooseStandIns(nodes), " "); got != want {
+			t.Errorf("of %s they are %s, want %s", have, got, want)
+		}
 	}
 }
