@@ -209,6 +209,19 @@ func TestAShortCutOfTheOnlyMixerLeavesNoGap(t *testing.T) {
 	c.expectNoHole(id)
 }
 
+//e2e:cores 2
+func TestARelayThatIsSilentAsItsMixerReturnsIsWaitedFor(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	suspendFor(20*time.Second, mixer)
+	time.Sleep(19800 * time.Millisecond)
+	suspendFor(1500*time.Millisecond, c.node("relay-0"))
+	time.Sleep(6 * time.Second)
+	if lost := max(skippedTime(c, id), c.longestHole(id)); lost > 4*time.Second { // The relay's own pause is lost, up to the next keyframe.
+		t.Errorf("the recording lacks %v", lost)
+	}
+	c.expectSpeakers(id, 2)
+}
+
 // The mixer hears nobody for a while: its relay's port is closed to it, and control is down.
 //
 //e2e:cores 2

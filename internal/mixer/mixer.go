@@ -302,7 +302,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 		defer p.mu.Unlock()
 		p.room.Receive(run)
 	}}
-	m.posts[id] = p
+	p.room.opened, m.posts[id] = placement.Booking.At, p
 	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init())
 	return p
 }
@@ -323,13 +323,13 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
-		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying()
+		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
 		p.taps.report(progress{p.since, max(p.room.Uncommitted(), p.copies.advance(now, p.since, m.spoolHeld))})
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
 		if now.Sub(p.since) < longestFill/2 {
 			p.punctual = time.Now()
-		} else if p.adrift && !p.taps.replaying && time.Since(p.punctual) > feed.Replayable {
+		} else if p.adrift && !p.room.Replaying() && time.Since(p.punctual) > feed.Replayable {
 			p.taps.rewind(p.since)
 		}
 	}

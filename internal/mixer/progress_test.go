@@ -17,6 +17,7 @@ import (
 func (s *show) takeOverLate(oldest clock.Time) string {
 	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.room.opened = opening
 	s.refuse()
 	s.room.Replay(oldest)
 	var lines []string
@@ -51,6 +52,12 @@ func TestASuccessorMixesAllThatTheRelayHasKept(t *testing.T) {
 	if skipped := s.catchUp(); skipped != 0 || s.room.Replaying() {
 		t.Errorf("the recording leaves out %v, or the room has not caught up", skipped)
 	}
+}
+
+func TestAFeedWithNoPartBeginsWhenItsRoomWasOpened(t *testing.T) {
+	s := newShow(t)
+	s.wait(20 * time.Second)
+	expectPictures(t, s.takeOverLate(opening), "[%d %[1]d]", 1, 95)
 }
 
 func TestASuccessorSkipsOnlyWhatTheRelayHasNotKept(t *testing.T) {

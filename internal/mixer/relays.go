@@ -83,7 +83,7 @@ type taps struct {
 	primary, standby *tap // nil where the post is vacant
 	wants            trunk.Wants
 	progress         progress
-	replaying        bool // see Room.Replaying
+	replaying        bool // the room catches up by a replay from long ago, or is so far behind that it may
 	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
 	unannounced bool
 	// stranded is for how long that has been so while no relay was heard either.
@@ -180,6 +180,7 @@ func (t *taps) delivered(now, due clock.Time) bool {
 			}
 		}
 	}
+	behind = behind || t.replaying && t.primary != nil && t.primary.relay.silent() // A new standby has no archive.
 	if heard && !behind {
 		t.waited, t.stranded = 0, 0
 		return true
@@ -194,7 +195,7 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	if !heard && t.stranded <= 2*silence {
 		patience, t.stranded = 2*silence, 0
 	}
-	if t.replaying {
+	if t.replaying && (t.primary != nil || t.standby != nil) {
 		patience = longestCatchUp
 	}
 	return t.waited > patience+round

@@ -50,6 +50,8 @@ type Room struct {
 	bufferedFrom clock.Time
 	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered or replayed is left out.
 	jumpTo clock.Time
+	// opened is when the room was, or 0 if the driver does not say. A feed with no part begins then, if that is long ago.
+	opened clock.Time
 	// droppedTo is the time before which no input is kept, not even that of uncommitted parts.
 	droppedTo clock.Time
 	// replayedFrom is where the relays' replay goes on, while the room catches up by one from long ago. Otherwise it is 0.
@@ -124,6 +126,8 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
+		} else if r.opened != 0 && now.Sub(r.opened) > longestFill {
+			t.origin = r.opened.Add(-r.phase())
 		}
 		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
 			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
