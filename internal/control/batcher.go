@@ -39,6 +39,8 @@ type Request struct {
 	Caller Caller
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
 	Session uint64
+	// Relay is the one that has taken the session's offer. See [offerTaken].
+	Relay string
 	// Abandoned, if set, reports whether the request is past its deadline, or its client has gone.
 	Abandoned func() bool
 

@@ -88,7 +88,8 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	defer slots.Release(1)
 	relay, _ := s.mirror.Node(post.Node)
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
-	offer.Age, offer.Since = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[r.Seats.Find(who)].Since
+	seat := r.Seats.Find(who)
+	offer.Age, offer.Since, offer.Takeovers = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[seat].Since, r.Seats.Takeovers[seat].Count
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
 	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
 }

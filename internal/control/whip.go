@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -23,17 +22,17 @@ import (
 
 const sdpType = "application/sdp"
 
-// A hang-up is tried every hangUpEvery, for hangUpLife. A relay that is out of reach for longer has lost the room.
-const hangUpEvery, hangUpLife = time.Second, time.Minute
-
 var errReplaced = errors.New("that session has ended, and a later connection has the seat")
 
-// offerRefused is the change that records that the relay has refused a session's offer. It makes no event, so it is always refused.
-const offerRefused room.Op = "offer_refused"
+// These changes record what the relay has said to a session's offer. They make no event, so they are always refused.
+const (
+	offerRefused room.Op = "offer_refused"
+	offerTaken   room.Op = "offer_taken"
+)
 
 // checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices.
 func (u *update) checkSession(c room.Change, session uint64) error {
-	if c.Op == offerRefused {
+	if c.Op == offerRefused || c.Op == offerTaken {
 		return room.ErrSeated
 	}
 	seat := u.Seats.Find(c.Speaker)
@@ -60,6 +59,9 @@ func (u *update) trackSession(r *Request, a ledger.Answer) {
 	switch s := &u.Tally.Sessions[seat]; {
 	case c.Op == offerRefused:
 		s.Refused = s.Refused || s.Latest == r.Session
+	case c.Op == offerTaken && !s.Taken && (r.Session == s.Latest || r.Session == s.Earlier):
+		last := &u.Seats.Takeovers[seat]
+		*last, u.Reseated, s.Taken = room.Takeover{Count: last.Count + 1, Relay: r.Relay}, true, r.Session == s.Latest
 	case c.Op != room.Join:
 	case a.Code == "":
 		*s = ledger.Sessions{Latest: r.Session}
@@ -115,9 +117,12 @@ type encoder struct {
 
 func (e encoder) session() uint64 { return hashOf(e.key) }
 
+func (e encoder) request(op room.Op, name string) *Request {
+	return &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}}
+}
+
 func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
-	r := &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}}
-	_, refusal := e.submit(ctx, r)
+	_, refusal := e.submit(ctx, e.request(op, name))
 	return refusal
 }
 
@@ -148,12 +153,12 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 // takeOver undoes what an earlier client in the seat has left. An encoder says nothing of its devices, so its video would
 // otherwise stay hidden. And it connects to one relay, so that client could otherwise go on at the other.
 func (e encoder) takeOver(ctx context.Context, at room.Post) *api.Error {
-	r, refusal := e.lookUp(ctx, e.room, nothing)
-	for _, post := range []room.Post{r.Placement.Relay, r.Placement.Standby} {
-		if !post.Vacant() && post.Node != at.Node {
-			go e.hangUp(context.WithoutCancel(ctx), post)
-		}
+	taken := e.request(offerTaken, "")
+	taken.Relay = at.Node
+	if _, refusal := e.submit(ctx, taken); refusal != nil && refusal.Code != api.Seated {
+		return refusal
 	}
+	r, refusal := e.lookUp(ctx, e.room, nothing)
 	i := r.Seats.Find(e.who)
 	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {
 		refusal = e.do(ctx, room.CameraOn, "")
@@ -162,22 +167,6 @@ func (e encoder) takeOver(ctx context.Context, at room.Post) *api.Error {
 		refusal = e.do(ctx, room.MicOn, "")
 	}
 	return refusal
-}
-
-// hangUp has a relay close the connections of the speaker's earlier clients. It tries for as long as that relay has the room.
-func (e encoder) hangUp(ctx context.Context, post room.Post) {
-	for began := time.Now(); time.Since(began) < hangUpLife; time.Sleep(hangUpEvery) {
-		r, _ := e.mirror.Room(e.room)
-		relay, _ := e.mirror.Node(post.Node)
-		if r.Placement.Relay != post && r.Placement.Standby != post {
-			return
-		}
-		try, cancel := context.WithTimeout(ctx, 2*hangUpEvery)
-		_, err := trunk.Offer{Room: e.room, Speaker: e.who, HangUp: true, Age: time.Since(began)}.Send(try, e.peers, relay.Addr)
-		if cancel(); err == nil {
-			return
-		}
-	}
 }
 
 // trickle accepts an encoder's later ICE candidates, and discards them: a relay is ICE-lite, and

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -146,4 +147,31 @@ func TestAClientThatWasReplacedCannotChangeTheSeat(t *testing.T) {
 		t.Errorf("the encoder's seat is %+v", seat)
 	}
 	s.expect(http.StatusOK, "DELETE "+session, "", "")
+}
+
+// The room's other relay learns of it from the ledger, whatever becomes of the control node that answered.
+func TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered(t *testing.T) {
+	s := newStudio(t)
+	expect := func(count uint64) {
+		t.Helper()
+		r := must(ledger.ReadFiles(t.Context(), s.kv, []room.ID{s.id}))[0]
+		if got := r.Seats.Takeovers[1]; got.Count != count || count > 0 && got.Relay != r.Placement.Relay.Node {
+			t.Errorf("the seat's takeover is %+v, want number %d", got, count)
+		}
+	}
+	s.post(http.StatusCreated, "", goodOffer)
+	s.holdOffer.Store(new(func() error { return trunk.ErrTooManyOffers }))
+	s.post(http.StatusServiceUnavailable, "", goodOffer)
+	expect(0)
+	for range 2 {
+		s.post(http.StatusCreated, "copied", goodOffer)
+		expect(1)
+	}
+	// An encoder that is overtaken on its way must not close the connection of the later one.
+	s.holdOffer.Store(new(func() error {
+		s.post(http.StatusCreated, "", goodOffer)
+		return nil
+	}))
+	s.post(http.StatusCreated, "", goodOffer)
+	expect(2)
 }

@@ -39,7 +39,7 @@ import "fmt"
 //	   - in packs, each proposal's cursors and fence; a store's address in its voucher, and the mark of a finished commit.
 //	   - the route by which seats are sent to relays and mixers, a revision in heartbeats, and the seat's spell in an offer.
 //	   - a filter of the keys that a room's viewers have used, and accounts for each side, with totals. Only the viewers' answers are dropped.
-//	   - a relay's ICE checks to its speakers, the client of a change, and the hang-up in place of an offer.
+//	   - a relay's ICE checks to its speakers, the client of a change, and an encoder's takeover, in the seats and in offers.
 //	   - the fourth protocol of trunks: a mixer's progress, replays in steps, and the standby's copy of the video.
 //	   - the ledger's list of the stores' stand-ins.
 const Version = 4

@@ -155,6 +155,8 @@ type Sessions struct {
 	Earlier uint64 `json:"earlier,omitempty"`
 	// Refused says that the relay refused the latest, so the earlier may still be connected.
 	Refused bool `json:"refused,omitempty"`
+	// Taken says that the seat's [room.Takeover] is the latest's.
+	Taken bool `json:"taken,omitempty"`
 }
 
 // A Generation is the one that a side is filling.

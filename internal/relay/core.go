@@ -140,23 +140,10 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
-	seat.pending.clientBegan = began
+	seat.pending.clientBegan, seat.pending.takeovers = began, max(o.Takeovers, s.assignment.takeovers[i])
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil
-}
-
-// hangUp closes the connections of a speaker's clients that are older than o's.
-func (c *core) hangUp(now clock.Time, o trunk.Offer) {
-	if s := c.stagesByRoom[o.Room]; s != nil {
-		if i, ok := s.seatOf(o.Speaker); ok {
-			for _, conn := range [...]*conn{s.seats[i].pending, s.seats[i].conn} {
-				if conn != nil && conn.clientBegan < now.Add(-o.Age) {
-					c.close(conn)
-				}
-			}
-		}
-	}
 }
 
 // secure takes the outcome of a handshake: its keys, or nil.

@@ -79,13 +79,23 @@ func TestARelayThatTakesARoomOverExpectsItsSpeakers(t *testing.T) {
 	c.expectPresence("map[room:[1]] receiving=false expecting=true")
 }
 
-func TestAHangUpClosesOnlyOlderClients(t *testing.T) {
+func TestATakeoverClosesOnlyOlderConnections(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[standby].core
-	for _, age := range []time.Duration{time.Hour, 0} {
-		core.hangUp(c.now, trunk.Offer{Room: testRoom, Speaker: guests[1].id, HangUp: true, Age: age})
-		if seats := &core.stages[0].seats; seats[0].conn == nil || (seats[1].conn == nil) != (age == 0) {
-			t.Errorf("after a hang-up for a client of age %v, the connections are %p and %p", age, seats[0].conn, seats[1].conn)
+	seats, ch := &core.stages[0].seats, core.stages[0].assignment
+	offer := func(takeovers uint64) {
+		o := trunk.Offer{Room: testRoom, Speaker: guests[1].id, Takeovers: takeovers}
+		if _, err := core.admit(c.now, o, &rtc.Offer{}, rtc.NewCredentials()); err != nil {
+			t.Fatal(err)
 		}
+	}
+	offer(1) // Control knows of the takeover before the relay does.
+	ch.takeovers[1] = 1
+	if core.carry(c.now, ch); seats[0].conn == nil || seats[1].conn != nil || seats[1].pending == nil {
+		t.Errorf("the connections are %p and %p, and the later client's is %p", seats[0].conn, seats[1].conn, seats[1].pending)
+	}
+	offer(0) // And the other way round.
+	if core.carry(c.now, ch); seats[1].pending == nil {
+		t.Error("a takeover has closed the connection of a later client")
 	}
 }

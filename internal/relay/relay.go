@@ -286,6 +286,11 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours
 	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
+	for i, t := range state.Seats.Takeovers {
+		if t.Relay != n.Name {
+			ch.takeovers[i] = t.Count
+		}
+	}
 	post, other := placement.Standby, placement.Relay
 	if ch.primary {
 		post, other = other, post
@@ -357,12 +362,6 @@ func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
-	if o.HangUp {
-		if l := r.update(o.Room); l != nil {
-			l.post(func(now clock.Time) { l.core.hangUp(now, o) })
-		}
-		return "", nil
-	}
 	who := seated{o.Room, o.Speaker}
 	if !r.allowOffer(who) {
 		r.counters[countOfferRefused].Inc()

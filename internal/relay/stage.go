@@ -34,6 +34,9 @@ type assignment struct {
 	real    bool   // its engine is
 	thin    bool   // its profile is
 	peer    string // the mesh address of the room's other relay, if it has one
+
+	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
+	takeovers [room.MaxSeats]uint64
 }
 
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
@@ -93,6 +96,11 @@ func (s *stage) update(now clock.Time, to assignment) {
 			s.core.close(seat.pending)
 			seat.requests = requestLimit{}
 			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
+		}
+		for _, c := range [...]*conn{seat.pending, seat.conn} {
+			if c != nil && c.takeovers < to.takeovers[i] {
+				s.core.close(c)
+			}
 		}
 		if s.inherited == now {
 			seat.requests.asked = now // the relay that we replace may just have asked

@@ -52,6 +52,7 @@ func (h History) with(e Event) History {
 // Public returns s as a client is shown it, without its hidden fields or the origins of its asks.
 func (s Seats) Public() Seats {
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
+	s.Takeovers = [MaxSeats]Takeover{}
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}
 	}

@@ -140,19 +140,27 @@ func (s Seat) endsIn(later Seat) bool { return s.Live() && (!later.Live() || lat
 
 // Seats is a room's state after Version changes. The zero value is a new room.
 type Seats struct {
-	Version   uint64         `json:"version"`
-	Seat      [MaxSeats]Seat `json:"seats"`
-	Invited   []Speaker      `json:"invited,omitempty"`   // the guests who may join, oldest first
-	Silenced  []Speaker      `json:"silenced,omitempty"`  // guests who left under the host's mute, and would join under it
-	Asking    []Asker        `json:"asking,omitempty"`    // oldest first
-	Spotlight Speaker        `json:"spotlight,omitempty"` // who fills the feed, or Nobody for the grid
-	Guests    uint32         `json:"guests,omitempty"`    // how many were ever named
-	Peak      int            `json:"peak,omitempty"`      // the most seats that were ever taken at once
-	Ended     bool           `json:"ended,omitempty"`
-	EndedAt   clock.Time     `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
-	Witnesses []Speaker      `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
-	History   History        `json:"history,omitempty" hidden:"true"`
-	Exits     Exits          `json:"exits,omitzero" hidden:"true"`
+	Version   uint64             `json:"version"`
+	Seat      [MaxSeats]Seat     `json:"seats"`
+	Invited   []Speaker          `json:"invited,omitempty"`   // the guests who may join, oldest first
+	Silenced  []Speaker          `json:"silenced,omitempty"`  // guests who left under the host's mute, and would join under it
+	Asking    []Asker            `json:"asking,omitempty"`    // oldest first
+	Spotlight Speaker            `json:"spotlight,omitempty"` // who fills the feed, or Nobody for the grid
+	Guests    uint32             `json:"guests,omitempty"`    // how many were ever named
+	Peak      int                `json:"peak,omitempty"`      // the most seats that were ever taken at once
+	Ended     bool               `json:"ended,omitempty"`
+	EndedAt   clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
+	Witnesses []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
+	History   History            `json:"history,omitempty" hidden:"true"`
+	Exits     Exits              `json:"exits,omitzero" hidden:"true"`
+	Takeovers [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
+}
+
+// A Takeover is the last time that an encoder replaced another client in a seat. An encoder connects
+// to one relay, so any other must close the seat's connections that are older than this.
+type Takeover struct {
+	Count uint64 `json:"count,omitempty"` // of all that the seat has had
+	Relay string `json:"relay,omitempty"` // the encoder's
 }
 
 // Silences reports whether a spell on air in earlier is over in s.

@@ -35,8 +35,8 @@ type Offer struct {
 	// Client names the program that made it, and Age is for how long that has had the seat.
 	Client string        `json:"client,omitempty"`
 	Age    time.Duration `json:"age,omitempty"`
-	// HangUp comes in place of an SDP. It closes the connections of older clients, for a new one that has no use for this relay.
-	HangUp bool `json:"hang_up,omitempty"`
+	// Takeovers is the Count of the seat's [room.Takeover]. None of those closes this connection.
+	Takeovers uint64 `json:"takeovers,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far, unless it has the room and the seat's [room.Seat.Since].
 	Revision int64  `json:"revision"`

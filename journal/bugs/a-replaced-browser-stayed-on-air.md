@@ -7,8 +7,9 @@ A second encoder that posted during a drain was never in the feed, as the first 
 
 **Cause.** An encoder connects to the primary alone. The browser found that relay silent, and moved to the standby, which knew nothing of the encoder.
 
-**Fix.** When an encoder takes over a seat, control has the room's other relay close the connections of that speaker's older clients, and tries again each second until it has. The browser then hears neither relay, offers afresh, and is refused.
+**Fix.** Before an encoder that takes over a seat is answered, the ledger has that in the room's seats. Every relay but the encoder's closes the seat's older connections when it reads so. The browser then hears neither relay, offers afresh, and is refused.
+The first fix sent the other relay a request, which was lost if its control node died.
 
-**Cost.** One request more for such a post. If its control node dies, or cannot reach that relay for a minute, the earlier client stays as before.
+**Cost.** One write more for such a post, which counts against the speaker's rate of changes. A relay that is cut off from control keeps the earlier client until it has the seats again.
 
-**Test.** `TestAnEncoderTakesOverFromABrowserAtOnce` in e2e, and `TestAHangUpClosesOnlyOlderClients` in internal/relay.
+**Test.** `TestAnEncoderTakesOverFromABrowserAtOnce` in e2e, `TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered` in internal/control, and `TestATakeoverClosesOnlyOlderConnections` in internal/relay.

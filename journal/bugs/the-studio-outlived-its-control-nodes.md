@@ -8,6 +8,9 @@
 
 **Fix.** Each time that it has passed over all its nodes, the client asks its page for the present ones. Our pages read that file again, from their own origin and from an edge.
 
-**Cost.** Two small requests for each round of failures. Another site's page must pass `discover` itself, and the Go client keeps the nodes that it was given.
+**Cost.** Two small requests for each round of failures. Another site's page must pass `discover` itself.
+
+The Go client keeps the nodes that it was given, which breaks no promise. It is internal, and no speaker's or viewer's client is built on it: the operator's verbs look the nodes up
+for each command, and the lab and the demo are given their cell's. An application's own list of addresses is its configuration, which the runbook says to update.
 
 **Test.** `TestTheStudioOutlivesTheReplacementOfEveryMember` in e2e.
