@@ -35,22 +35,50 @@ func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
 	}
 }
 
-// A later client has joined, and the earlier one hears of it only when its camera ends.
+// A later client has joined, and the earlier one's camera ends before it has connected.
 //
-//e2e:cores 2
+//e2e:cores 3
 func TestABrowserThatWasReplacedHidesNobodysVideo(t *testing.T) {
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
 	guest := must(c.operator.Invite(t.Context(), id))
-	older := c.joinWith(c.openChromiumOr(false), guest.Token)
+	older, later := c.joinWith(c.openChromiumOr(false), guest.Token), c.openChromiumOr(false)
 	older.until("speaker.relay")
 	_, _ = c.operator.As(guest.Token).Change(t.Context(), id, room.Join, guest.Speaker) // It is refused as seated.
-	eval[any](older, `speaker.setTrack("camera", null)`)
-	video := func() room.VideoSource { return must(c.operator.Room(t.Context(), id)).State.Seat[1].Video }
-	eventually(t, "the change's answer", func() bool { return video() != room.Camera || eval[bool](older, `return speaker.state === "replaced"`) })
-	if video() != room.Camera {
+	eval[any](older, `
+		const send = fetch;
+		await new Promise((answered) => {
+			window.fetch = (url, request) => send(url, request).then((response) => (request?.body?.includes("video_off") && answered(), response));
+			speaker.setTrack("camera", null);
+		});`)
+	hidden := func() bool { return must(c.operator.Room(t.Context(), id)).State.Seat[1].Video != room.Camera }
+	atOnce := within(time.Second, hidden)
+	c.joinWith(later, guest.Token)
+	if older.until(`speaker.state === "replaced"`); atOnce || hidden() {
 		t.Error("the client that was replaced has hidden the later one's video")
 	}
+}
+
+// An encoder posts and never connects, as behind a firewall. Then the host turns their microphone off.
+//
+//e2e:cores 2
+func TestAnEncoderThatNeverConnectsLeavesTheHostOnAir(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	r := c.openRoomOfThree(room.Synthetic)
+	b := c.joinWith(c.openChromiumOr(false), r.HostToken)
+	b.until("speaker.relay")
+	eval[any](b, `
+		const peer = new RTCPeerConnection({bundlePolicy: "max-bundle"});
+		for (const kind of ["audio", "video"]) peer.addTransceiver(kind, {direction: "sendonly"});
+		await peer.setLocalDescription();
+		await fetch("%s/v1/rooms/%s/whip", {method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
+		peer.close();
+		speaker.setTrack("microphone", null);`, c.API[0], r.ID, r.HostToken)
+	told := within(30*time.Second, func() bool { return must(c.operator.Room(t.Context(), r.ID)).State.Seat[0].MicOff })
+	if state := eval[string](b, `return speaker.state`); state != "seated" || !told {
+		t.Fatalf("the only client that ever connected is %s, and the room knows of its microphone: %v", state, told)
+	}
+	c.expectSpeakers(r.ID, 1)
 }
 
 // Each member is replaced as the runbook says, while a host is in a studio that came from one of them.

@@ -48,6 +48,8 @@ const AIR_LEAD_MS = 50;
 const ACTIVITY_MS = 300;
 // Video that runs for this long is live: it is not what was on its way, nor a relay's catch-up from an old keyframe.
 const LIVE_VIDEO_MS = 1500;
+// A relay waits this long for the client that has made an offer to connect.
+const SETUP_MS = 10000;
 // A speaker who has never connected gives up their seat after so many failures at each relay.
 const STRIKES = 2;
 
@@ -301,12 +303,24 @@ export class Speaker extends EventTarget {
         await this.#change(wanted[i]);
         announced[i] = wanted[i];
       } catch (error) {
-        if (error instanceof Refusal && error.code === "seated") this.#giveWay(error);
-        if (isFinal(error)) return; // We have lost the seat or the token, and #announcing stays set.
-        await backOff(++failures, error);
+        if (error instanceof Refusal && error.code === "seated") await this.#reclaim(announced);
+        else if (isFinal(error)) return; // We have lost the seat or the token, and #announcing stays set.
+        else await backOff(++failures, error);
       }
     }
     this.#announcing = false;
+  }
+
+  /**
+   * Takes the seat back from a later client that has joined and does not connect. One that does takes our
+   * connections, and then the relay refuses our offers.
+   * @param {(string | undefined)[]} announced
+   */
+  async #reclaim(announced) {
+    await new Promise((done) => setTimeout(done, SETUP_MS));
+    if (!this.#active || performance.now() - this.#active.fedAt > DEAF_MS) return;
+    announced.fill(undefined); // That client may have changed either device.
+    await this.#change("join").catch(() => {}); // It is refused as seated. If it is lost, our next change is refused again.
   }
 
   /**
@@ -348,7 +362,8 @@ export class Speaker extends EventTarget {
     // A speaker who has been connected keeps trying, as the outage may be a tunnel. The cell frees their seat in the end.
     if (!this.#movedAt && this.#connections.every((c) => c.strikes >= STRIKES)) {
       this.#finish("failed");
-      this.#change("leave").catch(() => {}); // If this fails too, the seat times out.
+      // A seat that we found taken may have an earlier client on air. If it has not, or this fails too, it times out.
+      if (this.#joinedAt) this.#change("leave").catch(() => {});
     } else {
       this.dispatchEvent(new Event("change"));
     }
