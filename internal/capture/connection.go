@@ -39,6 +39,8 @@ const (
 	// A sender that has echoed none of our reports for echoGap is sent ICE checks, but no sooner than checkGap after its last answer.
 	echoGap  = 2 * time.Second
 	checkGap = 500 * time.Millisecond
+	// Audio that comes late after a silence is looked into for resumeProbing. If it is still late then, that is a queue.
+	resumeProbing = time.Second
 )
 
 // DefaultRTT stands in for an RTT that has not been measured.
@@ -68,15 +70,16 @@ type Connection struct {
 	layers []track // of simulcast, after the first to arrive. Each has timestamps of its own.
 	early  [rtc.Kinds]earlyReport
 
-	minRTT   time.Duration // DefaultRTT before the first echo
-	echoed   bool
-	steady   int        // how many frames in a row have had a steady delay
-	ignored  int        // our reports since the last echo
-	receives bool       // the sender has media to receive
-	sendOnly bool       // it never will
-	deaf     bool       // it has reported on that media without an echo, so it does not read our reports
-	echoDue  clock.Time // no first echo is overdue before this
-	idleAt   clock.Time // when the sender was first heard in the latest silence of their audio
+	minRTT    time.Duration // DefaultRTT before the first echo
+	echoed    bool
+	steady    int        // how many frames in a row have had a steady delay
+	ignored   int        // our reports since the last echo
+	receives  bool       // the sender has media to receive
+	sendOnly  bool       // it never will
+	deaf      bool       // it has reported on that media without an echo, so it does not read our reports
+	echoDue   clock.Time // no first echo is overdue before this
+	idleAt    clock.Time // when the sender was first heard in the latest silence of their audio
+	resumedAt clock.Time // when that silence ended
 
 	echoedAt   clock.Time // the last echo of a report
 	exactAt    clock.Time // the last that came with a sender report
@@ -125,6 +128,18 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 func (c *Connection) WantsCheck(now clock.Time) bool {
 	overdue := now.Sub(c.echoedAt) > echoGap && now.Sub(c.answeredAt) > checkGap
 	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsEcho(now))
+}
+
+// Resuming reports whether the audio has just come back from a silence, in which a browser's timestamps stand still if it
+// is suspended. Only a round trip and a new sender report tell that from a queue, and none of the audio is mixed meanwhile.
+func (c *Connection) Resuming(now clock.Time) bool {
+	return now.Sub(c.resumedAt) < resumeProbing && now.Sub(c.exactAt) > settleTime
+}
+
+// AudioLate reports whether the audio has either met a queue or slipped back.
+func (c *Connection) AudioLate() bool {
+	t := &c.tracks[rtc.Audio]
+	return t.level.Sub(t.offset.hi) > maxJump
 }
 
 // Answered takes in the answer to an ICE check. Unlike RTCP, one may be sent after the last frame, and then
@@ -302,7 +317,9 @@ func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 
 // frame takes in a new frame. Its transit is its arrival time less its media time.
 func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
-	t.drift(now)
+	if t.drift(now); t == &c.tracks[rtc.Audio] && now.Sub(t.heard) > maxJump {
+		c.resumedAt = now
+	}
 	// Behind a queue, timestamps that jump forward stay within the bounds. But a queue drains by degrees.
 	if t.run >= steadyFrames && t.level.Sub(transit) > maxJump && now.Sub(t.heard) < MaxFrameGap {
 		t.restart()

@@ -284,17 +284,19 @@ type guest struct {
 	active   *end
 	phase    time.Duration
 
-	camera      *camera // sends the video, unless it is nil
-	silent      bool
-	obeys       bool   // sends reports, and nothing else while muted
-	noRTCP      bool   // sends none, and answers our ICE checks
-	protected   bool   // by parity
-	spread      int    // how far a frame's size may be from the mean
-	keyEvery    uint32 // frames; 0 for only on request, like a browser
-	keyWanted   bool
-	frames      [rtc.Kinds]uint32
-	captured    map[frameID]clock.Time
-	keyRequests []clock.Time
+	camera          *camera // sends the video, unless it is nil
+	silent          bool
+	obeys           bool   // sends reports, and nothing else while muted
+	noRTCP          bool   // sends none, and answers our ICE checks
+	protected       bool   // by parity
+	spread          int    // how far a frame's size may be from the mean
+	keyEvery        uint32 // frames; 0 for only on request, like a browser
+	keyWanted       bool
+	slept           time.Duration // for so long its audio's timestamps have stood still
+	onReportRequest func()
+	frames          [rtc.Kinds]uint32
+	captured        map[frameID]clock.Time
+	keyRequests     []clock.Time
 
 	parts map[frameID]uint8
 	whole map[frameID]clock.Time
@@ -436,6 +438,9 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 		key := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind]}
 		h := key
 		h.Time, h.Type, h.Marker = uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now)), rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
+		if !s.Video {
+			h.Time = g.audioTime()
+		}
 		e.sent[key] = e.cipher.SealRTP(nil, h, payload, 0)
 		e.send(e.sent[key])
 		e.seq[kind]++
@@ -443,6 +448,10 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 			e.protect(h, payload, h.Marker || s.Part%2 == 1)
 		}
 	}
+}
+
+func (g *guest) audioTime() uint32 {
+	return uint32(rtc.SpeakerFormats.Codec(rtc.Audio).Ticks(g.cell.now.Add(-g.slept)))
 }
 
 func (e *end) protect(h rtc.Header, payload []byte, full bool) {
@@ -513,6 +522,8 @@ func (e *end) receiveFeedback(data []byte) {
 		switch {
 		case m.Type == rtc.KeyframeRequest:
 			e.receiveKeyframeRequest(m)
+		case m.Type == rtc.ReportRequest && m.SSRC == rtc.AudioSSRC && g.onReportRequest != nil:
+			g.onReportRequest()
 		case m.Type == rtc.Nack && g.camera != nil && m.SSRC != rtc.AudioSSRC:
 			g.camera.receiveNACK(e, m)
 		case m.Type == rtc.Nack:

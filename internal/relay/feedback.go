@@ -28,6 +28,8 @@ const (
 	firstRTTTimeout = 3 * time.Second
 	// A connection whose capture times are still unbounded gets one at every unboundedEvery, unless its path has a longer queue.
 	unboundedEvery = 150 * time.Millisecond
+	// One whose audio is [capture.Connection.Resuming] may be probed at every resumingEvery, whatever its queue.
+	resumingEvery = 100 * time.Millisecond
 	// maxHeld is the longest that a sender may hold our report for its echo to count as an RTT.
 	// They time that by their own clock, so each second adds half a millisecond of error.
 	maxHeld = 10 * time.Second
@@ -70,7 +72,7 @@ var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
 
 // reports remembers when each kind of feedback was last sent.
 type reports struct {
-	anything, receiver, sender, arrivals clock.Time
+	anything, receiver, sender, arrivals, resuming clock.Time
 }
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
@@ -128,6 +130,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 			}
 		}
 	}
+	b = c.probeResumed(now, b)
 	if !c.listening {
 		return b
 	}
@@ -143,6 +146,21 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 			ssrc = max(ssrc, receiver.SSRC())
 		}
 		b, r.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, ssrc), now
+	}
+	return b
+}
+
+// probeResumed sends an ICE check and appends a request for a sender report, if audio that has just resumed cannot be placed.
+// A browser that wakes echoes reports that are seconds old, so its path seems to have a queue, and gets no other probes.
+func (c *conn) probeResumed(now clock.Time, b []byte) []byte {
+	if now.Sub(c.reports.resuming) < resumingEvery || !c.capture.Resuming(now) {
+		return b
+	}
+	if c.capture.AudioLate() || c.path.queue() >= unboundedEvery && c.capture.WantsEcho(now) {
+		c.reports.resuming = now
+		if c.sendCheck(now); !c.sendOnly() {
+			b = rtc.AppendReportRequest(b, rtc.RelaySSRC, c.receivers[rtc.Audio].SSRC())
+		}
 	}
 	return b
 }

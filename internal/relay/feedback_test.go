@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -58,5 +60,44 @@ func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *te
 				}
 			}
 		}
+	}
+}
+
+// lostOnWaking suspends a browser, whose next regular report is far off, and returns for how long after that its audio is misplaced.
+func lostOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
+	c, g := withoutRTCP(t, false, clean)
+	e, tap := g.ends[primary], c.relays[primary].tap(trunk.Local, c.now)
+	g.onReportRequest = func() {
+		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()})))
+	}
+	c.run(5 * time.Second)
+	g.active, g.noRTCP, g.up.loss = nil, false, 1
+	c.run(sleep)
+	g.active, g.noRTCP, g.up.loss, g.slept = e, true, 0, sleep
+	woke := c.now
+	c.run(6 * time.Second)
+	for _, p := range tap.got {
+		if p.Speaker == g.id && !p.Video && p.Captured > woke && (p.unsure || p.capture.Sub(p.Captured).Abs() > 20*ms) {
+			lost = p.Captured.Sub(woke)
+		}
+	}
+	if last := tap.got[len(tap.got)-10:]; !slices.ContainsFunc(last, func(p tapped) bool { return p.Speaker == g.id && !p.Video }) {
+		t.Errorf("after a sleep of %v, the audio is not passed on", sleep)
+	}
+	return lost
+}
+
+func TestABrowsersAudioIsPlacedSoonAfterItWakes(t *testing.T) {
+	for _, sleep := range []time.Duration{400 * ms, 2 * time.Second, 7 * time.Second} {
+		if lost := lostOnWaking(t, sleep); lost > 400*ms { // as for a move
+			t.Errorf("after a sleep of %v, %v of audio is misplaced", sleep, lost)
+		}
+	}
+}
+
+func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
+	bug := knownbug.Expect(t, "The first moment of speech after a browser wakes is missing from the feed")
+	if lost := lostOnWaking(t, 7*time.Second); lost > 0 {
+		bug.Errorf("%v of audio is misplaced", lost)
 	}
 }

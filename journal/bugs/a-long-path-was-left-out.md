@@ -22,3 +22,11 @@ position relies on that bound. Only a sender's clock that we could trust would t
 The first 5 s are a like choice. A good link behind a queue looks like a long path until the queue drains, and to mix it at once would put it over 80 ms out of step with the others.
 
 `TestASpeakerOnAVeryLongPathIsInTheFeed` and `TestASpeakerOnALongPathIsInTheFeedFromTheStart` show both, and are expected to fail.
+
+Video must also meet a feed frame within those bounds. At 15 frames/s a camera keeps its phase, so from about 510 ms one may miss them all: `TestAVideoOfAnyPhaseOnALongPathIsInTheFeed`.
+
+## The encoder's time
+
+A tester of this fix had stock pion take 50 ms to encode, behind 520 ms of uplink. Every frame was mixed 311 ms late, as the bounds allow for the path alone. Its sender reports are dated by the sending, so a frame
+that took 50 ms longer to encode looks like one that was captured 50 ms later, and nothing bounds that time. A fixed margin would only move the limit, and come off the longest path: one of over 33 ms already takes video from an RTT of 480 ms.
+So there is none. `TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture` shows it, and is expected to fail.

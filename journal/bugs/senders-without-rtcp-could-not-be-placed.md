@@ -14,7 +14,8 @@ An answer, unlike RTCP, may leave the sender after its last frame on that connec
 once a steady frame has followed it by more than the jitter.
 
 **Cost.** An encoder gets a check a second, and each connection a few at its start. An encoder is now judged like anyone else: behind a queue it is late and left out, where it was mixed late, and on
-[a long path](a-long-path-was-left-out.md) it waits 5 s. In 600 seeds with a join and a move, a sender without sender reports lost 3 ms on average and 400 at worst, and a browser 20 at worst.
+[a long path](a-long-path-was-left-out.md) it waits 5 s.
+One whose downlink alone takes over 550 ms from the start is left out too, though it is in time, as the relay cannot tell it from one whose uplink does. In 600 seeds with a join and a move, a sender without sender reports lost 3 ms on average and 400 at worst, and a browser 20 at worst.
 
 **Test.** `TestASenderWithoutRTCPIsPlacedSoonAfterAJoinAndAMove` and `TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut` in internal/relay.
 `TestASenderWithoutSenderReportsLosesLittleAtAMove`, `TestASenderWithoutRTCPIsMixedNearItsCapture` and `TestAListenerThatSendsNoReportsIsSoonMixed` showed the bugs, and their senders now answer checks.

@@ -91,6 +91,25 @@ func TestASpeakerOnALongPathIsInTheFeedFromTheStart(t *testing.T) {
 	}
 }
 
+func TestAVideoOfAnyPhaseOnALongPathIsInTheFeed(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
+	for phase := time.Duration(0); phase < feed.Standard.FrameTime(1); phase += 11 * ms {
+		s := &sender{client: whip, answers: true, delay: 258 * ms}
+		s.phase = phase
+		if s.playAlone(t, 1); feed.Standard.FrameTime(uint64(s.mixed[media.Video])) < time.Duration(s.mixed[media.Audio])*20*ms/2 {
+			bug.Errorf("at a phase of %v, %d frames were mixed with %d packets of audio", phase, s.mixed[media.Video], s.mixed[media.Audio])
+		}
+	}
+}
+
+func TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture(t *testing.T) {
+	bug := knownbug.Expect(t, "A slow video encoder behind a long uplink is mixed over 300 ms late")
+	s := &sender{client: whip, answers: true, encoding: 100 * ms, up: standing(450 * ms)}
+	if s.playAlone(t, 1); s.worst > maxShift {
+		bug.Errorf("it was mixed %v from its capture", s.worst)
+	}
+}
+
 // queued returns how far from its capture a sender without RTCP is mixed, behind a standing queue.
 func queued(t *testing.T, answers bool) time.Duration {
 	s := &sender{client: whip, answers: answers, delay: 20 * ms, up: episodes{{from: -second, to: showLength, depth: 500 * ms}}}

@@ -76,6 +76,7 @@ type sender struct {
 
 	offset          time.Duration // of its clock
 	delay           time.Duration // each way, before 20 ms of jitter
+	encoding        time.Duration // of each video frame
 	stall, up, down episodes      // in the sender itself, and on each direction of the path
 	moves           []time.Duration
 }
@@ -211,6 +212,9 @@ func (s *sender) carry(p *sending, conns []*connection) {
 		}
 	}
 	left := s.stall.after(p.truth.At)
+	if p.Video {
+		left += s.encoding
+	}
 	p.stream, p.arrives = p.stream+trunk.Stream(n*room.MaxSeats), left+s.leg(s.up, left)
 	h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(p.truth.At)))}
 	p.relay = func(p *sending) bool {
