@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -88,4 +89,76 @@ func TestEndsThatWaitedInAPausedControlNodeKeepTheOutage(t *testing.T) {
 	for _, id := range rooms {
 		expectKeptUntil(t, c.lastMoves(id)[0], asked, answered)
 	}
+}
+
+// dropHeartbeats keeps a node's heartbeats from a control node, or everybody's if from is nil.
+func (c *manualCell) dropHeartbeats(from, control *manualNode) {
+	shell(c.t, "nft add table ip deaf; nft add chain ip deaf in '{ type filter hook input priority 0; }'")
+	if from == nil {
+		shell(c.t, "nft add rule ip deaf in udp dport %d drop", control.port)
+		return
+	}
+	shell(c.t, `ss -Huanp | grep 'pid=%d,' | while read _ _ _ from _; do
+		nft add rule ip deaf in udp sport ${from##*:} udp dport %d drop
+	done`, from.cmd.Process.Pid, control.port)
+}
+
+// The only mixer is away, and a control node that gets no heartbeats is the first to be asked for a kick and an end.
+//
+//e2e:cores 2
+func TestAControlNodeThatHearsNobodyErasesNothing(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	kick, end, mixer := c.openShow(2), c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(kick, 2)
+	c.expectSpeakers(end, 2)
+	c.dropHeartbeats(nil, c.node("control-2"))
+	time.Sleep(3 * time.Second)
+	killNodes(mixer)
+	time.Sleep(12 * time.Second)
+
+	asked := time.Now()
+	var hosts sync.WaitGroup
+	ask := func(method, path, body string) {
+		for _, base := range []string{c.API[2], c.API[0], c.API[1]} {
+			if (singleTry{method: method, url: base + "/v1/rooms/" + path, token: c.AdminToken, key: "key", body: body}).send().status == http.StatusOK {
+				return
+			}
+		}
+		t.Errorf("no control node takes %s %s", method, path)
+	}
+	hosts.Go(func() { ask(http.MethodPost, string(kick)+"/changes", `{"op":"kick","speaker":2}`) })
+	hosts.Go(func() { ask(http.MethodDelete, string(end), "") })
+	hosts.Wait()
+	answered := time.Now()
+	startNodes(mixer)
+	awaitReady(mixer)
+	must(c.operator.EndRoom(t.Context(), kick))
+	expectKeptUntil(t, c.lastMoves(kick)[1], asked, answered)
+	expectKeptUntil(t, c.lastMoves(end)[0], asked, answered)
+}
+
+// The only mixer is away, and control has not heard the relay for as long. The host ends the room as the mixer catches up.
+//
+//e2e:cores 2
+func TestAnEndBesideAnUnheardRelayKeepsTheBacklog(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	id, mixer := c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(id, 2)
+	for _, control := range c.ofRole(ledger.Control) {
+		c.dropHeartbeats(c.node("relay-0"), control)
+	}
+	killNodes(mixer)
+	time.Sleep(30 * time.Second)
+	asked := time.Now()
+	startNodes(mixer)
+	end := singleTry{method: http.MethodDelete, url: c.API[0] + "/v1/rooms/" + string(id), token: c.AdminToken, key: "key"}
+	eventually(t, "the end", func() bool { return end.send().status == http.StatusOK })
+	answered := time.Now()
+	expectKeptUntil(t, c.lastMoves(id)[0], asked, answered)
 }

@@ -199,6 +199,7 @@ func TestARoundOfTheLargestRoomsFitsInATransaction(t *testing.T) {
 		}
 		return w.KV.Do(ctx, txn)
 	})
+	w.HearRelays()
 	if err := w.Batcher.Decide(t.Context(), kv, w.Now, round); err != nil || !round[0].Answered || round[0].Refusal != nil {
 		t.Errorf("the first kick is %+v (%v)", round[0], err)
 	}
@@ -268,6 +269,7 @@ func TestARequestThatWasAbandonedDuringTheReadIsNotWritten(t *testing.T) {
 		read = true
 		return w.KV.Do(ctx, txn)
 	})
+	w.HearRelays()
 	err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{late, timely})
 	if err != nil || late.Answered || timely.Event.Version != before.Seats.Version+1 {
 		t.Errorf("the late request is %+v, and the other %+v (%v)", late, timely, err)

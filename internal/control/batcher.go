@@ -51,7 +51,7 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
-	heldSince clock.Time // see placeExits
+	heldSince clock.Time // see awaitsPosition
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -164,8 +164,11 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 				r.Event, r.Refusal = u.change(r)
 			}
 		}
-		if u.Exits && !u.placeExits(file.Seats.Version, byRoom[file.ID][0]) {
+		if (u.Exits || u.deferred) && u.awaitsPosition(byRoom[file.ID][0]) {
 			continue
+		}
+		if u.Exits {
+			placeExits(&u.Seats, file.Seats.Version, b.cell.Position(&u.Placement), now)
 		}
 		if u.altered {
 			amendments, size = append(amendments, u.Amendment), size+u.Size()
@@ -183,8 +186,9 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 type update struct {
 	ledger.Amendment
 	*Batcher
-	now     clock.Time
-	altered bool
+	now      clock.Time
+	altered  bool
+	deferred bool // An exit is refused for now.
 }
 
 // errNewCatalog reaches no client.
@@ -257,6 +261,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	}
 	if err == nil && next.Silences(&u.Seats) {
 		if notYet := cmp.Or(u.unplaceable(c.Op), u.untellable(c.Op)); notYet != nil {
+			u.deferred = true
 			return room.Event{}, notYet
 		}
 	}

@@ -22,25 +22,19 @@ const (
 	endPatience = 40 * time.Second
 )
 
-// unheard reports whether the room's media may have gone far beyond its position. That is so while control hears
-// none of its nodes, and while it hears one relay but has no recent word from the other, whose clock counts too.
-func (u *update) unheard() bool {
-	heard := func(post room.Post) bool { n := u.cell.Assignee(post); return n != nil && !n.Health.Overdue }
-	relayed := func(post room.Post) clock.Time { return u.cell.Position(&room.Placement{Relay: post}).Relayed }
-	p := &u.Placement
-	if !heard(p.Relay) && !heard(p.Standby) {
-		return !heard(p.Mixer)
-	}
-	return !p.Standby.Vacant() && relayed(p.Relay).Sub(relayed(p.Standby)).Abs() > longestErasure
-}
+// outdated reports whether a room's media may have gone far beyond a position. It goes by the position's age,
+// and not by who is overdue: a control node that hears nobody finds nobody overdue.
+func outdated(at room.Position, now clock.Time) bool { return now.Sub(at.Relayed) > longestErasure }
 
-// unplaceable refuses an exit whose position would erase all that the speaker has said since the room's nodes were last
-// heard. For the room, this is an outage of control. But they may be dead for good, so an end is refused only for a while.
+// unplaceable refuses an exit whose position would erase all that the speaker has said since the room's relays were last
+// heard. For the room, this is an outage of control. But they may be dead for good, so an end is
+// refused only for a while, and only if the mixer is missing too.
 func (u *update) unplaceable(op room.Op) *api.Error {
-	if !u.unheard() || op == room.End && u.now.Sub(u.cell.Position(&u.Placement).Relayed) > endPatience {
+	at, mixer := u.cell.Position(&u.Placement), u.cell.Assignee(u.Placement.Mixer)
+	if !outdated(at, u.now) || op == room.End && (mixer != nil && !mixer.Health.Overdue || u.now.Sub(at.Relayed) > endPatience) {
 		return nil
 	}
-	return refuse(api.Unavailable, "control has not heard how far the nodes of room %s have got; ask again shortly, with the same key", u.ID)
+	return refuse(api.Unavailable, "control has not heard how far the relays of room %s have got; ask again shortly, with the same key", u.ID)
 }
 
 // untellable refuses an exit that the room's mixer could not learn of, from the ledger or by way of the primary relay.
@@ -56,20 +50,21 @@ func (u *update) untellable(op room.Op) *api.Error {
 	return refuse(api.Unavailable, "the relay and the mixer of room %s are cut off from control; ask again shortly, with the same key", u.ID)
 }
 
-// placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers.
-// It reports false if the room's requests, of which first is the oldest, should wait for a newer position:
+// awaitsPosition reports whether the room's requests, of which first is the oldest, should wait for a newer position:
 // a node that wakes from a pause or a cut finds its clients' requests before it has heard the relays again.
-func (u *update) placeExits(after uint64, first *Request) bool {
-	at := u.cell.Position(&u.Placement)
-	if at.Relayed != 0 && u.now.Sub(at.Relayed) > staleRelayed {
-		if first.heldSince = cmp.Or(first.heldSince, u.now); u.now.Sub(first.heldSince).Abs() < staleRelayed {
-			return false
-		}
+func (u *update) awaitsPosition(first *Request) bool {
+	if at := u.cell.Position(&u.Placement); at.Relayed == 0 || u.now.Sub(at.Relayed) <= staleRelayed {
+		return false
 	}
-	if u.Seats.Ended && u.unheard() {
+	first.heldSince = cmp.Or(first.heldSince, u.now)
+	return u.now.Sub(first.heldSince).Abs() < staleRelayed
+}
+
+// placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers.
+func placeExits(seats *room.Seats, after uint64, at room.Position, now clock.Time) {
+	if seats.Ended && outdated(at, now) {
 		// Only our own clock can say how far they have got. No kick or mute rests on that: each has its own position.
-		at.Relayed = max(at.Relayed, u.now.Add(-heartbeat.Interval(ledger.Relay)))
+		at.Relayed = now.Add(-heartbeat.Interval(ledger.Relay))
 	}
-	u.Seats.PlaceExits(after, at)
-	return true
+	seats.PlaceExits(after, at)
 }

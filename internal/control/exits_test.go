@@ -115,6 +115,23 @@ func TestAControlNodeThatStartedInACutErasesNothing(t *testing.T) {
 	}
 }
 
+func TestAnExitGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *testing.T) {
+	for _, deaf := range []bool{true, false} {
+		c := newCutRoom(t)
+		c.hear("mixer-0")
+		for _, n := range c.Nodes {
+			n.Dead = n.Dead || deaf
+		}
+		c.Pass(12 * time.Second)
+		if at, code := c.ask(*c.Changing(c.id, room.Kick, 2)); code != api.Unavailable {
+			t.Errorf("deaf %v: a kick gets %q and a position %v ago", deaf, code, c.Now.Sub(at.Relayed))
+		}
+		if at, code := c.askToEnd(); code != "" || c.Now.Sub(at.Relayed) > time.Second {
+			t.Errorf("deaf %v: an end gets %q and a position %v ago", deaf, code, c.Now.Sub(at.Relayed))
+		}
+	}
+}
+
 func TestAnExitWaitsForARelayThatWasNeverHeard(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 1)
 	id := w.Open(1, Pairs)[0]

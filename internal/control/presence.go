@@ -86,6 +86,16 @@ func (s *server) reaches(relay string) bool {
 
 // applyTimeouts enters the changes in their rooms' order, for each room that is still as the tracker saw it.
 func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) error {
+	now, positions := s.clock.Now(), map[room.ID]room.Position{}
+	s.cell.Open()
+	for _, e := range expired {
+		positions[e.Room.ID] = s.cell.Position(&e.Room.Placement)
+	}
+	s.cell.Close()
+	// A leave is left to a node that has the room's position.
+	expired = slices.DeleteFunc(expired, func(e presence.Expiry) bool {
+		return e.Changes[0].Op != room.End && outdated(positions[e.Room.ID], now)
+	})
 	if len(expired) == 0 {
 		return nil
 	}
@@ -99,11 +109,9 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 			}
 		}
 		if seats.Ended {
-			seats.EndedAt = s.clock.Now()
+			seats.EndedAt = now
 		}
-		s.cell.Open()
-		seats.PlaceExits(e.Room.Seats.Version, s.cell.Position(&e.Room.Placement))
-		s.cell.Close()
+		placeExits(&seats, e.Room.Seats.Version, positions[e.Room.ID], now)
 		txns[i] = ledger.Vacate(e.Room, seats)
 	}
 	written, _, err := ledger.DoEach(ctx, s.ledger, txns)

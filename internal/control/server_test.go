@@ -35,7 +35,7 @@ import (
 var secret = mesh.Secret("the secret of a cell under test")
 
 // A front is two control nodes that serve HTTP over a ledger in memory. They run
-// no planner, so the relay and the mixer stay up without beating.
+// no planner, so the relay and the mixer stay up.
 type front struct {
 	testing.TB
 	kv       *memory.Ledger
@@ -79,6 +79,12 @@ func newFront(t testing.TB, config Config) *front {
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
 			t.Fatal(err)
 		}
+		beat(s)
+		go func() {
+			for clock.Sleep(t.Context(), heartbeat.Interval(ledger.Relay)) {
+				beat(s)
+			}
+		}()
 		s.cells = federation.New(federation.Config{Ledger: f.kv, Mirror: s.mirror, Ready: s.signals.outOfTouch, Capacity: s.admission.Capacity})
 		if err := s.cells.Start(t.Context(), t.Context()); err != nil {
 			t.Fatal(err)
@@ -89,6 +95,13 @@ func newFront(t testing.TB, config Config) *front {
 	}
 	f.operator = api.NewClient(f.urls, token.ForOperator(secret, time.Hour), nil).Via(0)
 	return f
+}
+
+// beat gives s a heartbeat of the relay, since an exit needs a position. The monitor's clock stands still, so it misses nobody.
+func beat(s *server) {
+	for _, n := range s.mirror.Nodes(ledger.Relay) {
+		s.health.Hear(0, 0, heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{Relayed: s.clock.Now()}})
+	}
 }
 
 func must[T any](v T, err error) T {

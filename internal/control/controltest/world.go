@@ -130,6 +130,9 @@ func (w *World) Pass(d time.Duration) {
 		w.CatchUp()
 		for i, f := range w.Nodes {
 			if phase := time.Duration(w.Now) + time.Duration(3*i)*PlanInterval; !f.Dead && phase%heartbeat.Interval(f.Role) == 0 {
+				if f.Report.Relayed != 0 {
+					f.Report.Relayed = w.Now
+				}
 				w.Beat(f)
 			}
 		}
@@ -162,8 +165,22 @@ func (w *World) Do(t ledger.Txn) ledger.Result {
 	return res
 }
 
+// HearRelays has the live relays report their clocks, which an exit needs.
+func (w *World) HearRelays() {
+	for _, f := range w.Nodes {
+		if f.Role == ledger.Relay && !f.Dead {
+			f.Report.Relayed = w.Now
+			w.Beat(f)
+		}
+	}
+}
+
 // Ask runs rounds until every request is answered.
 func (w *World) Ask(requests ...*control.Request) {
+	exits := []room.Op{room.Kick, room.Mute, room.Leave, room.End}
+	if slices.ContainsFunc(requests, func(r *control.Request) bool { return slices.Contains(exits, r.Change.Op) }) {
+		w.HearRelays()
+	}
 	for len(requests) > 0 {
 		w.CatchUp()
 		if err := w.Batcher.Decide(w.Context(), w.KV, w.Now, requests[:min(len(requests), ledger.RoomsPerTxn)]); err != nil {
