@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -149,9 +150,65 @@ func TestAMuteWhileTheMixerIsCutOffErasesNobodyElse(t *testing.T) {
 	expectKeptUntil(t, c.lastMoves(id)[0], asked, time.Now()) // It fails too if the recording skips.
 }
 
+// The mixer has lost the ledger. The primary relay dies, and the host mutes a guest at once.
+// If control cannot reach the mixer either, only the standby can tell it.
+func muteAsThePrimaryDies(t *testing.T, reachable bool) {
+	c := startOpenManualCell(t, ledger.Relay)
+	id, mixer := c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(id, 2)
+	eventually(t, "a standby", func() bool { return must(c.operator.Room(t.Context(), id)).Standby != "" })
+	time.Sleep(4 * time.Second)
+	if c.cutFromLedger(mixer.name); !reachable {
+		c.cutFromControl(mixer.name)
+	}
+	time.Sleep(4 * time.Second)
+	killNodes(c.node(must(c.operator.Room(t.Context(), id)).Relay))
+	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
+	time.Sleep(12 * time.Second)
+	if gap := c.restartMixerAndHeal(id); gap > 3*time.Second {
+		t.Errorf("the recording lacks %v of the host", gap)
+	}
+}
+
+//e2e:cores 2
+func TestAMuteAsThePrimaryDiesErasesNobodyElse(t *testing.T) {
+	if inOwnNetwork(t) {
+		muteAsThePrimaryDies(t, true)
+	}
+}
+
+//e2e:cores 2
+func TestAStandbyTellsTheMixerOfAMute(t *testing.T) {
+	if inOwnNetwork(t) {
+		muteAsThePrimaryDies(t, false)
+	}
+}
+
+// The relay hears nothing from control. A guest leaves, which is written and not acknowledged, and sends on.
+//
+//e2e:cores 2
+func TestAKickAfterAnUnheardLeaveWaitsForTheRelay(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	listener, guest := c.connectBare(id, c.seatNewGuest(id).Token, false), c.seatNewGuest(id)
+	go c.connectBare(id, guest.Token, false).talk(t.Context(), id, guest.Speaker)
+	eventually(t, "the guest's audio", func() bool { return listener.audio.Load() > 50 })
+	c.cutFromLedger("relay-0")
+	c.cutFromControl("relay-0")
+	singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes", token: guest.Token, body: `{"op":"leave"}`}.send()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+	defer cancel()
+	if _, err := c.operator.Change(ctx, id, room.Kick, guest.Speaker); err == nil {
+		t.Error("the kick is acknowledged, though the relay goes on forwarding the guest")
+	}
+}
+
 // muteInACut cuts a room's relay and mixer off from control but for their heartbeats, and asks for a mute some time later.
 // The mixer restarts as the cut ends. It returns the longest time for which the recording lacks the host.
-func muteInACut(t *testing.T, after time.Duration) (gap time.Duration) {
+func muteInACut(t *testing.T, after time.Duration) time.Duration {
 	c := startOpenManualCell(t)
 	id, mixer := c.openShow(2), c.node("mixer-0")
 	c.expectSpeakers(id, 2)
@@ -164,6 +221,12 @@ func muteInACut(t *testing.T, after time.Duration) (gap time.Duration) {
 	if _, err := c.operator.Change(ctx, id, room.Mute, room.Host+1); err == nil {
 		t.Error("a mute that no relay has heard of is acknowledged")
 	}
+	return c.restartMixerAndHeal(id)
+}
+
+// restartMixerAndHeal ends the cuts while the only mixer restarts. It returns the longest time for which the recording lacks the host.
+func (c *manualCell) restartMixerAndHeal(id room.ID) (gap time.Duration) {
+	t, mixer := c.t, c.node("mixer-0")
 	killNodes(mixer)
 	shell(t, "nft delete table ip cut")
 	startNodes(mixer)

@@ -53,9 +53,24 @@ type notice struct {
 	receipts chan receipt
 }
 
+// concernsNodes reports whether a change says anything of who is on the air. A kick of someone who has
+// no seat does, since a node may not have heard of their leave.
+func concernsNodes(e room.Event) bool {
+	return e.Seat >= 0 || e.Op == room.Kick || e.Op == room.Spotlight || e.Op == room.End
+}
+
+// notifyOfTimeout sends the room's nodes a change whose answer nobody waits for.
+func (s *server) notifyOfTimeout(ctx context.Context, state ledger.Room, e room.Event) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if refusal := s.queue.notify(ctx, &Request{Room: state.ID, Event: e, State: state}); refusal != nil {
+		slog.Debug("a node has not heard of a timeout", "room", state.ID, "err", refusal)
+	}
+}
+
 // notify returns nil once the change that r has made is in force at the room's nodes.
 func (s *server) notify(ctx context.Context, r *Request) *api.Error {
-	if r.Open != nil || r.Event.Seat < 0 && r.Event.Op != room.End || r.State.SeatsRev == 0 {
+	if r.Open != nil || !concernsNodes(r.Event) || r.State.SeatsRev == 0 {
 		return nil
 	}
 	n := &notice{s, r.Event.Op, r.State, map[recipient]*progress{}, make(chan receipt)}
@@ -86,10 +101,10 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	return nil
 }
 
-// posts returns those whose holders must have the change. An exit fences the mixer's commits, and the primary relay tells it of that.
+// posts returns those whose holders must have the change. An exit fences the mixer's commits, so that is only sent it.
 func (n *notice) posts() []room.Post {
 	p := &n.state.Placement
-	if slices.Contains([]room.Op{room.Kick, room.Mute, room.Leave, room.End}, n.op) {
+	if slices.Contains(exitOps, n.op) {
 		return []room.Post{p.Relay, p.Standby}
 	}
 	return []room.Post{p.Relay, p.Standby, p.Mixer}
@@ -113,7 +128,7 @@ func (n *notice) send(ctx context.Context) {
 		n.state.Placement, n.state.PlacementRev = now.Placement, now.PlacementRev
 	}
 	state, p := n.state, &n.state.Placement
-	for _, post := range n.posts() {
+	for _, post := range []room.Post{p.Relay, p.Standby, p.Mixer} {
 		to := n.progressOf(post)
 		if to.sending || !n.unconfirmed(post) {
 			continue

@@ -10,6 +10,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -53,4 +54,34 @@ func TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt(t *testing.T) {
 			t.Errorf("a %s gets %v", c.op, refusal)
 		}
 	}
+}
+
+func TestEveryNodeOfARoomIsSentWhatChangesItsFeed(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(2)
+	s, sent := f.servers[0], make(chan string, 16)
+	s.sendSeats = func(_ context.Context, _ string, to room.Post, _ *ledger.Room) error {
+		sent <- to.Node
+		return nil
+	}
+	s.queue.notify = s.notify
+	expectSends := func(what any) {
+		for got := map[string]bool{}; len(got) < 2; {
+			select {
+			case node := <-sent:
+				got[node] = true
+			case <-time.After(10 * time.Second):
+				t.Fatalf("%v is sent only to %v", what, got)
+			}
+		}
+	}
+	for _, c := range []room.Change{{Op: room.Leave, Speaker: 2}, {Op: room.Kick, Speaker: 2}, {Op: room.Spotlight}} {
+		must(f.operator.Change(t.Context(), id, c.Op, c.Speaker))
+		expectSends(c)
+	}
+	timeout := room.Change{Op: room.Leave, Speaker: 3, Timeout: room.Disconnected}
+	if err := s.applyTimeouts(t.Context(), []presence.Expiry{{Room: must(ledger.ReadRoom(t.Context(), f.kv, id)).Room, Changes: []room.Change{timeout}}}); err != nil {
+		t.Fatal(err)
+	}
+	expectSends(timeout)
 }

@@ -99,12 +99,12 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 	if len(expired) == 0 {
 		return nil
 	}
-	txns := make([]ledger.Txn, len(expired))
+	txns, next, events := make([]ledger.Txn, len(expired)), make([]room.Seats, len(expired)), make([]room.Event, len(expired))
 	for i, e := range expired {
 		seats := e.Room.Seats
 		for _, c := range e.Changes {
 			var err error
-			if seats, _, err = seats.Apply(c); err != nil {
+			if seats, events[i], err = seats.Apply(c); err != nil {
 				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
 			}
 		}
@@ -112,13 +112,16 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 			seats.EndedAt = now
 		}
 		placeExits(&seats, e.Room.Seats.Version, positions[e.Room.ID], now)
-		txns[i] = ledger.Vacate(e.Room, seats)
+		txns[i], next[i] = ledger.Vacate(e.Room, seats), seats
 	}
-	written, _, err := ledger.DoEach(ctx, s.ledger, txns)
+	written, rev, err := ledger.DoEach(ctx, s.ledger, txns)
 	for i, ok := range written {
 		if !ok {
 			continue
 		}
+		state := expired[i].Room
+		state.Seats, state.SeatsRev = next[i], rev
+		go s.notifyOfTimeout(ctx, state, events[i])
 		for _, c := range expired[i].Changes {
 			s.metrics.timeouts.WithLabelValues(string(c.Timeout)).Inc()
 			if id := expired[i].Room.ID; c.Op == room.End {

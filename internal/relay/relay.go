@@ -265,7 +265,7 @@ func (r *relay) update(id room.ID) *loop {
 	case p == nil && !ours:
 		return nil
 	case p == nil:
-		p = &posting{loop: r.loopFor(primary), told: toldSeats{seats: state.Seats.Seat}}
+		p = &posting{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
 		r.rooms[id] = p
 	}
 	p.weigh(primary, weightOf(state))
