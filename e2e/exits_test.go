@@ -162,3 +162,27 @@ func TestAnEndBesideAnUnheardRelayKeepsTheBacklog(t *testing.T) {
 	answered := time.Now()
 	expectKeptUntil(t, c.lastMoves(id)[0], asked, answered)
 }
+
+// The only mixer is away. A guest who has talked for 10 s of that is kicked, and another mutes and unmutes 21 times, within the limits.
+//
+//e2e:cores 2
+func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
+	c := startOpenManualCell(t)
+	id, mixer := c.openShow(2), c.node("mixer-0")
+	c.expectSpeakers(id, 2)
+	toggler := c.operator.As(c.seatNewGuest(id).Token)
+	killNodes(mixer)
+	time.Sleep(10 * time.Second)
+	asked := time.Now()
+	must(c.operator.Change(t.Context(), id, room.Kick, room.Host+1))
+	answered := time.Now()
+	for range 21 {
+		for _, op := range []room.Op{room.Mute, room.Unmute} {
+			eventually(t, "the toggle", func() bool { _, err := toggler.Change(t.Context(), id, op, room.Nobody); return err == nil })
+		}
+	}
+	startNodes(mixer)
+	awaitReady(mixer)
+	must(c.operator.EndRoom(t.Context(), id))
+	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+}

@@ -157,6 +157,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			break // The rest wait for the next round.
 		}
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
+		u.Seats.Exits.MakeRoom(file.SavedTo())
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
 				r.Placement, r.Refusal = u.open(*r.Open, r.Alone, &r.Catalog)

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -52,6 +53,7 @@ type File struct {
 	Answers  map[Question]Answer
 	Accounts map[Caller]Account
 	shards   map[string][]byte // of the filters, by key
+	head     Entry
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -126,7 +128,7 @@ func decodeFile(id room.ID, got Result) (File, error) {
 	f.Tally, f.TallyRev, errs[0] = decodeWithRev[Tally](got.Ops[0].Entry())
 	errs[1] = f.learnList(got.Ops[1].Entry())
 	head, rest := got.Ops[2].Entry(), got.Ops[3:]
-	f.Deleted = head.Rev != 0 && len(head.Value) == 0
+	f.head, f.Deleted = head, head.Rev != 0 && len(head.Value) == 0
 	if got.OK {
 		f.Room, errs[2] = decodeRoom(id, rest)
 	} else {
@@ -135,6 +137,14 @@ func decodeFile(id room.ID, got Result) (File, error) {
 		f.Refusal, errs[3] = Decode[*Refusal](rest[1].Entry())
 	}
 	return f, errors.Join(errs[:]...)
+}
+
+// SavedTo returns the capture time up to which the room's feed is saved, or 0 if that is not known.
+func (f *File) SavedTo() clock.Time {
+	if head, err := decodeHead(f.head); err == nil && len(head.Anchors) > 0 {
+		return head.CapturedAt(head.Next)
+	}
+	return 0
 }
 
 // An Amendment is a file with new contents, and the revisions at which it was

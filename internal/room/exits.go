@@ -41,16 +41,36 @@ type Exit struct {
 
 // Exits are a room's latest exits.
 type Exits struct {
-	// Latest holds every exit after the version Forgotten, oldest first.
+	// Latest holds every exit after the version Forgotten, and maybe some before, oldest first.
 	Latest    []Exit `json:"latest,omitempty"`
 	Forgotten uint64 `json:"forgotten,omitempty"`
 }
 
-// forget drops the first n exits.
-func (x *Exits) forget(n int) {
-	if n > 0 {
-		x.Latest, x.Forgotten = x.Latest[n:], x.Latest[n-1].Version
+// forget drops one exit.
+func (x *Exits) forget(i int) {
+	x.Latest, x.Forgotten = without(x.Latest, i), max(x.Forgotten, x.Latest[i].Version)
+}
+
+// MakeRoom forgets exits that the feed has passed, which is saved up to a time, until all speakers could go off the air at no other exit's cost.
+func (x *Exits) MakeRoom(saved clock.Time) {
+	for len(x.Latest) > maxExits-MaxSeats && x.Latest[0].Relayed <= saved {
+		x.forget(0)
 	}
+}
+
+// dispensable returns the oldest exit of the speaker who has the most. A spell whose exit
+// is forgotten can no longer be mixed, and nobody should be able to do that to another.
+func (x *Exits) dispensable() (oldest int) {
+	counts := map[Speaker]int{}
+	for _, exit := range x.Latest {
+		counts[exit.Speaker]++
+	}
+	for i, exit := range x.Latest {
+		if counts[exit.Speaker] > counts[x.Latest[oldest].Speaker] {
+			oldest = i
+		}
+	}
+	return oldest
 }
 
 // noteExits records the spells of earlier that the last change has ended. They have no position yet.
@@ -61,7 +81,9 @@ func (s *Seats) noteExits(earlier *Seats) {
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}
-	s.Exits.forget(len(s.Exits.Latest) - maxExits)
+	for len(s.Exits.Latest) > maxExits {
+		s.Exits.forget(s.Exits.dispensable())
+	}
 }
 
 // PlaceExits gives a position to the exits after a version.
