@@ -113,6 +113,19 @@ func (u *update) record(q ledger.Question, class string, a ledger.Answer) {
 	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: budgets[class].side}), true
 }
 
+// noteDepartures lists who is gone for good after a change: an asker who has left or was displaced, or someone who was kicked.
+func (u *update) noteDepartures(e room.Event, next *room.Seats) {
+	if e.Op == room.Kick {
+		u.Departed = append(u.Departed, e.Speaker)
+		return
+	}
+	for _, asker := range u.Seats.Asking {
+		if !next.Ended && !next.Knows(asker.Speaker) {
+			u.Departed = append(u.Departed, asker.Speaker)
+		}
+	}
+}
+
 // exitOps are the changes that can take someone off the air.
 var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End}
 

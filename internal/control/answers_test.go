@@ -111,6 +111,42 @@ func TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain(t *testing.T) 
 	}
 }
 
+func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	crowdAsks(w, id, 2*ledger.AnswersKept)
+	// inFirstShard returns keys of a speaker that would meet in a filter of 512 shards.
+	inFirstShard := func(who room.Speaker, n int) (keys []string) {
+		for i := 0; len(keys) < n; i++ {
+			if key := fmt.Sprint(i); xxhash.Sum64String(fmt.Sprintf("%d.0.%x", who, xxhash.Sum64String(key)))>>48%512 == 0 {
+				keys = append(keys, key)
+			}
+		}
+		return keys
+	}
+	for range 400 {
+		crowdAsks(w, id, 1)
+		r, _ := w.Mirror.Room(id)
+		asker := r.Seats.Asking[len(r.Seats.Asking)-1].Speaker
+		for _, key := range inFirstShard(asker, 7) {
+			join := by(asker, w.Changing(id, room.Join, asker))
+			join.Key = key
+			w.Ask(join)
+		}
+	}
+	for _, key := range inFirstShard(2, 10) {
+		mute := by(2, w.Changing(id, room.Mute, 2))
+		mute.Key = key
+		if w.Ask(mute); mute.Refusal != nil {
+			t.Errorf("the guest's mute gets %v", mute.Refusal)
+		}
+	}
+	prefix := "answers/" + string(id) + "/filter/"
+	if kept := len(w.Do(ledger.Txn{Then: []ledger.Op{ledger.GetRange(prefix, ledger.PrefixEnd(prefix), 1000)}}).Ops[0].Entries); kept > 512+room.MaxAsking {
+		t.Errorf("the filters have %d keys", kept)
+	}
+}
+
 func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 4})[0]

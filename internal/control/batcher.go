@@ -277,6 +277,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 			next.EndedAt = u.now
 		}
 		u.paceExit(q.Caller, &next)
+		u.noteDepartures(event, &next)
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Reseated, a.Event = next, true, event
 	} else {

@@ -10,9 +10,9 @@ import (
 )
 
 // Any number of viewers may ask for a seat, so a room cannot keep all their answers. But it keeps a trace of each
-// in a Bloom filter, which is never cleared. A question that the filter lacks is surely new.
+// in a Bloom filter, which is not cleared while they may ask. A question that the filter lacks is surely new.
 //
-// The filter is in shards, so that a question reads and writes one small key. It mistakes a new question for an old one
+// The crowd's filter is in shards, so that a question reads and writes one small key. It mistakes a new question for an old one
 // in under 1 of 100,000 cases after 20,000 answers, in 1 of 1,000 after 100,000, and in 1 of 15 after 370,000.
 const (
 	shardBits  = 12 // A shard has 4,096 bits,
@@ -20,14 +20,22 @@ const (
 	filterBits = 4  // A question sets so many.
 )
 
-// trace returns the key of q's shard, and its bits there. Those who wait for a seat have a filter apart from
-// the crowd's, since it is still consulted when they are guests.
+// filterOf returns the key of the filter of someone who has waited for a seat. It is still consulted when they are
+// a guest, and a caller can choose keys that fill a filter, so they share it with nobody. It has one shard.
+func filterOf(id room.ID, who room.Speaker) string {
+	return fmt.Sprintf("%sfilter/%d", answersOf(id), who)
+}
+
+// trace returns the key of q's shard, and its bits there.
 func (q Question) trace() (key string, bits [filterBits]uint64) {
 	hash := xxhash.Sum64String(q.name())
 	for i := range bits {
 		bits[i], hash = hash%(1<<shardBits), hash>>shardBits
 	}
-	return fmt.Sprintf("%sfilter/%d.%x", answersOf(q.Room), min(q.Caller.By, room.Host), hash%(1<<shardsBits)), bits
+	if key = filterOf(q.Room, q.Caller.By); q.Caller.By == room.Nobody {
+		key += fmt.Sprintf(".%x", hash%(1<<shardsBits))
+	}
+	return key, bits
 }
 
 // MayHaveForgotten reports whether q, which has no answer in the file, may once have had one. If so, it always will.
@@ -38,11 +46,14 @@ func (f *File) MayHaveForgotten(q Question) bool {
 		!slices.ContainsFunc(bits[:], func(bit uint64) bool { return shard[bit/8]&(1<<(bit%8)) == 0 })
 }
 
-// traces returns the steps that add the viewers' decisions to the filters. An asker who has left
-// needs no trace, as the room refuses them everything from then on.
+// traces returns the steps that add the viewers' decisions to the filters. Someone who has departed
+// needs none, as the room refuses them everything from then on.
 func (a *Amendment) traces() (steps []Op) {
+	for _, who := range a.Departed {
+		steps = append(steps, Delete(filterOf(a.ID, who)))
+	}
 	for _, d := range a.Decisions {
-		if d.Side != Viewers || d.Event.Op == room.Leave {
+		if d.Side != Viewers || slices.Contains(a.Departed, d.Caller.By) {
 			continue
 		}
 		key, bits := d.trace()

@@ -154,6 +154,8 @@ type Amendment struct {
 	File
 	// Decisions are the new answers.
 	Decisions []Decision
+	// Departed are the guests and askers whom the room has ceased to know, unless by its end.
+	Departed []room.Speaker
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
 	// Exits says that someone has gone off the air, or that the room has ended.
