@@ -76,6 +76,23 @@ func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 	edge.awaitState(ledger.Up)
 }
 
+// The process is paused just after its exec, before Go has initialized its packages.
+//
+//e2e:cores 2
+func TestADrainReachesAProcessThatIsPausedAtItsStart(t *testing.T) {
+	c := startManualCell(t)
+	edge := c.node("edge-0")
+	killNodes(edge)
+	edge.start()
+	signalNodes(syscall.SIGSTOP, edge)
+	time.Sleep(time.Second)
+	must(c.operator.Drain(t.Context(), edge.name))
+	signalNodes(syscall.SIGCONT, edge)
+	if !within(20*time.Second, func() bool { return !edge.running() }) {
+		t.Error("the drained process still runs")
+	}
+}
+
 //e2e:cores 2
 func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 	c := startManualCell(t)

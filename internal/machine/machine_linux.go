@@ -5,7 +5,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -105,4 +107,20 @@ func linkSpeedIn(sysfs string, nic *net.Interface) (mbps float64) {
 	}
 	_, _ = fmt.Sscan(readText(dir, "speed"), &mbps) // A driver that does not know its speed gives -1 or an error.
 	return max(0, mbps)
+}
+
+// ProcessAge returns how long ago this process was forked, at least, or 0 if the kernel does not say.
+func ProcessAge() time.Duration {
+	const tick = 10 * time.Millisecond // USER_HZ is 100 everywhere.
+	stat := readText("/proc/self/stat")
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:]) // They begin with the third.
+	var now unix.Timespec
+	if len(fields) < 20 || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+		return 0
+	}
+	started, err := strconv.ParseInt(fields[19], 10, 64)
+	if err != nil || started == 0 {
+		return 0
+	}
+	return max(0, time.Duration(now.Nano())-time.Duration(started+1)*tick)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"time"
 )
 
 func id() string {
@@ -28,3 +29,6 @@ func quota() (cores float64, cgroup uint64) { return 0, 0 }
 func Memory() int64 { return usualMemory }
 
 func linkSpeed(*net.Interface) float64 { return 0 }
+
+// ProcessAge returns 0, for unknown.
+func ProcessAge() time.Duration { return 0 }

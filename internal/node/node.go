@@ -26,6 +26,7 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
@@ -272,8 +273,8 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	return nil
 }
 
-// started is when this process began.
-var started = time.Now()
+// started is when this process began, which may be long before Go could run it.
+var started = time.Now().Add(-machine.ProcessAge())
 
 // clockError is far more than the room clocks of two nodes differ by. A time that is further ahead is from before the clock was set back.
 const clockError = time.Second

@@ -7,7 +7,8 @@
 **Cause.** A drain is written in the record of the last run that registered, and a new run began with a clean record.
 
 **Fix.** The record has the time of the drain, and a process takes over a drain that was asked for in its own lifetime. One that starts later does not, as the runbooks need.
+At first that lifetime began when Go had initialized its packages, and a second tester of control lost a drain in the 30 ms before, or in a pause then. On Linux it now begins at the fork, by the kernel's record, to within 10 ms.
 
 **Cost.** A new field in a node's record. A repeated drain is written again.
 
-**Test.** e2e `TestADrainReachesAProcessThatIsStarting`.
+**Test.** e2e `TestADrainReachesAProcessThatIsStarting` and `TestADrainReachesAProcessThatIsPausedAtItsStart`.
