@@ -49,7 +49,6 @@ type conn struct {
 	offerKey    string
 	client      string // see trunk.Offer
 	clientBegan clock.Time
-	takeovers   uint64 // how many its seat had had at the offer
 	credentials rtc.Credentials
 	theirs      rtc.Credentials
 	checker     rtc.Checker

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"fmt"
 	"math"
 	"net/netip"
 	"slices"
@@ -128,6 +129,10 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	if conn := seat.conn; conn != nil && conn.client != o.Client && began < conn.clientBegan && now.Sub(conn.heard) < deliveryLife {
 		return none, trunk.ErrReplaced
 	}
+	// Only the encoder's relay knows whether it connects. If it does, that relay refuses the earlier client meanwhile.
+	if !s.assignment.primary && began < seat.takenOver && now.Sub(seat.takenOver) < deliveryLife {
+		return none, fmt.Errorf("%w: an encoder is taking the seat over", trunk.ErrBusy)
+	}
 	s.noteOffer(i, offer)
 	for _, conn := range [...]*conn{seat.pending, seat.conn} {
 		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
@@ -140,7 +145,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
-	seat.pending.clientBegan, seat.pending.takeovers = began, max(o.Takeovers, s.assignment.takeovers[i])
+	seat.pending.clientBegan = began
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil

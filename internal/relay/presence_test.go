@@ -79,23 +79,28 @@ func TestARelayThatTakesARoomOverExpectsItsSpeakers(t *testing.T) {
 	c.expectPresence("map[room:[1]] receiving=false expecting=true")
 }
 
-func TestATakeoverClosesOnlyOlderConnections(t *testing.T) {
+func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[standby].core
 	seats, ch := &core.stages[0].seats, core.stages[0].assignment
-	offer := func(takeovers uint64) {
-		o := trunk.Offer{Room: testRoom, Speaker: guests[1].id, Takeovers: takeovers}
-		if _, err := core.admit(c.now, o, &rtc.Offer{}, rtc.NewCredentials()); err != nil {
-			t.Fatal(err)
-		}
+	admits := func(after, age time.Duration) bool {
+		_, err := core.admit(c.now.Add(after), trunk.Offer{Room: testRoom, Speaker: guests[1].id, Age: age}, &rtc.Offer{}, rtc.NewCredentials())
+		return err == nil
 	}
-	offer(1) // Control knows of the takeover before the relay does.
 	ch.takeovers[1] = 1
-	if core.carry(c.now, ch); seats[0].conn == nil || seats[1].conn != nil || seats[1].pending == nil {
-		t.Errorf("the connections are %p and %p, and the later client's is %p", seats[0].conn, seats[1].conn, seats[1].pending)
+	if core.carry(c.now, ch); seats[0].conn == nil || seats[1].conn != nil {
+		t.Errorf("the connections are %p and %p", seats[0].conn, seats[1].conn)
 	}
-	offer(0) // And the other way round.
+	if admits(time.Second, time.Minute) {
+		t.Error("the client that was replaced is admitted")
+	}
+	if !admits(2*time.Second, time.Second) {
+		t.Error("a later client is refused")
+	}
 	if core.carry(c.now, ch); seats[1].pending == nil {
-		t.Error("a takeover has closed the connection of a later client")
+		t.Error("the takeover has closed the connection of a later client")
+	}
+	if !admits(deliveryLife, time.Minute) {
+		t.Error("an encoder that has never connected keeps the earlier client from the standby")
 	}
 }

@@ -354,7 +354,7 @@ func (r *relay) allowOffer(who seated) bool {
 func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 	state, _ := r.node.Mirror.Room(o.Room)
 	_, ours := r.assignmentOf(o.Room, state)
-	if i := state.Seats.Find(o.Speaker); ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since {
+	if i := state.Seats.Find(o.Speaker); ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since && state.Seats.Takeovers[i].Count >= o.Takeovers {
 		return nil
 	}
 	return r.node.Mirror.WaitFor(ctx, o.Revision)

@@ -31,10 +31,11 @@ type seat struct {
 	contact    contact
 	codecs     videoCodecs
 
-	video   *stream    // the stream with the latest whole keyframe
-	audio   *stream    // the stream with the latest audio
-	audioAt clock.Time // when that was captured
-	audios  []audio    // the packets that have come since the last tick
+	video     *stream    // the stream with the latest whole keyframe
+	audio     *stream    // the stream with the latest audio
+	audioAt   clock.Time // when that was captured
+	audios    []audio    // the packets that have come since the last tick
+	takenOver clock.Time // when we last learned that an encoder at the other relay has taken it over
 }
 
 type audio struct {

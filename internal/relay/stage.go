@@ -88,6 +88,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.epoch > max(s.assignment.epoch, firstEpoch) {
 		s.inherited = now
 	}
+	from := s.assignment
 	s.assignment = to
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
@@ -97,10 +98,10 @@ func (s *stage) update(now clock.Time, to assignment) {
 			seat.requests = requestLimit{}
 			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
 		}
-		for _, c := range [...]*conn{seat.pending, seat.conn} {
-			if c != nil && c.takeovers < to.takeovers[i] {
-				s.core.close(c)
-			}
+		if from.room != "" && to.takeovers[i] > from.takeovers[i] {
+			s.core.close(seat.conn)
+			s.core.close(seat.pending)
+			seat.takenOver = now
 		}
 		if s.inherited == now {
 			seat.requests.asked = now // the relay that we replace may just have asked

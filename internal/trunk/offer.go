@@ -35,7 +35,7 @@ type Offer struct {
 	// Client names the program that made it, and Age is for how long that has had the seat.
 	Client string        `json:"client,omitempty"`
 	Age    time.Duration `json:"age,omitempty"`
-	// Takeovers is the Count of the seat's [room.Takeover]. None of those closes this connection.
+	// Takeovers is the Count of the seat's [room.Takeover]. The relay must know of that too, lest it close this connection later.
 	Takeovers uint64 `json:"takeovers,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The
 	// relay waits until it has seen that far, unless it has the room and the seat's [room.Seat.Since].

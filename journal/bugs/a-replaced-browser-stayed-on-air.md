@@ -8,8 +8,9 @@ A second encoder that posted during a drain was never in the feed, as the first 
 **Cause.** An encoder connects to the primary alone. The browser found that relay silent, and moved to the standby, which knew nothing of the encoder.
 
 **Fix.** Before an encoder that takes over a seat is answered, the ledger has that in the room's seats. Every relay but the encoder's closes the seat's older connections when it reads so. The browser then hears neither relay, offers afresh, and is refused.
-The first fix sent the other relay a request, which was lost if its control node died.
+The first fix sent the other relay a request, which was lost if its control node died. A tester of it found that it also missed a browser that had not yet offered to the standby.
+So for 10 s the standby now refuses older clients as busy. It does not end them, as the encoder may never connect.
 
-**Cost.** One write more for such a post, which counts against the speaker's rate of changes. A relay that is cut off from control keeps the earlier client until it has the seats again.
+**Cost.** One write more for such a post, which counts against the speaker's rate of changes. If the encoder never connects, the earlier client has no standby for 10 s. A relay that is cut off from control keeps the earlier client until it has the seats again.
 
-**Test.** `TestAnEncoderTakesOverFromABrowserAtOnce` in e2e, `TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered` in internal/control, and `TestATakeoverClosesOnlyOlderConnections` in internal/relay.
+**Test.** `TestAnEncoderTakesOverFromABrowserAtOnce` in e2e, `TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered` in internal/control, and `TestATakeoverKeepsOnlyOlderClientsFromTheStandby` in internal/relay.
