@@ -96,3 +96,17 @@ func TestTheStudioOutlivesTheReplacementOfEveryMember(t *testing.T) {
 	c.seatNewGuest(r.ID)
 	studio.until("tiles.children.length === 2")
 }
+
+// The studio asks the edges for the control nodes once those that it knows are gone, so it must know the edges' successors by then.
+//
+//e2e:cores 2
+func TestTheStudioLearnsOfANewEdge(t *testing.T) {
+	c := startOpenManualCell(t)
+	studio := openBrowser(t, c.API[0]+"/studio#token="+c.openRoomOfThree(room.Synthetic).HostToken)
+	known := func() int { return eval[int](studio, `return (await import("/static/page.js")).cell.edges.length`) }
+	before := known()
+	c.add(ledger.Edge).start()
+	if !within(40*time.Second, func() bool { return known() > before }) {
+		t.Error("the studio knows only the edges that there were when it was loaded")
+	}
+}

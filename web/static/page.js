@@ -11,13 +11,19 @@ export const link = new URLSearchParams(location.hash.slice(1));
 /** The public addresses of the service's control nodes and edges, those of this page's cell first. */
 export const cell = await (await fetch("/static/cell.json")).json();
 
+/** Brings `cell` up to date. The page may itself have come from a node that is gone. */
+export async function renewCell() {
+  const ask = async (origin) => (await fetch(`${origin}/static/cell.json`, { signal: AbortSignal.timeout(5000) })).json();
+  const anyOf = (origins) => Promise.any(origins.map(ask));
+  const edge = cell.edges[Math.floor(Math.random() * cell.edges.length)];
+  return Object.assign(cell, await anyOf([location.origin, edge]).catch(() => anyOf(cell.control)));
+}
+
 /** Returns a client for a token, which asks the cell of the token's room first. */
 export function controlFor(token) {
   const home = /^(.+)-[^-]+$/.exec(new Control(cell.control, token).room ?? "")?.[1];
   const urlsIn = ({ others, control }) => [...new Set([...(Object.hasOwn(others, home) ? others[home] : []), ...control])];
-  const ask = async (origin) => urlsIn(await (await fetch(`${origin}/static/cell.json`, { signal: AbortSignal.timeout(5000) })).json());
-  // The page may itself have come from a control node that is gone.
-  return new Control(urlsIn(cell), token, () => Promise.any([location.origin, cell.edges[Math.floor(Math.random() * cell.edges.length)]].map(ask)));
+  return new Control(urlsIn(cell), token, () => renewCell().then(urlsIn));
 }
 
 /** Makes an element. Strings become text, never markup. */

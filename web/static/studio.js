@@ -2,7 +2,10 @@
 // guest's it takes a seat in theirs.
 
 import { HOST, openDevice, Speaker } from "./client/kiteline.js";
-import { controlFor, explain, link, make, say, show, trying, ui } from "./page.js";
+import { controlFor, explain, link, make, renewCell, say, show, trying, ui } from "./page.js";
+
+// A show may outlast every node that the page knows.
+setInterval(() => renewCell().catch(() => {}), 10000);
 
 // The top simulcast layer. Listeners get a smaller one if their link needs it.
 const CAMERA = { width: 1280, height: 720, frameRate: 30 };
