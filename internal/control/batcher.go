@@ -276,6 +276,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		if next.Ended {
 			next.EndedAt = u.now
 		}
+		next.DateVideoOff(&u.Seats, u.now)
 		u.paceExit(q.Caller, &next)
 		u.noteDepartures(event, &next)
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)

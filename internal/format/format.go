@@ -42,6 +42,7 @@ import "fmt"
 //	   - a relay's ICE checks to its speakers, the client of a change, and an encoder's takeover, in the seats and in offers.
 //	   - the fourth protocol of trunks: a mixer's progress, replays in steps, and the standby's copy of the video.
 //	   - the ledger's list of the stores' stand-ins.
+//	   - the time at which a seat's video was turned off, in the seats and their exits.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

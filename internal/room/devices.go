@@ -1,6 +1,10 @@
 package room
 
-import "slices"
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
 
 // Devices is what a speaker has said of their own microphone and video. The zero value is a
 // microphone and a camera, so a client that says nothing, such as a WHIP encoder, has both.
@@ -47,6 +51,15 @@ func (d *Devices) apply(op Op) {
 		d.Video = Screen
 	case VideoOff:
 		d.Video = NoVideo
+	}
+}
+
+// DateVideoOff notes the time for each seat whose video is off, and was not in earlier.
+func (s *Seats) DateVideoOff(earlier *Seats, now clock.Time) {
+	for i, seat := range s.Seat {
+		if seat.Video == NoVideo && earlier.Seat[i].Video != NoVideo {
+			s.VideoOffAt[i] = now
+		}
 	}
 }
 

@@ -32,9 +32,10 @@ type Exit struct {
 	Version uint64 `json:"version"` // of the change
 	Seat    int    `json:"seat"`
 	// These are as the seat had them.
-	Speaker Speaker     `json:"speaker"`
-	Since   uint64      `json:"since"`
-	Video   VideoSource `json:"video,omitempty"`
+	Speaker    Speaker     `json:"speaker"`
+	Since      uint64      `json:"since"`
+	Video      VideoSource `json:"video,omitempty"`
+	VideoOffAt clock.Time  `json:"video_off_at,omitempty"`
 
 	Position
 }
@@ -77,7 +78,7 @@ func (x *Exits) dispensable() (oldest int) {
 func (s *Seats) noteExits(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, Video: was.Video}
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, Video: was.Video, VideoOffAt: earlier.VideoOffAt[i]}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}

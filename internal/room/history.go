@@ -53,6 +53,7 @@ func (h History) with(e Event) History {
 func (s Seats) Public() Seats {
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers = [MaxSeats]Takeover{}
+	clear(s.VideoOffAt[:])
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}
 	}

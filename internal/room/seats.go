@@ -154,6 +154,8 @@ type Seats struct {
 	History   History            `json:"history,omitempty" hidden:"true"`
 	Exits     Exits              `json:"exits,omitzero" hidden:"true"`
 	Takeovers [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
+	// VideoOffAt is when each seat's video was last turned off, for a feed that is behind. Whoever writes the change sets it.
+	VideoOffAt [MaxSeats]clock.Time `json:"video_off_at,omitzero" hidden:"true"`
 }
 
 // A Takeover is the last time that an encoder replaced another client in a seat. An encoder connects

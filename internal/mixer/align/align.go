@@ -39,7 +39,7 @@ type Aligner struct {
 	engine  media.Engine
 
 	featured room.Speaker
-	video    [room.MaxSeats]room.VideoSource
+	video    [room.MaxSeats]videoState
 	speakers []*speaker
 	spells   [room.MaxSeats]spell
 	// ended are the spells that are over, oldest first, and that a feed which is behind may still owe some parts.
@@ -63,8 +63,26 @@ type spell struct {
 type endedSpell struct {
 	spell
 	seat  int
-	video room.VideoSource
+	video videoState
 	until clock.Time
+}
+
+// A videoState is the source of a seat's video. If that is none, the parts that end by shownUntil precede the switch.
+type videoState struct {
+	source     room.VideoSource
+	shownUntil clock.Time
+}
+
+func newVideoState(now clock.Time, source room.VideoSource, offAt clock.Time) videoState {
+	return videoState{source, min(now, offAt).Add(-maxShift)}
+}
+
+// at returns the source for the part that ends at a time.
+func (v videoState) at(end clock.Time) room.VideoSource {
+	if v.source == room.NoVideo && end <= v.shownUntil {
+		return room.Camera
+	}
+	return v.source
 }
 
 // A Report is what an Aligner has to say since it was last asked.
@@ -102,7 +120,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		if exit.Version <= a.version {
 			continue
 		}
-		ended := endedSpell{a.spells[exit.Seat], exit.Seat, exit.Video, min(now, exit.Relayed).Add(-maxShift)}
+		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt), min(now, exit.Relayed).Add(-maxShift)}
 		if ended.since != exit.Since {
 			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin)} // Only a cursor can say that it began earlier.
 		}
@@ -112,7 +130,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		a.featured = seats.Featured()
 	}
 	for i, seat := range seats.Seat {
-		a.video[i] = seat.Video
+		a.video[i] = newVideoState(now, seat.Video, seats.VideoOffAt[i])
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {
@@ -141,10 +159,10 @@ func (a *Aligner) Lingers(end clock.Time) bool {
 func (a *Aligner) spellAt(seat int, end clock.Time) (spell, room.VideoSource) {
 	for _, e := range a.ended {
 		if e.seat == seat && end <= e.until && e.since >= a.cursors[seat].since {
-			return e.spell, e.video
+			return e.spell, e.video.at(end)
 		}
 	}
-	return a.spells[seat], a.video[seat]
+	return a.spells[seat], a.video[seat].at(end)
 }
 
 // Receive keeps a copy of a run. It does not ask for a seat, since
