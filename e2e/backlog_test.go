@@ -16,7 +16,15 @@ import (
 
 // showOnMixers starts a cell with so many mixers, and returns a show of two with the mixer that has it.
 func showOnMixers(t *testing.T, mixers int) (*manualCell, room.ID, *manualNode) {
+	return showOnRelays(t, 1, mixers)
+}
+
+// showOnRelays is showOnMixers with a number of relays too.
+func showOnRelays(t *testing.T, relays, mixers int) (*manualCell, room.ID, *manualNode) {
 	c := planCell(t)
+	for range relays - 1 {
+		c.add(ledger.Relay)
+	}
 	for range mixers - 1 {
 		c.add(ledger.Mixer)
 	}
@@ -36,6 +44,7 @@ func (c *manualCell) expectWhole(id room.ID) {
 	moved := c.lastMoves(id)
 	expectKeptUntil(c.t, moved[0], asked, answered)
 	expectKeptUntil(c.t, moved[1], asked, answered)
+	c.expectNoHole(id)
 	eventually(c.t, "the spools to be emptied", func() bool {
 		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Edge), func(n *manualNode) bool {
 			files, _ := os.ReadDir(filepath.Join(n.dir, "spool")) // There may never have been one.
@@ -113,10 +122,9 @@ func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	killNodes(mixer)
 	time.Sleep(10 * time.Second)
 	c.awaitProgress(id, 10)
-	if skipped := skippedTime(c, id); skipped > 0 {
+	if skipped := c.lacking(id); skipped > 0 {
 		t.Errorf("the recording leaves out %v", skipped)
 	}
-	c.expectNoHole(id)
 }
 
 // While the cell has no mixer, a guest is muted, unmuted and kicked, the relay dies, and the room ends.
@@ -193,7 +201,7 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 	killNodes(relay)
 	startNodes(relay, mixer)
 	c.awaitProgress(id, 4)
-	if skipped := max(skippedTime(c, id), c.longestHole(id)); skipped > 0 {
+	if skipped := c.lacking(id); skipped > 0 {
 		bug.Errorf("the recording leaves out %v", skipped)
 	}
 }
@@ -206,7 +214,6 @@ func TestAShortCutOfTheOnlyMixerLeavesNoGap(t *testing.T) {
 	shell(t, "nft flush ruleset")
 	time.Sleep(7 * time.Second)
 	c.expectWhole(id)
-	c.expectNoHole(id)
 }
 
 //e2e:cores 2
@@ -216,7 +223,7 @@ func TestARelayThatIsSilentAsItsMixerReturnsIsWaitedFor(t *testing.T) {
 	time.Sleep(19800 * time.Millisecond)
 	suspendFor(1500*time.Millisecond, c.node("relay-0"))
 	time.Sleep(6 * time.Second)
-	if lost := max(skippedTime(c, id), c.longestHole(id)); lost > 4*time.Second { // The relay's own pause is lost, up to the next keyframe.
+	if lost := c.lacking(id); lost > 4*time.Second { // The relay's own pause is lost, up to the next keyframe.
 		t.Errorf("the recording lacks %v", lost)
 	}
 	c.expectSpeakers(id, 2)
@@ -234,7 +241,6 @@ func TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	shell(t, "nft delete table ip cut")
 	time.Sleep(7 * time.Second)
 	c.expectWhole(id)
-	c.expectNoHole(id)
 }
 
 //e2e:cores 2
@@ -245,7 +251,6 @@ func TestAMixersPauseInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	suspendFor(12*time.Second, mixer)
 	time.Sleep(18 * time.Second)
 	c.expectWhole(id)
-	c.expectNoHole(id)
 }
 
 //e2e:cores 2
@@ -279,7 +284,7 @@ func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*man
 	startNodes(edges...)
 	time.Sleep(8 * time.Second)
 	c.awaitProgress(id, 10)
-	return max(skippedTime(c, id), c.longestHole(id))
+	return c.lacking(id)
 }
 
 //e2e:cores 2
@@ -288,7 +293,7 @@ func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
 	suspendFor(55*time.Second, c.ofRole(ledger.Store)[:2]...)
 	time.Sleep(58 * time.Second)
 	c.awaitProgress(id, 10)
-	if skipped := skippedTime(c, id); skipped > 0 {
+	if skipped := c.lacking(id); skipped > 0 {
 		t.Errorf("the recording leaves out %v", skipped)
 	}
 }
@@ -378,7 +383,11 @@ func TestAMixerThatWaitsForASuccessorHandsOverWithoutAHole(t *testing.T) {
 	startNodes(stores...)
 	time.Sleep(4 * time.Second)
 	c.expectWhole(id)
-	c.expectNoHole(id)
+}
+
+// lacking returns how much time a recording skips, or its longest hole if that is longer. A short gap is filled, not skipped.
+func (c *manualCell) lacking(id room.ID) time.Duration {
+	return max(skippedTime(c, id), c.longestHole(id))
 }
 
 // expectNoHole fails if a seat's video stands still or is missing in the middle of a recording.

@@ -257,15 +257,17 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 // takeover waits for no handshake, and control knows whom we cannot reach before
 // it gives us a room. It reports whether any trunk is new.
 func (m *mixer) followRelays(ctx context.Context) (changed bool) {
+	for _, r := range m.relays {
+		r.alive = false // It may have been removed.
+	}
 	for _, n := range m.node.Mirror.Nodes(ledger.Relay) {
-		old := m.relays[n.Name]
-		if old != nil && old.run == n.Run {
-			continue
+		if old := m.relays[n.Name]; old == nil || old.run != n.Run {
+			if old != nil {
+				old.trunk.Close()
+			}
+			m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
 		}
-		if old != nil {
-			old.trunk.Close()
-		}
-		m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
+		m.relays[n.Name].alive = n.State == ledger.Up || n.State == ledger.Degraded
 	}
 	return changed
 }
@@ -310,6 +312,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 func (m *mixer) retire(p *post) {
 	p.over, p.due, p.late = true, 0, nil
 	p.taps.follow(nil, nil, 0)
+	p.taps.search(nil, 0)
 	m.publisher.Release(p.id)
 }
 
@@ -329,8 +332,12 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
 		if now.Sub(p.since) < longestFill/2 {
 			p.punctual = time.Now()
-		} else if p.adrift && !p.room.Replaying() && time.Since(p.punctual) > feed.Replayable {
-			p.taps.rewind(p.since)
+			p.taps.search(nil, 0)
+		} else if p.room.Replaying() || p.adrift && time.Since(p.punctual) > feed.Replayable {
+			if !p.room.Replaying() {
+				p.taps.rewind(p.since)
+			}
+			p.taps.search(slices.Collect(maps.Values(m.relays)), p.since)
 		}
 	}
 }

@@ -60,6 +60,20 @@ func TestAFeedWithNoPartBeginsWhenItsRoomWasOpened(t *testing.T) {
 	expectPictures(t, s.takeOverLate(opening), "[%d %[1]d]", 1, 95)
 }
 
+func TestAFeedThatBeginsSecondsLateHasItsFirstSeconds(t *testing.T) {
+	s := newShow(t)
+	s.wait(3 * time.Second)
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.room.opened = opening
+	s.refuse()
+	for _, run := range s.history {
+		s.room.Receive(run)
+	}
+	s.cut()
+	expectPictures(t, strings.Join(s.commit(), "\n"), "[%d %[1]d]", 1, 10)
+}
+
 func TestASuccessorSkipsOnlyWhatTheRelayHasNotKept(t *testing.T) {
 	s := started(t)
 	s.wait(time.Minute)

@@ -3,6 +3,7 @@ package mixer
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 	longestReplay = 4 * time.Second
 	// longestCatchUp is how long a feed that catches up by a replay from long ago waits for its relays, heard or not.
 	// It is far behind in any case, and to go on would turn all that they still hold into silence.
+	// If it hears neither, it waits for as long as control hears one.
 	longestCatchUp = 10 * time.Second
 	// lastWords is how late a part may become for the sake of a relay that was primary,
 	// and may have lost that post for being slow. A viewer's buffer is a little longer.
@@ -38,6 +40,7 @@ const (
 type relay struct {
 	run   uint64
 	trunk *trunk.Client
+	alive bool // control hears it
 
 	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
 	heard clock.Time
@@ -73,6 +76,15 @@ type tap struct {
 	led     bool        // its relay is the primary, or has been
 }
 
+// owes reports whether a relay that holds no post is to be waited for. One that has not answered may be dead, or never have had the room.
+func (tp *tap) owes(due clock.Time) bool {
+	patience := longestReplay
+	if tp.sub.Resumes() != 0 {
+		patience = longestCatchUp - silence
+	}
+	return !tp.sub.Refused() && tp.sub.UpTo() < due && tp.relay.quiet <= patience
+}
+
 // taps pull one room's packets from its two relays. Each gives the speakers who
 // send to it. If we cannot hear one, the other is asked for its speakers too.
 type taps struct {
@@ -81,9 +93,13 @@ type taps struct {
 	deliver func(trunk.Run)
 
 	primary, standby *tap // nil where the post is vacant
-	wants            trunk.Wants
-	progress         progress
-	replaying        bool // the room catches up by a replay from long ago, or is so far behind that it may
+	// others are at the relays that hold no post, while the room catches up: one that has lost its post may have
+	// the only archive. A relay that does not know the room has nil, so that it is asked only once.
+	others map[*relay]*tap
+
+	wants     trunk.Wants
+	progress  progress
+	replaying bool // the room catches up by a replay from long ago, or is so far behind that it may
 	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
 	unannounced bool
 	// stranded is for how long that has been so while no relay was heard either.
@@ -105,9 +121,8 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 				return tp
 			}
 		}
-		tp := &tap{relay: r}
-		t.subscribe(tp, trunk.Local, since)
-		return tp
+		t.dismiss(r)
+		return t.open(r, since)
 	}
 	if t.primary, t.standby = open(primary), open(standby); t.primary != nil {
 		t.primary.led = true
@@ -117,6 +132,52 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 			tp.sub.Close()
 		}
 	}
+}
+
+// search taps each of the cell's relays that holds no post and has not been asked yet, from since. It closes
+// the taps at any others, so a search of none ends it.
+func (t *taps) search(relays []*relay, since clock.Time) {
+	for r := range t.others {
+		if !slices.Contains(relays, r) {
+			t.dismiss(r)
+		}
+	}
+	for _, r := range relays {
+		tp, asked := t.others[r]
+		switch {
+		case tp != nil && tp.sub.Refused():
+			tp.sub.Close()
+			t.others[r] = nil
+		case !asked && !slices.ContainsFunc(t.all(), func(tp *tap) bool { return tp.relay == r }):
+			if t.others == nil {
+				t.others = map[*relay]*tap{}
+			}
+			t.others[r] = t.open(r, since)
+		}
+	}
+}
+
+// dismiss takes a relay out of the search.
+func (t *taps) dismiss(r *relay) {
+	if tp := t.others[r]; tp != nil {
+		tp.sub.Close()
+	}
+	delete(t.others, r)
+}
+
+// all returns the taps that are open.
+func (t *taps) all() []*tap {
+	all := []*tap{t.primary, t.standby}
+	for _, tp := range t.others {
+		all = append(all, tp)
+	}
+	return slices.DeleteFunc(all, func(tp *tap) bool { return tp == nil })
+}
+
+func (t *taps) open(r *relay, since clock.Time) *tap {
+	tp := &tap{relay: r}
+	t.subscribe(tp, trunk.Local, since)
+	return tp
 }
 
 func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
@@ -136,10 +197,10 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	}
 }
 
-// rewind has both relays replay from a time, unless they have been asked to.
+// rewind has the relays replay from a time, unless they have been asked to.
 func (t *taps) rewind(since clock.Time) {
-	for _, tp := range [...]*tap{t.primary, t.standby} {
-		if tp != nil && tp.since != since {
+	for _, tp := range t.all() {
+		if tp.since != since {
 			t.subscribe(tp, tp.scope, since)
 		}
 	}
@@ -180,13 +241,19 @@ func (t *taps) delivered(now, due clock.Time) bool {
 			}
 		}
 	}
-	behind = behind || t.replaying && t.primary != nil && t.primary.relay.silent() // A new standby has no archive.
+	if t.replaying { // Either relay may have the only archive.
+		behind = behind || t.primary != nil && t.primary.relay.silent()
+		behind = behind || t.standby != nil && t.standby.relay.silent() && t.standby.relay.quiet <= longestCatchUp-silence
+	}
+	for _, tp := range t.others {
+		behind = behind || tp != nil && tp.owes(due)
+	}
 	if heard && !behind {
 		t.waited, t.stranded = 0, 0
 		return true
 	}
 	t.waited += round
-	if !heard && t.unannounced {
+	if !heard && (t.unannounced || t.replaying && slices.ContainsFunc(t.all(), t.postedAndAlive)) {
 		if t.stranded += round; t.stranded > 2*silence {
 			t.waited = 0 // When the ledger is back, a trunk gets its time to connect again.
 		}
@@ -201,25 +268,25 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	return t.waited > patience+round
 }
 
-// want tells both relays the sizes of the tiles, if they have changed.
+// postedAndAlive reports whether a tap's relay holds a post, and control hears it.
+func (t *taps) postedAndAlive(tp *tap) bool {
+	return (tp == t.primary || tp == t.standby) && tp.relay.alive
+}
+
+// want tells the relays the sizes of the tiles, if they have changed.
 func (t *taps) want(wants trunk.Wants) {
 	if wants == t.wants {
 		return
 	}
 	t.wants = wants
-	for _, tp := range [...]*tap{t.primary, t.standby} {
-		if tp != nil {
-			tp.sub.Want(wants)
-		}
+	for _, tp := range t.all() {
+		tp.sub.Want(wants)
 	}
 }
 
-// resumes returns the earliest time from which a relay's replay from long ago goes on, and whether either has just said so.
+// resumes returns the earliest time from which a relay's replay from long ago goes on, and whether any has just said so.
 func (t *taps) resumes() (from clock.Time, news bool) {
-	for _, tp := range [...]*tap{t.primary, t.standby} {
-		if tp == nil {
-			continue
-		}
+	for _, tp := range t.all() {
 		if own := tp.sub.Resumes(); own != 0 {
 			from, news, tp.resumes = min(cmp.Or(from, own), own), news || own != tp.resumes, own
 		}
@@ -227,16 +294,14 @@ func (t *taps) resumes() (from clock.Time, news bool) {
 	return from, news
 }
 
-// report tells both relays how far the room has got, if that has changed by enough to matter.
+// report tells the relays how far the room has got, if that has changed by enough to matter.
 func (t *taps) report(p progress) {
 	if p.since.Sub(t.progress.since).Abs() < progressStep && p.safe.Sub(t.progress.safe).Abs() < progressStep {
 		return
 	}
 	t.progress = p
-	for _, tp := range [...]*tap{t.primary, t.standby} {
-		if tp != nil {
-			tp.sub.Progress(p.since, p.safe)
-		}
+	for _, tp := range t.all() {
+		tp.sub.Progress(p.since, p.safe)
 	}
 }
 

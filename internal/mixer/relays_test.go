@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -169,8 +170,9 @@ func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 		state func(*taps)
 		want  time.Duration
 	}{
-		"without the ledger": {func(t *taps) { t.unannounced = true }, time.Minute},
-		"far behind":         {func(t *taps) { t.replaying = true }, longestCatchUp},
+		"without the ledger":                    {func(t *taps) { t.unannounced = true }, time.Minute},
+		"far behind a relay that control hears": {func(t *taps) { t.replaying, t.standby.relay.alive = true, true }, time.Minute},
+		"far behind":                            {func(t *taps) { t.replaying = true }, longestCatchUp},
 	} {
 		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
 			test.state(taps)
@@ -182,6 +184,35 @@ func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 				t.Errorf("%s, it waited %v, want %v", name, waited, test.want)
 			}
 		})
+	}
+}
+
+func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		taps.replaying = true
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		time.Sleep(time.Second)
+		for !taps.standby.relay.silent() {
+			taps.standby.relay.listen()
+		}
+		if waited := wait(); waited < longestCatchUp-time.Second || waited > longestCatchUp {
+			t.Errorf("it waited %v, want about %v", waited, longestCatchUp)
+		}
+	})
+}
+
+// The standby is new, and has no archive.
+func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	var waited time.Duration
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		taps.replaying = true
+		ends[0].set(func(f *farEnd) { f.cut = true })
+		defer time.AfterFunc(time.Minute, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		waited = wait()
+	})
+	if waited < time.Minute {
+		bug.Errorf("after %v it went on without the primary", waited)
 	}
 }
 

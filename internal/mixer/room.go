@@ -50,7 +50,7 @@ type Room struct {
 	bufferedFrom clock.Time
 	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered or replayed is left out.
 	jumpTo clock.Time
-	// opened is when the room was, or 0 if the driver does not say. A feed with no part begins then, if that is long ago.
+	// opened is when the room was, or 0 if the driver does not say. A feed with no part begins then, if that is seconds ago.
 	opened clock.Time
 	// droppedTo is the time before which no input is kept, not even that of uncommitted parts.
 	droppedTo clock.Time
@@ -71,6 +71,8 @@ type turn struct {
 	spooled     feed.Part  // see publish.Outcome
 	next        feed.Part
 	origin      clock.Time // where the current anchor puts media time zero
+
+	fromOpening bool // its first part is the room's, and has long been due
 
 	jumped feed.Part // the last part that jumped
 	// The parts before redo were refused in an earlier turn, or fell due while the claim waited.
@@ -126,8 +128,8 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		t.origin = now.Add(-r.phase())
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
-		} else if r.opened != 0 && now.Sub(r.opened) > longestFill {
-			t.origin = r.opened.Add(-r.phase())
+		} else if r.opened != 0 && now.Sub(r.opened) > feed.Replayable {
+			t.origin, t.fromOpening = r.opened.Add(-r.phase()), true
 		}
 		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
 			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
@@ -247,7 +249,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 			r.aligner.Jump()
 		}
 	}
-	if r.Replaying() {
+	if r.Replaying() || t.fromOpening && t.next == 0 {
 		r.aligner.Backdate(r.start(t.next))
 	}
 	if now.Sub(r.start(t.next)) <= longestFill {

@@ -70,6 +70,9 @@ func (s *stage) notePresence(now clock.Time) {
 func (c *core) reportPresence() presence.Report {
 	r := presence.Report{Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	for _, s := range c.stages {
+		if s.assignment.shelved {
+			continue
+		}
 		p := &s.presence
 		if p.vacant || p.silent != [room.MaxSeats]room.Speaker{} {
 			r.Silent[s.assignment.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })

@@ -82,6 +82,8 @@ type posting struct {
 	told    toldSeats
 	// ended says that the room has ended, and that we hold its post until its feed has. Its mixer may still need our archive.
 	ended bool
+	// shelved says that we have lost the post, and keep only the archive, until the feed has passed expires.
+	shelved bool
 }
 
 // weigh books the room's work on its loop, in place of what was booked before.
@@ -169,6 +171,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
+	loops.Go(r.releaseArchives)
 	return r.followLedger()
 }
 
@@ -262,7 +265,7 @@ func (r *relay) update(id room.ID) *loop {
 	ch, ours := r.assignmentOf(id, state)
 	p, primary := r.rooms[id], state.Placement.Relay.Node
 	switch {
-	case p == nil && !ours:
+	case !ours && (p == nil || p.shelved && ch.epoch == 0):
 		return nil
 	case p == nil:
 		p = &posting{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
@@ -270,7 +273,7 @@ func (r *relay) update(id room.ID) *loop {
 	}
 	p.weigh(primary, weightOf(state))
 	r.tellMixer(&p.told, state)
-	p.ended = state.Seats.Ended && ch.epoch != 0
+	p.ended, p.shelved = state.Seats.Ended && ch.epoch != 0, false
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		// The speakers may not have been told yet, and they move before they let go.
@@ -312,7 +315,7 @@ func (r *relay) updatePeers() {
 	r.peers.keep(addrs)
 }
 
-// sweep drops the rooms that have lingered long enough, and returns how many are left.
+// sweep shelves the rooms that have lingered long enough, and returns how many are left. A drain drops them.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -321,13 +324,50 @@ func (r *relay) sweep() int {
 		if p.expires > now {
 			continue
 		}
-		if p.weigh("", 0); !p.ended || r.node.IsDraining() {
-			p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
-			delete(r.rooms, id)
+		p.weigh("", 0)
+		switch {
+		case r.node.IsDraining():
+			r.drop(id, p)
+		case !p.ended && !p.shelved:
+			p.shelved = true
+			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, assignment{room: id, shelved: true}) })
 		}
 	}
 	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
+}
+
+// drop lets a room go. The caller holds the lock.
+func (r *relay) drop(id room.ID, p *posting) {
+	p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
+	delete(r.rooms, id)
+}
+
+// releaseEvery is how often the heads of shelved rooms are read.
+const releaseEvery = time.Second
+
+// releaseArchives drops each shelved room once its feed has ended or gone, or is committed past our last packet.
+// No mixer need tell us, as one that keeps up asks only the relays that hold a post.
+func (r *relay) releaseArchives() {
+	for clock.Sleep(r.ctx, releaseEvery) {
+		var ids []room.ID
+		r.mu.Lock()
+		for id, p := range r.rooms {
+			if p.shelved {
+				ids = append(ids, id)
+			}
+		}
+		r.mu.Unlock()
+		heads, _ := ledger.Heads(r.ctx, r.node.Ledger, ids) // Without the ledger we keep them all.
+		r.mu.Lock()
+		for i, head := range heads {
+			p, over := r.rooms[ids[i]], head.Ended || head.Rev == 0
+			if p != nil && p.shelved && (over || head.Next > 0 && head.CapturedAt(head.Next) > p.expires.Add(tidyEvery)) {
+				r.drop(ids[i], p)
+			}
+		}
+		r.mu.Unlock()
+	}
 }
 
 // home returns the loop that has a room. Any loop can say that it has not.

@@ -56,6 +56,7 @@ type Subscription struct {
 	deliver func(Run)
 	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended, or waits for progress
 	resumes atomic.Int64
+	refused atomic.Bool
 	// progress is the last that was reported, if its Verb is set. client.mu guards it.
 	progress Request
 }
@@ -119,6 +120,9 @@ func (s *Subscription) Heard() clock.Time { return s.client.Heard() }
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.loop.Load() == nil }
 
+// Refused reports whether the relay has ever said that it does not know the room.
+func (s *Subscription) Refused() bool { return s.refused.Load() }
+
 // Resumes returns the time from which the relay last said that a replay from long ago goes on, or 0.
 func (s *Subscription) Resumes() clock.Time { return clock.Time(s.resumes.Load()) }
 
@@ -175,10 +179,14 @@ func (c *Client) send(r Request) {
 	}
 }
 
-// resume asks for s again, from where it stood. The caller holds c.mu.
+// resume asks for s again, from where it stood. For a mixer that is its next part, although it may hold later
+// packets, since it would skip to where the relay says that the replay goes on. The caller holds c.mu.
 func (c *Client) resume(s *Subscription) {
-	r := s.request
-	r.Since = max(r.Since, s.UpTo().Add(-overlap))
+	r, stood := s.request, s.UpTo().Add(-overlap)
+	if s.progress.Verb != 0 {
+		stood = min(stood, s.progress.Since)
+	}
+	r.Since = max(r.Since, stood)
 	if c.send(r); s.progress.Verb != 0 {
 		c.send(s.progress)
 	}
@@ -296,6 +304,7 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		loop.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
 		s.loop.Store(loop)
 	case m.Kind == Unknown:
+		s.refused.Store(true)
 		s.standAt(s.UpTo())
 	case m.Kind == Reached:
 		s.standAt(m.UpTo)

@@ -17,12 +17,13 @@ and of any time in which a cell had no mixer.
   If the ledger is back first, the trunks get 2 s to follow.
 
 A tester broke the first version in two ways. A relay that was silent for 600 ms just as the mixer returned had the whole time skipped, so a room that is over 7 s behind now waits 10 s for its primary.
-And a feed with no part yet began at the present; it now begins when its room was opened, if that is over 7 s ago.
+And a feed with no part yet began at the present; it now begins when its room was opened, if that is over 2 s ago.
+The same tester went on to find [three more](an-archive-was-dropped-or-skipped.md), and [one in the video](video-off-erased-earlier-pictures.md).
 
 The other design was a mixer that goes on without a claim: the holder of the copies, when they stop coming. Its feed would be live at once. But it needs a second mixer, and copies that had begun before the death,
 and does nothing for a cell with no mixer. An archive on disk would outlive a relay's restart, and be larger. We have not built that.
 
-**What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), is bounded, and goes with its relay's post. The seats remember 20 exits. If there are more in that time, the speaker who has had the most is also missing from their earliest spells on air.
+**What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), and is bounded. The seats remember 20 exits. If there are more in that time, the speaker who has had the most is also missing from their earliest spells on air.
 
 **Cost.** A relay may take a quarter of its machine's memory while mixers are away. It copies each packet once more then, and a speaker's last seconds at each mute. A mixer sends each relay a request a second for each room.
 The feed is live again only when the missed time has been mixed: at up to 20 times real time, or [as fast as spare CPU allows](../../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). It used to jump to the present at once.

@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// throughPausesOfBothRelays pauses each of a room's relays for long enough to lose its post, while the cell has no mixer.
+func throughPausesOfBothRelays(t *testing.T, relays int, pause time.Duration) {
+	c, id, mixer := showOnRelays(t, relays, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	killNodes(mixer)
+	time.Sleep(6 * time.Second)
+	suspendFor(pause, c.node(r.Relay))
+	time.Sleep(8 * time.Second)
+	suspendFor(3*time.Second, c.node(r.Standby))
+	time.Sleep(8 * time.Second)
+	mixer.start()
+	c.awaitProgress(id, 24)
+	if lost := c.lacking(id); lost > 4*time.Second { // Each move costs the video up to the next keyframe.
+		t.Errorf("the recording lacks %v", lost)
+	}
+}
+
+//e2e:cores 2
+func TestAnArchiveOutlivesPostsThatItsRelaysGetBack(t *testing.T) {
+	throughPausesOfBothRelays(t, 2, 3*time.Second)
+}
+
+//e2e:cores 2
+func TestAnArchiveIsFoundOnRelaysThatHoldNoPost(t *testing.T) {
+	throughPausesOfBothRelays(t, 4, 9*time.Second)
+}
+
+//e2e:cores 2
+func TestATrunkThatBreaksInACatchUpLeavesNoGap(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	killNodes(mixer)
+	time.Sleep(30 * time.Second)
+	mixer.start()
+	c.awaitProgress(id, 3)
+	suspendFor(600*time.Millisecond, mixer)
+	shell(t, `nft add table ip cut; nft add chain ip cut out '{ type filter hook output priority 0; }'
+		for end in sport dport; do nft add rule ip cut out tcp $end %d 'tcp flags & rst == 0' reject with tcp reset; done
+		sleep 0.12; nft delete table ip cut`, c.ofRole(ledger.Relay)[0].port)
+	time.Sleep(5 * time.Second)
+	c.expectWhole(id)
+}
+
+// The port of the only relay is closed to the mixer for 13 s from its return.
+//
+//e2e:cores 2
+func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	killNodes(mixer)
+	time.Sleep(9 * time.Second)
+	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
+	mixer.start()
+	eventually(t, "the mixer to be up", func() bool { return len(linesOfLog(mixer, "msg=up")) == 2 })
+	time.Sleep(13 * time.Second)
+	shell(t, "nft delete table ip cut")
+	c.awaitProgress(id, 22)
+	c.expectWhole(id)
+}
+
+// The guest's client goes on sending video after it has said that it is off.
+//
+//e2e:cores 2
+func TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	killNodes(mixer)
+	time.Sleep(9 * time.Second)
+	guest := token.NewKey(must(mesh.ReadSecret(c.secretFile()))).Sign(token.Speaker(id, room.Host+1), time.Now().Add(time.Hour))
+	asked := time.Now()
+	must(c.operator.As(guest).Change(t.Context(), id, room.VideoOff, room.Host+1))
+	answered := time.Now()
+	time.Sleep(2 * time.Second)
+	must(c.operator.EndRoom(t.Context(), id))
+	mixer.start()
+	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+	c.expectNoHole(id)
+}
