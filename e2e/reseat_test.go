@@ -415,9 +415,10 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	b.until(`speaker.seats.find((seat) => seat.speaker === %d)?.talking`, first.Speaker)
 	eval[any](b, `
 		cut.abort();
-		window.mistaken = new Set();
-		const look = (receiver) => receiver.getContributingSources().some(({source}) => source !== %d) && mistaken.add(receiver.track.kind);
+		window.mistaken = new Set(), window.known = new Set();
+		const look = (receiver) => receiver.getContributingSources().forEach(({source}) => (source === %d ? known : mistaken).add(receiver.track.kind));
 		setInterval(() => receivers.forEach(look), 5);`, first.Speaker)
+	b.until(`known.has("audio")`) // Otherwise the look would prove nothing.
 	must(c.operator.Change(t.Context(), id, room.Kick, first.Speaker))
 	next := c.seatNewGuest(id)
 	c.talkAs(id, next)

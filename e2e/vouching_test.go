@@ -223,6 +223,17 @@ func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
+//e2e:cores 2
+func TestACellStartsByItselfWithOneStoreDown(t *testing.T) {
+	c := startManualCell(t)
+	id, announced := c.recordShow(2)
+	killNodes(c.nodes...)
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return n.name == "store-0" })
+	startNodes(others...)
+	awaitReady(others...)
+	c.wantServed(id, announced)
+}
+
 // A snapshot of the control disks is a moment older than a kick, and the cell then loses power.
 //
 //e2e:cores 3

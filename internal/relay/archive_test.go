@@ -99,6 +99,22 @@ func TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary(t *testing.T) {
 	}
 }
 
+// The sound needs neither an archive nor a mixer's word.
+func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	died := c.now
+	c.relays[primary].dead = true
+	c.run(time.Second)
+	since, until := died.Add(-1200*ms), died.Add(-500*ms)
+	successor := c.relays[standby].tap(trunk.Local, since.Add(-captureError))
+	c.run(100 * ms)
+	for _, g := range guests {
+		if audio := successor.missed(g, false, since, until); audio > 0 {
+			t.Errorf("the replay lacks %d audio frames of speaker %d", audio, g.id)
+		}
+	}
+}
+
 func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
 	c, guests := withArchives(t, 1<<30)
 	since := c.now

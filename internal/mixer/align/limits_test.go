@@ -123,11 +123,15 @@ func TestASenderWithoutRTCPIsMixedNearItsCapture(t *testing.T) {
 	}
 }
 
-func TestASenderThatIgnoresChecksIsMixedWholeAndNearItsCapture(t *testing.T) {
+func TestASenderThatIgnoresChecksIsMixedNearItsCapture(t *testing.T) {
 	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
 	if worst := queued(t, false); worst > maxShift {
 		bug.Errorf("without RTCP, it was mixed %v from its capture", worst)
 	}
+}
+
+func TestASenderThatIgnoresChecksLosesLittleAtAMove(t *testing.T) {
+	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
 	if lost := worstMove(t, false); lost > 400*ms {
 		bug.Errorf("without sender reports, a move costs %v of audio", lost)
 	}

@@ -317,13 +317,19 @@ func misplacesNothing(answers bool) func(*testing.T, uint64) {
 
 // A speaker whose clock was learned on a clear path stays in step through any queues and moves. Without
 // sender reports there is nothing to carry over a move.
-func TestQueuesAndMovesPutNobodyOutOfStep(t *testing.T) {
-	forSeeds(t, func(t *testing.T, seed uint64) {
-		s := playShow(t, seed, 2*second, 20, false)[app]
+func TestQueuesAndMovesPutNobodyOutOfStep(t *testing.T) { forSeeds(t, staysInStep(false)) }
+
+func TestQueuesAndMovesPutNobodyWhoAnswersChecksOutOfStep(t *testing.T) {
+	forFirstSeeds(t, *seeds/4, staysInStep(true))
+}
+
+func staysInStep(answers bool) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
+		s := playShow(t, seed, 2*second, 20, answers)[app]
 		if s.earliest < -40*ms || s.latest > 40*ms {
 			t.Errorf("audio was mixed from %v to %v after its capture", s.earliest, s.latest)
 		}
-	})
+	}
 }
 
 func TestGoodLinksAreMixedWholeAndInStep(t *testing.T) {
