@@ -234,6 +234,45 @@ func TestACellStartsByItselfWithOneStoreDown(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
+// The nodes are stopped one by one, and the last of the relays, mixers and edges does not come back.
+//
+//e2e:cores 2
+func TestACellThatWasStoppedInOrderStartsWithoutItsLastNode(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Mixer, ledger.Edge)
+	id, announced := c.recordShow(2)
+	for _, role := range []ledger.Role{ledger.Edge, ledger.Relay, ledger.Mixer} {
+		for _, n := range c.ofRole(role) {
+			stopNodes(n)
+			time.Sleep(time.Second)
+		}
+	}
+	stopNodes(c.nodes...)
+	c.startWithout(c.node("mixer-1"))
+	c.wantServed(id, announced)
+}
+
+//e2e:cores 2
+func TestACellStartsWithoutEitherOfTwoZones(t *testing.T) {
+	c := planOpenCell(t)
+	a, b := c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge), []*manualNode{c.add(ledger.Relay), c.add(ledger.Mixer), c.add(ledger.Edge)}
+	for i := range a {
+		a[i].flags, b[i].flags = append(a[i].flags, "--zone", "a"), append(b[i].flags, "--zone", "b")
+	}
+	c.startWithout()
+	c.recordShow(2)
+	for _, lost := range [][]*manualNode{a, b} {
+		killNodes(c.nodes...)
+		c.startWithout(lost...)
+	}
+}
+
+// startWithout starts all the other nodes, and waits until they are ready.
+func (c *manualCell) startWithout(lost ...*manualNode) {
+	left := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return slices.Contains(lost, n) })
+	startNodes(left...)
+	awaitReady(left...)
+}
+
 // A snapshot of the control disks is a moment older than a kick, and the cell then loses power.
 //
 //e2e:cores 3

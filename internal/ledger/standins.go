@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 )
@@ -53,7 +54,7 @@ func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped func(standIn
 		if next = (StandIns{Names: s.Names, Settled: true}); !stamped(s.Former) {
 			return nil
 		}
-	case len(next.Names) == 0 || slices.Equal(next.Names, s.Names):
+	case len(next.Names) == 0 || slices.Equal(next.Names, s.Names) || narrows(nodes, s.Names, next.Names):
 		return nil
 	case s.rev == 0:
 		if hasRooms, err := HasRooms(ctx, kv); !hasRooms {
@@ -66,24 +67,92 @@ func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped func(standIn
 	return nil
 }
 
-// chooseStandIns spreads them over the roles and the zones, so that a cell starts when one of either has lost its folders.
-// An edge's folder is little more than a cache, so edges are never a majority.
-func chooseStandIns(nodes []Node) (names []string) {
-	left := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role == Control || n.Role == Store || n.State == Down || n.Drain })
-	ofRole, inZone := map[Role]int{}, map[string]int{}
-	var edges []string
-	for len(left) > 0 && len(names)+len(edges) < maxStandIns {
-		n := slices.MinFunc(left, func(a, b Node) int { return cmp.Compare(ofRole[a.Role]+inZone[a.Zone], ofRole[b.Role]+inZone[b.Zone]) })
-		if n.Role == Edge {
-			edges = append(edges, n.Name)
-		} else {
-			names = append(names, n.Name)
-		}
-		ofRole[n.Role]++
-		inZone[n.Zone]++
-		left = slices.DeleteFunc(left, func(other Node) bool { return other.Name == n.Name })
+// A domain names the nodes that may be lost together with one.
+type domain func(Node) string
+
+// domains are the role, the zone and the machine.
+var domains = []domain{
+	func(n Node) string { return string(n.Role) },
+	func(n Node) string { return n.Zone },
+	func(n Node) string { host, _, _ := net.SplitHostPort(n.Addr); return host },
+}
+
+// most returns how many of some nodes can be lost together.
+func (d domain) most(nodes []Node) (most int) {
+	counts := map[string]int{}
+	for _, n := range nodes {
+		counts[d(n)]++
+		most = max(most, counts[d(n)])
 	}
-	return slices.Sorted(slices.Values(append(names, edges[:min(len(edges), len(names))]...)))
+	return most
+}
+
+// chooseStandIns returns as many as it can with no majority in one role, zone or machine, so that a cell starts
+// when one of those is lost. An edge's folder is little more than a cache, so edges alone will not do.
+func chooseStandIns(nodes []Node) (names []string) {
+	up := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Role == Control || n.Role == Store || n.State == Down || n.Drain })
+	if !slices.ContainsFunc(up, func(n Node) bool { return n.Role != Edge }) {
+		return nil
+	}
+	candidates := spread(up, 2*maxStandIns)
+	spanned := slices.DeleteFunc(slices.Clone(domains), func(d domain) bool { return d.most(candidates) == len(candidates) })
+	var chosen []Node
+	for kept := len(spanned); chosen == nil; kept-- { // Zones and machines that cross may not both be had.
+		for size := maxStandIns; chosen == nil && size > 0; size-- {
+			chosen = complete(nil, candidates, size, spanned[:kept])
+		}
+	}
+	for _, n := range chosen {
+		names = append(names, n.Name)
+	}
+	return slices.Sorted(slices.Values(names))
+}
+
+// spread takes up to limit nodes from left, each of which has the least in common with those before it.
+func spread(left []Node, limit int) (taken []Node) {
+	shared := func(n Node) (count int) {
+		for _, other := range taken {
+			for _, d := range domains {
+				if d(n) == d(other) {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	for len(left) > 0 && len(taken) < limit {
+		n := slices.MinFunc(left, func(a, b Node) int { return cmp.Compare(shared(a), shared(b)) })
+		taken, left = append(taken, n), slices.DeleteFunc(left, func(other Node) bool { return other.Name == n.Name })
+	}
+	return taken
+}
+
+// complete adds the earliest candidates that make size nodes with at most half in any one domain. It returns nil if none do.
+func complete(chosen, candidates []Node, size int, limited []domain) []Node {
+	if slices.ContainsFunc(limited, func(d domain) bool { return d.most(chosen) > size/2 }) {
+		return nil
+	}
+	if len(chosen) == size {
+		return chosen
+	}
+	for i, n := range candidates {
+		if all := complete(append(slices.Clip(chosen), n), candidates[i+1:], size, limited); all != nil {
+			return all
+		}
+	}
+	return nil
+}
+
+// narrows reports whether one loss could take most of the next stand-ins, and not most of the present ones. A cell that is
+// stopped node by node would otherwise depend on its last. Stand-ins of whom one has been removed are never kept.
+func narrows(nodes []Node, present, next []string) bool {
+	named := func(names []string) []Node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return !slices.Contains(names, n.Name) })
+	}
+	before, after := named(present), named(next)
+	return len(before) > 0 && len(before) == len(present) && slices.ContainsFunc(domains, func(d domain) bool {
+		return d.most(before) < Majority(present) && d.most(after) >= Majority(next)
+	})
 }
 
 // DismissStandIns is the operator's word that the ledger is no old copy. The stores must still vouch for it.

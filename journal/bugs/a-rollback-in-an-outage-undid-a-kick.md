@@ -14,7 +14,7 @@ control disks are the latest, and otherwise a recovery.
 A stand-in that is down is replaced. Until the stores or most of the former stand-ins have stamped past that, a copy that names the former ones could pass, so a change needs most of both.
 
 At first they were spread over the zones alone. The audit showed that three edges could then be the majority, so that a cell whose caches had been emptied did not start.
-They are spread over the roles too, and are never mostly edges (`TestACellStartsByItselfWithEmptyEdges`).
+They are spread over the roles too, and are never mostly edges (`TestACellStartsByItselfWithEmptyEdges`). [Nor has any other role, zone or machine most of them](the-stand-ins-kept-a-cell-down.md).
 
 **Why every cold start waits, and not only one after an outage.** Take a cell that loses power at some moment, and whose relays, mixers and edges lose their folders. Take another whose stores die at that moment, whose control disks are copied
 just then, which acknowledges a kick, and which then loses power and the same folders. With the copies restored, all the disks of the two are the same. So either no kick is acknowledged without the stores, or the first cell
