@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -91,6 +93,22 @@ func TestADrainReachesAProcessThatIsPausedAtItsStart(t *testing.T) {
 	if !within(20*time.Second, func() bool { return !edge.running() }) {
 		t.Error("the drained process still runs")
 	}
+}
+
+// A script waits for the drain, and then becomes the node.
+//
+//e2e:cores 2
+func TestANodeDoesNotInheritADrainFromItsScript(t *testing.T) {
+	c := startManualCell(t)
+	edge, drained := c.node("edge-0"), filepath.Join(t.TempDir(), "drained")
+	killNodes(edge)
+	edge.wrapper = []string{"sh", "-c", `until [ -d "$0" ]; do sleep 0.1; done; exec "$@"`, drained}
+	edge.start()
+	time.Sleep(time.Second)
+	must(c.operator.Drain(t.Context(), edge.name))
+	check(os.Mkdir(drained, 0o700))
+	awaitReady(edge)
+	edge.awaitState(ledger.Up)
 }
 
 //e2e:cores 2

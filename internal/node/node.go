@@ -274,7 +274,10 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 }
 
 // started is when this process began, which may be long before Go could run it.
-var started = time.Now().Add(-machine.ProcessAge())
+var started = func() time.Time {
+	age := machine.ProcessAge() // first, so that a pause here makes the start later, and never earlier
+	return time.Now().Add(-age)
+}()
 
 // clockError is far more than the room clocks of two nodes differ by. A time that is further ahead is from before the clock was set back.
 const clockError = time.Second
