@@ -43,6 +43,7 @@ import "fmt"
 //	   - the fourth protocol of trunks: a mixer's progress, replays in steps, and the standby's copy of the video.
 //	   - the ledger's list of the stores' stand-ins.
 //	   - the time at which a seat's video was turned off, in the seats and their exits.
+//	   - the ledger's list of the bucket's hosts, and the probes by which a node adds its own.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -55,6 +55,8 @@ type Config struct {
 	// BucketStamps returns the stamps in S3: the shared one, and those of the named control nodes.
 	// A control node of a cell on S3 needs it.
 	BucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
+	// BucketHost is where it reads them.
+	BucketHost string
 	// Addr is where the node's packs can be read, if it is a store. A control node needs a Finisher.
 	Addr     string
 	Finisher Finisher
@@ -67,7 +69,7 @@ type Config struct {
 func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
-	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps}, stamp: cfg.Stamp, replaced: make(chan struct{})}
+	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps, bucketHost: cfg.BucketHost}, stamp: cfg.Stamp, replaced: make(chan struct{})}
 	c.fence.othersStayed, c.fence.addr, c.fence.finisher = cfg.OthersStayed, cfg.Addr, cfg.Finisher
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {

@@ -206,6 +206,7 @@ type witness struct {
 	name, addr   string
 	finisher     Finisher
 	bucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
+	bucketHost   string
 
 	mu sync.Mutex // One member's ledger is judged at a time.
 	// graceEnds is when the doubt of revision graceFor may be lifted, unless more than graceStores stores speak first.
@@ -225,7 +226,7 @@ func (w *witness) testify(ctx context.Context, kv KV, stamp Stamp) (inspection, 
 	case err != nil || found.identity.Format < format.Version:
 		return found, err
 	case found.storage != "" && stamp.Storage != "" && found.storage != stamp.Storage:
-		why := fmt.Sprintf("cell %s keeps its recordings on %s, and this node's flags say %s; correct its --s3", found.identity.Cell, found.storage, stamp.Storage)
+		why := fmt.Sprintf("cell %s keeps its recordings on %s, and this node's flags say %s; correct its --s3, or, if the bucket is lost, run `kiteline recover` on its replica", found.identity.Cell, found.storage, stamp.Storage)
 		return found, &Doubt{Why: why, Disputed: true}
 	case found.doubt == nil:
 		return found, nil
@@ -361,7 +362,14 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h hearing) (stamped bool
 			controls = append(controls, n.Name)
 		}
 	}
-	stamps, err := w.bucketStamps(ctx, controls)
+	hosts, err := ReadBucketHosts(ctx, kv)
+	if hosts.Excludes(w.bucketHost) { // A replica's stamps may be as old as a copy of the ledger.
+		return false, &Doubt{Why: fmt.Sprintf("the ledger waits for S3 to vouch for it, and %s, at which %s asks, may have a replica; %s", w.bucketHost, w.name, hosts.Advice())}
+	}
+	var stamps []Stamp
+	if err == nil {
+		stamps, err = w.bucketStamps(ctx, controls)
+	}
 	for _, stamp := range stamps {
 		if err == nil {
 			_, err = stamp.Check(ctx, kv)

@@ -111,6 +111,9 @@ type Remains struct {
 	Unrecovered []string
 	Salts       Salts
 	Directory   Directory
+	// Storage and BucketHosts say where the ledger has its packs.
+	Storage     string
+	BucketHosts BucketHosts
 	// Halted says that an earlier recovery was interrupted, and may have closed the writers of packs.
 	Halted bool
 
@@ -127,12 +130,12 @@ func (r *Remains) unchanged() []Compare {
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
 	r.rev = res.Rev
-	var errs [7]error
+	var errs [8]error
 	r.Identity, errs[0] = Decode[Identity](res.Ops[0].Entry())
 	r.Stores, errs[1] = Nodes(ctx, kv, Store)
 	r.Writers, errs[2] = Writers(ctx, kv)
@@ -145,6 +148,8 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 	var doubt Doubt
 	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
 	r.Directory, errs[6] = Decode[Directory](res.Ops[5].Entry())
+	r.Storage = string(res.Ops[6].Entry().Value)
+	r.BucketHosts, errs[7] = Decode[BucketHosts](res.Ops[7].Entry())
 	r.Disputed, r.Halted, r.Salts = doubt.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
 	for _, e := range res.Ops[3].Entries {
 		r.Unrecovered = append(r.Unrecovered, strings.TrimPrefix(e.Key, unrecoveredPrefix))
@@ -186,6 +191,8 @@ type Rebuilt struct {
 	Catalog  feed.Ref
 	Storage  string
 	At       clock.Time
+	// BucketHosts lead to the bucket that was read, if it was one.
+	BucketHosts BucketHosts
 	// Salts are those of every ledger that may have opened a room of the catalog.
 	Salts []Salts
 	// Directory replaces the ledger's, unless it is zero.
@@ -206,6 +213,9 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},
+	}
+	if len(to.BucketHosts) > 0 {
+		t.Then = append(t.Then, PutJSON(bucketHostsKey, to.BucketHosts))
 	}
 	if to.Directory.Self != "" {
 		t.Then = append(t.Then, putDirectory(to.Directory)...)

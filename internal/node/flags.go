@@ -90,6 +90,15 @@ func (f *Flags) Storage() string {
 	return ledger.OnDisks
 }
 
+// BucketHost returns the host at which the node reaches its bucket, or "" if it has none.
+func (f *Flags) BucketHost() string {
+	u, err := url.Parse(f.S3)
+	if err != nil {
+		return ""
+	}
+	return strings.ToLower(u.Host)
+}
+
 // Addr returns the address at which other nodes reach this one.
 func (f *Flags) Addr() string { return hostPort(f.Advertise, f.Port) }
 

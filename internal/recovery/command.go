@@ -36,8 +36,11 @@ type Command struct {
 	Force bool `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
 	// Vouch starts a cell whose relays, mixers and edges have lost their folders. There is no gain to measure. It is off because restored control
 	// disks may lack an acknowledged change. Turn it on only if they were not restored. See journal/bugs/a-rollback-in-an-outage-undid-a-kick.md.
-	Vouch bool          `env:"-" help:"Rebuild nothing, but say that the control disks are the latest, in place of relays, mixers and edges that cannot."`
-	Wait  time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
+	Vouch bool `env:"-" help:"Rebuild nothing, but say that the control disks are the latest, in place of relays, mixers and edges that cannot."`
+	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure. It is off because what is saved to a replica
+	// is announced and cannot be served. Turn it on only for another way to the bucket itself. See journal/bugs/a-replica-passed-for-the-bucket.md.
+	SameBucket bool          `env:"-" help:"Rebuild nothing, but say that the host of --s3 leads to the cell's own bucket, and to no replica."`
+	Wait       time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
 	node.EtcdFlags `group:"An etcd of your own"`
 }
@@ -63,10 +66,15 @@ func (c *Command) Run(ctx context.Context) error {
 	defer kv.Close()
 
 	peers := mesh.New(identity)
-	r := &recovery{kv: kv, storage: flags.Storage(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r := &recovery{kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
 	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
+	}
+	if c.SameBucket {
+		if err := r.addBucketHost(ctx); err != nil || !c.Vouch {
+			return err
+		}
 	}
 	if c.Vouch {
 		return r.vouch(ctx)
@@ -101,6 +109,23 @@ func (r *recovery) vouch(ctx context.Context) error {
 	}
 	fmt.Fprintln(r.out, "The ledger is served as it is, once the stores have vouched for it too.")
 	return nil
+}
+
+func (r *recovery) addBucketHost(ctx context.Context) error {
+	if r.dryRun || r.bucketHost == "" {
+		return errors.New("--same-bucket needs --s3, and has no --dry-run")
+	}
+	err := r.write(ctx, func(ctx context.Context) error {
+		hosts, err := ledger.ReadBucketHosts(ctx, r.kv)
+		if err != nil || slices.Contains(hosts, r.bucketHost) {
+			return err
+		}
+		return ledger.AddBucketHost(ctx, r.kv, hosts, r.bucketHost)
+	})
+	if err == nil {
+		fmt.Fprintf(r.out, "The nodes may reach the cell's bucket at %s.\n", r.bucketHost)
+	}
+	return err
 }
 
 // awaitRestarts waits until the control nodes and the stores have restarted on the rebuilt

@@ -61,8 +61,8 @@ type recovery struct {
 	stamps  []ledger.Stamp
 	// absent names the cell's other stores.
 	absent []string
-	// storage is where the packs are.
-	storage string
+	// storage is where the packs are, and bucketHost where a bucket is read.
+	storage, bucketHost string
 	// firstSalt is what the secret gives, for stamps that are too old to have any.
 	firstSalt ledger.Salts
 
@@ -109,6 +109,7 @@ func (r *recovery) run(ctx context.Context) error {
 	}
 	if err == nil {
 		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell)}
+		to.BucketHosts = r.bucketHosts()
 		err = r.write(ctx, func(ctx context.Context) error { return r.halt.Rebuild(ctx, r.remains, to) })
 	}
 	if err != nil {
@@ -255,6 +256,27 @@ func (r *recovery) accept(risk string) error {
 	return nil
 }
 
+// readsElsewhere reports whether the ledger knows the cell's bucket by another name or host than the one that is read.
+func (r *recovery) readsElsewhere() bool {
+	return len(r.remains.BucketHosts) > 0 && r.remains.Storage != r.storage || r.remains.BucketHosts.Excludes(r.bucketHost)
+}
+
+// readsReplica reports whether the bucket that is read has the stamp of the ledger's cell, but may not be the ledger's own.
+func (r *recovery) readsReplica() bool {
+	return r.bucketHost != "" && r.remains.HasRooms() && r.stamps[0].Cell == r.remains.Identity.Cell && r.readsElsewhere()
+}
+
+// bucketHosts returns the hosts that are known to lead to the bucket that is read.
+func (r *recovery) bucketHosts() ledger.BucketHosts {
+	switch {
+	case r.bucketHost == "":
+		return nil
+	case len(r.remains.BucketHosts) == 0 || r.readsElsewhere():
+		return ledger.BucketHosts{r.bucketHost}
+	}
+	return r.remains.BucketHosts
+}
+
 // nextIdentity returns the identity for the rebuilt ledger, or why the ledger must be left alone.
 func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	current := r.remains.Identity
@@ -284,11 +306,14 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
 	next := ledger.Identity{Format: format.Version}
 	switch {
+	case r.readsReplica() && !r.force && !r.dryRun:
+		return next, fmt.Errorf("the ledger has its packs on %s at %v, and --s3 may be a replica, so nothing was changed. If it is the very same bucket, say so with --same-bucket. "+
+			"If the bucket is lost, pass --force to go on from the replica: all rooms end, and what it lacks is lost", r.remains.Storage, r.remains.BucketHosts)
 	case len(refusing) > 1:
 		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
 	case len(refusing) == 1:
 		next.Cell = refusing[0]
-	case (r.remains.Disputed || len(r.remains.Unrecovered) > 0) && r.remains.HasRooms():
+	case (r.remains.Disputed || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
 		next.Cell = current.Cell
 	case r.remains.HasRooms():
 		return next, errHealthy

@@ -1,0 +1,100 @@
+package e2e
+
+import (
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// replicate returns a copy of the bucket as it is now, at another host and under a prefix.
+func (b *memoryBucket) replicate(t *testing.T, prefix string) *memoryBucket {
+	replica := startMemoryBucket(t)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for key, data := range maps.All(b.objects) {
+		replica.objects[prefix+key] = data
+	}
+	replica.URL = strings.TrimSuffix(replica.URL+"/"+prefix, "/")
+	return replica
+}
+
+// alias returns the URL of the very same bucket at another host.
+func (b *memoryBucket) alias(t *testing.T) string {
+	u := must(url.Parse(b.URL))
+	proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: u.Scheme, Host: u.Host}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL + u.Path
+}
+
+func restartOnBucket(bucket string, nodes ...*manualNode) {
+	stopNodes(nodes...)
+	for _, n := range nodes {
+		n.flags = []string{"--s3", bucket}
+	}
+	startNodes(nodes...)
+}
+
+func (c *manualCell) recoverOnBucket(bucket string, flags ...string) (string, error) {
+	return runRecover(c.t, append([]string{"--secret-file", c.secretFile(), "--join", strings.Join(c.join, ","), "--s3", bucket}, flags...)...)
+}
+
+//e2e:cores 2
+func TestANodeOnAReplicaOfTheBucketStaysOut(t *testing.T) {
+	c, s3 := startOnS3(t)
+	id, announced := c.recordShow(2)
+	replica, moved := s3.replicate(t, ""), c.ofRole(ledger.Mixer, ledger.Edge, ledger.Store)
+	restartOnBucket(replica.URL, moved...)
+	for _, n := range moved {
+		n.awaitUnready("what is written there is not in the cell's bucket")
+	}
+
+	t.Log("At another host of the bucket itself they need nobody's word.")
+	restartOnBucket(s3.alias(t), moved...)
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+
+	t.Log("With all nodes at a new host, none is left to check it.")
+	alias := s3.alias(t)
+	restartOnBucket(alias, c.nodes...)
+	c.node("control-0").awaitUnready("--same-bucket")
+	must(c.recoverOnBucket(alias, "--same-bucket"))
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+}
+
+//e2e:cores 2
+func TestACellGoesOnFromAReplicaOfTheSameName(t *testing.T) { goOnFromAReplica(t, "") }
+
+//e2e:cores 2
+func TestACellGoesOnFromAReplicaOfAnotherName(t *testing.T) { goOnFromAReplica(t, "replica/") }
+
+// goOnFromAReplica moves a cell, with its ledger, to a replica that lacks a recording.
+func goOnFromAReplica(t *testing.T, prefix string) {
+	c, s3 := startOnS3(t)
+	id, announced := c.recordShow(2)
+	replica := s3.replicate(t, prefix)
+	late, _ := c.recordShow(1)
+	restartOnBucket(replica.URL, c.nodes...)
+	c.node("control-0").awaitUnready("run `kiteline recover` on its replica")
+	if out, err := c.recoverOnBucket(replica.URL); err == nil || !strings.Contains(out, "may be a replica") {
+		t.Fatalf("a recovery that is not forced says: %s (%v)", out, err)
+	}
+	if out := must(c.recoverOnBucket(replica.URL, "--force")); !strings.Contains(out, string(late)) {
+		t.Errorf("the recovery does not name the recording that the replica lacks: %s", out)
+	}
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+	if status, _ := request(t, http.MethodGet, c.file(c.openShow(1), "index.m3u8"), "", ""); status != http.StatusOK {
+		t.Errorf("a new room's playlist gives %d", status)
+	}
+
+	t.Log("The old bucket is no longer the cell's.")
+	restartOnBucket(s3.URL, c.node("mixer-0"))
+	c.node("mixer-0").awaitUnready("correct its --s3")
+}
