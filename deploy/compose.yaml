@@ -32,23 +32,28 @@ services:
   control-0: {<<: *node, command: control --name control-0 --port 7000, volumes: ["secret:/secret:ro", "control-0:/data"]}
   control-1: {<<: *node, command: control --name control-1 --port 7100, volumes: ["secret:/secret:ro", "control-1:/data"]}
   control-2: {<<: *node, command: control --name control-2 --port 7200, volumes: ["secret:/secret:ro", "control-2:/data"]}
-  relay-0: {<<: *relay, command: relay --name relay-0 --port 7300, volumes: ["secret:/secret:ro"]}
-  relay-1: {<<: *relay, command: relay --name relay-1 --port 7400, volumes: ["secret:/secret:ro"]}
+  relay-0: {<<: *relay, command: relay --name relay-0 --port 7300, volumes: ["secret:/secret:ro", "relay-0:/data"]}
+  relay-1: {<<: *relay, command: relay --name relay-1 --port 7400, volumes: ["secret:/secret:ro", "relay-1:/data"]}
   mixer-0: {<<: *node, command: mixer --name mixer-0 --port 7500, volumes: ["secret:/secret:ro", "mixer-0:/data"]}
   mixer-1: {<<: *node, command: mixer --name mixer-1 --port 7600, volumes: ["secret:/secret:ro", "mixer-1:/data"]}
   store-0: {<<: *node, command: store --name store-0 --port 7700, volumes: ["secret:/secret:ro", "store-0:/data"]}
   store-1: {<<: *node, command: store --name store-1 --port 7800, volumes: ["secret:/secret:ro", "store-1:/data"]}
   store-2: {<<: *node, command: store --name store-2 --port 7900, volumes: ["secret:/secret:ro", "store-2:/data"]}
-  edge-0: {<<: *node, command: edge --name edge-0 --port 8000, volumes: ["secret:/secret:ro"]}
-  edge-1: {<<: *node, command: edge --name edge-1 --port 8100, volumes: ["secret:/secret:ro"]}
+  edge-0: {<<: *node, command: edge --name edge-0 --port 8000, volumes: ["secret:/secret:ro", "edge-0:/data"]}
+  edge-1: {<<: *node, command: edge --name edge-1 --port 8100, volumes: ["secret:/secret:ro", "edge-1:/data"]}
 
+# Every node has one: a cell that has stopped starts only once most of its nodes have vouched from their folders.
 volumes:
   secret:
   control-0:
   control-1:
   control-2:
+  relay-0:
+  relay-1:
   mixer-0:
   mixer-1:
   store-0:
   store-1:
   store-2:
+  edge-0:
+  edge-1:

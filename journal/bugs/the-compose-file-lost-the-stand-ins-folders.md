@@ -1,0 +1,14 @@
+# The compose file lost the stand-ins' folders
+
+**Found by** a review of the stand-ins.
+
+**How it showed.** Its relays and edges had no volumes. They are three of its five [stand-ins](a-rollback-in-an-outage-undid-a-kick.md), so after `docker compose down` or a new image the cell would have waited for `kiteline recover --vouch`.
+That was read, and not run: we have no Docker engine. The systemd unit and `kiteline up` give every node a lasting folder.
+
+**Cause.** The file is older than the stand-ins.
+
+**Fix.** Every node has a volume, and the documents say that it needs one.
+
+**Cost.** None.
+
+**Test.** `TestEveryNodeOfTheComposeFileKeepsItsFolder` in `cmd/kiteline`.
