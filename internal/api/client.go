@@ -290,12 +290,9 @@ func ReadRefusal(res *http.Response) *Error {
 	const longest = 64 << 10
 	refusal := &Error{Status: res.StatusCode}
 	text, _ := io.ReadAll(io.LimitReader(res.Body, longest))
-	if json.Unmarshal(text, refusal) != nil || refusal.Code == "" {
-		// This is not one of ours. A proxy may stand in front of the node.
-		refusal.Code, refusal.Reason = BadRequest, "the server answered "+res.Status+"; is this a control node's URL?"
-		if res.StatusCode >= http.StatusInternalServerError {
-			refusal.Code = Unavailable
-		}
+	if json.Unmarshal(text, refusal) != nil || refusal.Code == "" || refusal.Reason == "" {
+		// This is not one of ours. A proxy may stand in front of the node, and what it says tells nothing of the request's outcome.
+		refusal.Code, refusal.Reason = Unavailable, "the server answered "+res.Status+"; is this a control node's URL?"
 	}
 	seconds, _ := strconv.Atoi(res.Header.Get("Retry-After"))
 	refusal.RetryAfter = time.Duration(seconds) * time.Second

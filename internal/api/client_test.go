@@ -221,3 +221,20 @@ func TestALostCellCostsARequestOneHedge(t *testing.T) {
 		}
 	}
 }
+
+// A proxy may refuse one try while another is applied, or give up on a try that it has passed on.
+func TestAProxysRefusalLeavesTheOutcomeUnknown(t *testing.T) {
+	for status, body := range map[int]string{404: "no route", 408: "", 429: `{"code":"Throttled","message":"slow down"}`} {
+		synctest.Test(t, func(t *testing.T) {
+			_, client := play(func(r *http.Request) (int, io.Reader) {
+				if r.Host == "a" {
+					return status, strings.NewReader(body)
+				}
+				return 200, strings.NewReader("{}")
+			})
+			if _, err := client.Change(t.Context(), "r", room.Kick, 2); err != nil {
+				t.Errorf("after a proxy's %d the change is %s", status, CodeOf(err))
+			}
+		})
+	}
+}
