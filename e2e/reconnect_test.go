@@ -235,6 +235,9 @@ func TestTheNewerOfTwoClientsWithOneTokenKeepsTheSeat(t *testing.T) {
 	older.until(`(await inbound("video")).some((s) => s.framesDecoded > 45)`)
 	newer := c.join(token)
 	older.until(`speaker.state === "replaced"`)
+	if eval[bool](older, `return speaker.join().then(() => true, () => false)`) {
+		t.Error("a Speaker that has ended takes the seat again")
+	}
 	newer.until(`(await inbound("video")).some((s) => s.framesDecoded > 45)`)
 	if moves := eval[int](newer, "return speaker.moves"); moves > 1 {
 		t.Errorf("the newer client changed its connection %d times", moves)

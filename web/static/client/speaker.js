@@ -123,8 +123,13 @@ export class Speaker extends EventTarget {
     this.#configuration = configuration;
   }
 
-  /** Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. A failure to connect comes later, as `error`. */
+  /**
+   * Takes a seat, or the one that we have already, and starts to talk. It throws a Refusal. A failure to connect comes later, as `error`.
+   * A Speaker is seated once: to come back, make a new one.
+   */
   async join(name = "") {
+    if (this.state === "seated") return;
+    if (this.state !== "new") throw new Error(`this Speaker has ended as "${this.state}"; make a new one to join again`);
     try {
       this.#joinedAt = (await this.#change("join", name)).version;
     } catch (error) {
