@@ -144,13 +144,19 @@ func (s *server) mayLeave(ctx context.Context, abandonRecordings bool) *api.Erro
 	if own.State != ledger.CellDraining {
 		return refuse(api.Unsafe, "cell %s still takes new rooms; first `kiteline cell drain %[1]s`, and let its rooms end", own.Name)
 	}
+	return s.mayStop(ctx, abandonRecordings)
+}
+
+// mayStop is mayLeave for a cell that opens no more rooms.
+func (s *server) mayStop(ctx context.Context, abandonRecordings bool) *api.Error {
+	own := s.cells.Directory().Own()
 	switch live, refusal := s.ownRooms(ctx); {
 	case refusal != nil:
 		return refusal
 	case len(live.Rooms) > 0:
 		return refuse(api.Unsafe, "cell %s has %d live rooms; wait for them, or end them; `kiteline room list --cell %[1]s` shows them", own.Name, len(live.Rooms))
 	case abandonRecordings:
-		return nil
+		return s.checkTold(ctx)
 	}
 	switch recorded, refusal := s.ownRecordings(ctx, 1); {
 	case refusal != nil:
@@ -159,7 +165,7 @@ func (s *server) mayLeave(ctx context.Context, abandonRecordings bool) *api.Erro
 		return refuse(api.Unsafe, "cell %s has recordings, which the service could no longer play; `kiteline room recordings --cell %[1]s` shows them; "+
 			"delete them, leave the cell draining, or give them up with --abandon-recordings", own.Name)
 	}
-	return nil
+	return s.checkTold(ctx)
 }
 
 // askCell makes an operator's request of another cell.

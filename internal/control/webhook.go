@@ -158,6 +158,31 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 	return err
 }
 
+// checkTold refuses while the webhook has yet to accept an event of the rooms in the mirror, or of a recovery.
+func (s *server) checkTold(ctx context.Context) *api.Error {
+	if s.config.Webhook == "" {
+		return nil
+	}
+	untold, err := ledger.Untold(ctx, s.ledger)
+	if err != nil {
+		return api.AsRefusal(err)
+	}
+	behind := len(untold)
+	for _, r := range s.mirror.Rooms() {
+		told, err := ledger.ReadTold(ctx, s.ledger, []room.ID{r.ID})
+		if err != nil {
+			return api.AsRefusal(err)
+		}
+		if told[0].Version < r.Seats.Version {
+			behind++
+		}
+	}
+	if behind > 0 {
+		return refuse(api.Unavailable, "cell %s has yet to tell the webhook of %d rooms; see that its receiver is up, and ask again, or give their events up with --force", s.cells.Name(), behind)
+	}
+	return nil
+}
+
 // start begins a delivery for each room that is due, and forgets those that are up to date.
 // It waits for none of them, so a receiver that hangs on one room delays no other.
 func (w *webhook) start(ctx context.Context, first bool) error {

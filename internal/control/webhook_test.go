@@ -91,3 +91,21 @@ func TestAReceiverThatHangsOnOneRoomDelaysNoOther(t *testing.T) {
 		t.Error("the second room waited until the first room's delivery had timed out")
 	}
 }
+
+func TestACellStaysInItsServiceUntilTheWebhookHasHeardAll(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer receiver.Close()
+	f := newFront(t, Config{Webhook: receiver.URL})
+	s := f.servers[0]
+	id, _ := f.show(1)
+	must(f.operator.EndRoom(t.Context(), id))
+	if refusal := s.mayStop(t.Context(), true); refusal == nil || refusal.Code != api.Unavailable {
+		t.Fatalf("with a room's end untold, the removal gets %v", refusal)
+	}
+	go s.callWebhook(t.Context())
+	for began := time.Now(); s.mayStop(t.Context(), true) != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the removal is refused for good")
+		}
+	}
+}
