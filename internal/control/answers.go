@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -135,10 +136,14 @@ func (u *update) withdraws(op room.Op, next *room.Seats) bool {
 	return op == room.End || op == room.Kick || op == room.Leave || next.Silences(&u.Seats)
 }
 
-// outcome returns what a try of c is told, given the answer to its key.
-func outcome(a ledger.Answer, c room.Change) (room.Event, *api.Error) {
+// digest tells apart the changes that may be asked for under one key.
+func (r *Request) digest() uint64 { return hashOf(fmt.Sprint(r.Change.Digest(), " ", r.Session)) }
+
+// outcome returns what a try is told, given the answer to its key.
+func outcome(a ledger.Answer, r *Request) (room.Event, *api.Error) {
+	c := r.Change
 	switch {
-	case a.Asked != c.Digest():
+	case a.Asked != r.digest() && a.Asked != c.Digest(): // An answer of format 3 or older does not know its session.
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key was used for another change; use a new one")
 	case a.Code != "":
 		return room.Event{}, refusalIn(a)

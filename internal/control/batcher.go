@@ -239,7 +239,7 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 func (u *update) change(r *Request) (room.Event, *api.Error) {
 	c, q, class := r.Change, r.question(), u.classOf(r)
 	if earlier, ok := u.Answers[q]; ok {
-		return outcome(earlier, c)
+		return outcome(earlier, r)
 	}
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
@@ -271,7 +271,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		takes, refusal = u.admission.AdmitGuest(u.Room, next)
 		u.Admits = u.Admits || takes
 	}
-	a := ledger.Answer{Asked: c.Digest()}
+	a := ledger.Answer{Asked: r.digest()}
 	if refusal == nil {
 		if next.Ended {
 			next.EndedAt = u.now
@@ -286,7 +286,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	}
 	u.trackSession(r, a)
 	u.record(q, class, a)
-	return outcome(a, c)
+	return outcome(a, r)
 }
 
 // apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.

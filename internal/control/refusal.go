@@ -40,6 +40,7 @@ var codes = []struct {
 	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},
 	{trunk.ErrReplaced, api.Seated},
+	{trunk.ErrKeyReused, api.KeyReused},
 	{trunk.ErrNotHere, api.Moved},
 	{trunk.ErrTooManyOffers, api.RateLimited},
 }

@@ -175,3 +175,10 @@ func TestATakeoverIsInTheLedgerBeforeTheEncoderIsAnswered(t *testing.T) {
 	s.post(http.StatusCreated, "", goodOffer)
 	expect(2)
 }
+
+func TestAWHIPDeleteThatReusesAKeyForAnotherSessionIsRefused(t *testing.T) {
+	s := newStudio(t)
+	s.expect(http.StatusOK, "DELETE "+s.post(http.StatusCreated, "", goodOffer), "delete", "")
+	s.expect(http.StatusUnprocessableEntity, "DELETE "+s.post(http.StatusCreated, "", goodOffer), "delete", "")
+	s.expectSeated(true)
+}

@@ -47,6 +47,7 @@ type conn struct {
 	seat  int
 
 	offerKey    string
+	offerDigest uint64 // of its SDP
 	client      string // see trunk.Offer
 	clientBegan clock.Time
 	credentials rtc.Credentials

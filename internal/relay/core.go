@@ -8,6 +8,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
@@ -133,11 +135,12 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	if !s.assignment.primary && began < seat.takenOver && now.Sub(seat.takenOver) < deliveryLife {
 		return none, fmt.Errorf("%w: an encoder is taking the seat over", trunk.ErrBusy)
 	}
-	s.noteOffer(i, offer)
-	for _, conn := range [...]*conn{seat.pending, seat.conn} {
-		if conn != nil && o.Key != "" && conn.offerKey == o.Key {
-			return conn.credentials, nil
-		}
+	digest, earlier := xxhash.Sum64String(o.SDP), seat.offeredUnder(o.Key)
+	if earlier != nil && earlier.offerDigest != digest {
+		return none, trunk.ErrKeyReused
+	}
+	if s.noteOffer(i, offer); earlier != nil {
+		return earlier.credentials, nil
 	}
 	if c.close(seat.pending); c.pending >= maxPending && s.connecting() {
 		c.counts[countOfferRefused]++
@@ -145,10 +148,20 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
-	seat.pending.clientBegan = began
+	seat.pending.clientBegan, seat.pending.offerDigest = began, digest
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil
+}
+
+// offeredUnder returns the seat's connection whose offer had that key, or nil.
+func (s *seat) offeredUnder(key string) *conn {
+	for _, conn := range [...]*conn{s.pending, s.conn} {
+		if conn != nil && key != "" && conn.offerKey == key {
+			return conn
+		}
+	}
+	return nil
 }
 
 // secure takes the outcome of a handshake: its keys, or nil.

@@ -868,3 +868,17 @@ func TestAQueueThatBeginsJustAfterTheHandshakeMisplacesNothing(t *testing.T) {
 	c.run(10 * time.Second)
 	expectTapped(c, tap.got, since.Add(100*ms), since.Add(5*time.Second), 10*ms, g)
 }
+
+func TestAnotherOfferUnderTheSameKeyIsRefused(t *testing.T) {
+	c, _ := start(t, clean)
+	admit := func(sdp string) (rtc.Credentials, error) {
+		return c.relays[primary].core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: room.Host, Key: "key", SDP: sdp}, testOffer, rtc.NewCredentials())
+	}
+	first, _ := admit("one")
+	if _, err := admit("another"); !errors.Is(err, trunk.ErrKeyReused) {
+		t.Errorf("it is answered with %v", err)
+	}
+	if again, _ := admit("one"); again != first {
+		t.Error("the first offer has lost its answer")
+	}
+}

@@ -51,17 +51,19 @@ var (
 	ErrNotHere   = errors.New("this relay does not carry the room; read its placement again")
 	ErrBusy      = errors.New("the relay has too many connections to set up; try again shortly")
 	ErrReplaced  = errors.New("the seat is now used from another device or window")
+	ErrKeyReused = errors.New("that idempotency key was used for another offer; use a new one")
 	// ErrTooManyOffers is the speaker's own doing, where ErrBusy is not.
 	ErrTooManyOffers = errors.New("this speaker has made too many offers; wait a second before the next")
 )
 
 var refusals = map[int]error{
-	http.StatusBadRequest:         ErrBadOffer,
-	http.StatusForbidden:          ErrNotSeated,
-	http.StatusMisdirectedRequest: ErrNotHere,
-	http.StatusTooManyRequests:    ErrBusy,
-	http.StatusGone:               ErrReplaced,
-	http.StatusConflict:           ErrTooManyOffers,
+	http.StatusBadRequest:          ErrBadOffer,
+	http.StatusForbidden:           ErrNotSeated,
+	http.StatusMisdirectedRequest:  ErrNotHere,
+	http.StatusTooManyRequests:     ErrBusy,
+	http.StatusUnprocessableEntity: ErrKeyReused,
+	http.StatusGone:                ErrReplaced,
+	http.StatusConflict:            ErrTooManyOffers,
 }
 
 // Send passes the offer to the relay at the mesh address addr, and returns its
