@@ -148,17 +148,22 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 	case r.dryRun:
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
-		r.untold = untold(recordings)
-		if root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()))); err != nil {
+		if r.untold, err = untold(ctx, inv, recordings); err == nil {
+			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now())))
+		}
+		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
 		}
 	}
 	return inv, root, err
 }
 
-// untold returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying.
-func untold(recordings []*recording) (ids []room.ID) {
+// untold returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying, deleted or not.
+func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids []room.ID, _ error) {
 	var lost clock.Time
+	for _, e := range inv.untold {
+		lost = max(lost, clock.Time(e.Part))
+	}
 	for _, r := range recordings {
 		lost = max(lost, r.head.End())
 	}
@@ -167,7 +172,17 @@ func untold(recordings []*recording) (ids []room.ID) {
 			ids = append(ids, r.room)
 		}
 	}
-	return ids
+	for _, e := range inv.untold {
+		if lost.Sub(clock.Time(e.Part)) >= ledger.TellFor {
+			continue
+		}
+		if id, err := inv.read(ctx, e.Ref); err == nil {
+			ids = append(ids, room.ID(id))
+		} else if !errors.Is(err, errUnreadable) {
+			return nil, fmt.Errorf("read the id of a deleted room: %w", err)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

@@ -661,3 +661,22 @@ func BenchmarkRecovery(b *testing.B) {
 	}
 	b.ReportMetric(packs*float64(b.N)/b.Elapsed().Seconds(), "packs/s")
 }
+
+func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
+	c := newCell(t)
+	c.publish("live", "ab")
+	now := must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].End()
+	for id, at := range map[room.ID]clock.Time{"untold": now, "told": now, "given-up": now.Add(-2 * ledger.TellFor)} {
+		c.publish(id, "ab.")
+		c.do(ledger.PutJSON(ledger.SeatsKey(id), room.Seats{Version: 3, Ended: true, EndedAt: at}))
+		if id == "told" {
+			must(c.kv.Do(t.Context(), ledger.Tell(id, ledger.Told{}, 3)))
+		}
+		c.delete(id)
+	}
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	if untold := must(ledger.Untold(t.Context(), c.kv)); len(untold) != 2 || untold["untold"] == nil || untold["live"] == nil {
+		t.Errorf("the webhook is to be told of %v", untold)
+	}
+}

@@ -35,6 +35,7 @@ type inventory struct {
 	mu      sync.Mutex
 	rooms   map[room.ID]*roomTraces
 	deleted map[catalog.Key]bool
+	untold  []pack.Entry              // of that kind
 	writers map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
 	packs   int
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
@@ -149,6 +150,8 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 	for _, e := range entries {
 		if e.Room != "" {
 			inv.room(e.Room).note(e)
+		} else if e.Kind == pack.Untold {
+			inv.untold = append(inv.untold, e)
 		}
 	}
 	return nil

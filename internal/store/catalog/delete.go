@@ -53,11 +53,18 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 	if len(deleted) == 0 {
 		return nil, err
 	}
+	untold, err := d.untold(ctx, files)
+	if err != nil {
+		return nil, err
+	}
 	if err := ledger.BeginDeletions(ctx, d.kv, d.writer, deleted); err != nil {
 		return nil, err
 	}
 	b := pack.NewBuilder(feed.PackID{Writer: d.writer, Seq: d.packs.Add(1) - 1})
 	b.Add(pack.Label{Kind: pack.Tombstone}, keys)
+	for _, f := range untold {
+		b.Add(pack.Label{Kind: pack.Untold, Part: feed.Part(f.Seats.EndedAt)}, []byte(f.ID))
+	}
 	tombstones := b.Finish()
 	if err := d.write(ctx, tombstones); err != nil {
 		return nil, fmt.Errorf("the deletion has begun, and will be finished once the stores can record it: %w", err)
@@ -66,6 +73,23 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 		return nil, err
 	}
 	return deleted, nil
+}
+
+// untold returns the ended rooms whose end the webhook has yet to accept. A recovery must tell it, and a tombstone names no room.
+func (d *Deleter) untold(ctx context.Context, files []ledger.File) (untold []ledger.File, _ error) {
+	for _, f := range files {
+		if !f.Seats.Ended {
+			continue
+		}
+		told, err := ledger.ReadTold(ctx, d.kv, []room.ID{f.ID})
+		if err != nil {
+			return nil, err
+		}
+		if told[0].Version < f.Seats.Version {
+			untold = append(untold, f)
+		}
+	}
+	return untold, nil
 }
 
 // DeletedKeys returns the keys that a pack's entry records as deleted. Tombstones and

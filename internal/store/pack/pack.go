@@ -45,13 +45,14 @@ const (
 	Tombstone   // the catalog's keys of deleted recordings; it is no room's, so it outlasts their erasure
 	Proposal    // the head that the commit of a pack asks for
 	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no exit
+	Untold      // the id of a deleted room whose end the webhook had not accepted; it is beside the Tombstone, and no room's either
 )
 
 // A Label says whose an entry is.
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, or a Fence's revision
+	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, a Fence's revision, or the time of an Untold end
 }
 
 // An Entry is one row of the table of contents.

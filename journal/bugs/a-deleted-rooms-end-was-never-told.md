@@ -1,0 +1,13 @@
+# A deleted room's end was never told
+
+**Found by** a tester of the clients and the runbooks, by reading.
+
+**How it showed.** A room ended and its recording was deleted while the webhook had not accepted the end. The ledger was lost. The recovery told of every room that had just ended, but not of that one.
+
+**Cause.** A recovery lists the recordings that it finds, and a tombstone has only a hash of the room's id.
+
+**Fix.** If the end is untold at the deletion, the tombstone's pack also has the room's id and the time of its end. A deletion does not wait for the webhook, whose receiver may be the one that asks for it.
+
+**Cost.** The id of such a room stays in the stores. With no webhook, that is each room that is deleted before it is retired. Format: one more kind of entry.
+
+**Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` in `internal/recovery`.
