@@ -65,6 +65,8 @@ type Cell struct {
 	Forgotten bool `json:"forgotten,omitempty"`
 	// Lineage is the cell's [Identity.Lineage] when it last wrote Registrars.
 	Lineage uint64 `json:"lineage,omitempty"`
+	// Moves counts the times that the operator has vouched for the cell's addresses, with `kiteline cell add`.
+	Moves uint64 `json:"moves,omitempty"`
 	// Term counts the times that the cell was added back after a removal, and Version its own writes.
 	Term    uint64 `json:"term,omitempty"`
 	Version uint64 `json:"version"`

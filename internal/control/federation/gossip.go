@@ -23,7 +23,8 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	if theirs.Self == d.Self {
 		return d, nil
 	}
-	sender, merged := theirs.Own(), d.Merge(theirs.Cells...)
+	suspect := func(c ledger.Cell) bool { return mayBeOfACopy(d, c) }
+	sender, merged := theirs.Own(), d.Merge(slices.DeleteFunc(slices.Clone(theirs.Cells), suspect)...)
 	merged.Recalled = false
 	if known, ok := d.ByID(sender.ID); ok {
 		// A cell that was removed may have stayed behind a partition and removed the others, so nothing that it says counts.
@@ -31,6 +32,10 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 			return d, api.Refusal(api.Forbidden, "cell %s is no longer part of the service", known.Name)
 		}
 		return merged, nil
+	}
+	if i := slices.IndexFunc(theirs.Cells, suspect); i >= 0 {
+		return d, api.Refusal(api.Unavailable, "cell %s knows cell %s at other addresses than the service does, so its --peer may be a copy of that cell; "+
+			"start it afresh with another, or, if that cell has moved, run `kiteline cell add` for it", sender.Name, theirs.Cells[i].Name)
 	}
 	if _, introduced := theirs.ByID(d.Self); introduced {
 		return merged, nil
@@ -43,6 +48,22 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 		}
 	}
 	return merged, nil
+}
+
+// mayBeOfACopy reports whether a record takes another member away from all its known addresses, and the operator has not vouched for that.
+// What a recovery has recalled may be older than any move, so it gives way.
+func mayBeOfACopy(d ledger.Directory, c ledger.Cell) bool {
+	known, _ := d.ByID(c.ID)
+	stays := slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return hasControl(known, e.Addr) })
+	return c.ID != d.Self && !d.Recalled && d.IsMember(c.ID) && len(known.Control) > 0 && !stays &&
+		c.State != ledger.CellRemoved && c.Term == known.Term && c.Moves <= known.Moves
+}
+
+// withMove returns d with the operator's word that the cell is at its present addresses.
+func withMove(d ledger.Directory) ledger.Directory {
+	own := d.Own()
+	own.Moves, own.Version = own.Moves+1, own.Version+1
+	return d.With(own)
 }
 
 type exchangeRequest struct {
@@ -63,7 +84,11 @@ func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exc
 		if err := checkAddress(d, in); err != nil {
 			return d, err
 		}
-		return accept(d, in.Directory)
+		d, err := accept(d, in.Directory)
+		if err == nil && in.Vouched && isShared(d) && d.IsMember(d.Self) {
+			d = withMove(d)
+		}
+		return d, err
 	})
 	if api.CodeOf(err) == api.Unavailable {
 		return exchangeReply{}, err

@@ -129,3 +129,36 @@ func TestACopyOfAnUnreachableCellDoesNotDisplaceIt(t *testing.T) {
 		t.Error("the directory has the copy's addresses")
 	}
 }
+
+// movedTo returns d after its cell has got another address.
+func movedTo(d ledger.Directory, addr string) ledger.Directory {
+	own := d.Own()
+	own.Control, own.Version = []ledger.Endpoint{{Addr: addr}}, own.Version+1
+	return d.With(own)
+}
+
+func TestANewCellDoesNotCarryACopysAddressesIntoTheService(t *testing.T) {
+	for _, joinsFirst := range []bool{false, true} {
+		a, b, joiner := movedTo(alone("A", "a", 1), "a"), movedTo(alone("B", "b", 2), "b"), movedTo(alone("N", "n", 3), "n")
+		_ = meet(&b, &a)
+		copied := movedTo(b, "copy")
+		if joinsFirst { // It has both as --peer, and reads the copy's answer first.
+			a, _ = accept(a, joiner)
+		}
+		_ = meet(&joiner, &copied)
+		refusal := meet(&joiner, &a)
+		if c, _ := a.ByID("B"); hasControl(c, "copy") || !joinsFirst && refusal == nil {
+			t.Errorf("the service has cell b at %v, and answers the new cell with %v", c.Control, refusal)
+		}
+	}
+}
+
+func TestAMoveThatTheOperatorHasVouchedForSpreads(t *testing.T) {
+	a, b, c := movedTo(alone("A", "a", 1), "a"), movedTo(alone("B", "b", 2), "b"), movedTo(alone("C", "c", 3), "c")
+	_, _ = meet(&b, &a), meet(&c, &a)
+	b = withMove(movedTo(b, "new"))
+	_, _ = meet(&a, &b), meet(&c, &a)
+	if moved, _ := c.ByID("B"); !hasControl(moved, "new") {
+		t.Errorf("a third cell has it at %v", moved.Control)
+	}
+}
