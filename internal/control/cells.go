@@ -102,7 +102,7 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	switch {
 	case refusal != nil && refusal.Code != api.NotFound:
 	case refusal != nil || c.State == ledger.CellRemoved:
-		return respond(api.Removal{}, s.confirm(ctx, d))
+		return respond(api.Removal{}, cmp.Or(s.confirm(ctx, d), api.AsRefusal(s.queue.awaitWitnesses(ctx))))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
 	case in.Force:

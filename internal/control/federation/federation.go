@@ -50,6 +50,8 @@ type Config struct {
 	Ready func() error
 	// Turn waits until the node has time for work on a new room, which comes after that of the live ones.
 	Turn func(context.Context) error
+	// AwaitWitnesses returns once no copy of the ledger can pass that lacks what it has now. It may be nil.
+	AwaitWitnesses func(context.Context) error
 	// Capacity returns the cell's capacity.
 	Capacity func() api.Capacity
 	// Opened reports whether an idempotency key has ever opened a room in the cell.
@@ -91,6 +93,9 @@ func newView(d ledger.Directory) *view {
 
 // New returns the federation of a cell that is alone, until it is started.
 func New(config Config) *Federation {
+	if config.AwaitWitnesses == nil {
+		config.AwaitWitnesses = func(context.Context) error { return nil }
+	}
 	f := &Federation{config: config}
 	f.view.Store(&view{replaced: make(chan struct{})})
 	return f

@@ -206,6 +206,7 @@ func (f *Federation) Add(ctx context.Context, addr string) (ledger.Cell, error) 
 		})
 	} else if err == nil {
 		f.spread(ctx, f.view.Load().peers)
+		err = f.config.AwaitWitnesses(ctx)
 	}
 	if err != nil {
 		return c, api.Refusal(api.CodeOf(err), "cannot add the cell at %s: %v", addr, err)
@@ -238,7 +239,7 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 	}
 	f.spread(ctx, peers)
 	c, _ := d.ByID(id)
-	return c, nil
+	return c, f.config.AwaitWitnesses(ctx)
 }
 
 func (f *Federation) spread(ctx context.Context, peers []*peer) {

@@ -128,11 +128,11 @@ func (f *Federation) copyKeys(ctx context.Context, v *view, r registry) (namings
 			theirs, err = f.copyFrom(ctx, c, addrs[c.ID], r.Registry)
 			namings = append(namings, theirs...)
 		}
-		if err == nil {
-			break
+		if err == nil { // The claim to hold the keys would come back from other cells after a rollback, and the keys would not.
+			return namings, f.config.AwaitWitnesses(ctx)
 		}
 	}
-	return namings, err
+	return nil, err
 }
 
 // answering returns the address of one of a cell's control nodes that answers, or "". The cell need not be a member.
@@ -234,6 +234,8 @@ func (f *Federation) Forget(ctx context.Context, name string) (found bool, _ err
 		}
 		return d, nil
 	})
-	f.spread(ctx, f.view.Load().peers)
+	if f.spread(ctx, f.view.Load().peers); err == nil {
+		err = f.config.AwaitWitnesses(ctx)
+	}
 	return found, err
 }

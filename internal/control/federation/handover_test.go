@@ -1,7 +1,9 @@
 package federation
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -179,5 +181,36 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 	}
 	if opened < 25*10 {
 		t.Errorf("only %d rooms opened", opened)
+	}
+}
+
+func TestNoPlanAndNoHandoverCountsBeforeItIsWitnessed(t *testing.T) {
+	unwitnessed := func(context.Context) error { return errors.New("the stores are down") }
+	s := newTestService(t, 2)
+	s.connect([2]string{"c0", "c1"})
+	s.open(0, "old", "")
+	first, second := s.cells["c0"], s.cells["c1"]
+	first.record.State, first.record.Turns, second.config.AwaitWitnesses = ledger.CellDraining, 1, unwitnessed
+	if s.connect(); first.MayLeave() == nil {
+		t.Error("the keys count as handed over")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), pollInterval)
+	defer cancel()
+	in := lookup{Key: []byte("new"), Membership: second.view.Load().membership, Proposal: ledger.Plan{Cells: []string{"c0"}}}
+	if found, err := second.serveLookup(ctx, in); err == nil {
+		t.Errorf("a registrar answers %+v", found)
+	}
+}
+
+func TestADrainIsNotAcknowledgedBeforeItIsWitnessed(t *testing.T) {
+	c := newTestService(t, 1).cells["c0"]
+	c.config.Mirror, c.config.AwaitWitnesses = ledger.NewMirror(), func(context.Context) error { return errors.New("the stores are down") }
+	close(c.view.Load().replaced) // No watch follows the ledger.
+	_, err := c.Amend(t.Context(), "c0", func(_ ledger.Directory, c *ledger.Cell) error {
+		c.State = ledger.CellDraining
+		return nil
+	})
+	if api.CodeOf(err) != api.Unavailable {
+		t.Errorf("it is answered with %v", err)
 	}
 }

@@ -72,6 +72,9 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (finding, error
 			now, err = f.readMembership(ctx)
 			found.OtherMembership = err == nil && now != in.Membership
 		}
+		if err == nil && found.Plan.Cells != nil && !found.Opened && !found.OtherMembership { // The room may be in another cell.
+			err = f.config.AwaitWitnesses(ctx)
+		}
 		if err == nil || !clock.Sleep(ctx, pollInterval/10) {
 			return found, err
 		}
