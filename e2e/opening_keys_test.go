@@ -184,6 +184,34 @@ func TestKeysOutliveTheFirstCell(t *testing.T) {
 	b.openIn("b")
 }
 
+// The cell to which the keys were handed over loses its ledger: once while the first can return, and once after that is gone.
+//
+//e2e:cores 3
+func TestHandedOverKeysOutliveARecovery(t *testing.T) {
+	main := startUnlimited(planCell(t))
+	awaitOpenings(main)
+	alone, aloneKey := main.openIn("main")
+	b := startUnlimited(main.planPeer("b"))
+	b.awaitCells("b active, main active")
+	second, secondKey := b.openIn("main")
+	main.end(alone.ID)
+	main.end(second.ID)
+	main.run("cell drain main")
+	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return err == nil })
+	b.awaitCells("b active")
+	b.openIn("b")
+	b.recoverOnEmptyDisks()
+	b.openIn("b")
+	b.expectKeyRefused(aloneKey, api.KeyReused)
+
+	killNodes(main.nodes...)
+	b.recoverOnEmptyDisks()
+	b.run("cell forget main")
+	b.openIn("b")
+	b.expectKeyRefused(aloneKey, api.KeyReused)
+	b.expectKeyRefused(secondKey, api.KeyReused)
+}
+
 //e2e:cores 3
 func TestKeysWaitForAFirstCellThatWasRemovedByForce(t *testing.T) {
 	main, b := startUnlimitedService(t)

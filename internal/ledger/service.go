@@ -13,7 +13,16 @@ const maxService = 1000
 // for the cell's own record and as many others as fit, with no versions, so that the service's records replace them.
 type Service string
 
-func serviceOf(d Directory) (s Service) {
+// serviceOf gives the removed cells their addresses too, if all fit. They may have to hand their keys over again.
+func serviceOf(d Directory) Service {
+	s, whole := abridge(d, func(c Cell) bool { return !c.Forgotten })
+	if !whole {
+		s, _ = abridge(d, func(c Cell) bool { return c.State != CellRemoved })
+	}
+	return s
+}
+
+func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 	cells := slices.Concat([]Cell{d.Own()}, d.Others(), d.Cells)
 	var kept []Cell
 	for _, c := range cells {
@@ -21,7 +30,7 @@ func serviceOf(d Directory) (s Service) {
 			continue
 		}
 		brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
-		if c.ID != d.Self && c.State != CellRemoved {
+		if c.ID != d.Self && addressed(c) {
 			for _, e := range c.Control[:min(3, len(c.Control))] {
 				brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})
 			}
@@ -29,11 +38,11 @@ func serviceOf(d Directory) (s Service) {
 		kept = append(kept, brief)
 		text, _ := json.Marshal(kept) // Records always encode.
 		if len(text) > maxService {
-			break
+			return s, false
 		}
 		s = Service(text)
 	}
-	return s
+	return s, true
 }
 
 // Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay.

@@ -73,6 +73,8 @@ type recovery struct {
 
 	// untold are the rooms whose end the webhook is to be told of.
 	untold []room.ID
+	// namings came with the keys that other cells have handed over.
+	namings []ledger.Naming
 	// rebuilt is the ledger's new identity, once run has succeeded.
 	rebuilt ledger.Identity
 }
@@ -140,6 +142,9 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 		return nil, root, err
 	}
 	recordings, err := inv.recordings(ctx, r.remains.Feeds)
+	if err == nil {
+		r.namings, err = inv.readNamings(ctx)
+	}
 	if err == nil && r.report(inv, recordings) {
 		err = r.accept("some of what was saved cannot be read on the stores that were named")
 	}
@@ -253,7 +258,12 @@ func (r *recovery) directory(cell string) ledger.Directory {
 			latest = stamp
 		}
 	}
-	return latest.Service.Recall(cell, r.remains.Directory)
+	d := latest.Service.Recall(cell, r.remains.Directory)
+	if own := d.Own(); d.Recalled {
+		own.Namings = r.namings
+		return d.With(own)
+	}
+	return d
 }
 
 // write repeats an idempotent write to the ledger, so that an election does not waste a long scan.

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,12 +33,12 @@ const (
 type inventory struct {
 	sources []source
 
-	mu      sync.Mutex
-	rooms   map[room.ID]*roomTraces
-	deleted map[catalog.Key]bool
-	untold  []pack.Entry              // of that kind
-	writers map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
-	packs   int
+	mu              sync.Mutex
+	rooms           map[room.ID]*roomTraces
+	deleted         map[catalog.Key]bool
+	untold, namings []pack.Entry              // of those kinds
+	writers         map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
+	packs           int
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
@@ -148,10 +149,13 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 		inv.deleted[key] = true
 	}
 	for _, e := range entries {
-		if e.Room != "" {
+		switch {
+		case e.Room != "":
 			inv.room(e.Room).note(e)
-		} else if e.Kind == pack.Untold {
+		case e.Kind == pack.Untold:
 			inv.untold = append(inv.untold, e)
+		case e.Kind == pack.Namings:
+			inv.namings = append(inv.namings, e)
 		}
 	}
 	return nil
@@ -210,6 +214,28 @@ func (t *roomTraces) note(e pack.Entry) {
 
 func (t *roomTraces) passed(proposal pack.Entry) bool {
 	return len(t.checkpoints) > 0 && t.checkpoints[0].Part > proposal.Part
+}
+
+// readNamings returns the namings that other cells have handed over with their keys.
+func (inv *inventory) readNamings(ctx context.Context) (all []ledger.Naming, _ error) {
+	for _, e := range inv.namings {
+		var namings []ledger.Naming
+		text, err := inv.read(ctx, e.Ref)
+		if errors.Is(err, errUnreadable) {
+			err = inv.noteDamage(ctx, e.Ref.Pack)
+		} else if err == nil {
+			err = json.Unmarshal(text, &namings)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read the namings of other cells: %w", err)
+		}
+		for _, n := range namings {
+			if !slices.Contains(all, n) {
+				all = append(all, n)
+			}
+		}
+	}
+	return all, nil
 }
 
 // read returns the bytes that ref proves, from any source.

@@ -95,7 +95,7 @@ func (f *Federation) onDuty() bool {
 
 // unheld returns the registries whose keys the cell should hold, and does not.
 func (v *view) unheld() []registry {
-	if !isShared(v.Directory) || !v.IsMember(v.Self) {
+	if len(v.Cells) <= 1 || v.Recalled && len(v.Others()) > 0 || !v.IsMember(v.Self) { // With no other member, no record will replace a recalled one.
 		return nil
 	}
 	current := currentRegistry(v.Directory)
@@ -151,7 +151,7 @@ func (f *Federation) copyFrom(ctx context.Context, c ledger.Cell, addr string, r
 		var out keysReply
 		err := f.callWithin(ctx, listTimeout, addr, c.ID, keysPath, in, &out)
 		if err == nil {
-			err = f.config.Marks.Copy(ctx, out.Keys)
+			err = f.config.Marks.Copy(ctx, out.Keys, out.Namings...)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("copy those of cell %s: %w", c.Name, err)
@@ -173,7 +173,9 @@ func withKeys(d ledger.Directory, r ledger.Registry, namings []ledger.Naming) le
 			own.Namings = append(slices.Clip(own.Namings), n)
 		}
 	}
-	own.Holds, own.Version = append(slices.Clip(own.Holds), r), own.Version+1
+	if own.Holds = append(slices.Clip(own.Holds), r); !d.Recalled {
+		own.Version++
+	}
 	return d.With(own)
 }
 

@@ -118,7 +118,7 @@ func (f *Federation) find(ctx context.Context, own ledger.Cell, key []byte, prop
 	if found.Plan.Age > room.AnswerLife {
 		return finding{Marked: true}, nil
 	}
-	if found.Marked, err = f.config.Known(ctx, name); err != nil || found.Marked || len(own.Namings) == 0 {
+	if found.Marked, err = f.config.Known(ctx, name); err != nil || found.Marked {
 		return found, err
 	}
 	ids := []room.ID{name}

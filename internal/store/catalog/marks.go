@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"slices"
 
@@ -84,8 +85,9 @@ func (c *Catalog) appendKeys(ctx context.Context, keys []Key, s slot, depth int,
 	return keys, err
 }
 
-// Copy enters a mark for each of the keys that another cell has listed. It is not safe for concurrent use.
-func (m *Marks) Copy(ctx context.Context, keys []Key) error {
+// Copy enters a mark for each of the keys that another cell has listed. The namings, without which a room's mark
+// cannot be found, are saved beside them for a recovery. It is not safe for concurrent use.
+func (m *Marks) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) error {
 	marks := make([]Key, len(keys))
 	for i, k := range keys {
 		marks[i] = k.copied()
@@ -94,7 +96,7 @@ func (m *Marks) Copy(ctx context.Context, keys []Key) error {
 	for batch := range slices.Chunk(slices.Compact(marks), marksPerPack) {
 		for done := false; !done; {
 			var err error
-			if done, err = m.enter(ctx, batch); err != nil {
+			if done, err = m.enter(ctx, batch, namings); err != nil {
 				return err
 			}
 		}
@@ -103,7 +105,7 @@ func (m *Marks) Copy(ctx context.Context, keys []Key) error {
 }
 
 // enter reports whether the catalog has all the marks, and otherwise tries once to amend it.
-func (m *Marks) enter(ctx context.Context, marks []Key) (done bool, _ error) {
+func (m *Marks) enter(ctx context.Context, marks []Key, namings []ledger.Naming) (done bool, _ error) {
 	current, err := ledger.ReadCatalog(ctx, m.kv)
 	if err != nil {
 		return false, err
@@ -120,6 +122,8 @@ func (m *Marks) enter(ctx context.Context, marks []Key) (done bool, _ error) {
 		return true, nil
 	}
 	b := pack.NewBuilder(m.next)
+	text, _ := json.Marshal(namings) // Namings always encode.
+	b.Add(pack.Label{Kind: pack.Namings}, text)
 	root, err := m.catalog.Enter(ctx, current.Root, missing, b)
 	if err == nil {
 		err = ledger.Enrol(ctx, m.kv, m.next.Writer)

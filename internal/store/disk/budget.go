@@ -48,7 +48,7 @@ func priorityOf(id feed.PackID, data []byte) priority {
 
 func isMedia(e pack.Entry) bool {
 	switch e.Kind {
-	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Proposal, pack.Tombstone, pack.Untold:
+	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Proposal, pack.Tombstone, pack.Untold, pack.Namings:
 		return false
 	default:
 		return e.Ref.Size > 0 // The entry that ends a feed is a part of no bytes.

@@ -46,6 +46,7 @@ const (
 	Proposal    // the head that the commit of a pack asks for
 	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no exit
 	Untold      // the id of a deleted room whose end the webhook had not accepted; it is beside the Tombstone, and no room's either
+	Namings     // how the cells named their rooms whose marks the pack's CatalogPages have, as JSON
 )
 
 // A Label says whose an entry is.
