@@ -666,13 +666,15 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 	c := newCell(t)
 	c.publish("live", "ab")
 	now := must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].End()
-	for id, at := range map[room.ID]clock.Time{"untold": now, "told": now, "given-up": now.Add(-2 * ledger.TellFor)} {
+	for id, at := range map[room.ID]clock.Time{"untold": now, "told": now, "unhooked": now, "given-up": now.Add(-2 * ledger.TellFor)} {
 		c.publish(id, "ab.")
 		c.do(ledger.PutJSON(ledger.SeatsKey(id), room.Seats{Version: 3, Ended: true, EndedAt: at}))
 		if id == "told" {
 			must(c.kv.Do(t.Context(), ledger.Tell(id, ledger.Told{}, 3)))
 		}
-		c.delete(id)
+		deleter := catalog.NewDeleter(c.kv, c.Write)
+		deleter.Webhook = id != "unhooked"
+		check(deleter.Delete(t.Context(), id))
 	}
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))

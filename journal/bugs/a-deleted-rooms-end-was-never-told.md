@@ -8,6 +8,7 @@
 
 **Fix.** If the end is untold at the deletion, the tombstone's pack also has the room's id and the time of its end. A deletion does not wait for the webhook, whose receiver may be the one that asks for it.
 
-**Cost.** The id of such a room stays in the stores. With no webhook, that is each room that is deleted before it is retired. Format: one more kind of entry.
+**Cost.** The id of such a room stays in the stores for good, though nothing of its recording does. A cell with no webhook keeps none.
+Nor does a store, which deletes for the retention and does not know of the webhook, for a room of which that has accepted nothing at all. Format: one more kind of entry.
 
 **Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` in `internal/recovery`.

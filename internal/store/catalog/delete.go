@@ -18,6 +18,9 @@ import (
 // removes the head, so an acknowledged deletion outlasts the loss of the ledger, even if some store
 // still has the recording's bytes. A deletion that fails halfway is finished by the stores. It is safe for concurrent use.
 type Deleter struct {
+	// Webhook may be set before the first use. It says that the cell has one, which otherwise shows only once that has accepted some of a room's events.
+	Webhook bool
+
 	kv     ledger.KV
 	write  func(context.Context, pack.Pack) error
 	writer uint64
@@ -85,7 +88,7 @@ func (d *Deleter) untold(ctx context.Context, files []ledger.File) (untold []led
 		if err != nil {
 			return nil, err
 		}
-		if told[0].Version < f.Seats.Version {
+		if (d.Webhook || told[0].Rev != 0) && told[0].Version < f.Seats.Version {
 			untold = append(untold, f)
 		}
 	}
