@@ -39,6 +39,29 @@ func TestAnArchiveIsFoundOnRelaysThatHoldNoPost(t *testing.T) {
 }
 
 //e2e:cores 2
+func TestADrainOfARelayWaitsForItsArchive(t *testing.T) {
+	c, id, mixer := showOnRelays(t, 3, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	killNodes(mixer)
+	time.Sleep(9 * time.Second)
+	for _, name := range []string{r.Standby, r.Relay} {
+		must(c.operator.Drain(t.Context(), name))
+		eventually(t, "the room to leave the relay", func() bool {
+			now := must(c.operator.Room(t.Context(), id))
+			return now.Relay != name && now.Standby != name
+		})
+	}
+	time.Sleep(4 * time.Second)
+	mixer.start()
+	eventually(t, "the relays to exit", func() bool { return !c.node(r.Relay).running() && !c.node(r.Standby).running() })
+	c.end(id)
+	if lost := c.lacking(id); lost > 4*time.Second { // The move costs the video up to the next keyframe.
+		t.Errorf("the recording lacks %v", lost)
+	}
+}
+
+//e2e:cores 2
 func TestATrunkThatBreaksInACatchUpLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)

@@ -80,9 +80,7 @@ type posting struct {
 	primary string
 	weight  int
 	told    toldSeats
-	// ended says that the room has ended, and that we hold its post until its feed has. Its mixer may still need our archive.
-	ended bool
-	// shelved says that we have lost the post, and keep only the archive, until the feed has passed expires.
+	// shelved says that the room has ended or is no longer ours. We keep only the archive, until the feed has passed expires.
 	shelved bool
 }
 
@@ -250,6 +248,10 @@ func (r *relay) followLedger() error {
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
 					"have them connect again, or stop the relay and take them off the air", "rooms", left)
+			case time.Since(draining) > drainNotice && len(r.shelvedRooms()) == left:
+				draining = time.Now()
+				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
+					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)
 			}
 		}
 	}
@@ -265,7 +267,7 @@ func (r *relay) update(id room.ID) *loop {
 	ch, ours := r.assignmentOf(id, state)
 	p, primary := r.rooms[id], state.Placement.Relay.Node
 	switch {
-	case !ours && (p == nil || p.shelved && ch.epoch == 0):
+	case !ours && (p == nil || p.shelved):
 		return nil
 	case p == nil:
 		p = &posting{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
@@ -273,14 +275,13 @@ func (r *relay) update(id room.ID) *loop {
 	}
 	p.weigh(primary, weightOf(state))
 	r.tellMixer(&p.told, state)
-	p.ended, p.shelved = state.Seats.Ended && ch.epoch != 0, false
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
 	if !ours {
 		// The speakers may not have been told yet, and they move before they let go.
 		p.expires = min(p.expires, r.node.Clock.Now().Add(room.MoveTime))
 		return nil
 	}
-	p.expires = never
+	p.expires, p.shelved = never, false
 	return p.loop
 }
 
@@ -315,20 +316,14 @@ func (r *relay) updatePeers() {
 	r.peers.keep(addrs)
 }
 
-// sweep shelves the rooms that have lingered long enough, and returns how many are left. A drain drops them.
+// sweep shelves the rooms that have lingered long enough, and returns how many are left, shelved or not.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.node.Clock.Now()
 	for id, p := range r.rooms {
-		if p.expires > now {
-			continue
-		}
-		p.weigh("", 0)
-		switch {
-		case r.node.IsDraining():
-			r.drop(id, p)
-		case !p.ended && !p.shelved:
+		if p.expires <= now && !p.shelved {
+			p.weigh("", 0)
 			p.shelved = true
 			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, assignment{room: id, shelved: true}) })
 		}
@@ -337,10 +332,16 @@ func (r *relay) sweep() int {
 	return len(r.rooms)
 }
 
-// drop lets a room go. The caller holds the lock.
-func (r *relay) drop(id room.ID, p *posting) {
-	p.loop.post(func(clock.Time) { p.loop.core.drop(id) })
-	delete(r.rooms, id)
+// shelvedRooms returns the rooms of which we keep only the archive.
+func (r *relay) shelvedRooms() (ids []room.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, p := range r.rooms {
+		if p.shelved {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // releaseEvery is how often the heads of shelved rooms are read.
@@ -350,20 +351,14 @@ const releaseEvery = time.Second
 // No mixer need tell us, as one that keeps up asks only the relays that hold a post.
 func (r *relay) releaseArchives() {
 	for clock.Sleep(r.ctx, releaseEvery) {
-		var ids []room.ID
-		r.mu.Lock()
-		for id, p := range r.rooms {
-			if p.shelved {
-				ids = append(ids, id)
-			}
-		}
-		r.mu.Unlock()
+		ids := r.shelvedRooms()
 		heads, _ := ledger.Heads(r.ctx, r.node.Ledger, ids) // Without the ledger we keep them all.
 		r.mu.Lock()
 		for i, head := range heads {
 			p, over := r.rooms[ids[i]], head.Ended || head.Rev == 0
 			if p != nil && p.shelved && (over || head.Next > 0 && head.CapturedAt(head.Next) > p.expires.Add(tidyEvery)) {
-				r.drop(ids[i], p)
+				p.loop.post(func(clock.Time) { p.loop.core.drop(ids[i]) })
+				delete(r.rooms, ids[i])
 			}
 		}
 		r.mu.Unlock()

@@ -33,7 +33,7 @@ type assignment struct {
 	epoch   uint64 // of our post, if we hold one
 	real    bool   // its engine is
 	thin    bool   // its profile is
-	shelved bool   // we have lost the room, and keep only its archive
+	shelved bool   // the room has ended or moved, and we keep only its archive
 	peer    string // the mesh address of the room's other relay, if it has one
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.

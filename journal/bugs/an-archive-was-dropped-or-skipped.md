@@ -16,17 +16,17 @@
 
 **Fix.**
 
-1. A relay that loses its post *shelves* the room: it closes the connections and keeps the archive. It reads the heads of such rooms once a second, and drops each when the feed has passed its last packet, or ended.
+1. A relay that loses its post *shelves* the room: it closes the connections and keeps the archive. It reads the heads of such rooms once a second, and drops each when the feed has passed its last packet, or ended. A drain waits for that.
    A mixer that is about to skip time, or catches up by a replay, asks every relay of the cell once, and mixes from all that know the room.
    To leave the posts alone in the planner would not do: a relay that is down must lose its post, for the speakers' sake.
 2. A mixer's subscription resumes from its last report of progress.
 3. It waits for a silent standby too. While it hears neither relay, it waits for as long as control hears one.
 
-**What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), a drain does not wait for it, and the wait for a silent relay is bounded while another answers.
+**What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), and the wait for a silent relay is bounded while another answers.
 A mixer that is under 7 s behind asks only the relays that hold a post.
 
-**Cost.** A relay keeps a room that has moved for a second or two longer, and reads its head. A mixer that starts far behind, beside a dead relay, waits 4 s for it. A feed that is far behind holds for as long as its mixer is cut off from both relays.
+**Cost.** A relay keeps a room that has moved for a second or two longer, and reads its head. So a drain takes that much longer, and does not end while the mixers or the stores are out. A mixer that starts far behind, beside a dead relay, waits 4 s for it. A feed that is far behind holds for as long as its mixer is cut off from both relays.
 A trunk that reconnects replays about a second more.
 
-**Test.** In `e2e/archive_test.go`: `TestAnArchiveOutlivesPostsThatItsRelaysGetBack`, `TestAnArchiveIsFoundOnRelaysThatHoldNoPost`, `TestATrunkThatBreaksInACatchUpLeavesNoGap` and `TestAFeedThatIsFarBehindWaitsForARelayThatControlHears`.
+**Test.** In `e2e/archive_test.go`: `TestAnArchiveOutlivesPostsThatItsRelaysGetBack`, `TestAnArchiveIsFoundOnRelaysThatHoldNoPost`, `TestADrainOfARelayWaitsForItsArchive`, `TestATrunkThatBreaksInACatchUpLeavesNoGap` and `TestAFeedThatIsFarBehindWaitsForARelayThatControlHears`.
 `TestAFeedThatIsFarBehindWaitsForASilentStandby` in the mixer.
