@@ -266,3 +266,18 @@ func (c *manualCell) awaitLogOfAny(role ledger.Role, texts ...string) {
 		})
 	})
 }
+
+//e2e:cores 3
+func TestARecoveryOnRestoredDisksKeepsAnUndrain(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	main.openIn("b")
+	main.run("cell drain b")
+	copies := backUp(t, b.ofRole(ledger.Control)...)
+	main.run("cell undrain b")
+	main.awaitCells("b active, main active")
+	coldStartOn(b.ofRole(ledger.Control), copies...)
+	b.mustRecover()
+	b.awaitCells("b active, main active")
+	main.awaitCells("b active, main active")
+	main.openIn("b")
+}

@@ -46,6 +46,7 @@ import "fmt"
 //	   - the ledger's list of the bucket's hosts, and the probes by which a node adds its own.
 //	   - the session in an answer's digest, the ids of untold rooms beside tombstones, and a count of moves in each cell's record.
 //	   - in stamps, the addresses of removed cells, and in packs, the namings of the marks that were copied.
+//	   - the version of a cell's own record, in stamps and in a recalled directory.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

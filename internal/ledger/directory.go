@@ -114,6 +114,8 @@ type Directory struct {
 	Joining bool `json:"joining,omitempty"`
 	// Recalled says that a recovery has made this copy from a [Service], and that it has met no other since.
 	Recalled bool `json:"recalled,omitempty"`
+	// RecalledVersion is the version that the cell's own record had before that recovery.
+	RecalledVersion uint64 `json:"recalled_version,omitempty"`
 }
 
 // Unjoined reports whether the cell belongs to a service of which it knows nothing yet.

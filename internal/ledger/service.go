@@ -10,7 +10,7 @@ import (
 const maxService = 1000
 
 // A Service is what a stamp keeps of the [Directory], so that a recovered cell knows its name, and that it is not alone. It is JSON
-// for the cell's own record and as many others as fit, with no versions, so that the service's records replace them.
+// for the cell's own record and as many others as fit. Those have no versions, so that the service's records replace them.
 type Service string
 
 // serviceOf gives the removed cells their addresses too, if all fit. They may have to hand their keys over again.
@@ -29,13 +29,7 @@ func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 		if slices.ContainsFunc(kept, func(k Cell) bool { return k.ID == c.ID }) {
 			continue
 		}
-		brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
-		if c.ID != d.Self && addressed(c) {
-			for _, e := range c.Control[:min(3, len(c.Control))] {
-				brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})
-			}
-		}
-		kept = append(kept, brief)
+		kept = append(kept, d.brief(c, addressed(c)))
 		text, _ := json.Marshal(kept) // Records always encode.
 		if len(text) > maxService {
 			return s, false
@@ -45,13 +39,52 @@ func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 	return s, true
 }
 
-// Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay.
-func (s Service) Recall(cell string, found Directory) (d Directory) {
+// brief returns what a recovery keeps of a record.
+func (d Directory) brief(c Cell, addressed bool) Cell {
+	brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
+	if c.ID == d.Self {
+		brief.Version = max(c.Version, d.RecalledVersion)
+	} else if addressed {
+		for _, e := range c.Control[:min(3, len(c.Control))] {
+			brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})
+		}
+	}
+	return brief
+}
+
+// Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay, as a lone
+// cell's does. Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
+func (s Service) Recall(cell string, found Directory) Directory {
 	var cells []Cell
-	if json.Unmarshal([]byte(s), &cells) != nil || found.Self == cell && (len(found.Cells) > 1 || len(cells) == 1) {
+	_ = json.Unmarshal([]byte(s), &cells) // An older stamp has none.
+	d := Directory{Self: cell}.Merge(cells...)
+	if found.Self == cell {
+		for _, c := range found.Cells {
+			brief := found.brief(c, true)
+			if old, known := d.ByID(c.ID); !known || c.ID == cell && brief.supersedes(old) {
+				d = d.With(brief)
+			}
+		}
+	}
+	if len(d.Cells) == 0 || len(d.Cells) == 1 && found.Self == cell {
 		return Directory{}
 	}
-	return Directory{Self: cell, Recalled: len(cells) > 1}.Merge(cells...)
+	own := d.Own()
+	d.Recalled, d.RecalledVersion, own.Version = len(d.Cells) > 1, own.Version, 0
+	return d.With(own)
+}
+
+// Meet is [Directory.Merge] for the records of another cell's directory. A recalled cell takes the service's record
+// of itself, but keeps a drain or an undrain of which the service has not heard.
+func (d Directory) Meet(records ...Cell) Directory {
+	met := d.Merge(records...)
+	met.Recalled, met.RecalledVersion = false, 0
+	own, recalled := met.Own(), d.Own()
+	if own.Version < d.RecalledVersion && own.Term == recalled.Term && own.State != recalled.State && own.State != CellRemoved {
+		own.State, own.Turns, own.Version = recalled.State, own.Turns+1, d.RecalledVersion+1
+		return met.With(own)
+	}
+	return met
 }
 
 // FollowService keeps the Service in a bound client's stamp current, until ctx ends.

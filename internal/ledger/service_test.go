@@ -19,7 +19,26 @@ func TestAStampRemembersItsCellAndSomeOthersOfAnyService(t *testing.T) {
 	if merged := recalled.Merge(d.Cells...); merged.Own().Version != 9 || len(merged.Cells) != 40 {
 		t.Errorf("the service's records do not replace those that were recalled: %+v", merged.Own())
 	}
-	if kept := s.Recall("id7", d); kept.Self != "" {
+	if kept := s.Recall("id7", d); len(kept.Cells) != 40 || len(kept.Cells[39].Control) != 3 {
 		t.Error("a ledger's own directory is replaced by less")
+	}
+}
+
+func TestARecoveredCellEndsInItsLatestState(t *testing.T) {
+	at := func(version uint64) Directory {
+		state := []CellState{CellActive, CellDraining}[version%2]
+		return Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 1}, Cell{ID: "b", Name: "b", State: state, Version: version})
+	}
+	for _, tc := range []struct{ ledger, stamp, service uint64 }{{1, 2, 2}, {2, 3, 3}, {1, 1, 2}, {3, 3, 2}, {1, 4, 3}, {4, 3, 3}} {
+		d := serviceOf(at(tc.stamp)).Recall("b", at(tc.ledger))
+		if !d.Recalled || d.Own().Version != 0 {
+			t.Errorf("%+v: the restored record may pass for a later one: %+v", tc, d)
+		}
+		want, service := at(max(tc.ledger, tc.stamp, tc.service)).Own().State, at(tc.service)
+		for _, d := range []Directory{d, serviceOf(d).Recall("b", Directory{})} { // The second is recovered twice.
+			if met := d.Meet(service.Cells...); met.Own().State != want || service.Merge(met.Cells...).Own().State != want {
+				t.Errorf("%+v: the cell is %s, want %s", tc, met.Own().State, want)
+			}
+		}
 	}
 }

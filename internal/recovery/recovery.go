@@ -250,7 +250,7 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 	return salts
 }
 
-// directory returns what the latest stamp remembers of the cell's service, if the ledger knows less.
+// directory returns what the latest stamp and the ledger remember of the cell's service.
 func (r *recovery) directory(cell string) ledger.Directory {
 	var latest ledger.Stamp
 	for _, stamp := range r.stamps {

@@ -24,8 +24,7 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 		return d, nil
 	}
 	suspect := func(c ledger.Cell) bool { return mayBeOfACopy(d, c) }
-	sender, merged := theirs.Own(), d.Merge(slices.DeleteFunc(slices.Clone(theirs.Cells), suspect)...)
-	merged.Recalled = false
+	sender, merged := theirs.Own(), d.Meet(slices.DeleteFunc(slices.Clone(theirs.Cells), suspect)...)
 	if known, ok := d.ByID(sender.ID); ok {
 		// A cell that was removed may have stayed behind a partition and removed the others, so nothing that it says counts.
 		if !d.IsMember(sender.ID) && sender.Term <= known.Term {

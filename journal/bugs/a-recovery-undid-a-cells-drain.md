@@ -1,0 +1,15 @@
+# A recovery on restored disks undid a cell's drain
+
+**Found by** a second tester of the cells.
+
+**How it showed.** A draining cell's control disks were backed up, and `cell undrain` was acknowledged. The cell was recovered on the backup, and was draining again in the whole service.
+A drain was undone likewise, if an edge was added before the cell reached another.
+
+**Cause.** A recovery kept a restored ledger's directory. The cell then raised the version of its old record before it had met the service's, and tied with it or won.
+
+**Fix.** A restored directory counts for no more than a stamp's: it gives names, states and addresses, and the service's records replace them. The stamp and the recalled directory keep the version of the cell's own record,
+so a drain or an undrain that the service has not heard of is written again on top of the service's record. That holds on empty folders too.
+
+**Cost.** Availability: as on empty folders, the cell cannot be drained or undrained until it has met another. Format: that version.
+
+**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, and `TestARecoveredCellEndsInItsLatestState`.
