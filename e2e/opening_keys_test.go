@@ -281,3 +281,21 @@ func TestARecoveryOnRestoredDisksKeepsAnUndrain(t *testing.T) {
 	main.awaitCells("b active, main active")
 	main.openIn("b")
 }
+
+// The first cell loses its ledger, is removed by force, and is then recovered.
+//
+//e2e:cores 3
+func TestARemovedCellHandsItsKeysOverAfterARecovery(t *testing.T) {
+	main, b := startUnlimitedService(t)
+	_, key := b.openIn("main")
+	near, nearKey := b.openIn("b")
+	killNodes(main.ofRole(ledger.Control)...)
+	b.run("cell remove main --force")
+	main.loseLedger()
+	must(main.recover())
+	b.openIn("b")
+	b.expectKeyRefused(key, api.KeyReused)
+	if again := b.tryKey(nearKey); again.ID != "" && again.ID != near.ID {
+		t.Errorf("one key opened %s, and then %s", near.ID, again.ID)
+	}
+}

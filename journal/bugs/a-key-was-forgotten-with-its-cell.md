@@ -16,6 +16,8 @@ If there are no such cells among the members, the answer is `unavailable`.
   recording on its way back.
 - A draining cell goes to the back of the registrars, so the first of two hands over before it is removed. The removal waits for that.
 - A cell that was removed by force hands over if it runs again. Only `kiteline cell forget` lets the service go on without its keys.
+  A second tester of the cells found that it did not if it had been recovered, since a removed cell's record keeps the old lineage. It has lost its plans, so it
+  counts for no quorum, but it hands over the ids of its rooms, with every other cell that may have some (`TestARemovedCellHandsItsKeysOverAfterARecovery`).
 - A recovered cell counts for none of its earlier registries, and copies them again.
 - An opening that was decided alone compares a key that the first meeting writes.
 

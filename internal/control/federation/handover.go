@@ -30,7 +30,7 @@ const listTimeout = 30 * time.Second
 
 type keysRequest struct {
 	Registry ledger.Registry `json:"registry"`
-	// Lineage is that of the ledger whose keys the caller expects, or zero if the cell has yet to say.
+	// Lineage is that of the ledger whose keys the caller expects, or zero if any will do.
 	Lineage uint64      `json:"lineage"`
 	After   catalog.Key `json:"after"`
 }
@@ -112,7 +112,7 @@ var errNoCover = errors.New("the cells that know them do not answer")
 // copyKeys copies a registry's keys from the first of its covers that gives them, and returns the namings of those cells.
 func (f *Federation) copyKeys(ctx context.Context, v *view, r registry) (namings []ledger.Naming, err error) {
 	err = errNoCover
-	for _, cover := range r.Covers {
+	for at, cover := range r.Covers {
 		others := slices.DeleteFunc(slices.Clone(cover), func(id string) bool { return id == v.Self })
 		if !every(others, func(id string) bool { p := v.peer(id); return p == nil || p.reachable() }) {
 			continue
@@ -125,6 +125,9 @@ func (f *Federation) copyKeys(ctx context.Context, v *view, r registry) (namings
 		for i := 0; i < len(others) && err == nil; i++ {
 			var theirs []ledger.Naming
 			c, _ := v.ByID(others[i])
+			if at == len(r.Covers)-1 && c.State == ledger.CellRemoved {
+				c.Lineage = 0 // It cannot tell of a recovery, but the last cover rests on the rooms, which outlast one.
+			}
 			theirs, err = f.copyFrom(ctx, c, addrs[c.ID], r.Registry)
 			namings = append(namings, theirs...)
 		}
