@@ -146,7 +146,7 @@ func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
 		for _, name := range up {
 			nodes = append(nodes, ledger.Node{Name: name, Role: ledger.Relay, State: ledger.Up})
 		}
-		err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return stamped })
+		err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return stamped }, func([]string) bool { return true })
 		s, unread := ledger.ReadStandIns(t.Context(), kv)
 		if err := errors.Join(err, unread); err != nil {
 			t.Fatal(err)
@@ -179,5 +179,19 @@ func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
 	res, err := operator.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(ledger.MarksPrefix)}})
 	if must(t, err); len(res.Ops[0].Entries) >= starts {
 		bug.Errorf("%d starts have left %d marks", starts, len(res.Ops[0].Entries))
+	}
+}
+
+func TestNodesThatAreOnlyListedAsUpBecomeNoStandIns(t *testing.T) {
+	kv := memory.New()
+	write(t, kv, ledger.Put(ledger.HeadKey("a"), nil))
+	nodes := []ledger.Node{{Name: "relay", Role: ledger.Relay, State: ledger.Up}}
+	for _, running := range []bool{false, true} {
+		if err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return true }, func([]string) bool { return running }); err != nil {
+			t.Fatal(err)
+		}
+		if s, err := ledger.ReadStandIns(t.Context(), kv); err != nil || (len(s.Names) > 0) != running {
+			t.Errorf("the relay runs: %v; the stand-ins are %v (%v)", running, s.Names, err)
+		}
 	}
 }

@@ -44,7 +44,8 @@ func ReadStandIns(ctx context.Context, kv KV) (s StandIns, _ error) {
 
 // KeepStandIns takes one step toward stand-ins that are among the nodes that are up. stamped reports
 // whether the stores, or else most of some nodes, have stamped past all that the ledger did before its call.
-func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped func(standIns []string) bool) error {
+// running reports that of the nodes alone: a restored ledger lists nodes as up that have never obeyed it, and could not vouch for it.
+func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped, running func(standIns []string) bool) error {
 	s, err := ReadStandIns(ctx, kv)
 	next := StandIns{Names: chooseStandIns(nodes), Former: s.Names}
 	switch {
@@ -60,6 +61,9 @@ func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped func(standIn
 		if hasRooms, err := HasRooms(ctx, kv); !hasRooms {
 			return err
 		}
+	}
+	if !next.Settled && !running(next.Names) {
+		return nil
 	}
 	if _, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(standInsKey, s.rev)}, Then: []Op{PutJSON(standInsKey, next)}}); err != nil {
 		return fmt.Errorf("name the stores' stand-ins: %w", err)

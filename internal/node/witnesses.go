@@ -127,8 +127,9 @@ func (n *Node) keepStandIns(ctx context.Context) {
 }
 
 func (n *Node) stepStandIns(ctx context.Context) {
-	stamped := func(standIns []string) bool { return n.callStandIns(ctx, standIns) || n.callStores(ctx) }
-	if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped); err != nil {
+	running := func(standIns []string) bool { return n.callStandIns(ctx, standIns) }
+	stamped := func(standIns []string) bool { return running(standIns) || n.callStores(ctx) }
+	if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped, running); err != nil {
 		n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
 	}
 }

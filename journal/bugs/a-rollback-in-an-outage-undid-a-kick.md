@@ -16,6 +16,9 @@ A stand-in that is down is replaced. Until the stores or most of the former stan
 At first they were spread over the zones alone. The audit showed that three edges could then be the majority, so that a cell whose caches had been emptied did not start.
 They are spread over the roles too, and are never mostly edges (`TestACellStartsByItselfWithEmptyEdges`). [Nor has any other role, zone or machine most of them](the-stand-ins-kept-a-cell-down.md).
 
+`TestACellRunsOnS3` showed that a recovery on restored control disks could name nodes that were only listed as up, for whose empty folders the next start then waited.
+Most of a new list must now stamp the ledger before it is named (`TestNodesThatAreOnlyListedAsUpBecomeNoStandIns`).
+
 **Why every cold start waits, and not only one after an outage.** Take a cell that loses power at some moment, and whose relays, mixers and edges lose their folders. Take another whose stores die at that moment, whose control disks are copied
 just then, which acknowledges a kick, and which then loses power and the same folders. With the copies restored, all the disks of the two are the same. So either no kick is acknowledged without the stores, or the first cell
 does not start by itself. A note in the ledger that an outage has begun would only narrow the case to copies from before the note.
