@@ -10,7 +10,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -165,7 +164,7 @@ func muteAsThePrimaryDies(t *testing.T, reachable bool) {
 	killNodes(c.node(must(c.operator.Room(t.Context(), id)).Relay))
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	time.Sleep(12 * time.Second)
-	if gap := c.restartMixerAndHeal(id); gap > 3*time.Second {
+	if gap := c.restartAndHeal(id, mixer); gap > 3*time.Second {
 		t.Errorf("the recording lacks %v of the host", gap)
 	}
 }
@@ -221,12 +220,12 @@ func muteInACut(t *testing.T, after time.Duration) time.Duration {
 	if _, err := c.operator.Change(ctx, id, room.Mute, room.Host+1); err == nil {
 		t.Error("a mute that no relay has heard of is acknowledged")
 	}
-	return c.restartMixerAndHeal(id)
+	return c.restartAndHeal(id, mixer)
 }
 
-// restartMixerAndHeal ends the cuts while the only mixer restarts. It returns the longest time for which the recording lacks the host.
-func (c *manualCell) restartMixerAndHeal(id room.ID) (gap time.Duration) {
-	t, mixer := c.t, c.node("mixer-0")
+// restartAndHeal ends the cuts while the room's mixer restarts. It returns the longest time for which the recording lacks the host.
+func (c *manualCell) restartAndHeal(id room.ID, mixer *manualNode) (gap time.Duration) {
+	t := c.t
 	killNodes(mixer)
 	shell(t, "nft delete table ip cut")
 	startNodes(mixer)
@@ -259,9 +258,34 @@ func TestAMuteAsTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
 	}
-	bug := knownbug.ExpectByChance(t, "An exit just as its relay and mixer are cut off can leave a gap in the recording")
 	if gap := muteInACut(t, 0); gap > 3*time.Second {
-		bug.Errorf("the recording lacks %v of the host", gap)
+		t.Errorf("the recording lacks %v of the host", gap)
+	}
+}
+
+// The other mixer has lost the ledger too, and holds copies of parts that the mute refuses. The room's own dies as the cut ends.
+//
+//e2e:cores 2
+func TestAMuteAsTheRoomIsCutOffErasesNobodyElseThoughThePartsWereCopied(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t, ledger.Mixer)
+	id := c.openShow(2)
+	c.expectSpeakers(id, 2)
+	mixer := c.node(must(c.operator.Room(t.Context(), id)).Mixer)
+	c.cutFromLedger(map[string]string{"mixer-0": "mixer-1", "mixer-1": "mixer-0"}[mixer.name])
+	time.Sleep(4 * time.Second)
+	c.cutFromControl(mixer.name, "relay-0")
+	c.cutFromLedger(mixer.name, "relay-0")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := c.operator.Change(ctx, id, room.Mute, room.Host+1); err == nil {
+		t.Error("a mute that no relay has heard of is acknowledged")
+	}
+	<-ctx.Done()
+	if gap := c.restartAndHeal(id, mixer); gap > 3*time.Second {
+		t.Errorf("the recording lacks %v of the host", gap)
 	}
 }
 

@@ -61,7 +61,8 @@ type mixer struct {
 	posts  map[room.ID]*post
 	due    []*post
 	orders []order
-	// spoolHeld says that, as of this round, another mixer has our copies.
+	// spoolHeld says that, as of this round, another mixer has our copies, and we have the ledger. Without that, an exit
+	// that we have not heard of may refuse them all, so the relays must keep their input.
 	spoolHeld bool
 
 	cutters cutters
@@ -164,7 +165,7 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 				return asked.Err()
 			}
 		}
-		m.spoolHeld = m.spool.Holder() != ""
+		m.spoolHeld = m.spool.Holder() != "" && m.node.Ledger.Lost() == 0
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
 		m.hearOutcomes()

@@ -15,18 +15,21 @@ At first only the primary told the mixer of an exit, so a mute as it died was ac
 a kick after a leave that the relay had missed was acknowledged while the guest was still forwarded. Now every change to the feed, a timeout's too, goes to all three nodes.
 
 Refusing changes while the relays report a lost ledger would have left the moment before they notice, and would have kept a kick out of the feed. So the change is written, and only its answer waits.
-The exception is an exit that could reach the mixer in no way, which is refused. Control takes up to 2 s to notice that, and an exit in that time is [a known issue](../../docs/known-issues.md). Closing it takes
-the mixer's input in the spool, or the mixer's consent before each exit is written, which would let any pause of a mixer keep a kick out of the feed. We have built neither.
+The exception is an exit that could reach the mixer in no way, which is refused. Control takes up to 2 s to notice that, and after an exit in that time the parts must be composed again. A successor could not do that: it adopted the refused copies,
+and so asked the relays only for what came after them, and the relays had dropped what was copied. Now it adopts no part that its seats refuse, and a mixer that has lost the ledger has its relays keep all that is not committed.
+The mixer that stays keeps 47 s of input, and a longer cut is [a known issue](../../docs/known-issues.md). We had it ask for the relays' replay, which left 13 s out of a cut of 60: its streams take no packet that is older than those they have had.
+To drop them first would lose the 47 s whenever the relays lack them.
 No relay waits for anything, and speakers talk on without control as before.
 
 A refused connection to a node that is not heard is taken for its death. A firewall that rejects both looks the same. A relay that has lost a room in a cut still forwards between speakers who have lost their signaling too, and so stay on it.
 
 **Cost.** Up to five requests on the mesh for each change to a seat, and their RTT in its latency; speed was not measured. A change that meets a silent relay or mixer waits for the failover, about 1 s or 0.5 s, and up to 3 s for a relay that is still heard. With no node to
-take over it is `unavailable`. A room whose standby is cut off has none from its next change until that is back. Format 4.
+take over it is `unavailable`. A room whose standby is cut off has none from its next change until that is back.
+In an outage of the ledger every room now fills its relays' archive, so the rooms of a mixer that dies in it have a smaller share of that memory; the relays' CPU for it was not measured. Format 4.
 
 **Test.** In e2e, `TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger`, `TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger`, `TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker`,
 `TestAMuteAsThePrimaryDiesErasesNobodyElse`, `TestAStandbyTellsTheMixerOfAMute`, `TestAKickAfterAnUnheardLeaveWaitsForTheRelay`,
-`TestAMuteWhileTheMixerIsCutOffErasesNobodyElse`, `TestAMuteWhileTheRoomIsCutOffErasesNobodyElse` and `TestAStandbyThatCannotHearOfAKickLosesTheRoom`. `TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt` and `TestEveryNodeOfARoomIsSentWhatChangesItsFeed` in control, and `TestSeatsThatCameAheadOfTheLedgerStayUntilItHasLaterOnes` in the ledger.
+`TestAMuteWhileTheMixerIsCutOffErasesNobodyElse`, `TestAMuteWhileTheRoomIsCutOffErasesNobodyElse`, `TestAMuteAsTheRoomIsCutOffErasesNobodyElse`, `...ThoughThePartsWereCopied` and `TestAStandbyThatCannotHearOfAKickLosesTheRoom`. `TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt` and `TestEveryNodeOfARoomIsSentWhatChangesItsFeed` in control, and `TestSeatsThatCameAheadOfTheLedgerStayUntilItHasLaterOnes` in the ledger.
 
 **Tests that changed.** `TestChromiumPlaysNobodyUnderAnothersName` and its twin for Firefox need a kicked speaker's packets to go on coming. So control is now cut off from the relays too, and they demand that the kick and the join are not acknowledged.
 Their earlier case is `TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker`.

@@ -214,6 +214,8 @@ func (j *adoptJob) finish(p *Publisher, now clock.Time) {
 			f.searchAt, p.searching = now.Add(copyInterval), append(p.searching, f)
 			continue
 		}
+		// The room must not resume after parts that will be refused, or it would ask its relays for none of their input.
+		f.parts = slices.Delete(f.parts, f.firstRefused(), len(f.parts))
 		p.counts.Adopted += uint64(len(f.parts))
 		f.spooled = f.next()
 		p.enqueue(f)

@@ -125,22 +125,31 @@ func (p *Publisher) Seat(id room.ID, seats room.Seats, rev int64) {
 	}
 }
 
-// dropRefused goes back to the first part that the latest known seats refuse, unless a commit of it may have applied before they changed.
-func (p *Publisher) dropRefused(f *feedState) {
+// firstRefused returns the index of the first part that the latest known seats refuse, unless a commit
+// of it may have applied before they changed. If there is none, it returns the number of parts.
+func (f *feedState) firstRefused() int {
 	for i := f.clearedParts(); i < len(f.parts); i++ {
 		part := &f.parts[i]
 		if part.SeatsVersion >= f.seats.Version {
-			return // The later ones have no older seats.
+			break // The later ones have no older seats.
 		}
-		if f.seats.Permits(part.SeatsVersion, part.Position) || f.committing && i < f.packed {
-			continue
+		if !f.seats.Permits(part.SeatsVersion, part.Position) && (!f.committing || i >= f.packed) {
+			return i
 		}
-		p.counts.Refused++
-		if f.parts = slices.Delete(f.parts, i, len(f.parts)); i < f.packed {
-			p.retract(f)
-			p.repack(f)
-		}
-		p.resume(f, f.seatsRev)
+	}
+	return len(f.parts)
+}
+
+// dropRefused goes back to that part.
+func (p *Publisher) dropRefused(f *feedState) {
+	i := f.firstRefused()
+	if i == len(f.parts) {
 		return
 	}
+	p.counts.Refused++
+	if f.parts = slices.Delete(f.parts, i, len(f.parts)); i < f.packed {
+		p.retract(f)
+		p.repack(f)
+	}
+	p.resume(f, f.seatsRev)
 }
