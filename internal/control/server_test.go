@@ -80,11 +80,11 @@ func newFront(t testing.TB, config Config) *front {
 			t.Fatal(err)
 		}
 		beat(s)
-		go func() {
-			for clock.Sleep(t.Context(), heartbeat.Interval(ledger.Relay)) {
+		go func(ctx context.Context) {
+			for clock.Sleep(ctx, heartbeat.Interval(ledger.Relay)) {
 				beat(s)
 			}
-		}()
+		}(t.Context())
 		s.cells = federation.New(federation.Config{Ledger: f.kv, Mirror: s.mirror, Ready: s.signals.outOfTouch, Capacity: s.admission.Capacity})
 		if err := s.cells.Start(t.Context(), t.Context()); err != nil {
 			t.Fatal(err)
