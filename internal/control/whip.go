@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -132,12 +133,13 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	if _, err := rtc.ParseOffer(offer, rtc.Opus); err != nil {
 		return "", badOffer(e.room, err)
 	}
+	began := time.Now()
 	refusal := e.do(ctx, room.Join, name)
 	joined := refusal == nil
 	if !joined && refusal.Code != api.Seated {
 		return "", refusal
 	}
-	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, api.Offer{SDP: offer})
+	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, api.Offer{SDP: offer, AgeMS: time.Since(began).Milliseconds()})
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:

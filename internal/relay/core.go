@@ -139,6 +139,12 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	if earlier != nil && earlier.offerDigest != digest {
 		return none, trunk.ErrKeyReused
 	}
+	// An encoder's join may have waited for a relay that hung, while the encoder gave up and posted again.
+	for _, conn := range [...]*conn{seat.pending, seat.conn} {
+		if conn != nil && earlier == nil && o.Client == "" && began < conn.clientBegan {
+			return none, trunk.ErrReplaced
+		}
+	}
 	if s.noteOffer(i, offer); earlier != nil {
 		return earlier.credentials, nil
 	}

@@ -84,7 +84,7 @@ func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 	core := c.relays[standby].core
 	seats, ch := &core.stages[0].seats, core.stages[0].assignment
 	admits := func(after, age time.Duration) bool {
-		_, err := core.admit(c.now.Add(after), trunk.Offer{Room: testRoom, Speaker: guests[1].id, Age: age}, &rtc.Offer{}, rtc.NewCredentials())
+		_, err := core.admit(c.now.Add(after), trunk.Offer{Room: testRoom, Speaker: guests[1].id, Client: "browser", Age: age}, &rtc.Offer{}, rtc.NewCredentials())
 		return err == nil
 	}
 	ch.takeovers[1] = 1
@@ -102,5 +102,15 @@ func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 	}
 	if !admits(deliveryLife, time.Minute) {
 		t.Error("an encoder that has never connected keeps the earlier client from the standby")
+	}
+}
+
+func TestAnOfferThatWasOvertakenLeavesTheLaterOneAlone(t *testing.T) {
+	c, guests := start(t, clean)
+	for _, age := range []time.Duration{0, time.Second} {
+		_, err := c.relays[primary].core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: guests[0].id, Age: age}, &rtc.Offer{}, rtc.NewCredentials())
+		if (err == nil) != (age == 0) {
+			t.Errorf("an offer that has waited for %v gets %v", age, err)
+		}
 	}
 }
