@@ -257,6 +257,7 @@ func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 		return strings.Contains(out, "--abandon-recordings")
 	})
 	b.expectVerb("cell remove b --abandon-recordings", "has left the service", false)
+	b.expectVerb("cell remove b --abandon-recordings", "has left the service", false) // So is a repeat answered.
 	main.awaitCells("main active")
 	main.expectVerb("room show "+string(r.ID), "which was removed from the service", true)
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/federation"
@@ -102,7 +103,9 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	switch {
 	case refusal != nil && refusal.Code != api.NotFound:
 	case refusal != nil || c.State == ledger.CellRemoved:
-		return respond(api.Removal{}, cmp.Or(s.confirm(ctx, d), api.AsRefusal(s.queue.awaitWitnesses(ctx))))
+		// A slow removal is asked of two nodes, and both must say that the cell has left.
+		left := slices.ContainsFunc(s.cells.Directory().Cells, func(c ledger.Cell) bool { return c.Name == in.Name && c.State == ledger.CellRemoved })
+		return respond(api.Removal{Removed: left}, cmp.Or(s.confirm(ctx, d), api.AsRefusal(s.queue.awaitWitnesses(ctx))))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
 	case in.Force:
