@@ -8,7 +8,9 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -97,4 +99,28 @@ func goOnFromAReplica(t *testing.T, prefix string) {
 	t.Log("The old bucket is no longer the cell's.")
 	restartOnBucket(s3.URL, c.node("mixer-0"))
 	c.node("mixer-0").awaitUnready("correct its --s3")
+}
+
+// The control nodes reach the bucket through one gateway, and the others, like the operator, through another.
+//
+//e2e:cores 2
+func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery through a host of S3 that no control node uses leaves the cell waiting")
+	c, s3 := startOnS3(t)
+	id, announced := c.recordShow(1)
+	controls := c.ofRole(ledger.Control)
+	gateway := s3.alias(t)
+	for _, n := range controls {
+		restartOnBucket(gateway, n)
+		awaitReady(n)
+	}
+	c.loseLedger()
+	must(c.recoverOnBucket(s3.URL))
+	if !within(15*time.Second, controls[0].ready) {
+		controls[0].awaitUnready("no node has looked in the cell's bucket")
+		bug.Errorf("the control nodes wait for a node that can read their probes")
+		must(c.recoverOnBucket(gateway, "--same-bucket"))
+	}
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
 }
