@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -219,6 +220,22 @@ func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
 	killNodes(c.nodes...)
 	wipeNodes(c.ofRole(ledger.Edge)...)
 	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+}
+
+//e2e:cores 2
+func TestACellStartsByItselfWithOnlyItsControlNodesAndStoresIntact(t *testing.T) {
+	bug := knownbug.Expect(t, "A cell that has stopped waits for the folders of its relays, mixers and edges")
+	c := startOpenManualCell(t)
+	id, announced := c.recordShow(2)
+	killNodes(c.nodes...)
+	wipeNodes(c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)...)
+	startNodes(c.nodes...)
+	if !within(10*time.Second, c.node("control-0").ready) {
+		bug.Errorf("the cell waits for its operator")
+		c.vouch()
+	}
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
 }
