@@ -6,7 +6,7 @@ on the sender's own clock. On the mixer, one estimator for each speaker (`estima
 and places each frame in the middle. It is rebuilt after a takeover from the replay and the committed cursor.
 
 - **Doubt.** A frame that might be mixed over 300 ms from its capture is left out.
-- **ICE checks** [stand in for echoes](bugs/senders-without-rtcp-could-not-be-placed.md) that are slow to come. The losses below were measured before that.
+- **ICE checks** [stand in for echoes](bugs/senders-without-rtcp-could-not-be-placed.md) that are slow to come, [unless exact reports are expected](bugs/an-answer-overtook-exact-reports.md). The losses below were measured before that.
 - **Encoders** are [placed by their arrivals](encoders.md) and those checks.
 - **Discontinuity.** Bounds that miss each other by over 150 ms do not describe one clock, so the older ones are given up.
 - **Order.** Within a stream, by sequence number. Across streams, by the sender's clock; and since a speaker sends on one stream at a time, the old

@@ -527,3 +527,32 @@ func TestAListenerThatIgnoresChecksTooIsSoonMixed(t *testing.T) {
 		bug.Errorf("on a perfect link, nothing of the first 3 s is placed")
 	}
 }
+
+// overtaken plays a second of audio that a queue holds for 3 s, while it lets the answers to
+// ICE checks pass. It returns how long after its capture any of that is placed.
+func overtaken(line *pipeline) (worst time.Duration) {
+	for seq := range rtc.Seq(50) {
+		captured := epoch.Add(time.Duration(seq) * 20 * ms)
+		now := captured.Add(3 * time.Second)
+		if s := line.packet(now, rtc.Audio, seq, 160*uint32(seq)); !s.Unbounded {
+			worst = max(worst, s.Capture.Sub(captured))
+		}
+		line.Answered(now, 80*ms)
+	}
+	return worst
+}
+
+func TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle(t *testing.T) {
+	line := newPipeline()
+	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
+	if worst := overtaken(line); worst > tolerance {
+		t.Errorf("audio is placed %v after its capture", worst)
+	}
+}
+
+func TestAnAnswerThatOvertakesAllElseMisplacesNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "A round trip that overtakes a connection's first frames has them mixed late")
+	if worst := overtaken(newPipeline()); worst > tolerance {
+		bug.Errorf("audio is placed %v after its capture", worst)
+	}
+}

@@ -84,6 +84,9 @@ type Connection struct {
 	echoedAt   clock.Time // the last echo of a report
 	exactAt    clock.Time // the last that came with a sender report
 	answeredAt clock.Time // the last answer to an ICE check
+	// expectsExact says that the sender echoed before it sent any media, as a browser on a standby
+	// does not, and that it has not since sent a report and an echo apart.
+	expectsExact bool
 }
 
 // An earlyReport came before any packet had shown which track its SSRC is.
@@ -144,9 +147,12 @@ func (c *Connection) AudioLate() bool {
 
 // Answered takes in the answer to an ICE check. Unlike RTCP, one may be sent after the last frame, and then
 // says nothing of the frames' path. So it counts as an echo only once a steady frame has followed it: see frame.
+// It may also overtake the frames. That does an exact report no harm, so if one is expected, the answer does not count.
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
-	c.answeredAt, c.ignored = now, 0
+	if c.answeredAt, c.ignored = now, 0; c.expectsExact {
+		return
+	}
 	for t := range c.all() {
 		if w := &t.window; w.answeredAt == 0 {
 			w.answeredAt, w.answer = now, rtt
@@ -191,6 +197,9 @@ func (c *Connection) paused(now, media clock.Time) bool {
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
 func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 	c.Heard(now)
+	if echoes, reported := echo != nil && !c.sendOnly, len(reports) > 0; echoes != reported {
+		c.expectsExact = echoes && !c.tracks[rtc.Audio].started && !c.tracks[rtc.Video].started
+	}
 	sent := interval{-unknown, unknown}
 	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock

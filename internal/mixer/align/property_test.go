@@ -268,13 +268,12 @@ func playShow(t *testing.T, seed uint64, calmFor time.Duration, mostMoves int, a
 func (s *sender) excuse() {
 	steady := func(e episode) bool { return e.depth > 0 }
 	for i := range s.up {
-		s.up[i].fifo = s.client != app || s.answers // an echo that comes apart from a report must not overtake all the media
+		s.up[i].fifo = s.client != app // an echo that comes apart from a report must not overtake all the media
 	}
 	switch s.client {
-	case app, browser: // before its first reports, one that echoes or answers apart from them is like the next
-		if s.client == browser || s.answers {
-			s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
-		}
+	case app:
+	case browser: // before its first reports, it is like the next
+		s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
 	case echoOnly: // a steady delay in the sender looks like timestamps that have slipped
 		s.stall = slices.DeleteFunc(s.stall, steady)
 	case whip: // without echoes, so does one on the path, and the first packets have to be believed
@@ -300,6 +299,13 @@ func TestNoQueueOrMoveMisplacesAFrame(t *testing.T) { forSeeds(t, misplacesNothi
 
 func TestNoQueueOrMoveMisplacesAFrameOfThoseWhoAnswerChecks(t *testing.T) {
 	forFirstSeeds(t, *seeds/4, misplacesNothing(true))
+}
+
+// In these shows a connection's first answers overtake both its frames and its first exact reports.
+func TestAnAnswerThatOvertakesExactReportsMisplacesNothing(t *testing.T) {
+	for _, seed := range []uint64{1392, 1798, 2698} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { misplacesNothing(true)(t, seed) })
+	}
 }
 
 func misplacesNothing(answers bool) func(*testing.T, uint64) {
