@@ -17,8 +17,8 @@ func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
 			t.Errorf("%s has registered %+v", n.Name, n)
 		}
 	}
-	// 80% of the link is 10 MB/s, and a room of four takes 1.4 MB/s: half at the relay, and half at the other roles.
-	for range 7 {
+	// 80% of the link is 10 MB/s, and a room of four takes 1.6 MB/s: 0.86 at the relay, and 0.7 at the other roles.
+	for range 6 {
 		eventually(t, "a room to be admitted", func() bool {
 			_, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: 4})
 			return err == nil
