@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -160,4 +161,23 @@ func TestALateDrainOfAControlNodeLeavesAQuorum(t *testing.T) {
 	}
 	other.start()
 	eventually(t, "the drain to end", func() bool { return !drained.running() })
+}
+
+// The launcher waits for the drain by reading a pipe, and so runs no other program.
+//
+//e2e:cores 2
+func TestANodeDoesNotInheritADrainFromALauncherWithNoChild(t *testing.T) {
+	bug := knownbug.Expect(t, "A node can inherit a drain from its launcher")
+	c := startManualCell(t)
+	edge, drained := c.node("edge-0"), filepath.Join(t.TempDir(), "drained")
+	killNodes(edge)
+	check(syscall.Mkfifo(drained, 0o600))
+	edge.wrapper = []string{"sh", "-c", `read line <"$0"; exec "$@"`, drained}
+	edge.start()
+	time.Sleep(time.Second)
+	must(c.operator.Drain(t.Context(), edge.name))
+	check(os.WriteFile(drained, []byte("\n"), 0o600))
+	if within(time.Minute, func() bool { return !edge.running() }) {
+		bug.Errorf("the node has exited for a drain from before its start")
+	}
 }

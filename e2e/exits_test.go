@@ -3,13 +3,16 @@ package e2e
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -185,4 +188,28 @@ func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
 	awaitReady(mixer)
 	must(c.operator.EndRoom(t.Context(), id))
 	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+}
+
+//e2e:cores 2
+func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said while a room's only relay is paused is not recorded")
+	c := startManualCell(t)
+	id := c.openShow(1)
+	c.letRun(id, 2)
+	suspendFor(1500*time.Millisecond, c.node("relay-0"))
+	c.letRun(id, 6)
+	c.end(id)
+	var reader synthetic.Reader
+	var last time.Time
+	for _, data := range synthetic.Split(slices.Concat(c.announced(id)...)) {
+		for _, frame := range must(reader.Read(data)).Frames {
+			if len(frame.Inputs) == 0 || frame.Inputs[0].Held {
+				continue
+			}
+			if gap := frame.At.UTC().Sub(last); !last.IsZero() && gap > 500*time.Millisecond {
+				bug.Errorf("the recording lacks the host for %v", gap)
+			}
+			last = frame.At.UTC()
+		}
+	}
 }

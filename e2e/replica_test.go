@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -123,4 +124,25 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	}
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
+}
+
+// The bucket's host comes to lead to a replica that lacks a recording.
+//
+//e2e:cores 2
+func TestAFailoverOfTheBucketsHostIsNoticed(t *testing.T) {
+	bug := knownbug.Expect(t, "A replica behind the bucket's own host name passes for the bucket")
+	c, s3 := startOnS3(t)
+	early, copied := c.recordShow(1)
+	replica := s3.replicate(t, "")
+	late, announced := c.recordShow(1)
+	stopNodes(c.nodes...)
+	s3.mu.Lock()
+	s3.objects = replica.objects
+	s3.mu.Unlock()
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	c.wantServed(early, copied)
+	if _, ok := tryDownload(c.file(late, fmt.Sprint(len(announced)-1, ".m4s"))); !ok {
+		bug.Errorf("all nodes are ready, and an announced segment of room %s is not served", late)
+	}
 }

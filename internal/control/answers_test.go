@@ -3,6 +3,7 @@ package control_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -111,30 +113,31 @@ func TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain(t *testing.T) 
 	}
 }
 
+// keysInFirstShard returns keys of a caller that would meet in a filter of 512 shards.
+func keysInFirstShard(caller string, n int) (keys []string) {
+	for i := 0; len(keys) < n; i++ {
+		if key := fmt.Sprint(i); xxhash.Sum64String(fmt.Sprintf("%s.%x", caller, xxhash.Sum64String(key)))>>48%512 == 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
 func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 2*ledger.AnswersKept)
-	// inFirstShard returns keys of a speaker that would meet in a filter of 512 shards.
-	inFirstShard := func(who room.Speaker, n int) (keys []string) {
-		for i := 0; len(keys) < n; i++ {
-			if key := fmt.Sprint(i); xxhash.Sum64String(fmt.Sprintf("%d.0.%x", who, xxhash.Sum64String(key)))>>48%512 == 0 {
-				keys = append(keys, key)
-			}
-		}
-		return keys
-	}
 	for range 400 {
 		crowdAsks(w, id, 1)
 		r, _ := w.Mirror.Room(id)
 		asker := r.Seats.Asking[len(r.Seats.Asking)-1].Speaker
-		for _, key := range inFirstShard(asker, 7) {
+		for _, key := range keysInFirstShard(fmt.Sprintf("%d.0", asker), 7) {
 			join := by(asker, w.Changing(id, room.Join, asker))
 			join.Key = key
 			w.Ask(join)
 		}
 	}
-	for _, key := range inFirstShard(2, 10) {
+	for _, key := range keysInFirstShard("2.0", 10) {
 		mute := by(2, w.Changing(id, room.Mute, 2))
 		mute.Key = key
 		if w.Ask(mute); mute.Refusal != nil {
@@ -352,5 +355,55 @@ func TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt(t *testing.T) {
 		if w.Ask(&late); timely.Refusal != nil || CodeOf(&late) != api.KeyReused {
 			t.Errorf("the key gets %v, and after %s %v", timely.Refusal, name, late.Refusal)
 		}
+	}
+}
+
+func TestViewersCannotGetAnothersNewKeyRefused(t *testing.T) {
+	bug := knownbug.Expect(t, "Viewers who choose their keys can get other viewers' asks refused")
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	crowdAsks(w, id, 2*ledger.AnswersKept)
+	// asks returns a viewer's asks under new keys, which meet in the first shard of the crowd's filter.
+	asks := func(viewer uint64, n int) (asks []*control.Request) {
+		for _, key := range keysInFirstShard(fmt.Sprintf("%d.%x", room.Nobody, viewer), n) {
+			ask := room.Change{Op: room.Ask, Origin: room.Origin{Viewer: viewer, At: w.Now}}
+			asks = append(asks, &control.Request{Room: id, Key: key, Caller: control.Caller{Role: token.Audience, ID: viewer}, Change: ask})
+		}
+		return asks
+	}
+	for round := range slices.Chunk(asks(7, 2800), 32) {
+		w.Now = w.Now.Add(2 * time.Minute)
+		w.Ask(round...)
+	}
+	honest := asks(8, 10)
+	w.Ask(honest...)
+	if refused := slices.DeleteFunc(honest, func(r *control.Request) bool { return CodeOf(r) != api.KeyReused }); len(refused) > 2 {
+		bug.Errorf("%d of another viewer's 10 new keys are refused as used", len(refused))
+	}
+}
+
+func TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker(t *testing.T) {
+	bug := knownbug.Expect(t, "A host who has used up their quota cannot decline an asker")
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	for made := 0; made < 8*ledger.AnswersKept; made += 100 {
+		var round []*control.Request
+		for range 100 {
+			round = append(round, w.Changing(id, room.Spotlight, 99))
+		}
+		w.Now = w.Now.Add(2 * time.Minute)
+		w.Ask(round...)
+	}
+	w.Now = w.Now.Add(time.Hour)
+	crowdAsks(w, id, 1)
+	r, _ := w.Mirror.Room(id)
+	decline := w.Changing(id, room.Kick, r.Seats.Asking[0].Speaker)
+	if w.Ask(decline); decline.Refusal != nil {
+		bug.Errorf("after an hour's rest, the decline gets %v", decline.Refusal)
+	}
+	operators := w.Changing(id, room.Kick, decline.Change.Speaker)
+	operators.Caller = control.Caller{Role: token.Operator, ID: 1}
+	if w.Ask(operators); decline.Refusal != nil && operators.Refusal != nil {
+		t.Errorf("the operator's gets %v", operators.Refusal)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -115,6 +116,26 @@ func TestPartsAreSafeOnlyOnceAnotherMixerHasHadTimeToCopyThem(t *testing.T) {
 	} {
 		if got := c.advance(opening.Add(step.after), step.cut, step.held); got != step.want {
 			t.Errorf("step %d: copied up to %d, want %d", i, got, step.want)
+		}
+	}
+}
+
+func TestASuccessorMixesTheFirstOfOverTwentySpells(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	for _, exits := range []int{20, 21} {
+		s := started(t)
+		s.wait(10 * time.Second)
+		for range exits {
+			s.change(room.Mute, 2)
+			s.wait(time.Second)
+			s.change(room.Unmute, 2)
+			s.cameras[1].RequestKeyframe()
+			s.wait(time.Second)
+		}
+		if got := s.takeOverLate(opening); exits == 20 {
+			expectPictures(t, got, "[%d %[1]d]", 4, 52)
+		} else if !strings.Contains(got, "[30 30]") {
+			bug.Errorf("after %d exits, the feed lacks the guest's first 10 s", exits)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -680,5 +681,20 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 	check(c.recovery().run(t.Context()))
 	if untold := must(ledger.Untold(t.Context(), c.kv)); len(untold) != 2 || untold["untold"] == nil || untold["live"] == nil {
 		t.Errorf("the webhook is to be told of %v", untold)
+	}
+}
+
+func TestTheWebhookIsToldOfARoomThatTheRetentionDeleted(t *testing.T) {
+	bug := knownbug.Expect(t, "After a recovery, the webhook may never hear of a room that the retention deleted")
+	c := newCell(t)
+	c.publish("live", "ab")
+	c.publish("expired", "ab.")
+	now := must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].End()
+	c.do(ledger.PutJSON(ledger.SeatsKey("expired"), room.Seats{Version: 3, Ended: true, EndedAt: now}))
+	check(catalog.NewDeleter(c.kv, c.Write).Delete(t.Context(), "expired")) // as a store does, which has no --webhook
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	if untold := must(ledger.Untold(t.Context(), c.kv)); untold["expired"] == nil {
+		bug.Errorf("the webhook is to be told only of %v", untold)
 	}
 }

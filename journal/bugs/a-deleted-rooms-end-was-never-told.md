@@ -9,6 +9,6 @@
 **Fix.** If the end is untold at the deletion, the tombstone's pack also has the room's id and the time of its end. A deletion does not wait for the webhook, whose receiver may be the one that asks for it.
 
 **Cost.** The id of such a room stays in the stores for good, though nothing of its recording does. A cell with no webhook keeps none.
-Nor does a store, which deletes for the retention and does not know of the webhook, for a room of which that has accepted nothing at all. Format: one more kind of entry.
+Nor does a store, which deletes for the retention and does not know of the webhook, for a room of which that has accepted nothing at all, which is [a known issue](../../docs/known-issues.md#after-a-recovery-the-webhook-may-never-hear-of-a-room-that-the-retention-deleted). Format: one more kind of entry.
 
 **Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` in `internal/recovery`.

@@ -7,7 +7,7 @@
 **Cause.** [The check of addresses](a-copy-of-a-cell-fought-over-the-directory.md) covered only the caller's own record.
 
 **Fix.** No record is merged that takes a member away from all its known addresses, unless it counts one more `kiteline cell add` than the known one. A stranger that brings such a record is refused, and logs why.
-That cell itself goes on taking the copy for the member, as its `--peer` told it to.
+That cell itself goes on taking the copy for the member, as its `--peer` told it to. That is [a known issue](../../docs/known-issues.md#a-new-cell-whose-peer-is-a-copy-takes-the-copy-for-the-member).
 
 **Cost.** Availability: a cell that has moved node by node, while another heard of none of the steps, needs `kiteline cell add` too. Format: `moves` in a cell's record.
 

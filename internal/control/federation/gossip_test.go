@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -160,5 +161,19 @@ func TestAMoveThatTheOperatorHasVouchedForSpreads(t *testing.T) {
 	_, _ = meet(&a, &b), meet(&c, &a)
 	if moved, _ := c.ByID("B"); !hasControl(moved, "new") {
 		t.Errorf("a third cell has it at %v", moved.Control)
+	}
+}
+
+// The new cell has a member and a copy of another as --peer, and reads the copy's answer first.
+func TestANewCellDoesNotTakeACopyForTheMember(t *testing.T) {
+	bug := knownbug.Expect(t, "A new cell whose peer is a copy takes the copy for the member")
+	a, b, joiner := movedTo(alone("A", "a", 1), "a"), movedTo(alone("B", "b", 2), "b"), movedTo(alone("N", "n", 3), "n")
+	_ = meet(&b, &a)
+	copied := movedTo(b, "copy")
+	a, _ = accept(a, joiner)
+	_, _, _ = meet(&joiner, &copied), meet(&joiner, &a), meet(&b, &a)
+	_ = meet(&b, &joiner)
+	if c, _ := joiner.ByID("B"); hasControl(c, "copy") {
+		bug.Errorf("after it has met both members, the new cell has cell b at %v", c.Control)
 	}
 }
