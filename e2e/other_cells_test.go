@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -180,4 +182,21 @@ func TestADownloadFromAnotherCellDoesNotWaitForASilentEdge(t *testing.T) {
 		awaitReady(edge)
 		time.Sleep(2 * time.Second)
 	}
+}
+
+//e2e:cores 3
+func TestACellThatHasHadNoRoomIsDrainedWithoutItsStores(t *testing.T) {
+	bug := knownbug.Expect(t, "A cell that has had no room acknowledges no drain while its stores are down")
+	main, b := startUnlimitedService(t)
+	stores := main.ofRole(ledger.Store)[:2]
+	killNodes(stores...)
+	patience, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if _, err := b.operator.DrainCell(patience, "main"); err != nil {
+		bug.Errorf("with its relay, mixer and edge up, the drain gets: %v", err)
+	}
+	b.awaitCells("b active, main draining")
+	startNodes(stores...)
+	awaitReady(stores...)
+	must(b.operator.DrainCell(t.Context(), "main"))
 }
