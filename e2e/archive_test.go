@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -77,12 +81,9 @@ func TestATrunkThatBreaksInACatchUpLeavesNoGap(t *testing.T) {
 	c.expectWhole(id)
 }
 
-// The port of the only relay is closed to the mixer for 13 s from its return.
-//
-//e2e:cores 2
-func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
-	c, id, mixer := showOnMixers(t, 1)
-	c.letRun(id, 2)
+// returnBehindACut kills the only mixer. The port of the only relay is closed to it for 13 s from its return.
+func (c *manualCell) returnBehindACut(mixer *manualNode) {
+	t := c.t
 	killNodes(mixer)
 	time.Sleep(9 * time.Second)
 	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
@@ -90,8 +91,44 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
 	eventually(t, "the mixer to be up", func() bool { return len(linesOfLog(mixer, "msg=up")) == 2 })
 	time.Sleep(13 * time.Second)
 	shell(t, "nft delete table ip cut")
+}
+
+//e2e:cores 2
+func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	c.returnBehindACut(mixer)
 	c.awaitProgress(id, 22)
 	c.expectWhole(id)
+}
+
+//e2e:cores 2
+func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
+	bug := knownbug.Expect(t, "A feed that is far behind waits only 10 s for a relay that drains")
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	must(c.operator.Drain(t.Context(), "relay-0"))
+	c.returnBehindACut(mixer)
+	c.awaitProgress(id, 3)
+	c.end(id)
+	if lost := c.lacking(id); lost > 0 {
+		bug.Errorf("the recording lacks %v", lost)
+	}
+}
+
+//e2e:cores 2
+func TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap(t *testing.T) {
+	bug := knownbug.Expect(t, "A mixer that has the ledger and no relay records silence")
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	c.cutTCP(mixer, c.ofRole(ledger.Relay)...)
+	time.Sleep(8 * time.Second)
+	shell(t, "nft flush ruleset")
+	c.awaitProgress(id, 8)
+	c.end(id)
+	if lost := c.lacking(id); lost > 0 {
+		bug.Errorf("the recording lacks %v", lost)
+	}
 }
 
 // The guest's client goes on sending video after it has said that it is off.
@@ -111,4 +148,32 @@ func TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen(t *testing.T) {
 	mixer.start()
 	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
 	c.expectNoHole(id)
+}
+
+// The guest's client goes on sending video while it says that it is off.
+//
+//e2e:cores 2
+func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) {
+	bug := knownbug.Expect(t, "A feed that is behind can show video that was turned off")
+	c, id, mixer := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	killNodes(mixer)
+	guest := c.operator.As(token.NewKey(must(mesh.ReadSecret(c.secretFile()))).Sign(token.Speaker(id, room.Host+1), time.Now().Add(time.Hour)))
+	must(guest.Change(t.Context(), id, room.VideoOff, room.Host+1))
+	off := time.Now()
+	time.Sleep(8 * time.Second)
+	on := time.Now()
+	must(guest.Change(t.Context(), id, room.CameraOn, room.Host+1))
+	mixer.start()
+	c.end(id)
+	shown := 0
+	c.eachFrame(id, string(download(t, c.file(id, "replay.m3u8"))), func(at clock.Time, inputs []synthetic.Input) {
+		if at.UTC().Sub(off) > time.Second && on.Sub(at.UTC()) > time.Second &&
+			slices.ContainsFunc(inputs, func(input synthetic.Input) bool { return input.Seat == 1 }) {
+			shown++
+		}
+	})
+	if shown > 0 {
+		bug.Errorf("%d frames show the guest while their video was off", shown)
+	}
 }
