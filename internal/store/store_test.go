@@ -184,6 +184,9 @@ func TestAStoreIsDrainedBesideAFullOneOfFour(t *testing.T) {
 	c := newCell(t, 4)
 	c.start(3, t.TempDir(), Config{KeepFree: 100})
 	c.save(20)
+	for _, m := range c.stores[:3] { // A write may miss one home, which fetches the pack by itself.
+		c.must(m.auditor.audit(t.Context()))
+	}
 	for round := 0; c.stores[0].dispensable(t.Context()) != nil; round++ {
 		if round == 20 {
 			t.Fatal(c.stores[0].dispensable(t.Context()))
