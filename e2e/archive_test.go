@@ -104,7 +104,6 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
 
 //e2e:cores 2
 func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
-	bug := knownbug.Expect(t, "A feed that is far behind waits only 10 s for a relay that drains")
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
 	must(c.operator.Drain(t.Context(), "relay-0"))
@@ -112,7 +111,7 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
 	c.awaitProgress(id, 3)
 	c.end(id)
 	if lost := c.lacking(id); lost > 0 {
-		bug.Errorf("the recording lacks %v", lost)
+		t.Errorf("the recording lacks %v", lost)
 	}
 }
 

@@ -268,7 +268,7 @@ func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 			}
 			m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
 		}
-		m.relays[n.Name].alive = n.State == ledger.Up || n.State == ledger.Degraded
+		m.relays[n.Name].alive = n.State != ledger.Down
 	}
 	return changed
 }

@@ -23,6 +23,7 @@ Failed runs are kept too. Each is a subset of the drills, and none was `--runs a
 | [16](16-816bfc2-the-spool.md) | 816bfc2 | 51 | P6, P66 | 30 |
 | [17](17-0de9650-quiet-rounds.md) | 0de9650 | 57 | none | 26 |
 | [18](18-14f6956-empty-edges.md) | 14f6956 | 0 | P1, P2, P6, P44 | 79 |
+| [19](19-53364d1-after-the-fixes.md) | 53364d1 | 41 | none | 42 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.

@@ -20,7 +20,7 @@
    A mixer that is about to skip time, or catches up by a replay, asks every relay of the cell once, and mixes from all that know the room.
    To leave the posts alone in the planner would not do: a relay that is down must lose its post, for the speakers' sake.
 2. A mixer's subscription resumes from its last report of progress.
-3. It waits for a silent standby too. While it hears neither relay, it waits for as long as control hears one.
+3. It waits for a silent standby too. While it hears neither relay, it waits for as long as control hears one, [also one that drains](a-draining-relay-is-not-waited-for.md).
 
 **What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), and the wait for a silent relay is bounded while another answers.
 A mixer that is under 7 s behind asks only the relays that hold a post.

@@ -218,3 +218,15 @@ The number belongs to the machine. A Zen 5 passed three runs with 680 while its 
 There admission stopped at about 680, for the relays' sake, with a quarter of their time to spare. The mixers stop at about 730: three quarters of their time is the
 fixed work, which for 800 rooms is over 70% of three cores before anything else is done. So the goal needs both a mixer with half [the overhead](../mixer-cpu.md) and a
 relay that makes [fewer trips through the kernel](../prefetching.md).
+
+## Format 4
+
+`steady.yaml`, three runs of each commit in turn, on an EPYC whose host stole up to 63% of a server's cores in all but the first. Two of de516b6's were invalid by the lab's lag; the other four passed.
+
+| | 03ce295, format 3 | de516b6, format 4 |
+|---|---|---|
+| Relays' cores | 1.22, 1.44, 1.50 | 1.68 (invalid), 1.71 (invalid), 1.52 |
+| Relays' memory, MB | 707, 742, 731 | 1,107, 1,159, 1,069 |
+| A change, p50 and p99 in ms | 12 and 41, 25 and 90, 31 and 123 | 36 and 190, 69 and 276, 27 and 108 |
+
+So relays take half as much memory again. The other differences are within what the host did. No large scenario has been run.
