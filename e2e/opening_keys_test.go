@@ -163,20 +163,24 @@ func TestRoomsOpenWhileAnotherCellsStoresAreDown(t *testing.T) {
 	all.Wait()
 }
 
-// The first cell opens a room while it is alone, and another while it is the first of two.
-//
-//e2e:cores 3
-func TestKeysOutliveTheFirstCell(t *testing.T) {
-	main := startUnlimited(planCell(t))
+// removeFirstCell has the first cell open a room while it is alone, and another while it is the first of two, before it is removed.
+func removeFirstCell(t *testing.T) (main, b *manualCell, aloneKey, secondKey string) {
+	main = startUnlimited(planCell(t))
 	awaitOpenings(main)
 	alone, aloneKey := main.openIn("main")
-	b := startUnlimited(main.planPeer("b"))
+	b = startUnlimited(main.planPeer("b"))
 	b.awaitCells("b active, main active")
 	second, secondKey := b.openIn("main")
 	main.end(alone.ID)
 	main.end(second.ID)
 	main.run("cell drain main")
 	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return err == nil })
+	return main, b, aloneKey, secondKey
+}
+
+//e2e:cores 3
+func TestKeysOutliveTheFirstCell(t *testing.T) {
+	main, b, aloneKey, secondKey := removeFirstCell(t)
 	killNodes(main.nodes...)
 	b.awaitCells("b active")
 	b.expectKeyRefused(aloneKey, api.KeyReused)
@@ -188,16 +192,7 @@ func TestKeysOutliveTheFirstCell(t *testing.T) {
 //
 //e2e:cores 3
 func TestHandedOverKeysOutliveARecovery(t *testing.T) {
-	main := startUnlimited(planCell(t))
-	awaitOpenings(main)
-	alone, aloneKey := main.openIn("main")
-	b := startUnlimited(main.planPeer("b"))
-	b.awaitCells("b active, main active")
-	second, secondKey := b.openIn("main")
-	main.end(alone.ID)
-	main.end(second.ID)
-	main.run("cell drain main")
-	eventually(t, "the removal", func() bool { _, err := b.verb("cell remove main --abandon-recordings"); return err == nil })
+	main, b, aloneKey, secondKey := removeFirstCell(t)
 	b.awaitCells("b active")
 	b.openIn("b")
 	b.recoverOnEmptyDisks()

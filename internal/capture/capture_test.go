@@ -550,6 +550,22 @@ func TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle(t *testing.T) {
 	}
 }
 
+func TestASenderThatStopsEchoingIsBelievedThoughItAnswers(t *testing.T) {
+	line := newPipeline()
+	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
+	placed := false
+	for seq := range rtc.Seq(1500) {
+		now := epoch.Add(time.Duration(seq) * 20 * ms)
+		if placed = !line.packet(now, rtc.Audio, seq, 160*uint32(seq)).Unbounded; seq%5 == 0 {
+			line.SentReport(false)
+			line.Answered(now, 80*ms)
+		}
+	}
+	if !placed {
+		t.Error("after 30 s its audio is still not placed")
+	}
+}
+
 func TestAnAnswerThatOvertakesAllElseMisplacesNothing(t *testing.T) {
 	bug := knownbug.Expect(t, "A round trip that overtakes a connection's first frames has them mixed late")
 	if worst := overtaken(newPipeline()); worst > tolerance {

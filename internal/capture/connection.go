@@ -150,9 +150,10 @@ func (c *Connection) AudioLate() bool {
 // It may also overtake the frames. That does an exact report no harm, so if one is expected, the answer does not count.
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
-	if c.answeredAt, c.ignored = now, 0; c.expectsExact {
+	if c.answeredAt = now; c.expectsExact {
 		return
 	}
+	c.ignored = 0
 	for t := range c.all() {
 		if w := &t.window; w.answeredAt == 0 {
 			w.answeredAt, w.answer = now, rtt

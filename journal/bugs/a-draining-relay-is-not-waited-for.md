@@ -10,4 +10,6 @@
 
 **Cost.** Such a feed holds for as long as the cut lasts, as it does for any other relay.
 
+The drain waits for the feed in turn. So under a lasting cut between the two, with no other relay, the operator must mend the cut or stop the relay.
+
 **Test.** `TestAFeedThatIsFarBehindWaitsForARelayThatDrains` in e2e.

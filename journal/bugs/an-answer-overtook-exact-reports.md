@@ -15,6 +15,8 @@ The property test spares that sender nothing again, and all 3,000 shows pass.
 
 **Test.** `TestAnAnswerThatOvertakesExactReportsMisplacesNothing` plays the three shows. `TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle` is the bare case.
 
+At first such an answer still counted against the reports that the sender had ignored, so one that sent no more RTCP was never believed. A review found that (`TestASenderThatStopsEchoingIsBelievedThoughItAnswers`).
+
 ## What is left
 
 A sender that has not echoed while idle looks, until its first RTCP arrives, like one that sends none. Its late frames and its answer arrive just as those of such a sender on a clear path would.
