@@ -13,8 +13,9 @@ import (
 
 // The benchmark must find the delay that its links add, in what two Chromiums really play. How much they add to that
 // depends on the machine, and is left to `make bench`.
+//
+//e2e:cores 4
 func TestTheBrowserBenchmarkMeasuresTheDelayOfItsLinks(t *testing.T) {
-	t.Parallel()
 	const linksMs = 2 * 200
 	report := measureBrowsers(t, "--camera=320x180@15", "--warmup=3s", "--for=8s", "--delay=200ms", "--loss=0", "--jitter=0s")
 	for _, l := range report.Phases[0].Listeners {
