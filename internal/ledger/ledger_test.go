@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/ledger/testaddr"
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
@@ -28,18 +28,12 @@ func startMember(t *testing.T) ledger.Config {
 	must(t, err)
 	files, err := identity.WriteFiles(t.TempDir())
 	must(t, err)
+	self := testaddr.Reserve(t)
 	cfg := member.Config{
-		Listen: "127.0.0.1", Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Self: self, Seeds: []string{self}, Listen: "127.0.0.1", Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
 	}
-	var m *member.Member
-	for range 10 { // The ports may be taken.
-		cfg.Self = net.JoinHostPort(cfg.Listen, fmt.Sprint(20000+rand.IntN(10000)))
-		cfg.Seeds = []string{cfg.Self}
-		if m, err = member.Start(cfg); err == nil {
-			break
-		}
-	}
+	m, err := member.Start(cfg)
 	must(t, err)
 	t.Cleanup(m.Close)
 	endpoints, err := member.Endpoints(cfg.Seeds)

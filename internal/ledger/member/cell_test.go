@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -26,6 +25,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/testaddr"
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
@@ -99,7 +99,7 @@ func newCellOf(t testing.TB, listed, nodes int) *cell {
 	var members []string
 	var all []int
 	for i := range nodes {
-		members, all = append(members, freeAddr()), append(all, i)
+		members, all = append(members, testaddr.Reserve(t)), append(all, i)
 	}
 	for i := range members {
 		c.configs = append(c.configs, Config{
@@ -151,24 +151,6 @@ func (c *cell) addStores() (down *[3]atomic.Bool) {
 	c.eventually("the stores are listed", func() bool { _, err := c.client.Do(c.Context(), ledger.Txn{Then: steps}); return err == nil })
 	return down
 }
-
-// freeAddr returns a mesh address whose etcd ports are free. They are below the
-// range from which the system hands out ports, so they stay free.
-func freeAddr() string {
-	free := func(port int) bool {
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		return err == nil && l.Close() == nil
-	}
-	for {
-		if port := 17000 + 4*rand.IntN(3500); free(port+clientPortOffset) && free(port+peerPortOffset) {
-			if _, taken := portsTaken.LoadOrStore(port, true); !taken {
-				return fmt.Sprint("127.0.0.1:", port)
-			}
-		}
-	}
-}
-
-var portsTaken sync.Map
 
 func (c *cell) must(err error) {
 	c.Helper()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/testaddr"
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
@@ -398,7 +399,7 @@ func TestAPortInUseIsReportedAtOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	self := freeAddr()
+	self := testaddr.Reserve(t)
 	cfg := Config{Self: self, Seeds: []string{self}, Listen: "127.0.0.1", Dir: t.TempDir(), CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority}
 	endpoints, _ := Endpoints(cfg.Seeds)
 	squatter, err := net.Listen("tcp", endpoints[0])
@@ -433,7 +434,7 @@ func TestForceQuorumNeverAdvisesDiscardingASoundLog(t *testing.T) {
 	c := newCell(t)
 	c.write(1)
 	c.kill(0, 1, 2)
-	moved := []string{freeAddr(), freeAddr(), freeAddr()}
+	moved := []string{testaddr.Reserve(t), testaddr.Reserve(t), testaddr.Reserve(t)}
 	for i := range moved {
 		c.configs[i].Self, c.configs[i].Seeds = moved[i], moved
 	}
