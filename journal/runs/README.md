@@ -3,6 +3,26 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+## Format 4
+
+One run each at e533476, on 28 cores while builds ran on the other four, with the seeds 3101 to 3112 in this order. `outage` had its own seed and all 32 cores.
+
+| scenario | verdict | figures | steal |
+|---|---|---|---|
+| failover | passed | announcements at most 1,304 apart, and no stall; a speaker's longest gap 715 | 10% |
+| storm | passed | 2,061 apart, and no stall; a speaker's longest gap 1,208 | 2% |
+| cold | passed | 3,113 apart, and a stall of 1,344; a speaker's longest gap 3,755 | 10% |
+| main, 400 rooms | passed, with no hold | p99 281 / 290 | 8% |
+| overload | passed | 1,019 speakers on average; video p99 307 | 20% |
+| zombies | passed | 10,281 apart | 9% |
+| disks | passed | 3,962 apart | 9% |
+| squeeze | **failed** `speaker_delay` | Of 234 rooms, the newer had 98.65% of their video in time. It was shed under the starve of a quarter. | 3% |
+| sluggish | **invalid**: the lab had 6 cores where the file leaves it 10, and lagged 35 ms | 13,584 apart with all of control starved. 165 speakers missed `speaker_delay` just after that. | 12% |
+| stock | passed | p99 167 / 364 | 5% |
+| lossy | passed | p99 257 / 265 | 8% |
+| crowd | passed, with no hold | 1,508 apart | 18% |
+| outage | passed | 20,649 apart, in its outage; 99.997% of the audio in the feed | |
+
 ## Format 3
 
 One run each at 8766f89, on a quiet machine. `stock` had 32 cores, and the others ran two at a time on 16 each. The other large scenarios have not been run on this format.
@@ -219,7 +239,7 @@ There admission stopped at about 680, for the relays' sake, with a quarter of th
 fixed work, which for 800 rooms is over 70% of three cores before anything else is done. So the goal needs both a mixer with half [the overhead](../mixer-cpu.md) and a
 relay that makes [fewer trips through the kernel](../prefetching.md).
 
-## Format 4
+## What format 4 cost
 
 `steady.yaml`, three runs of each commit in turn, on an EPYC whose host stole up to 63% of a server's cores in all but the first. Two of de516b6's were invalid by the lab's lag; the other four passed.
 
@@ -229,4 +249,4 @@ relay that makes [fewer trips through the kernel](../prefetching.md).
 | Relays' memory, MB | 707, 742, 731 | 1,107, 1,159, 1,069 |
 | A change, p50 and p99 in ms | 12 and 41, 25 and 90, 31 and 123 | 36 and 190, 69 and 276, 27 and 108 |
 
-So relays take half as much memory again. The other differences are within what the host did. No large scenario has been run.
+So relays take half as much memory again. The other differences are within what the host did.
