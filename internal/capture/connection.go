@@ -41,6 +41,8 @@ const (
 	checkGap = 500 * time.Millisecond
 	// Audio that comes late after a silence is looked into for resumeProbing. If it is still late then, that is a queue.
 	resumeProbing = time.Second
+	// Audio that is tooLate by its stamp has missed every deadline of a live feed.
+	tooLate = time.Second
 )
 
 // DefaultRTT stands in for an RTT that has not been measured.
@@ -80,6 +82,7 @@ type Connection struct {
 	echoDue   clock.Time // no first echo is overdue before this
 	idleAt    clock.Time // when the sender was first heard in the latest silence of their audio
 	resumedAt clock.Time // when that silence ended
+	resumedIn clock.Time // the transit of the packet that ended it
 
 	echoedAt   clock.Time // the last echo of a report
 	exactAt    clock.Time // the last that came with a sender report
@@ -137,6 +140,17 @@ func (c *Connection) WantsCheck(now clock.Time) bool {
 // is suspended. Only a round trip and a new sender report tell that from a queue, and none of the audio is mixed meanwhile.
 func (c *Connection) Resuming(now clock.Time) bool {
 	return now.Sub(c.resumedAt) < resumeProbing && now.Sub(c.exactAt) > settleTime
+}
+
+// MayBeFresh reports whether an audio packet, which has just been given its timestamp and stamp, seems seconds old
+// only for lack of what [Connection.Resuming] waits for. See [Refresh]. The first after the silence does not count, nor any
+// in a burst with it: they may have been on their way when the sender was suspended, and the timestamps would not show it.
+func (c *Connection) MayBeFresh(now clock.Time, ticks int64, s Stamp) bool {
+	if s.Unbounded || now.Sub(s.Latest()) < tooLate || !c.Resuming(now) {
+		return false
+	}
+	since, gained := now.Sub(c.resumedAt), c.resumedIn.Sub(now-c.tracks[rtc.Audio].codec.Time(ticks))
+	return since >= rttJitter && gained <= since && -gained <= maxJump
 }
 
 // AudioLate reports whether the audio has either met a queue or slipped back.
@@ -328,7 +342,7 @@ func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 // frame takes in a new frame. Its transit is its arrival time less its media time.
 func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 	if t.drift(now); t == &c.tracks[rtc.Audio] && now.Sub(t.heard) > maxJump {
-		c.resumedAt = now
+		c.resumedAt, c.resumedIn = now, transit
 	}
 	// Behind a queue, timestamps that jump forward stay within the bounds. But a queue drains by degrees.
 	if t.run >= steadyFrames && t.level.Sub(transit) > maxJump && now.Sub(t.heard) < MaxFrameGap {

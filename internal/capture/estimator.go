@@ -67,6 +67,15 @@ func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
 	return placed
 }
 
+// Refresh returns the place of a packet that [Connection.MayBeFresh], given what the next packet that is not in such doubt implies for it.
+// If that is much later, the timestamps had stood still through a silence. Otherwise it was a queue, and the packet stays where it was placed.
+func Refresh(placed, implied Stamp) Stamp {
+	if !implied.Unbounded && implied.Earliest().Sub(placed.Latest()) > maxJump {
+		return implied
+	}
+	return placed
+}
+
 // contradict reports whether two stamps of one packet show a discontinuity.
 func contradict(a, b Stamp) bool {
 	return !a.Unbounded && a.Earliest().Sub(b.Latest()) > maxJump || !b.Unbounded && b.Earliest().Sub(a.Latest()) > maxJump

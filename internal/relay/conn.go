@@ -244,6 +244,7 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
 		c.stream.inherit(before)
 	}
+	packet.MayBeFresh = kind == rtc.Audio && c.capture.MayBeFresh(now, packet.Time, packet.Stamp) // It is on air either way.
 	if seat.accept(now, c.stream, &packet, false) {
 		c.stage.hurry()
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -92,12 +91,5 @@ func TestABrowsersAudioIsPlacedSoonAfterItWakes(t *testing.T) {
 		if lost := lostOnWaking(t, sleep); lost > 400*ms { // as for a move
 			t.Errorf("after a sleep of %v, %v of audio is misplaced", sleep, lost)
 		}
-	}
-}
-
-func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
-	bug := knownbug.Expect(t, "The first moment of speech after a browser wakes is missing from the feed")
-	if lost := lostOnWaking(t, 7*time.Second); lost > 0 {
-		bug.Errorf("%v of audio is misplaced", lost)
 	}
 }

@@ -45,15 +45,17 @@ func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(
 
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
-	Video  bool  // otherwise audio
-	VP8    bool  // of video, which is otherwise H.264 (RFC 6184); see rtc.AppendPlainVP8
-	Opus   bool  // of audio, which is otherwise PCMU
-	Marker bool  // RTP's marker bit: in video, the last packet of a frame
-	Key    bool  // the first packet of a keyframe
-	Level  uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
-	Layer  Layer // of video
-	Seq    int64 // the sequence number, widened so that it never wraps
-	Time   int64 // the RTP timestamp, widened likewise, in the codec's own ticks
+	Video  bool // otherwise audio
+	VP8    bool // of video, which is otherwise H.264 (RFC 6184); see rtc.AppendPlainVP8
+	Opus   bool // of audio, which is otherwise PCMU
+	Marker bool // RTP's marker bit: in video, the last packet of a frame
+	Key    bool // the first packet of a keyframe
+	// MayBeFresh says of audio that only a later packet will show whether it is as old as its stamp. See [capture.Refresh].
+	MayBeFresh bool
+	Level      uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
+	Layer      Layer // of video
+	Seq        int64 // the sequence number, widened so that it never wraps
+	Time       int64 // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
 }
@@ -90,7 +92,7 @@ const errorUnit = 100 * time.Microsecond
 const (
 	flagVideo = 1 << iota
 	flagMarker
-	flagKey
+	flagKey // of audio, MayBeFresh
 	flagOpus
 	flagUnbounded
 	flagVP8
@@ -112,7 +114,7 @@ func (p *Packet) Append(b []byte) []byte {
 	if p.Unbounded {
 		flags |= flagUnbounded
 	}
-	if p.Key {
+	if p.Key || p.MayBeFresh {
 		flags |= flagKey
 	}
 	if p.Opus {
@@ -140,6 +142,7 @@ func (p *Packet) Read(b []byte) int {
 		return 0
 	}
 	p.Video, p.Marker, p.Key = b[2]&flagVideo != 0, b[2]&flagMarker != 0, b[2]&flagKey != 0
+	p.Key, p.MayBeFresh = p.Key && p.Video, p.Key && !p.Video
 	p.Opus, p.VP8 = b[2]&flagOpus != 0, b[2]&flagVP8 != 0
 	p.Unbounded = b[2]&flagUnbounded != 0
 	p.Layer = Layer(b[2] >> layerShift)

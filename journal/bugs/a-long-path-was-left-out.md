@@ -20,6 +20,7 @@ sends them. A frame that arrives at *t* belongs within 300 ms of *t* for the fir
 position relies on that bound. Only a sender's clock that we could trust would tell them apart. So past 600 ms, less 50 for audio's slack, the relay's clock and drift, both are left out.
 
 The first 5 s are a like choice. A good link behind a queue looks like a long path until the queue drains, and to mix it at once would put it over 80 ms out of step with the others.
+The two give the same RTTs until then, so no count of echoes shortens the wait, and only the good link is promised either a time or those 80 ms.
 
 `TestASpeakerOnAVeryLongPathIsInTheFeed` and `TestASpeakerOnALongPathIsInTheFeedFromTheStart` show both, and are expected to fail.
 
@@ -29,4 +30,5 @@ Video must also meet a feed frame within those bounds. At 15 frames/s a camera k
 
 A tester of this fix had stock pion take 50 ms to encode, behind 520 ms of uplink. Every frame was mixed 311 ms late, as the bounds allow for the path alone. Its sender reports are dated by the sending, so a frame
 that took 50 ms longer to encode looks like one that was captured 50 ms later, and nothing bounds that time. A fixed margin would only move the limit, and come off the longest path: one of over 33 ms already takes video from an RTT of 480 ms.
+A margin of only what the path leaves over is nothing at the 520 ms that showed it. Nor does the audio help: only a report that is dated by the capture ties the two tracks' timestamps.
 So there is none. `TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture` shows it, and is expected to fail.

@@ -13,9 +13,23 @@ Chromium sends such a report about every 5 s. And the echoes that it sends on wa
 
 **Test.** `TestABrowsersAudioIsPlacedSoonAfterItWakes` in internal/relay.
 
+## The first quarter of a second
+
+The first packets after waking are the same, and come at the same times, as those behind a queue that has formed meanwhile. They were stamped as old, and the mixer dropped them before the relay knew better.
+
+**Fix.** In that second, audio that seems over 1 s old keeps its stamp, and is marked as possibly fresh. The mixer holds it until an unmarked packet follows, and places it by that one: as fresh if the timestamps had stood still, and as old behind a queue.
+Whether a packet is on air is still decided by its old stamp, so nothing that was said under a mute gets out. To hold the packets in the relay would have held up the stream's video too, which shares their history.
+To stamp them as unbounded needs no mark, but gives up good bounds behind every real queue, which `TestACaptureTimeIsRightOrMarkedUnsure` forbids.
+
+**Cost.** One flag of a trunk's records has a meaning for audio.
+
+**Test.** `TestABrowserThatWakesLosesOnlyTwoPackets`, `TestNothingFromBeforeASleepIsPlacedAfterIt` and `TestAQueueThatFormsInASilenceMisplacesNothing` in internal/relay, and `TestAudioThatMayBeFreshWaitsToBePlaced` in internal/mixer/align.
+
 ## What is left
 
-The first packets after waking are the same, and come at the same times, as those behind a queue that has formed meanwhile. To mix those would put them seconds late, and let out what was said under a mute.
-So they are stamped as old, and the mixer drops them. To save them, the relay would have to hold them back until it knows, or take its stamps back. That has not been tried.
+A packet that was captured just before the sleep, and sent after it, has the timestamp and the arrival of one that was captured on waking. To mix it would put it seconds late. So whatever comes within 25 ms of the first, or at over twice the pace of speech, stays old.
+That costs two packets. It rests on the premise that held packets come in a burst.
 
-`TestABrowsersFirstWordAfterItWakesIsPlaced` shows it, and is expected to fail.
+Audio that seems under a second old may still make its part, so its stamp is kept. And a part that is cut within about 400 ms of the waking is cut before the relay knows.
+
+`TestABrowsersFirstWordAfterItWakesIsPlaced` shows the two packets, and is expected to fail.

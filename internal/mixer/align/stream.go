@@ -21,6 +21,8 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
+	// notDue is the place of a packet that waits for a later one to show its age.
+	notDue = clock.Time(math.MaxInt64 / 2)
 )
 
 // An inbox holds one track's packets, in the order of their numbers, until they are decoded.
@@ -70,9 +72,18 @@ func (in *inbox) place(e *capture.Estimator, tolerance time.Duration) {
 	if newest.Video {
 		tick = float64(time.Second) / media.VideoClockRate
 	}
-	for i := range in.packets {
+	var next *packet // the first after p whose age is not in doubt
+	for i := len(in.packets) - 1; i >= 0; i-- {
 		p := &in.packets[i]
 		p.placed = e.Place(p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)), tolerance)
+		switch {
+		case !p.MayBeFresh:
+			next = p
+		case next == nil:
+			p.placed = capture.Stamp{Capture: notDue, Unbounded: true}
+		default:
+			p.placed = capture.Refresh(p.placed, next.placed.After(time.Duration(float64(p.Time-next.Time)*tick)))
+		}
 	}
 }
 

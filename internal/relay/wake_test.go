@@ -1,0 +1,142 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A waking is a browser that is about to be suspended, and the audio of it that a mixer gets.
+type waking struct {
+	*cell
+	guest *guest
+	got   []heardAudio
+}
+
+type heardAudio struct {
+	trunk.Packet
+	captured, delivered clock.Time
+}
+
+func newWaking(t *testing.T) *waking {
+	c, g := withoutRTCP(t, false, clean)
+	w, e := &waking{cell: c, guest: g}, g.ends[primary]
+	g.onReportRequest = func() {
+		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()})))
+	}
+	c.relays[primary].tap(trunk.Local, c.now).deliver = func(run trunk.Run) {
+		for p := range run.Packets() {
+			if p.Capture = p.Capture.Add(-roomLead); run.Speaker == g.id && !p.Video {
+				w.got = append(w.got, heardAudio{p, readStamp(p.Payload).Captured, c.now})
+			}
+		}
+	}
+	c.run(5 * time.Second)
+	return w
+}
+
+func (w *waking) sleep(d time.Duration) {
+	g, e := w.guest, w.guest.active
+	g.active, g.noRTCP, g.up.loss = nil, false, 1
+	w.run(d)
+	g.active, g.noRTCP, g.up.loss, g.slept = e, true, 0, d
+}
+
+// mixed returns how far from its capture a mixer places each packet that it does not leave out, if it does so a time after that capture.
+func (w *waking) mixed(after time.Duration) map[clock.Time]time.Duration {
+	off := map[clock.Time]time.Duration{}
+	for i, p := range w.got {
+		for i+1 < len(w.got) && w.got[i+1].delivered <= p.captured.Add(after) {
+			i++
+		}
+		by := func(q heardAudio) capture.Stamp {
+			return q.After(time.Duration(p.Time-q.Time) * time.Second / time.Duration(p.AudioRate()))
+		}
+		placed := new(capture.Estimator).Place(p.Stamp, by(w.got[i]), 280*ms)
+		if next := slices.IndexFunc(w.got[:i+1], func(q heardAudio) bool { return q.Seq > p.Seq && !q.MayBeFresh }); p.MayBeFresh && next >= 0 {
+			placed = capture.Refresh(placed, by(w.got[next]))
+		}
+		if !placed.Unbounded && p.captured.Sub(placed.Capture) < time.Second {
+			off[p.captured] = placed.Capture.Sub(p.captured).Abs()
+		}
+	}
+	return off
+}
+
+// unmixedOnWaking returns for how long after a sleep the audio is left out or misplaced. A part is cut from 340 to 840 ms after a packet's capture.
+func unmixedOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
+	w := newWaking(t)
+	w.sleep(sleep)
+	woke := w.now
+	w.run(6 * time.Second)
+	mixed := w.mixed(400 * ms)
+	for id, captured := range w.guest.captured {
+		if off, ok := mixed[captured]; !id.video && w.now.Sub(captured) > 200*ms && (!ok || off > 20*ms) {
+			lost = max(lost, captured.Sub(woke))
+		}
+	}
+	return lost
+}
+
+func TestABrowserThatWakesLosesOnlyTwoPackets(t *testing.T) {
+	for _, sleep := range []time.Duration{2 * time.Second, 7 * time.Second} {
+		if lost := unmixedOnWaking(t, sleep); lost > 40*ms {
+			t.Errorf("after a sleep of %v, %v of audio is left out or misplaced", sleep, lost)
+		}
+	}
+}
+
+func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
+	bug := knownbug.Expect(t, "The first moment of speech after a browser wakes is missing from the feed")
+	if lost := unmixedOnWaking(t, 7*time.Second); lost > 0 {
+		bug.Errorf("%v of audio is left out or misplaced", lost)
+	}
+}
+
+func TestNothingFromBeforeASleepIsPlacedAfterIt(t *testing.T) {
+	const sleep = 7 * time.Second
+	for _, held := range []time.Duration{20 * ms, 60 * ms, 200 * ms} {
+		for _, muted := range []bool{false, true} {
+			w := newWaking(t)
+			if muted {
+				w.change(room.Mute, w.guest.id)
+			}
+			began := w.now
+			for end := w.now.Add(held); w.now < end; w.run(ms) {
+				w.guest.up.delay = end.Sub(w.now) + sleep + clean.delay // They come in a burst as it wakes.
+			}
+			if w.guest.up.delay = clean.delay; muted {
+				w.after(time.Second, func() { w.change(room.Unmute, w.guest.id) })
+			}
+			w.sleep(sleep)
+			w.run(3 * time.Second)
+			for captured, off := range w.mixed(sleep + time.Second) {
+				if off > 280*ms || muted && captured > began && captured.Sub(began) <= held {
+					t.Errorf("with %v held (muted: %v), the audio of %v is mixed, %v from its place", held, muted, captured.Sub(began), off)
+				}
+			}
+		}
+	}
+}
+
+func TestAQueueThatFormsInASilenceMisplacesNothing(t *testing.T) {
+	for _, queue := range []time.Duration{1200 * ms, 4 * time.Second} {
+		w := newWaking(t)
+		w.guest.up.delay += queue
+		w.run(10 * time.Second)
+		for _, after := range []time.Duration{queue + 200*ms, queue + 600*ms, queue + 3*time.Second} {
+			for captured, off := range w.mixed(after) {
+				if off > 280*ms {
+					t.Errorf("behind %v, the audio of %v is mixed %v from its place", queue, captured.Sub(epoch), off)
+				}
+			}
+		}
+	}
+}
