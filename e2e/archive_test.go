@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/relay/archivedir"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
@@ -175,4 +178,38 @@ func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) 
 	if shown > 0 {
 		bug.Errorf("%d frames show the guest while their video was off", shown)
 	}
+}
+
+func archivesOf(n *manualNode) int {
+	files, _ := os.ReadDir(filepath.Join(n.dir, archivedir.Folder)) // There may never have been one.
+	return len(files)
+}
+
+// The mixer is back long before the relay, which had the only copy. The guest goes on sending after the kick.
+//
+//e2e:cores 2
+func TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	relay := c.node("relay-0")
+	c.letRun(id, 2)
+	killNodes(mixer)
+	time.Sleep(6 * time.Second)
+	asked := time.Now()
+	must(c.operator.Change(t.Context(), id, room.Kick, room.Host+1))
+	answered := time.Now()
+	eventually(t, "the relay to write its archive", func() bool { return archivesOf(relay) > 0 })
+	time.Sleep(4 * time.Second)
+	ending := time.Now()
+	must(c.operator.EndRoom(t.Context(), id))
+	ended := time.Now()
+	time.Sleep(2 * time.Second)
+	killNodes(relay)
+	mixer.start()
+	time.Sleep(12 * time.Second)
+	relay.start()
+	moved := c.lastMoves(id)
+	expectKeptUntil(t, moved[0], ending, ended)
+	expectKeptUntil(t, moved[1], asked, answered)
+	c.expectNoHole(id)
+	eventually(t, "the archive to be erased", func() bool { return archivesOf(relay) == 0 })
 }

@@ -193,7 +193,6 @@ func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 
 //e2e:cores 2
 func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)
@@ -202,7 +201,7 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 	startNodes(relay, mixer)
 	c.awaitProgress(id, 4)
 	if skipped := c.lacking(id); skipped > 0 {
-		bug.Errorf("the recording leaves out %v", skipped)
+		t.Errorf("the recording leaves out %v", skipped)
 	}
 }
 
@@ -263,10 +262,9 @@ func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
 
 //e2e:cores 2
 func TestABacklogOutlivesAllThreeNodesThatHoldIt(t *testing.T) {
-	bug := knownbug.Expect(t, "A backlog is lost if all three nodes that hold it are away")
 	c, id, mixer := showOnMixers(t, 3)
 	if skipped := c.skippedWithout(id, mixer, c.node("edge-0")); skipped > 0 {
-		bug.Errorf("the recording leaves out %v", skipped)
+		t.Errorf("the recording leaves out %v", skipped)
 	}
 }
 

@@ -47,6 +47,8 @@ import "fmt"
 //	   - the session in an answer's digest, the ids of untold rooms beside tombstones, and a count of moves in each cell's record.
 //	   - in stamps, the addresses of removed cells, and in packs, the namings of the marks that were copied.
 //	   - the version of a cell's own record, in stamps and in a recalled directory.
+//	   - the archives in a relay's folder. A mixer calls safe only what is committed.
+//	   - on trunks, a mark on audio that may be fresher than its stamp.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

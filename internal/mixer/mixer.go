@@ -61,9 +61,6 @@ type mixer struct {
 	posts  map[room.ID]*post
 	due    []*post
 	orders []order
-	// spoolHeld says that, as of this round, another mixer has our copies, and we have the ledger. Without that, an exit
-	// that we have not heard of may refuse them all, so the relays must keep their input.
-	spoolHeld bool
 
 	cutters cutters
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
@@ -97,7 +94,6 @@ type post struct {
 	id        room.ID
 	placement room.Placement
 	taps      taps
-	copies    copyMark
 	claimed   bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
 	leaving   bool       // the room has been given to another mixer, which has yet to claim it
@@ -165,7 +161,6 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 				return asked.Err()
 			}
 		}
-		m.spoolHeld = m.spool.Holder() != "" && m.node.Ledger.Lost() == 0
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
 		m.hearOutcomes()
@@ -259,7 +254,7 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 // it gives us a room. It reports whether any trunk is new.
 func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 	for _, r := range m.relays {
-		r.alive = false // It may have been removed.
+		r.alive, r.removed = false, true // unless it is still listed
 	}
 	for _, n := range m.node.Mirror.Nodes(ledger.Relay) {
 		if old := m.relays[n.Name]; old == nil || old.run != n.Run {
@@ -268,7 +263,7 @@ func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 			}
 			m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
 		}
-		m.relays[n.Name].alive = n.State != ledger.Down
+		m.relays[n.Name].alive, m.relays[n.Name].removed = n.State != ledger.Down, false
 	}
 	return changed
 }
@@ -328,7 +323,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
 		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
-		p.taps.report(progress{p.since, max(p.room.Uncommitted(), p.copies.advance(now, p.since, m.spoolHeld))})
+		p.taps.report(progress{p.since, p.room.Uncommitted()})
 		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
 		if now.Sub(p.since) < longestFill/2 {

@@ -104,24 +104,26 @@ func TestASuccessorFollowsTheSeatsOfATimeWithNoMixer(t *testing.T) {
 	expectPictures(t, got, "[%d]", 126, 170)
 }
 
-func TestPartsAreSafeOnlyOnceAnotherMixerHasHadTimeToCopyThem(t *testing.T) {
-	var c copyMark
-	for i, step := range []struct {
-		after     time.Duration
-		cut, want clock.Time
-		held      bool
-	}{
-		{0, 10, 0, true}, {copyTime / 2, 20, 0, true}, {copyTime, 30, 10, true}, {2 * copyTime, 40, 30, true},
-		{2 * copyTime, 25, 25, true}, {3 * copyTime, 50, 25, true}, {4 * copyTime, 60, 0, false}, {5 * copyTime, 70, 0, true},
-	} {
-		if got := c.advance(opening.Add(step.after), step.cut, step.held); got != step.want {
-			t.Errorf("step %d: copied up to %d, want %d", i, got, step.want)
-		}
+func TestOnlyACommitMakesPacketsSafe(t *testing.T) {
+	s := started(t)
+	s.wait(time.Minute)
+	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.refuse()
+	s.room.Replay(opening.Add(30 * time.Second))
+	for range 2 * feed.PartsPerSegment {
+		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+	}
+	if early := s.room.Uncommitted().Sub(s.head.End()); early > 0 {
+		t.Errorf("a jump that is not committed has made %v safe", early)
+	}
+	if s.commit(); s.head.End().Sub(s.room.Uncommitted()).Abs() > time.Second || len(s.head.Anchors) != 2 {
+		t.Errorf("after the commit, safe is %v behind the head, which has %d anchors", s.head.End().Sub(s.room.Uncommitted()), len(s.head.Anchors))
 	}
 }
 
 func TestASuccessorMixesTheFirstOfOverTwentySpells(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
 	for _, exits := range []int{20, 21} {
 		s := started(t)
 		s.wait(10 * time.Second)

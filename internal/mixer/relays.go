@@ -38,9 +38,10 @@ const (
 
 // A relay is our trunk to one life of a relay.
 type relay struct {
-	run   uint64
-	trunk *trunk.Client
-	alive bool // control hears it
+	run     uint64
+	trunk   *trunk.Client
+	alive   bool // control hears it
+	removed bool // from the cell
 
 	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
 	heard clock.Time
@@ -96,6 +97,9 @@ type taps struct {
 	// others are at the relays that hold no post, while the room catches up: one that has lost its post may have
 	// the only archive. A relay that does not know the room has nil, so that it is asked only once.
 	others map[*relay]*tap
+	// searched are all the cell's relays meanwhile. holds says, of those that have answered, whether they have the next part's packets.
+	searched []*relay
+	holds    map[*relay]bool
 
 	wants     trunk.Wants
 	progress  progress
@@ -137,6 +141,11 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 // search taps each of the cell's relays that holds no post and has not been asked yet, from since. It closes
 // the taps at any others, so a search of none ends it.
 func (t *taps) search(relays []*relay, since clock.Time) {
+	if t.searched = relays; len(relays) == 0 {
+		t.holds = nil
+	} else if t.holds == nil {
+		t.holds = map[*relay]bool{}
+	}
 	for r := range t.others {
 		if !slices.Contains(relays, r) {
 			t.dismiss(r)
@@ -228,6 +237,10 @@ func (t *taps) reroute(now, since clock.Time) {
 // delivered reports whether a part that is due may be cut: every relay that we
 // hear has delivered up to then, or we have waited for as long as we will.
 func (t *taps) delivered(now, due clock.Time) bool {
+	if len(t.searched) > 0 && t.missesArchive(due) {
+		t.waited = 0
+		return false
+	}
 	heard, behind, patience := false, false, longestWait
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {

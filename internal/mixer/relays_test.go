@@ -22,8 +22,9 @@ type farEnd struct {
 	cut     bool
 	behind  time.Duration
 	talking bool
-	queued  bool // its replay has not been sent
-	unknown bool // it does not know the room
+	queued  bool       // its replay has not been sent
+	unknown bool       // it does not know the room
+	oldest  clock.Time // of its archive, if it is to say so
 	id      uint32
 	scopes  []trunk.Scope // of the subscriptions so far
 }
@@ -59,6 +60,9 @@ func (f *farEnd) batch() (b []byte) {
 	}
 	if f.talking {
 		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
+	}
+	if f.oldest != 0 {
+		b = trunk.Message{Kind: trunk.Resumes, ID: f.id, UpTo: f.oldest}.Append(b)
 	}
 	if f.unknown {
 		b = trunk.Message{Kind: trunk.Unknown, ID: f.id}.Append(b)
@@ -203,7 +207,7 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 
 // The standby is new, and has no archive.
 func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
+	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
 	var waited time.Duration
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
 		taps.replaying = true

@@ -68,6 +68,7 @@ type turn struct {
 
 	committed   feed.Part
 	committedTo clock.Time // we never go back before this
+	headEnd     clock.Time // where the committed parts end, or the first begins. A later jump does not move it.
 	spooled     feed.Part  // see publish.Outcome
 	next        feed.Part
 	origin      clock.Time // where the current anchor puts media time zero
@@ -131,6 +132,9 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		} else if r.opened != 0 && now.Sub(r.opened) > feed.Replayable {
 			t.origin, t.fromOpening = r.opened.Add(-r.phase()), true
 		}
+		if t.headEnd = r.start(t.next); o.Pending > 0 {
+			t.headEnd = o.Head.CapturedAt(t.committed)
+		}
 		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
 			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
 		} else if r.start(t.next) < r.bufferedFrom {
@@ -145,6 +149,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		t.spooled = o.Spooled
 	case o.Head.Next > t.committed && t.number != 0:
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
+		t.headEnd = t.committedTo
 	}
 }
 
@@ -172,7 +177,7 @@ func (r *Room) Unmixed(now clock.Time) clock.Time {
 }
 
 // Uncommitted returns the time from which a successor would need the room's packets, if it found no copies.
-func (r *Room) Uncommitted() clock.Time { return r.start(r.turn.committed).Add(-r.aligner.Reach()) }
+func (r *Room) Uncommitted() clock.Time { return r.turn.headEnd.Add(-r.aligner.Reach()) }
 
 // Replay takes the relays' word that they will send all packets from a time on, and have none that the
 // room needs before that. However far behind it is, it then skips no further than to that time.

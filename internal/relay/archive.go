@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/archivedir"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -23,23 +24,28 @@ const (
 type archiveBudget struct {
 	bytes int64
 	rooms atomic.Int64
+	disk  *archivedir.Dir // nil if there is none
 }
 
 // An archive holds the packets of a room that are in no stream's history, and that its mixer has not yet called safe:
 // those that grew old while it was away, those of speakers who have gone off the air, and the standby's copy of the video.
 // Only mixers are sent them, which know up to which part each speaker was on air.
 //
-// A room that outgrows its share of the budget loses its oldest video, and only when that is gone its oldest audio.
+// A room that outgrows its share of the budget drops its oldest video, and only when that is gone its oldest audio. By then they are on the disk, if that has space.
 type archive struct {
 	tracks []*archivedTrack // oldest first
 	spare  *sparePages
 
-	// The word of the latest mixer: no part from safe on has been committed or copied, and these are its tiles.
-	epoch uint64
-	safe  clock.Time
-	wants trunk.Wants
+	// The word of the latest mixer: no part from mixed on has been cut, none from safe on committed, and these are its tiles.
+	epoch       uint64
+	mixed, safe clock.Time
+	wants       trunk.Wants
 	// overdue says that the histories may not reach back to safe.
 	overdue bool
+	// saving says that all is to be written to the disk too.
+	saving bool
+	// whole is from when nothing that a mixer may need is on the disk alone.
+	whole clock.Time
 }
 
 // An archivedTrack is the audio of one stream, or one layer of its video.
@@ -78,23 +84,34 @@ func (a *archive) add(arrived clock.Time, speaker room.Speaker, stream trunk.Str
 	}
 }
 
-// take keeps the packets of some pages that one of a stream's histories is about to drop.
-func (a *archive) take(from *stream, pages []page) {
+// take keeps what it has not had of the first pages of one of a stream's histories.
+func (a *archive) take(from *stream, h *history, pages int) {
 	if a.safe == never { // The relay is letting the room go.
 		return
 	}
-	for _, page := range pages {
-		for p := range (trunk.Run{Records: page.records}).Packets() {
-			a.add(page.written, from.speaker, from.id, from.local, &p)
+	for {
+		records, next := h.after(h.passed)
+		i, _ := h.locate(next)
+		if records == nil || i >= pages {
+			return
 		}
+		for p := range (trunk.Run{Records: records}).Packets() {
+			a.add(h.pages[i].written, from.speaker, from.id, from.local, &p)
+		}
+		h.passed = next
 	}
 }
 
 // hear takes a mixer's word, unless a later one has spoken.
-func (a *archive) hear(epoch uint64, safe clock.Time) {
+func (a *archive) hear(epoch uint64, mixed, safe clock.Time) {
 	if epoch >= a.epoch {
-		a.epoch, a.safe = epoch, safe
+		a.epoch, a.mixed, a.safe = epoch, mixed, safe
 	}
+}
+
+// run returns one for the track's records.
+func (t *archivedTrack) run() trunk.Run {
+	return trunk.Run{Speaker: t.speaker, Stream: t.source.Stream, Replay: true, Spare: !t.local}
 }
 
 // neededFrom returns the time from which packets are needed for all that was captured since t to decode,
@@ -123,7 +140,9 @@ func (a *archive) tidy(now clock.Time, budget *archiveBudget) {
 		t.forget(keep)
 		pages += int64(len(t.pages))
 	}
-	for share := budget.bytes / pageSize / max(1, budget.rooms.Load()); pages > share && a.evict(now.Add(-longestHistory)); {
+	share := budget.bytes / pageSize / max(1, budget.rooms.Load())
+	a.saving = a.overdue && (a.saving || now.Sub(a.mixed) > saveAfter || pages > share/2)
+	for pages > share && a.evict(now.Add(-longestHistory)) {
 		pages--
 	}
 	a.tracks = slices.DeleteFunc(a.tracks, func(t *archivedTrack) bool {
@@ -155,14 +174,32 @@ func (a *archive) evict(before clock.Time) bool {
 		}
 	}
 	if first != nil {
+		a.whole = max(a.whole, first.pages[0].newest+1)
 		first.drop(1)
 	}
 	return first != nil
 }
 
+// keyArchive wants a keyframe of each layer that is to be archived and has none in its history. A browser
+// sends one only on request, and a mixer that is new to the room could decode nothing that comes before it.
+func (s *stage) keyArchive() {
+	for i := range s.seats {
+		if st := s.seats[i].video; st != nil && st.local {
+			for _, l := range st.layers {
+				l.demand.wanted = l.demand.wanted || len(l.keyframes) == 0 && l.running() && st.archives(l)
+			}
+		}
+	}
+}
+
 // firstSince returns the capture time of the room's first packet from a time on, or now if it has none.
 func (s *stage) firstSince(now, since clock.Time) clock.Time {
 	first := now
+	if disk, lead := s.core.archives.disk, s.core.lead; disk != nil {
+		if saved, _, ok := disk.Span(s.assignment.room, since.Add(lead)); ok {
+			first = min(first, saved.Add(-lead))
+		}
+	}
 	see := func(h *history) {
 		if records, _ := h.after(h.seek(since)); records != nil {
 			first = min(first, firstCapture(records))
@@ -190,7 +227,7 @@ func (s *subscription) exportArchive(to *subscriber) {
 		if !begun {
 			at = t.seek(t.neededFrom(s.since))
 		}
-		s.send(to, trunk.Run{Speaker: t.speaker, Stream: t.source.Stream, Replay: true, Spare: !t.local}, &t.history, &at)
+		s.send(to, t.run(), &t.history, &at)
 		sent[t] = at
 	}
 	s.archived = sent

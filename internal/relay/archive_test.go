@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -183,14 +182,14 @@ func TestAFullArchiveGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
 }
 
 func TestAnArchiveOutlastsAnyTimeWithoutAMixer(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only in the memory of the room's relays")
 	c, guests := withArchives(t, 1<<20)
+	c.relays[primary].openDisk(t.TempDir())
 	since := c.now
 	c.run(time.Minute)
 	mixer := c.relays[primary].mixer(1, since)
 	mixer.catchUp()
 	if missed := mixer.missed(guests[0], false, since, c.now.Add(-500*ms)); missed > 0 {
-		bug.Errorf("the replay lacks %d audio frames", missed)
+		t.Errorf("the replay lacks %d audio frames", missed)
 	}
 }
 
@@ -281,5 +280,21 @@ func TestAnArchiveKeepsTheChainsOfTheMixersLayers(t *testing.T) {
 		if last < until {
 			t.Errorf("layer %s can be decoded for only %v", e.rid, last.Sub(since))
 		}
+	}
+}
+
+func TestAnArchiveGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
+	c, guests := withArchives(t, 1<<30)
+	g := guests[1]
+	g.keyEvery = 0
+	mixer := c.relays[primary].mixer(1, c.now)
+	for range 20 {
+		mixer.progress(c.now, c.now.Add(-time.Second))
+		c.run(time.Second)
+	}
+	g.keyRequests = nil
+	died := c.now
+	if c.run(20 * time.Second); len(g.keyRequests) != 1 || g.keyRequests[0].Sub(died) > replayTime {
+		t.Errorf("after the mixer's death at %v, keyframes were requested at %v", died, g.keyRequests)
 	}
 }

@@ -78,6 +78,9 @@ func (c *cell) run(d time.Duration) {
 			if !r.dead && c.now.Sub(epoch)%r.stepEvery == 0 {
 				r.served = 0
 				r.core.step(c.now)
+				if disk := r.core.archives.disk; disk != nil && !r.diskHangs {
+					disk.Work()
+				}
 			}
 		}
 	}
@@ -113,6 +116,7 @@ type testRelay struct {
 	writes, trips int
 	ends          map[netip.AddrPort]*end
 	dead          bool
+	diskHangs     bool
 	// punctual is for how many rooms in each step the loop is not yet late, or negative for all. served counts them.
 	punctual, served int
 	spy              func(*end, []byte) // sees what arrives

@@ -96,7 +96,7 @@ func (c *core) nextStream(since uint64) trunk.Stream {
 func (c *core) carry(now clock.Time, ch assignment) {
 	s := c.stagesByRoom[ch.room]
 	if s == nil {
-		s = &stage{core: c, talkers: bwe.NewTalkers(), archive: archive{spare: &c.spare, safe: now}}
+		s = &stage{core: c, talkers: bwe.NewTalkers(), archive: archive{spare: &c.spare, mixed: now, safe: now, whole: now}}
 		i := sort.Search(len(c.stages), func(i int) bool { return c.stages[i].assignment.opened > ch.opened })
 		c.stages, c.stagesByRoom[ch.room] = slices.Insert(c.stages, i, s), s
 	}

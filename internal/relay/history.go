@@ -29,6 +29,8 @@ type history struct {
 	dropped int64 // how many pages came before those
 	// unbounded is for a history whose owner bounds it, in place of maxPages.
 	unbounded bool
+	// passed is how far the records have been copied on: a stream's to the archive, and the archive's to the disk.
+	passed position
 }
 
 type page struct {
@@ -122,17 +124,17 @@ func firstCapture(records []byte) clock.Time {
 	return p.Capture
 }
 
-// before returns the pages in which nothing has arrived since t.
-func (h *history) before(t clock.Time) []page {
+// before counts the pages in which nothing has arrived since t.
+func (h *history) before(t clock.Time) int {
 	n := 0
 	for n < len(h.pages) && h.pages[n].written < t {
 		n++
 	}
-	return h.pages[:n]
+	return n
 }
 
 // forget drops those pages.
-func (h *history) forget(t clock.Time) { h.drop(len(h.before(t))) }
+func (h *history) forget(t clock.Time) { h.drop(h.before(t)) }
 
 func (h *history) drop(n int) {
 	for _, page := range h.pages[:min(n, maxSparePages-len(*h.spare))] {

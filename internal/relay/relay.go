@@ -4,7 +4,7 @@
 // It guarantees that only seated, unmuted speakers are passed on; that each of a
 // listener's slots is numbered without a break, and names whoever is behind it; that every
 // packet bears its capture time on the room clock; and that whatever no mixer has
-// called safe can be had again, as far as memory allows. It waits for no other node: with the
+// called safe can be had again, as far as memory and the disk allow. It waits for no other node: with the
 // ledger gone it carries on with the seats that it last saw there, or was sent by control.
 //
 // A loop for each core owns a UDP port and some rooms, and drives a core, which
@@ -23,6 +23,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -37,6 +38,7 @@ import (
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/relay/archivedir"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -141,6 +143,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
 	r.offers, r.archives.bytes = map[seated]tokenBucket{}, machine.Memory()/archiveDivisor
+	r.archives.disk = archivedir.Open(filepath.Join(n.Dir, archivedir.Folder), n.Clock.Now())
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -157,6 +160,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	for _, l := range r.loops {
 		loops.Go(func() { l.run(ctx) })
 	}
+	r.shelveSaved()
+	loops.Go(func() { r.archives.disk.Run(ctx) })
 	if err := r.listenTCP(&loops); err != nil {
 		return err
 	}
@@ -170,6 +175,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	loops.Go(r.releaseArchives)
+	loops.Go(r.eraseSaved)
 	return r.followLedger()
 }
 
@@ -242,13 +248,13 @@ func (r *relay) followLedger() error {
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()
-			case left == 0:
+			case left == 0 && r.archives.disk.Empty():
 				return nil
 			case time.Since(draining) > drainNotice && r.report().Shelters != nil:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
 					"have them connect again, or stop the relay and take them off the air", "rooms", left)
-			case time.Since(draining) > drainNotice && len(r.shelvedRooms()) == left:
+			case time.Since(draining) > drainNotice && len(r.roomsThat((*posting).isShelved)) == left:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
 					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)
@@ -330,39 +336,6 @@ func (r *relay) sweep() int {
 	}
 	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
-}
-
-// shelvedRooms returns the rooms of which we keep only the archive.
-func (r *relay) shelvedRooms() (ids []room.ID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for id, p := range r.rooms {
-		if p.shelved {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
-// releaseEvery is how often the heads of shelved rooms are read.
-const releaseEvery = time.Second
-
-// releaseArchives drops each shelved room once its feed has ended or gone, or is committed past our last packet.
-// No mixer need tell us, as one that keeps up asks only the relays that hold a post.
-func (r *relay) releaseArchives() {
-	for clock.Sleep(r.ctx, releaseEvery) {
-		ids := r.shelvedRooms()
-		heads, _ := ledger.Heads(r.ctx, r.node.Ledger, ids) // Without the ledger we keep them all.
-		r.mu.Lock()
-		for i, head := range heads {
-			p, over := r.rooms[ids[i]], head.Ended || head.Rev == 0
-			if p != nil && p.shelved && (over || head.Next > 0 && head.CapturedAt(head.Next) > p.expires.Add(tidyEvery)) {
-				p.loop.post(func(clock.Time) { p.loop.core.drop(ids[i]) })
-				delete(r.rooms, ids[i])
-			}
-		}
-		r.mu.Unlock()
-	}
 }
 
 // home returns the loop that has a room. Any loop can say that it has not.

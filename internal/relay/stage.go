@@ -58,6 +58,7 @@ type stage struct {
 	ticked   clock.Time
 	tidied   clock.Time
 	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
+	unsaved  bool // the disk is due more of the archive
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
@@ -232,6 +233,9 @@ func (s *stage) tick(now clock.Time) {
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
 	}
+	if s.unsaved && s.withheld == 0 {
+		s.unsaved = s.save()
+	}
 	s.stock = false
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
@@ -284,7 +288,11 @@ func (s *stage) tidy(now clock.Time) {
 	elapsed := now.Sub(s.tidied)
 	s.tidied = now
 	s.notePresence(now)
-	s.archive.tidy(now, s.core.archives)
+	wasOverdue := s.archive.overdue
+	if s.archive.tidy(now, s.core.archives); s.archive.overdue && !wasOverdue {
+		s.keyArchive()
+	}
+	s.unsaved = s.archive.saving
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })

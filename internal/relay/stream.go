@@ -167,14 +167,33 @@ func (s *stream) tidy(now clock.Time) (holds bool) {
 // forget drops the pages in which nothing has arrived since t from the history of a layer, or the stream's own
 // if that is nil. They go to the archive if a mixer may still need them.
 func (s *stream) forget(l *layer, t clock.Time) {
-	h, needed := &s.history, s.ended || s.archive.overdue
-	if l != nil && l.simulcast() {
-		h, needed = l.history, needed && (l.stopped || s.layersFor(s.archive.wants[s.seat]).Has(l.id))
-	}
-	if needed {
-		s.archive.take(s, h.before(t))
+	h := s.historyOf(l)
+	if (s.ended || s.archive.overdue) && s.archives(l) {
+		s.archive.take(s, h, h.before(t))
 	}
 	h.forget(t)
+}
+
+func (s *stream) historyOf(l *layer) *history {
+	if l == nil {
+		return &s.history
+	}
+	return l.history
+}
+
+// archives reports whether a mixer may need a layer, or the stream's own history if that is nil.
+func (s *stream) archives(l *layer) bool {
+	return l == nil || !l.simulcast() || l.stopped || s.layersFor(s.archive.wants[s.seat]).Has(l.id)
+}
+
+// archiveAll has the archive take a copy of all that a mixer may need, up to the newest packet.
+func (s *stream) archiveAll() {
+	s.archive.take(s, &s.history, len(s.history.pages))
+	for _, l := range s.layers {
+		if s.archives(l) {
+			s.archive.take(s, l.history, len(l.history.pages))
+		}
+	}
 }
 
 func (s *stream) end() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/archivedir"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -53,6 +54,7 @@ type subscriber struct {
 	prompt  []*subscription // of the scope Peer, which are served at every step
 	batched []*subscription // all others
 	relay   bool
+	reads   int // from the disk, for its replays
 }
 
 // A subscription is a cursor in each of a room's streams, so a replay and the
@@ -72,6 +74,7 @@ type subscription struct {
 	epoch          uint64
 	until, reached clock.Time
 	archived       map[*archivedTrack]position
+	fromDisk       *archivedir.Replay
 }
 
 func newSubscriber(p pipe) *subscriber {
@@ -107,7 +110,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case r.Verb == trunk.Choose:
 		sub.want(r.Wants)
 	case r.Verb == trunk.Progress:
-		sub.stage.archive.hear(sub.epoch, r.Safe.Add(-c.lead))
+		sub.stage.archive.hear(sub.epoch, r.Since.Add(-c.lead), r.Safe.Add(-c.lead))
 		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
 		sub.requestKeyframe(now, r.Source)
@@ -140,6 +143,9 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		return
 	}
 	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since, epoch: r.Epoch, until: never}
+	if disk := stage.core.archives.disk; disk != nil && sub.epoch != 0 {
+		sub.fromDisk = disk.Replay(r.Room)
+	}
 	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > replayTime {
 		sub.until = 0
 		sub.advance(now, r.Since, s)
@@ -179,7 +185,9 @@ func (s *subscriber) end(sub *subscription) {
 	if sub == nil {
 		return
 	}
-	sub.ended = true
+	if sub.ended = true; sub.fromDisk != nil && sub.fromDisk.Reading() {
+		s.reads--
+	}
 	sub.stage.subscriptions = slices.DeleteFunc(sub.stage.subscriptions, func(other *subscription) bool { return other == sub })
 	delete(s.byID, sub.id)
 }
@@ -245,7 +253,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 				left = 0
 			}
 		}
-		if left <= 0 {
+		if left <= 0 || !sub.restore(s) {
 			return false
 		}
 		if sub.epoch != 0 {
@@ -256,7 +264,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, UpTo: sub.until.Add(c.lead)})
 			return false
 		}
-		sub.archived = nil
+		sub.archived, sub.fromDisk = nil, nil
 		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Loop: c.index})
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {

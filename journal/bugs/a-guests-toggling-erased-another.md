@@ -8,7 +8,7 @@
 
 **Fix.** Control reads the room's head with each change, and forgets the exits that the saved feed has passed. If 20 others remain, the oldest of the speaker who has the most goes. So one who toggles loses only their own earlier spells.
 
-**What is left.** That speaker does lose them, and so does the first of over 20 who have one exit each. It is part of [a known issue](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays).
+**What is left.** That speaker does lose them, and so does the first of over 20 who have one exit each. It is part of [a known issue](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-on-the-rooms-relays).
 The other way to bound the exits is to refuse joins and unmutes, which would let a time with no mixer keep speakers from each other.
 
 **Cost.** The head is decoded for each round of a room's changes. Speed was not measured.

@@ -22,7 +22,7 @@
 2. A mixer's subscription resumes from its last report of progress.
 3. It waits for a silent standby too. While it hears neither relay, it waits for as long as control hears one, [also one that drains](a-draining-relay-is-not-waited-for.md).
 
-**What is left.** [The archive is in memory](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-in-the-memory-of-the-rooms-relays), and the wait for a silent relay is bounded while another answers.
+**What is left.** The archive has since been [put on disk](an-archive-died-with-its-relay.md). The wait for a silent relay is bounded while another answers.
 A mixer that is under 7 s behind asks only the relays that hold a post.
 
 **Cost.** A relay keeps a room that has moved for a second or two longer, and reads its head. So a drain takes that much longer, and does not end while the mixers or the stores are out. A mixer that starts far behind, beside a dead relay, waits 4 s for it. A feed that is far behind holds for as long as its mixer is cut off from both relays.
