@@ -36,9 +36,6 @@ const (
 const mostAhead = 6
 
 const (
-	// A player that starts on a feed that is pausedAt behind the present plays nearly 4 s from
-	// live. At stalledAt, those who were already watching have emptied their buffers.
-	pausedAt, stalledAt = 1700 * time.Millisecond, 2600 * time.Millisecond
 	// refusalDelay slows the 503s of an edge that has long been without the ledger. By then the
 	// viewers who had a better edge to turn to have left, and the rest retry as fast as they are
 	// refused. It is less than a silent edge costs a player.
@@ -182,14 +179,14 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	case file == replayName:
 		return playlist(v.replay(), never), nil
 	}
-	v = s.awaitResume(ctx, id, v)
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
 	// One that is late has used up that allowance.
 	var enough <-chan time.Time
 	if left := stockTime - s.heads.now().Sub(asked); left > 0 {
 		enough = time.After(left)
 	}
-	return playlist(v.live(), never), s.stock(v, enough)
+	err = s.stock(v, enough)
+	return playlist(withStart(v.live(), s.behind(v)), never), err
 }
 
 // initialization answers once the parts that a new viewer asks for next are in hand too. It would
@@ -267,23 +264,6 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 		}
 	}
 	return playlist(v.live(), briefly), nil
-}
-
-// awaitResume holds a new viewer's first playlist while the feed is in a pause that those who
-// are watching do not notice yet. Starting in it would leave the viewer over 4 s behind.
-// A longer pause is not waited for: players catch up or jump by themselves.
-func (s *hls) awaitResume(ctx context.Context, id room.ID, v *view) *view {
-	until := v.End().Add(stalledAt)
-	for s.behind(v) > pausedAt && s.heads.now() < until {
-		wait, cancel := context.WithTimeout(ctx, until.Sub(s.heads.now()))
-		next, err := s.block(wait, id, v.Next)
-		cancel()
-		if err != nil {
-			break
-		}
-		v = next
-	}
-	return v
 }
 
 // behind returns how long ago the last part of a live feed ended.

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
 )
@@ -103,28 +103,46 @@ func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
 }
 
 func TestAPauseBesideADeadEdgeDelaysNoFirstPicture(t *testing.T) {
-	bug := knownbug.Expect(t, "Beside a dead edge, a pause delays a first picture")
 	onOneThread(t)
 	for pause := 1700 * time.Millisecond; pause <= 2*time.Second; pause += 50 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			for _, v := range o.pausing(pause, 10*time.Millisecond, 1) {
-				bug.Errorf("in a pause of %v, a first picture took %v", pause, v.FirstPicture-v.Stay.From)
+				t.Errorf("in a pause of %v, a first picture took %v", pause, v.FirstPicture-v.Stay.From)
 			}
 		})
 	}
 }
 
 func TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind(t *testing.T) {
-	bug := knownbug.Expect(t, "A pause of over 2 s leaves a new viewer behind")
 	onOneThread(t)
 	for pause := 2100 * time.Millisecond; pause <= 2600*time.Millisecond; pause += 100 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			unharmed := func(v record.Viewer) bool { return v.Stay.From <= time.Second || len(v.Excursions) == 0 }
 			if behind := slices.DeleteFunc(o.pausing(pause, 30*time.Millisecond, 0), unharmed); len(behind) > 0 {
-				bug.Errorf("%d viewers who came in a pause of %v played over 4 s behind", len(behind), pause)
+				t.Errorf("%d viewers who came in a pause of %v played over 4 s behind", len(behind), pause)
 			}
 		})
 	}
+}
+
+func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		get := o.edge()
+		o.mix(8)
+		for _, tt := range []struct {
+			behind time.Duration
+			offset string
+		}{{1600, ""}, {1800, "-1.6"}, {2500, "-0.9"}, {3400, "-0.5"}, {3600, ""}} {
+			time.Sleep(time.Until(o.head.End().Add(tt.behind * time.Millisecond).UTC()))
+			_, rest, _ := strings.Cut(get("r/index.m3u8").Body.String(), "#EXT-X-START:TIME-OFFSET=")
+			if offset, _, _ := strings.Cut(rest, ","); offset != tt.offset {
+				t.Errorf("%d ms behind, the offset is %q; want %q", tt.behind, offset, tt.offset)
+			}
+			if reload := get("r/index.m3u8?_HLS_msn=3&_HLS_part=0"); reload.Code != http.StatusOK || strings.Contains(reload.Body.String(), "START") {
+				t.Errorf("a reload, which caches keep, got %d: %s", reload.Code, reload.Body)
+			}
+		}
+	})
 }
 
 // Nobody tells the edges why the feed stands still.

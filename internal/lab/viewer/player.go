@@ -29,6 +29,7 @@ type player struct {
 	now     record.Time
 	from    record.Time   // the capture time at which it was last placed
 	placed  record.Time   // and when
+	pinned  bool          // by EXT-X-START, so that its starting point does not move
 	shown   record.Time   // the capture time on the screen
 	buffer  []record.Span // downloaded and not yet played, in capture time
 	fresh   bool          // the first in the buffer has not been begun
@@ -49,11 +50,11 @@ const (
 func (p *player) showing() bool { return p.story.FirstPicture != record.Never }
 
 // place makes the player begin, or begin again, at the given capture time. It never goes back.
-func (p *player) place(at record.Time) {
+func (p *player) place(at record.Time, pinned bool) {
 	if p.showing() {
 		at = max(at, p.shown)
 	}
-	p.state, p.from, p.placed, p.buffer, p.seeking = filling, at, p.now, p.buffer[:0], true
+	p.state, p.from, p.placed, p.pinned, p.buffer, p.seeking = filling, at, p.now, pinned, p.buffer[:0], true
 }
 
 // add gives the player a piece that has just been downloaded, and says how much more is listed.
@@ -68,7 +69,10 @@ func (p *player) add(captured record.Span, listed time.Duration) {
 	if p.buffer = append(p.buffer, captured); p.state == playing {
 		return
 	}
-	from := p.from + min(p.now-p.placed, p.holdBack-p.partTarget)
+	from := p.from
+	if !p.pinned {
+		from += min(p.now-p.placed, p.holdBack-p.partTarget)
+	}
 	rest := record.Spans(p.buffer).And(record.Spans{{From: from, To: record.Never}})
 	if len(rest) > 0 && (rest.Length() >= p.partTarget || listed == 0) {
 		if p.state, p.buffer = playing, rest; !p.showing() {

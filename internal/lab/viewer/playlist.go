@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -15,6 +16,8 @@ import (
 // A listing is a playlist as a player needs it. It never changes, so all viewers that got the same bytes share one.
 type listing struct {
 	holdBack, partTarget time.Duration
+	// startBack is how far before the end EXT-X-START has a player start, or 0.
+	startBack time.Duration
 
 	init     string  // the path of the initialization section
 	pieces   []piece // the feed in order: parts where they are listed, and whole segments elsewhere
@@ -49,6 +52,9 @@ func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, err
 	l := &listing{init: resolve(base, m.Map.URI), ended: m.Endlist}
 	if m.ServerControl != nil && m.ServerControl.PartHoldBack != nil && m.PartInf != nil {
 		l.holdBack, l.partTarget = *m.ServerControl.PartHoldBack, m.PartInf.PartTarget
+	}
+	if m.Start != nil {
+		l.startBack = max(0, -m.Start.TimeOffset)
 	}
 	var at record.Time
 	for i, s := range m.Segments {
@@ -117,9 +123,9 @@ func (l *listing) from(part record.File) []piece {
 // running reports whether the listing spans its hold-back.
 func (l *listing) running() bool { return l.holdBack > 0 && length(l.pieces) >= l.holdBack }
 
-// start returns the capture time that lies the hold-back behind the end, and the part from which to decode for it.
+// start returns the capture time at which a player starts, and the part from which to decode for it.
 func (l *listing) start() (record.Time, record.File) {
-	i, rest := len(l.pieces)-1, l.holdBack
+	i, rest := len(l.pieces)-1, cmp.Or(l.startBack, l.holdBack)
 	for ; i > 0 && l.pieces[i].captured.Length() < rest; i-- {
 		rest -= l.pieces[i].captured.Length()
 	}

@@ -106,13 +106,13 @@ func (v *viewer) planAhead() {
 // catchUp brings the player to the present. It must be called before the player is told of anything new.
 func (v *viewer) catchUp() { v.player.advance(v.audience.Clock.Now()) }
 
-// join places the player the hold-back behind the playlist's end. A feed that has stood still for long has no live
+// join places the player where the playlist has it start. A feed that has stood still for long has no live
 // end to join, so the viewer then only follows the playlist. The probe downloads everything regardless.
 func (v *viewer) join() {
 	want := v.list.next
 	if v.list.running() {
 		if at, from := v.list.start(); v.player.now-at <= record.MaxBehind+maxHold {
-			v.player.place(at)
+			v.player.place(at, v.list.startBack > 0)
 			want = from
 		}
 	}
