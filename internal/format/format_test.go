@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 // packages are those under internal/ that say what nodes store, or send to each other.
 var packages = []string{
 	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish", "mixer/spool",
-	"node", "presence", "relay/archivedir", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "token", "trunk",
+	"node", "presence", "relay/archivedir", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
 }
 
 var (

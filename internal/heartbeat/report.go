@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // A Report is what a heartbeat says about its sender. Each role fills in what applies to it.
@@ -41,6 +42,8 @@ type Report struct {
 	// share their room with a stock client, which makes the room dearer to forward.
 	Listeners      int `json:"listeners,omitempty"`
 	StockListeners int `json:"stock_listeners,omitempty"`
+	// Excess is what the rooms of a relay or a mixer have lately cost beyond their prices.
+	Excess tariff.Cost `json:"excess,omitzero"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its

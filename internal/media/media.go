@@ -9,6 +9,7 @@ package media
 import (
 	"errors"
 	"image"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -89,6 +90,12 @@ type Encoder interface {
 	// Encode appends a part to dst as one fMP4 fragment, whose timestamps follow
 	// from its number. The caller gives parts in order with none left out.
 	Encode(dst []byte, c *Composition) []byte
+}
+
+// A Timed is an Encoder whose work, decoding included, is done by a process of its own.
+type Timed interface {
+	// Took returns the CPU time of the last part.
+	Took() time.Duration
 }
 
 // A Picture is a decoded frame, which only its engine can look into. It never changes.

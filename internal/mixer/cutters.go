@@ -29,6 +29,7 @@ type receipt struct {
 	lag    time.Duration
 	report align.Report
 	late   []room.Speaker
+	took   time.Duration // see Draft.took
 }
 
 // cutters carry out orders, on as many cores as those are worth. Nobody waits for

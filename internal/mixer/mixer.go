@@ -29,6 +29,7 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -107,6 +108,8 @@ type post struct {
 	punctual       time.Time  // when it was last on time
 	urgency        Urgency
 	pace           pace
+	usage          tariff.Meter
+	speakers       int // who are seated
 	late           []room.Speaker
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
@@ -287,7 +290,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	if p == nil {
 		p = m.take(id, placement)
 	}
-	p.placement = placement
+	p.placement, p.speakers = placement, state.Seats.Taken()
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }

@@ -84,6 +84,7 @@ func (m *mixer) cut(o order) {
 	finish := func() {
 		if r.cut {
 			m.publisher.Add(draft.Encode(publish.Buffer()))
+			r.took = draft.took()
 			m.metrics.count(draft.Part, r.lag, r.report)
 		}
 		m.receipts.add(r)
@@ -104,7 +105,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 		return Draft{}, receipt{post: p}
 	}
 	draft := p.room.Cut(now)
-	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late()}
+	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late(), 0}
 }
 
 func (m *mixer) hearReceipts() {
@@ -117,6 +118,7 @@ func (m *mixer) hearReceipts() {
 			continue
 		}
 		p.urgency.Cut(r.lag)
+		p.meter(&r, coreSpeed(m.node.RoomsPerCore))
 		p.late = r.late
 		for _, e := range r.report.Excesses {
 			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)

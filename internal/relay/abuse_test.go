@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -178,36 +178,69 @@ func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.D
 	return spent.Seconds() / length.Seconds()
 }
 
-// The work of a relay is mostly the packets that it sends.
-func TestAHostileRoomCostsAboutItsPrice(t *testing.T) {
-	bug := knownbug.Expect(t, "A hostile room can cost more than its price")
-	honest, hostile := forwardedInASecond(t, nil), forwardedInASecond(t, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
-	if hostile > 2*honest {
-		bug.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
+// The work of a relay is mostly the packets that it sends. Admission counts a room's price and its excess.
+func TestAHostileRoomCostsAboutWhatAdmissionCounts(t *testing.T) {
+	const settled = 12 * time.Second
+	honest, none := forwardedInASecond(t, settled, nil)
+	hostile, excess := forwardedInASecond(t, settled, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
+	price := tariff.Of(&room.Placement{}).Relay(3)
+	if counted := float64(price.CPU+excess.CPU) / float64(price.CPU); float64(hostile) > 2*counted*float64(honest) {
+		t.Errorf("a hostile room sends %d packets a second, and an honest one %d, but it counts as %.1f rooms", hostile, honest, counted)
+	}
+	if none != (tariff.Cost{}) {
+		t.Errorf("an honest room has an excess of %+v", none)
+	}
+}
+
+func TestADearRoomLosesItsVideoFirst(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	r := c.relays[primary]
+	r.core.carry(c.now, assignment{room: "newer", opened: 1, primary: true})
+	flood(c, guests, 4*time.Second, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
+	r.punctual, r.served = 1, 0
+	r.core.step(c.now.Add(idleTick))
+	if dear, newer := r.core.stages[0], r.core.stages[1]; dear.withheld == 0 || newer.withheld != 0 {
+		t.Errorf("video was withheld from the dear room: %v, and from the newer: %v", dear.withheld != 0, newer.withheld != 0)
+	}
+}
+
+func TestARoomOnLossyLinksHasNoExcess(t *testing.T) {
+	c, guests := start(t, lossy, lossy, lossy, wire{delay: 80 * ms, jitter: 60 * ms, loss: 0.15})
+	for i, g := range guests {
+		g.protected, g.silent = true, i > 1
+	}
+	for range 15 {
+		if c.run(time.Second); c.relays[primary].core.excess() != (tariff.Cost{}) {
+			t.Fatalf("it has one of %+v", c.relays[primary].core.excess())
+		}
 	}
 }
 
 func TestAFloodOfAudioIsNotPassedOn(t *testing.T) {
-	honest, hostile := forwardedInASecond(t, nil), forwardedInASecond(t, func(g *guest) { g.sendFrame(rtc.Audio, nalDelta, 40) })
+	honest, _ := forwardedInASecond(t, 3*time.Second, nil)
+	hostile, _ := forwardedInASecond(t, 3*time.Second, func(g *guest) { g.sendFrame(rtc.Audio, nalDelta, 40) })
 	if hostile > 2*honest {
 		t.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
 	}
 }
 
-// forwardedInASecond returns how many packets a room of three takes, if each speaker also sends something every 3 ms.
-func forwardedInASecond(t *testing.T, also func(*guest)) uint64 {
+// forwardedInASecond returns how many packets a room of three takes after some time, and its excess, if each speaker also sends something every 3 ms.
+func forwardedInASecond(t *testing.T, after time.Duration, also func(*guest)) (uint64, tariff.Cost) {
 	c, guests := start(t, clean, clean, clean)
-	counts := &c.relays[primary].core.counts
-	for range 4 {
-		counts[countForwarded] = 0
-		for range time.Second / (3 * ms) {
-			for _, g := range guests {
-				if also != nil {
-					also(g)
-				}
+	core := c.relays[primary].core
+	flood(c, guests, after, also)
+	core.counts[countForwarded] = 0
+	flood(c, guests, time.Second, also)
+	return core.counts[countForwarded], core.excess()
+}
+
+func flood(c *cell, guests []*guest, d time.Duration, also func(*guest)) {
+	for range d / time.Second * (time.Second / (3 * ms)) {
+		for _, g := range guests {
+			if also != nil {
+				also(g)
 			}
-			c.run(3 * ms)
 		}
+		c.run(3 * ms)
 	}
-	return counts[countForwarded]
 }

@@ -178,6 +178,8 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	if !c.admitMedia(now, kind, p.Header, len(d.Data)) {
 		return countFlood
 	}
+	c.stage.usage.received(len(d.Data))
+	c.stage.usage.bytes += trunkCopies * len(d.Data)
 	c.arrivals.Record(now, p, c.formats.TransportCC)
 	if !ok {
 		c.offend(unknownType)
@@ -273,6 +275,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 	if !c.admitFeedback(now) {
 		return countFlood
 	}
+	c.stage.usage.received(len(d.Data))
 	// A sender report and a receiver report that names one of ours bound the sender's clock
 	// only together, so they are gathered first.
 	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0
@@ -282,6 +285,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 			if !c.admitFeedback(now) {
 				return countFlood
 			}
+			c.stage.usage.cpu += messagesTime
 		}
 		switch m.Type {
 		case rtc.SenderReport:

@@ -52,14 +52,15 @@ type core struct {
 	payloadTypes rtc.PayloadTypes
 	archives     *archiveBudget
 
-	stages       []*stage // oldest first, which is the order in which they are served
+	stages       []*stage // oldest first, which is the order in which all but the dear ones are served
 	stagesByRoom map[room.ID]*stage
 	byUfrag      map[string]*conn
 	byAddr       map[netip.AddrPort]*conn
 	pending      int
 	handshakes   handshakeQueue
 	subscribers  []*subscriber
-	asking       []*conn // listeners who wait for resends
+	dear         []*stage // the rooms that a step has put off
+	asking       []*conn  // listeners who wait for resends
 
 	lastStream  trunk.Stream
 	requestPace tokenBucket
@@ -265,6 +266,7 @@ func (c *core) receiveCheck(now clock.Time, d rtc.Datagram) count {
 	if !conn.setupLimit.take(now, setupCost, connBurst) {
 		return countFlood
 	}
+	conn.stage.usage.received(len(d.Data))
 	conn.checked = append(slices.DeleteFunc(conn.checked, func(a netip.AddrPort) bool { return a == d.Addr }), d.Addr)
 	if len(conn.checked) > maxAddresses {
 		i := slices.IndexFunc(conn.checked, func(a netip.AddrPort) bool { return a != conn.addr && a != conn.source })
@@ -313,15 +315,16 @@ func (c *core) step(now clock.Time) {
 	c.asking = slices.Delete(c.asking, 0, len(c.asking)) // a pointer left behind would keep a whole room
 	late := c.shedder.behind()
 	for _, s := range c.stages {
-		// A packet that seems lost may be among those still unread, and to NACK them all would double the backlog.
-		if now >= s.nextNACK && c.shedder.backlog == 0 {
-			s.sendNACKs(now)
-		}
-		if now >= s.due || s.withheld != 0 && !late {
-			late = late || c.driver.late()
-			s.serve(now, late)
+		if s.dear {
+			c.dear = append(c.dear, s)
+		} else {
+			late = s.step(now, late)
 		}
 	}
+	for _, s := range c.dear {
+		late = s.step(now, late)
+	}
+	c.dear = slices.Delete(c.dear, 0, len(c.dear))
 	if c.outbox.flush(); late {
 		c.shedder.lateAt = now
 	}

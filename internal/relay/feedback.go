@@ -106,7 +106,7 @@ func (c *conn) sendQueued(now clock.Time, feedback []byte) {
 		return
 	}
 	c.reports.anything = now
-	to := recipient{c.addr, c.cipher, now, c}
+	to := recipient{c.addr, c.cipher, now, &c.stage.usage, c}
 	c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, feedback))
 	if c.queueFEC(now); !core.outbox.empty() {
 		c.downlink.bandwidth.Charge(now, core.outbox.sendQueued(&to, nil))

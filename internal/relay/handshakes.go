@@ -41,6 +41,7 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 		return countFlood
 	}
 	c.addr = d.Addr
+	c.stage.usage.cpu += dtlsTime
 	switch {
 	case c.handshake != nil && !c.handshake.Feed(d.Data):
 		return countFlood

@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -61,6 +62,7 @@ type loop struct {
 	// For the heartbeat.
 	lateness latenessMeter
 	shelters atomic.Pointer[heartbeat.RoomSet] // see stage.shelters
+	excess   atomic.Pointer[tariff.Cost]
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
 
@@ -156,6 +158,8 @@ func (l *loop) report(now clock.Time) {
 		}
 	}
 	l.shelters.Store(&shelters)
+	excess := l.core.excess()
+	l.excess.Store(&excess)
 	all, stock := l.core.listeners()
 	l.listeners.Store(int64(all))
 	l.stockListeners.Store(int64(stock))

@@ -75,6 +75,7 @@ type recipient struct {
 	addr   netip.AddrPort
 	cipher *rtc.Cipher
 	now    clock.Time
+	usage  *usage
 	numberer
 }
 
@@ -128,11 +129,13 @@ func (o *outbox) sendQueued(to *recipient, feedback []byte) (unnumbered int) {
 		o.add(outgoing{payload: feedback, feedback: true})
 	}
 	o.unnumbered = 0
+	batches, bytes := len(o.datagrams), len(o.sealed)
 	for queued := range slices.Chunk(o.queued, sortWindow) {
 		for len(queued) > 0 {
 			queued = o.sealBatch(queued, to)
 		}
 	}
+	to.usage.sent(len(o.queued), len(o.datagrams)-batches, len(o.sealed)-bytes)
 	o.queued, o.composed = o.queued[:0], o.composed[:0]
 	if len(o.sealed) >= flushAt {
 		o.flush()

@@ -31,7 +31,7 @@ func sendQueued(t rapid.TB, sizes [][]int) (trains int) {
 			out.add(outgoing{header: rtc.Header{SSRC: uint32(ssrc), Seq: rtc.Seq(seq)}, payload: make([]byte, size), paddable: true})
 		}
 	}
-	out.sendQueued(&recipient{cipher: server}, nil)
+	out.sendQueued(&recipient{cipher: server, usage: new(usage)}, nil)
 	if out.flush(); !slices.EqualFunc(got, sizes, slices.Equal) {
 		t.Fatalf("sent %v, got %v", sizes, got)
 	}

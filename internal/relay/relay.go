@@ -186,6 +186,9 @@ func (r *relay) report() (report heartbeat.Report) {
 		if rooms := l.shelters.Load(); rooms != nil {
 			report.Shelters.Merge(*rooms)
 		}
+		if excess := l.excess.Load(); excess != nil {
+			report.Excess = report.Excess.Plus(*excess)
+		}
 		report.Listeners += int(l.listeners.Load())
 		report.StockListeners += int(l.stockListeners.Load())
 	}

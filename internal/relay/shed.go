@@ -9,7 +9,8 @@ import (
 
 // A loop that lacks CPU gives up work in a fixed order, and always keeps audio:
 //
-//  1. While it is late, it sends listeners no video. Rooms are served oldest first, so the newest lose theirs first.
+//  1. While it is late, it sends listeners no video. Rooms that cost much more than their price lose theirs first,
+//     and then the newest.
 //  2. If it falls further behind even so, the kernel drops the video of some speakers before the loop reads it. Their
 //     video is then missing from the feed too.
 //
@@ -60,6 +61,19 @@ func (s *shedder) behind() bool { return s.backlog > 0 || s.dropped() > 0 }
 
 // wasLate reports whether the loop was late so recently that feedback may still be about the packets that it sent then.
 func (s *shedder) wasLate(now clock.Time) bool { return now.Sub(s.lateAt) < rtc.Patience }
+
+// step does what is due in a room. It takes and returns whether the loop is late.
+func (s *stage) step(now clock.Time, late bool) bool {
+	// A packet that seems lost may be among those still unread, and to NACK them all would double the backlog.
+	if now >= s.nextNACK && s.core.shedder.backlog == 0 {
+		s.sendNACKs(now)
+	}
+	if now >= s.due || s.withheld != 0 && !late {
+		late = late || s.core.driver.late()
+		s.serve(now, late)
+	}
+	return late
+}
 
 // serve ticks a room that is due, without video if the loop is late. A room whose video was withheld
 // is ticked as soon as there is time, due or not.

@@ -57,6 +57,7 @@ type stage struct {
 	nackAt   [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
+	dear     bool // it takes much more CPU than its price, so it is served after the rooms that do not
 	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
 	unsaved  bool // the disk is due more of the archive
 
@@ -71,6 +72,7 @@ type stage struct {
 	archive       archive
 	presence      roomPresence
 	talkers       bwe.Talkers
+	usage         usage
 	gallery       bool // see galleryCeiling
 
 	link       link
@@ -287,6 +289,7 @@ func (s *stage) sendNACKs(now clock.Time) {
 func (s *stage) tidy(now clock.Time) {
 	elapsed := now.Sub(s.tidied)
 	s.tidied = now
+	s.readUsage(elapsed)
 	s.notePresence(now)
 	wasOverdue := s.archive.overdue
 	if s.archive.tidy(now, s.core.archives); s.archive.overdue && !wasOverdue {

@@ -81,6 +81,14 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w.Node("relay-0").Report.Listeners, w.Node("relay-0").Report.StockListeners = 60, 60
 			w.Node("relay-1").Report.Listeners = 60
 		}, sixesPerCore / 1.2},
+		{"rooms that cost a relay more than their price", Config{}, 2, func(w *World) {
+			w.Node("relay-1").Report.Excess.CPU = 305_000 // half of what a core may be booked for
+		}, sixesPerCore / 2},
+		{"rooms that cost a mixer more than their price", Config{}, 2, func(w *World) { w.Node("mixer-0").Report.Excess.CPU = 1_800_000 }, 0},
+		{"rooms that send more than their price", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1")
+			w.Node("relay-0").Report.Excess.Bytes = 60e6
+		}, 40e6 / (42 * 43e3)},
 		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 61},
 		{"the best benchmark on a machine", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")

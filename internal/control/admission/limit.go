@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 const (
@@ -164,12 +165,21 @@ func (c *Controller) surcharged(u usage) usage {
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] += int64(stockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(tariff.StockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
 	return u
 }
 
-// measured returns the usage that no room books, from the latest heartbeats: the viewers' and control's.
+// measured returns the usage that no room books, from the latest heartbeats: the viewers', control's, and that of rooms which cost more than their price.
 func (c *Controller) measured() (u usage) {
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
+		for _, n := range c.present(role) {
+			u[cpuOf[role]] += n.Report.Excess.CPU
+			u[bytesOf[role]] += n.Report.Excess.Bytes
+			if n.Report.Real {
+				u[realCPU] += n.Report.Excess.CPU
+			}
+		}
+	}
 	for _, n := range c.cell.Available(ledger.Edge) {
 		u[edgeCPU] += int64(1e6 * n.Report.Busy)
 		u[edgeBytes] += n.Report.Egress

@@ -35,7 +35,10 @@ type encoder struct {
 	// charged is the work that has been paid for in the current job, for each camera, in macroblocks.
 	charged map[uint64]int
 	audio   flacEncoder
+	took    time.Duration
 }
+
+func (e *encoder) Took() time.Duration { return e.took }
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	first := e.profile.FirstFrame(c.Part)
@@ -101,6 +104,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 	}
 	j.Terms = e.terms(cast)
 	frames, outcome, err := e.codec.run(j)
+	e.took = outcome.total
 	for id, tile := range cast {
 		surcharge(tile.Usage, e.charged[id], outcome.took[id])
 		switch {

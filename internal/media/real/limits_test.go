@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/hostile"
 	"kiteline.dev/kiteline/internal/media/real/job"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 func TestAFrameThatIsOverALimitNeverReachesTheCodec(t *testing.T) {
@@ -104,6 +106,15 @@ func TestNineOfTheLargestCamerasFitTheSandbox(t *testing.T) {
 	s.run(1)
 	if s.encoder.codec == nil || len(s.encoder.decoded) != room.MaxSeats || s.pictures[8].(*picture).camera.trouble.Load() != nil {
 		t.Fatal("the codec did not decode them all")
+	}
+}
+
+// Admission counts what a room costs, but cannot take back the rooms that it has let in.
+func TestACameraIsHeldToAboutItsPrice(t *testing.T) {
+	bug := knownbug.Expect(t, "Cameras that turn dear in a full cell use up the mixers' reserve")
+	price := time.Duration(tariff.Of(&room.Placement{Engine: room.Real}).Decode) * time.Microsecond
+	if allowed := time.Duration(share(1)*feed.PartsPerSegment) * nanosPerMB; allowed > 2*price {
+		bug.Errorf("a camera may take %v a second, and is priced at %v", allowed, price)
 	}
 }
 

@@ -43,6 +43,7 @@ func CPUTime() time.Duration { return time.Duration(spent.Load()) }
 // An outcome says what each camera cost in a job, and which gave trouble.
 type outcome struct {
 	took     map[uint64]time.Duration // CPU time, by the codec's own account
+	total    time.Duration            // that of the whole job
 	refused  map[uint64]bool
 	decoding map[uint64]bool // when the codec crashed or hung
 }
@@ -84,7 +85,8 @@ func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
 		return nil, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.stderr.line())
 	}
 	// Admission goes by this figure. It is held to what the codec's threads could have used in the time that passed.
-	spent.Add(int64(min(max(0, t.cpu-c.cpu), threads*time.Since(began))))
+	t.total = min(max(0, t.cpu-c.cpu), threads*time.Since(began))
+	spent.Add(int64(t.total))
 	c.cpu = t.cpu
 	return t.frames, t.outcome, nil
 }
@@ -100,7 +102,7 @@ type transcript struct {
 
 func newTranscript(j job.Job) *transcript {
 	t := &transcript{scenes: j.Scenes, repliesLeft: len(j.Scenes), bytesLeft: maxPartVideo}
-	t.outcome = outcome{map[uint64]time.Duration{}, map[uint64]bool{}, map[uint64]bool{}}
+	t.outcome = outcome{took: map[uint64]time.Duration{}, refused: map[uint64]bool{}, decoding: map[uint64]bool{}}
 	for _, scene := range j.Scenes {
 		for _, tile := range scene.Tiles {
 			t.repliesLeft += len(tile.Frames) + 1

@@ -90,6 +90,8 @@ type Report struct {
 	// Stuck are the layers whose frames cannot go on without a keyframe.
 	Stuck []trunk.Source
 
+	Packets     int // that have come
+	Bytes       int // of those
 	Decoded     int // frames of video
 	Late        int // of those, the ones that came after their part was composed
 	Undecodable int // frames and packets that the engine refused

@@ -47,7 +47,9 @@ func (a *Aligner) sortArena() {
 	for _, run := range a.arena.runs {
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine)
+		a.report.Bytes += len(run.Records)
 		for p := range run.Packets() {
+			a.report.Packets++
 			a.report.Overflowed += s.receive(from, &p, a.engine, a.composition.At)
 		}
 	}

@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
+)
+
+// A room's work is counted, and not timed. Time would also show a starved machine, and the short tick of an idle loop.
+// These are the CPU times on a typical core, fitted to the tariffs and to BenchmarkAbuse.
+const (
+	receiveTime     = 3 * time.Microsecond // a datagram, with its copies for the mixer and the standby
+	receiveByteTime = time.Nanosecond
+	dtlsTime        = 200 * time.Microsecond // a datagram of a handshake
+	messagesTime    = 7 * time.Microsecond   // messagesPerCost items of feedback
+	sendTime        = 800 * time.Nanosecond  // a packet
+	sendByteTime    = time.Nanosecond
+	// batchTime is for each GSO batch of a listener's tick beyond usualBatches, which are one of video and one of audio.
+	batchTime    = 5 * time.Microsecond
+	usualBatches = 2
+	// trunkCopies is how often a packet leaves on a trunk: to the mixer, and to the standby.
+	trunkCopies = 2
+)
+
+// A usage is what one room costs this relay. Datagrams that are dropped unread are no part of it, as any stranger can send those.
+type usage struct {
+	cpu    time.Duration // since the last reading
+	bytes  int           // sent, likewise
+	meter  tariff.Meter
+	excess tariff.Cost // at the last reading
+}
+
+func (u *usage) received(bytes int) {
+	u.cpu += receiveTime + time.Duration(bytes)*receiveByteTime
+}
+
+func (u *usage) sent(packets, batches, bytes int) {
+	u.cpu += time.Duration(packets)*sendTime + time.Duration(max(0, batches-usualBatches))*batchTime + time.Duration(bytes)*sendByteTime
+	u.bytes += bytes + packets*udpOverhead
+}
+
+// readUsage compares what the room has used in the time that has elapsed with its price.
+func (s *stage) readUsage(elapsed time.Duration) {
+	speakers := 0
+	for i := range s.seats {
+		if s.seats[i].Speaker != room.Nobody {
+			speakers++
+		}
+	}
+	price := s.assignment.tariff().Relay(max(1, speakers))
+	if s.stock && !s.assignment.real {
+		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
+	}
+	u := &s.usage
+	u.meter.Observe(u.cpu, u.bytes, min(elapsed, time.Second))
+	u.cpu, u.bytes, u.excess = 0, 0, u.meter.Excess(price)
+	s.dear = u.excess.CPU > 0
+}
+
+func (a *assignment) tariff() *tariff.Tariff {
+	var p room.Placement
+	if a.real {
+		p.Engine = room.Real
+	} else if a.thin {
+		p.Profile = feed.Thin
+	}
+	return tariff.Of(&p)
+}
+
+// excess returns what the rooms cost beyond their prices.
+func (c *core) excess() (sum tariff.Cost) {
+	for _, s := range c.stages {
+		sum = sum.Plus(s.usage.excess)
+	}
+	return sum
+}

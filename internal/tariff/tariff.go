@@ -1,0 +1,96 @@
+// Package tariff says what rooms are expected to cost, and measures by how much one costs more.
+//
+// Admission books each room at its price. Speakers choose what they send, so relays and mixers also meter
+// their rooms, and report the excess for admission to add. CPU is in microseconds a second on a core of
+// typical speed, and traffic in bytes a second.
+package tariff
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A Tariff is what rooms of one kind cost.
+type Tariff struct {
+	Receive, Forward int64 // A relay's CPU for each speaker, and for each pair of a speaker and a listener.
+	Encode, Decode   int64 // A mixer's CPU for the feed, and for each speaker.
+	Store            int64 // The stores' CPU for all copies.
+	Stream, Feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
+	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
+	largeTiles int
+}
+
+var (
+	standardTariff = Tariff{Receive: 350, Forward: 90, Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats}
+	thinTariff     = Tariff{Receive: 150, Forward: 30, Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats}
+	// A seat is booked before we know what will be sent. On a mixer a real speaker is priced as a camera of 720p at 30 frames/s
+	// and 2.5 Mbit/s that has no smaller layer (journal/codec-libraries.md). On a relay they are priced as our client's three
+	// simulcast layers, of which each listener gets the largest (journal/simulcast.md).
+	realTariff = Tariff{Receive: 1400, Forward: 750, Encode: 140_000, Decode: 90_000, Store: 1800, Stream: 210_000, Feed: 200_000, largeTiles: room.MaxLargeTiles}
+)
+
+// StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
+// downlink FEC and transport-cc. journal/admission.md has the measurement.
+const StockSurcharge = 0.4
+
+// Copies is how many stores keep each pack.
+const Copies = 3
+
+// Of returns the tariff of a room.
+func Of(p *room.Placement) *Tariff {
+	switch {
+	case p.Engine == room.Real:
+		return &realTariff
+	case p.Profile == feed.Thin:
+		return &thinTariff
+	}
+	return &standardTariff
+}
+
+// A Cost is what a room takes from the nodes of one role, in their busier direction.
+type Cost struct {
+	CPU   int64 `json:"cpu,omitempty"`
+	Bytes int64 `json:"bytes,omitempty"`
+}
+
+// Plus returns the sum of two costs.
+func (c Cost) Plus(d Cost) Cost { return Cost{c.CPU + d.CPU, c.Bytes + d.Bytes} }
+
+// Relay returns a relay's price. It sends each speaker to every other speaker, to the mixer and to the standby.
+func (t *Tariff) Relay(speakers int) Cost {
+	n, pairs := int64(speakers), int64(min(speakers, t.largeTiles)*(speakers-1))
+	return Cost{t.Receive*n + t.Forward*pairs, t.Stream * (pairs + 2*n)}
+}
+
+// Mixer returns a mixer's price.
+func (t *Tariff) Mixer(speakers int) Cost {
+	return Cost{t.Encode + t.Decode*int64(speakers), max(t.Stream*int64(speakers), Copies*t.Feed)}
+}
+
+const (
+	// tolerance is how many times its price a room may cost before the rest is counted. A price is a mean,
+	// so it already covers the rooms that talk more or lose more than most.
+	tolerance = 1.5
+	// averagingTime is a Meter's time constant. It hides the handshakes and replays of a failover, in which no guest may be refused.
+	averagingTime = 5 * time.Second
+)
+
+// A Meter holds the moving average of what one room costs. The zero value is for a new room.
+type Meter struct{ cpu, bytes float64 }
+
+// Observe takes the CPU time and the bytes that the room used in some time.
+func (m *Meter) Observe(cpu time.Duration, bytes int, over time.Duration) {
+	weight := 1 / (averagingTime + over).Seconds()
+	m.cpu += (float64(cpu.Microseconds()) - m.cpu*over.Seconds()) * weight
+	m.bytes += (float64(bytes) - m.bytes*over.Seconds()) * weight
+}
+
+// Cost returns the average.
+func (m *Meter) Cost() Cost { return Cost{int64(m.cpu), int64(m.bytes)} }
+
+// Excess returns what the room costs beyond the tolerance of a price.
+func (m *Meter) Excess(price Cost) Cost {
+	return Cost{int64(max(0, m.cpu-tolerance*float64(price.CPU))), int64(max(0, m.bytes-tolerance*float64(price.Bytes)))}
+}
