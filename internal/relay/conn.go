@@ -95,7 +95,10 @@ type conn struct {
 	checkRTT time.Duration // of the last ICE check of ours to be answered
 	reports  reports
 	fir      fir
-	downlink *downlink
+	// requested is when our last keyframe request left, or 0 once a later round trip has ended.
+	requested clock.Time
+	answers   bool // a round trip has ended since we last waited for one in vain
+	downlink  *downlink
 }
 
 func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
@@ -316,6 +319,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 		c.capture.RTCP(now, reports, nil)
 	} else {
 		c.capture.RTCP(now, reports, &echo)
+		c.confirmRequest(now.Add(-echo.RTT-echo.Held), echo.RTT)
 		c.measure(now, echo)
 	}
 	return countReceived

@@ -72,7 +72,7 @@ var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
 
 // reports remembers when each kind of feedback was last sent.
 type reports struct {
-	anything, receiver, sender, arrivals, resuming clock.Time
+	anything, receiver, sender, arrivals, resuming, probe clock.Time
 }
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
@@ -187,6 +187,7 @@ func (c *conn) receiveAnswer(now clock.Time, d rtc.Datagram) count {
 		return countFlood
 	}
 	c.checkRTT = now.Sub(sent)
+	c.confirmRequest(sent, c.checkRTT)
 	c.capture.Answered(now, c.checkRTT)
 	return countReceived
 }

@@ -20,6 +20,11 @@ const (
 	requestPace  = 5 * time.Millisecond
 	requestBurst = 50 * requestPace
 
+	// requestJitter is the delay past the least RTT from which a round trip has met a queue. It is over the jitter of a poor link, both ways.
+	requestJitter = 200 * time.Millisecond
+	// probeEvery spaces the round trips that look for a request which may still be in a queue.
+	probeEvery = 200 * time.Millisecond
+
 	// A layer that has yielded no decodable frame for this long needs a keyframe: soon if
 	// it has not shown one yet, and otherwise only once retransmission has had its chance.
 	stuckOpening = 300 * time.Millisecond
@@ -138,9 +143,9 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	}
 	core, limit := c.core(), &c.stage.seats[c.seat].requests
 	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
-	if l != nil && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
+	if l != nil && !c.awaitRequest(now) && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
 		core.counts[countKeyframeAsked]++
-		limit.asked, l.demand.asked = now, now
+		limit.asked, l.demand.asked, c.requested = now, now, now
 		if ssrc := c.videoReceiver(l.id).SSRC(); c.formats.FIR {
 			c.fir = fir{ssrc, c.fir.seq + 1, firCopies, now}
 		} else {
@@ -148,6 +153,35 @@ func (c *conn) requestKeyframe(now clock.Time) {
 		}
 	}
 	c.sendFIR(now)
+}
+
+// awaitRequest reports whether our last request may still be in a queue, where the next would catch up with it. The end of a
+// later round trip shows that it is out, so if the regular reports have not, it starts one. A sender that completes none is not waited for.
+func (c *conn) awaitRequest(now clock.Time) bool {
+	if c.requested == 0 || !c.answers {
+		return false
+	}
+	if now.Sub(c.requested) > deliveryLife {
+		c.answers = false
+		return false
+	}
+	if now.Sub(c.requested) >= requestSpacing/2 && now.Sub(c.reports.probe) >= probeEvery {
+		c.reports.probe = now
+		c.sendCheck(now)
+		c.sendQueued(now, c.downlink.appendReports(now, c.core().feedback[:0]))
+	}
+	return true
+}
+
+// confirmRequest takes a round trip that began at sent. If it followed our last request through a queue, the spacing counts from when that came out.
+func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
+	if c.answers = true; c.requested == 0 || sent < c.requested {
+		return
+	}
+	c.requested = 0
+	if limit, queued := &c.stage.seats[c.seat].requests, rtt-c.path.least; c.path.samples > 0 && queued > requestJitter {
+		limit.asked = max(limit.asked, sent.Add(queued))
+	}
 }
 
 // sendFIR spreads a FIR's copies over one RTT, so that a short burst of loss does not take them all.
@@ -160,6 +194,7 @@ func (c *conn) sendFIR(now clock.Time) {
 			return
 		}
 		if elapsed <= rtt {
+			c.requested = now
 			c.sendQueued(now, rtc.AppendFIR(c.core().feedback[:0], rtc.RelaySSRC, f.ssrc, f.seq))
 		}
 	}

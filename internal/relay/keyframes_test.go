@@ -190,7 +190,6 @@ func TestAfterASwapASecondRequestTakesUnderASecond(t *testing.T) {
 
 // The way down stands still for 7 s, and then delivers all that it held.
 func TestAQueueDoesNotBunchKeyframeRequests(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker on a queueing path can get four keyframe requests in 3 s")
 	c, guests := start(t, clean, clean)
 	g := guests[1]
 	g.keyRequests = nil
@@ -200,6 +199,63 @@ func TestAQueueDoesNotBunchKeyframeRequests(t *testing.T) {
 	}
 	c.run(time.Second)
 	if asked := g.keyRequests; len(asked) > 3 && asked[3].Sub(asked[0]) <= 3*time.Second {
-		bug.Errorf("four requests came within %v", asked[3].Sub(asked[0]))
+		t.Errorf("four requests came within %v", asked[3].Sub(asked[0]))
+	}
+}
+
+// bunchedByStalls returns the seeds in which a speaker gets four requests in 3 s, while their way down stands still again and again.
+func bunchedByStalls(t *testing.T, moves bool) (bunched []uint64) {
+	for seed := range uint64(30) {
+		c, g := seeded(t, seed, []wire{clean, lossy}[seed%2])
+		for _, r := range c.relays {
+			r.core.stages[0].seats[1].conn.formats.FIR = seed%4 < 2
+		}
+		at, delay, movable := primary, g.down.delay, c.now
+		for range 6 {
+			flows := c.now.Add(c.upTo(7 * time.Second))
+			for end := flows.Add(c.upTo(5 * time.Second)); c.now < end; c.insist(10*ms, primary, standby) {
+				g.down.delay = delay + max(0, flows.Sub(c.now))
+				if moves && c.now >= movable && c.random.IntN(200) == 0 {
+					at, movable = 1-at, c.now.Add(350*ms)
+					g.move(at)
+				}
+			}
+		}
+		asked := g.keyRequests
+		if len(asked) < 4 {
+			t.Fatalf("seed %d: only %d requests reached the speaker", seed, len(asked))
+		}
+		for i, fourth := range asked[3:] {
+			if fourth.Sub(asked[i]) <= 3*time.Second {
+				bunched = append(bunched, seed)
+				break
+			}
+		}
+	}
+	return bunched
+}
+
+func TestNoStallsBunchOneRelaysRequests(t *testing.T) {
+	if seeds := bunchedByStalls(t, false); len(seeds) > 0 {
+		t.Errorf("four requests came within 3 s with the seeds %v", seeds)
+	}
+}
+
+func TestNoStallsBunchTwoRelaysRequests(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A speaker who changes relay on a queueing path can get four keyframe requests in 3 s")
+	if seeds := bunchedByStalls(t, true); len(seeds) > 0 {
+		bug.Errorf("four requests came within 3 s with the seeds %v", seeds)
+	}
+}
+
+// The sender has echoed reports, and then answers nothing more.
+func TestASenderThatStopsAnsweringIsWaitedForOnce(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	g.keyRequests = nil
+	c.relays[primary].core.stages[0].seats[1].conn.theirs.Password = "wrong"
+	g.noRTCP = true
+	if c.insist(deliveryLife+4*requestSpacing, primary); len(g.keyRequests) < 4 {
+		t.Errorf("%d requests reached the speaker", len(g.keyRequests))
 	}
 }

@@ -1,15 +1,23 @@
-# A queue bunches keyframe requests
+# A queue bunched keyframe requests
 
-**Open.**
+**Found by** the runs [across machines](../many-machines.md), in which 9 and 12 speakers of 48,000 got four requests in 3 s.
 
-**Found by** the runs [across machines](../many-machines.md).
+**How it showed.** The way down stands still for seconds, and then delivers all that it held. Requests that the relay made 1.55 s apart arrive together.
 
-**How it shows.** The way down stands still for seconds, and then delivers all that it held. Requests that the relay made 1.55 s apart arrive together.
+**Cause.** The relay lengthened the spacing by the queue that echoes showed, and no echo comes while the path stands still.
 
-**Cause.** The relay lengthens the spacing by the queue that echoes show, and no echo comes while the path stands still.
+**Fix.** A request waits until a round trip that began after the last one has ended: the echo of a sender report, or the answer to an ICE check. If that met a queue, the spacing counts from its end.
+The regular reports mostly do it. If they have not and another keyframe is wanted, a report and a check go out every 200 ms. A sender that answers neither for 10 s is no longer waited for.
 
-**The attempt.** A sender report and an ICE check followed each request. The next request waited until either had been answered, and counted from when that came out of the queue.
-With PLI, 300 seeds of stalls and moves then had no four requests in 3 s. With FIR they still did, most likely because a stall that begins between a FIR's copies makes two requests of one.
-Three other tests of the relay failed too, and we did not keep it. To send a FIR only once [costs unmutes on lossy links](../keyframe-requests.md).
+| seeds of 150 with four requests in 3 s, in six stalls of up to 7 s | PLI | FIR | with moves: PLI | FIR |
+|---|---|---|---|---|
+| before | 129 | 147 | 148 | 150 |
+| **now** | 0 | 0 | 16 | 21 |
+| with a report and a check right behind every request | 0 | 0 | 3 | 8 |
 
-**Test.** `TestAQueueDoesNotBunchKeyframeRequests` in internal/relay, which is expected to fail.
+**What is left.** Two relays' requests fit in 3.1 s, so a delay of 100 ms that neither sees is enough. A round trip behind every request sees more of those, but not all, and a stall between a FIR's copies makes two requests of one.
+We tried that twice. Its extra reports broke two or three other tests of the relay, and we did not keep it. The case with moves stays a known issue.
+
+**Cost.** A second request can be a round trip later. A sender that stops echoing and ignores checks waits 10 s for one, once.
+
+**Test.** `TestAQueueDoesNotBunchKeyframeRequests`, `TestNoStallsBunchOneRelaysRequests` and `TestASenderThatStopsAnsweringIsWaitedForOnce` in internal/relay. `TestNoStallsBunchTwoRelaysRequests` is expected to fail.

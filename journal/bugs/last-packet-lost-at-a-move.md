@@ -13,3 +13,18 @@ by the sender's clock or else by the capture times. That is none if nothing was 
 left open in any case. If they differ the other way, a number is lacking, and that packet is lost as before, as is a longer burst: that stays a known issue. Not measured with browsers.
 
 **Test.** `TestAPacketThatIsLostJustBeforeAMoveIsRepaired` and `TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets` in internal/relay.
+
+## Longer bursts
+
+We tried three steps, and kept none. The figures are of `loseBeforeAMove`, at an RTT of 80 ms.
+
+| | longest burst that is all heard in time | beyond it |
+|---|---|---|
+| as it is | 4 | one packet of 5 is late; of 6 or more, none comes |
+| 40 free numbers | 4 | the same |
+| 15, and an answered guess at the last packet has the next 14 NACKed at once | 5 | of 6 or more, none comes |
+| and a guess is NACKed in three round trips | 5 | of 6 to 11, two are missed |
+
+So the free numbers are not the limit. Nothing follows the burst at the old relay, which can only guess that the next packet is missing, and its one guess is answered while the burst still lasts.
+To it, every pause in speech looks the same, so the last row triples the NACKs after each, for every speaker. Its NACKs also broke the relay's tests of a narrow link, of allocations and of a camera over its limit.
+That is too much for 200 ms of speech at a move.
