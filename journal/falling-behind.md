@@ -1,7 +1,7 @@
 # What does a relay give up when it lacks CPU?
 
 **The rule.** A loop sends listeners video only while no datagram has waited in its socket for over 40 ms. It serves its rooms oldest
-first, so the newest lose their video first. If its backlog grows even so, the kernel drops the incoming video of an eighth of the
+first, so the newest lose their video first, after [those that cost much more than their price](bugs/hostile-room-costs-more.md). If its backlog grows even so, the kernel drops the incoming video of an eighth of the
 speakers after another, until it stops growing. Audio is never given up. The code is `internal/relay/shed.go`.
 
 | | at 108a10a | now |
