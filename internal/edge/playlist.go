@@ -18,7 +18,7 @@ const (
 	// A player that starts its hold-back into a feed that is pausedAt behind the present plays nearly 4 s from live. So
 	// it is told to start startDelay behind the present, but no less than leastStart before the end, which is one part.
 	// Past stalledAt no start is within 4 s, and the player keeps its whole buffer.
-	pausedAt, stalledAt    = 1700 * time.Millisecond, 3500 * time.Millisecond
+	pausedAt, stalledAt    = 1500 * time.Millisecond, 3500 * time.Millisecond
 	startDelay, leastStart = 3400 * time.Millisecond, feed.SegmentDuration / feed.PartsPerSegment
 	// window is how many segments the live playlist lists. A viewer may be 7 s
 	// behind after a failover, and must still find its place.
