@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -126,23 +125,45 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-// The bucket's host comes to lead to a replica that lacks a recording.
+// swap gives the bucket's host the objects of another, and that one the host's.
+func (b *memoryBucket) swap(other *memoryBucket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.objects, other.objects = other.objects, b.objects
+}
+
+// The bucket's host comes to lead to a replica that lacks a recording: first while the cell is stopped, and then while it runs.
 //
 //e2e:cores 2
 func TestAFailoverOfTheBucketsHostIsNoticed(t *testing.T) {
-	bug := knownbug.Expect(t, "A replica behind the bucket's own host name passes for the bucket")
 	c, s3 := startOnS3(t)
 	early, copied := c.recordShow(1)
 	replica := s3.replicate(t, "")
 	late, announced := c.recordShow(1)
 	stopNodes(c.nodes...)
-	s3.mu.Lock()
-	s3.objects = replica.objects
-	s3.mu.Unlock()
+	s3.swap(replica)
 	startNodes(c.nodes...)
+	for _, n := range c.nodes {
+		n.awaitUnready("the bucket lacks packs that were saved in it")
+	}
+	s3.swap(replica)
 	awaitReady(c.nodes...)
 	c.wantServed(early, copied)
-	if _, ok := tryDownload(c.file(late, fmt.Sprint(len(announced)-1, ".m4s"))); !ok {
-		bug.Errorf("all nodes are ready, and an announced segment of room %s is not served", late)
+	c.wantServed(late, announced)
+
+	live := c.openShow(1)
+	c.letRun(live, 1)
+	s3.swap(replica)
+	c.node("store-0").awaitUnready("packs that were saved in it")
+	c.end(live)
+	if out, err := c.recoverOnBucket(s3.URL); err == nil || !strings.Contains(out, string(late)) {
+		t.Fatalf("a recovery that is not forced says: %s (%v)", out, err)
 	}
+	must(c.recoverOnBucket(s3.URL, "--force"))
+	awaitReady(c.nodes...)
+	c.wantServed(early, copied)
+
+	t.Log("The loss is accepted, so a cold start passes the bucket.")
+	restartOnBucket(s3.URL, c.nodes...)
+	awaitReady(c.nodes...)
 }

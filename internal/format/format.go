@@ -49,6 +49,7 @@ import "fmt"
 //	   - the version of a cell's own record, in stamps and in a recalled directory.
 //	   - the archives in a relay's folder. A mixer calls safe only what is committed.
 //	   - on trunks, a mark on audio that may be fresher than its stamp.
+//	   - in S3, the records of absent packs, and the ledger's lists of the shelves that lack some and of the writers that are not audited.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -304,14 +304,19 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 	doubt := cmp.Or(w.weigh(ctx, kv, h, storage), h.awaitStandIns())
 	t := Txn{If: append(slices.Clip(found.unchanged), Unchanged(doubtKey, h.doubt.Rev))}
 	switch {
-	case doubt == nil && (h.complete() || w.graceIsOver(h)):
-		if err := w.lift(ctx, inDoubt{kv, t.If}, h, storage); !errors.Is(err, ErrChanged) {
+	case doubt != nil:
+	case h.complete() || w.graceIsOver(h):
+		err := w.lift(ctx, inDoubt{kv, t.If}, h, storage)
+		if errors.Is(err, ErrChanged) {
+			return found.doubt
+		}
+		if doubt, _ = errors.AsType[*Doubt](err); doubt == nil || !doubt.Disputed {
 			return err
 		}
-		return found.doubt
-	case doubt == nil:
+	default:
 		return &unheard
-	case doubt.Disputed:
+	}
+	if doubt.Disputed {
 		w.disputedAt = time.Now()
 	}
 	if *doubt != *found.doubt && ctx.Err() == nil {

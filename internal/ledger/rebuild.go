@@ -109,8 +109,10 @@ type Remains struct {
 	Disputed bool
 	// Unrecovered names the stores that have turned up with more than the last recovery found.
 	Unrecovered []string
-	Salts       Salts
-	Directory   Directory
+	// Lacking says that an audit has found the bucket short of packs.
+	Lacking   bool
+	Salts     Salts
+	Directory Directory
 	// Storage and BucketHosts say where the ledger has its packs.
 	Storage     string
 	BucketHosts BucketHosts
@@ -130,7 +132,7 @@ func (r *Remains) unchanged() []Compare {
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey), GetPrefix(lackingPrefix)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
@@ -148,7 +150,7 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 	var doubt Doubt
 	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
 	r.Directory, errs[6] = Decode[Directory](res.Ops[5].Entry())
-	r.Storage = string(res.Ops[6].Entry().Value)
+	r.Storage, r.Lacking = string(res.Ops[6].Entry().Value), len(res.Ops[8].Entries) > 0
 	r.BucketHosts, errs[7] = Decode[BucketHosts](res.Ops[7].Entry())
 	r.Disputed, r.Halted, r.Salts = doubt.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
 	for _, e := range res.Ops[3].Entries {
@@ -200,7 +202,7 @@ type Rebuilt struct {
 }
 
 // Rebuild replaces all the rooms of a ledger by a catalog, and gives it a new identity,
-// in one transaction. The catalog's packs must be durable, and their writer closed.
+// in one transaction. The catalog's packs must be durable, their writer closed, and what a bucket lacks recorded there.
 // Rebuild changes nothing if, since from was read, a room was opened or deleted or another
 // recovery has finished. The first control node may give an empty ledger an identity meanwhile.
 // It may be called again after an error.
@@ -209,7 +211,7 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
-			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(standInsKey),
+			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(standInsKey), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
 			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 		},
 		Else: []Op{Get(catalogKey)},

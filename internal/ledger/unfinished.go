@@ -20,6 +20,7 @@ var finishedMark = []byte("finished")
 
 // A Finisher commits the packs that are saved and that a ledger in doubt has not seen committed, as it
 // may be a copy from just before they were announced. It is given the addresses of the stores that have vouched.
+// It returns a disputed [Doubt] if the packs are older than the ledger.
 type Finisher func(ctx context.Context, kv KV, stores []string) error
 
 // A StoreFailure says that the store at an address did not answer.
@@ -89,7 +90,7 @@ func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage s
 			}
 		}
 		err := w.finisher(ctx, kv, stores)
-		if err == nil || errors.Is(err, ErrChanged) {
+		if err == nil || errors.Is(err, ErrChanged) || Refused(err) {
 			return err
 		}
 		slog.Warn("cannot read the packs that were saved as the ledger stopped", "err", err)

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -338,7 +339,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
 	case len(refusing) == 1:
 		next.Cell = refusing[0]
-	case (r.remains.Disputed || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
+	case (r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
 		next.Cell = current.Cell
 	case r.remains.HasRooms():
 		return next, errHealthy
@@ -461,7 +462,10 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 		inv.writer(w.ID, w.Reach())
 	}
 	for _, w := range inv.writers {
-		if r.storage != ledger.OnDisks {
+		if s3, ok := r.sources[0].(s3Source); ok {
+			if err := r.noteAbsent(ctx, s3, w); err != nil {
+				return err
+			}
 			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
 		} else if n := len(w.Missing); n > maxSpans {
 			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
@@ -471,4 +475,19 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 		}
 	}
 	return nil
+}
+
+// noteAbsent records in the bucket which of a writer's packs it does not hold, so that no audit wants them.
+func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
+	shelves := map[pack.Shelf][]ledger.Span{}
+	for _, s := range w.Missing {
+		for s.From < s.To {
+			shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: s.From})
+			end := min(s.To, shelf.First+pack.ShelfSize)
+			shelves[shelf], s.From = append(shelves[shelf], ledger.Span{From: s.From, To: end}), end
+		}
+	}
+	return inParallel(ctx, slices.Collect(maps.Keys(shelves)), func(ctx context.Context, shelf pack.Shelf) error {
+		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, shelf, shelves[shelf]) })
+	})
 }

@@ -40,18 +40,48 @@ func Finisher(n *node.Node) ledger.Finisher {
 		return bucket.OpenS3(&node.Node{Flags: n.Flags, Metrics: prometheus.NewRegistry()})
 	})
 	return func(ctx context.Context, kv ledger.KV, stores []string) error {
-		var sources []source
-		if n.S3 == "" {
-			for _, addr := range stores {
-				sources = append(sources, storeSource{&impatient, addr})
+		if n.S3 != "" {
+			s3, err := s3()
+			if err == nil {
+				err = checkBucket(ctx, kv, s3)
 			}
-		} else if s3, err := s3(); err == nil {
-			sources = []source{s3Source{s3}}
-		} else {
-			return err
+			if err != nil {
+				return err
+			}
+			return finishCommits(ctx, kv, []source{s3Source{s3}})
+		}
+		var sources []source
+		for _, addr := range stores {
+			sources = append(sources, storeSource{&impatient, addr})
 		}
 		return finishCommits(ctx, kv, sources)
 	}
+}
+
+// newestChecked is how many writers' last shelves a cold start lists, beside those that were in use.
+const newestChecked = 16
+
+// checkBucket disputes a ledger whose newest packs are not in the bucket. That is then an old copy, and its stamps vouch
+// for nothing. It passes a bucket that the stores have already reported, since the cell has gone on in that one.
+func checkBucket(ctx context.Context, kv ledger.KV, s3 *bucket.S3) error {
+	if reported, err := ledger.Lacking(ctx, kv); err != nil || len(reported) > 0 {
+		return err
+	}
+	writers, err := ledger.AuditedWriters(ctx, kv)
+	if err != nil {
+		return err
+	}
+	newest, err := ledger.NewestPacks(ctx, kv, writers, newestChecked)
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, newest, func(ctx context.Context, id feed.PackID) error {
+		lacking, err := s3.Lacks(ctx, kv, pack.ShelfOf(id))
+		if len(lacking) > 0 {
+			return &ledger.Doubt{Why: "the bucket lacks packs that were saved in it; " + ledger.LackingAdvice, Disputed: true}
+		}
+		return err
+	})
 }
 
 // unfinished is the packs that are saved, and of which the ledger has seen no commit.

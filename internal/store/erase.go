@@ -30,8 +30,9 @@ type storage interface {
 	list(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
 	// tail returns the last size bytes of a pack, or all if it is shorter.
 	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
-	// erase applies pack.Erase, and returns how many bytes it read.
-	erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, error)
+	// erase applies pack.Erase, and returns how many bytes it read. It may leave a spent pack, of which nothing is wanted, to discard.
+	erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (size int, spent bool, _ error)
+	discard(ctx context.Context, spent []feed.PackID) error
 }
 
 // An eraser takes the bytes of deleted recordings out of the packs. It goes by the
@@ -139,17 +140,24 @@ func (e *eraser) erasePacks(ctx context.Context, ids []feed.PackID, known []room
 		return nil, err
 	}
 	isGone := func(id room.ID) bool { return gone[id] }
+	var spent []feed.PackID
+	var mu sync.Mutex
 	unerased := inParallel(len(ids), func(i int) error {
 		if !slices.ContainsFunc(tables[i], isGone) {
 			return nil
 		}
-		size, err := e.storage.erase(ctx, ids[i], isGone)
+		size, isSpent, err := e.storage.erase(ctx, ids[i], isGone)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("erase deleted recordings from pack %s: %w", ids[i], err)
 		}
+		if isSpent {
+			mu.Lock()
+			spent = append(spent, ids[i])
+			mu.Unlock()
+		}
 		return e.pace.WaitN(ctx, size)
 	})
-	if err = cmp.Or(unread, unerased); err == nil && len(gone) > 0 {
+	if err = cmp.Or(unread, unerased, e.storage.discard(ctx, spent)); err == nil && len(gone) > 0 {
 		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", ids[0])
 	}
 	return kept, err
@@ -196,10 +204,10 @@ func (d onDisk) tail(_ context.Context, id feed.PackID, size int) ([]byte, error
 }
 
 // erase keeps a pack with nothing left in it, since the ledger still counts it. The disk needs no file for that.
-func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
+func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool) (int, bool, error) {
 	buf, err := d.disk.Get(id)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer buf.Release()
 	erased, _, damage := pack.Erase(id, buf.Data, gone)
@@ -207,7 +215,9 @@ func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool
 		defer d.check(id)
 	}
 	if erased == nil {
-		return len(buf.Data), damage
+		return len(buf.Data), false, damage
 	}
-	return len(buf.Data), d.disk.Replace(id, erased)
+	return len(buf.Data), false, d.disk.Replace(id, erased)
 }
+
+func (onDisk) discard(context.Context, []feed.PackID) error { return nil }

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +29,7 @@ const revisitAfter = time.Hour
 var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
 
 // A janitor is a store in a cell whose packs are in S3, which keeps copies and
-// finds rot by itself. What is left is to settle, collect and erase, and no feed
+// finds rot by itself. What is left is to settle, collect, erase and audit, and no feed
 // waits for that.
 type janitor struct {
 	kv      ledger.KV
@@ -56,8 +58,14 @@ func janitorDuties(n *node.Node) (duties, error) {
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
 	eraser := newEraser(n.Ledger, recordings, j, n.Log)
+	// A bucket that has gone back may also hold what was erased.
+	auditor := newBucketAuditor(n.Ledger, s3, n.Log, newWantingGauge(n.Metrics), eraser.summaries.Clear)
+	n.Unready = auditor.unready
 	return duties{
-		chores: []chore{tidy, eraser.erase, func(ctx context.Context) error { return j.lookAgain(ctx, eraser) }},
+		chores: []chore{
+			tidy, eraser.erase, func(ctx context.Context) error { return j.lookAgain(ctx, eraser) },
+			auditor.report, chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery),
+		},
 		bucket: s3, catalog: recordings,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
@@ -119,27 +127,51 @@ func (j *janitor) tail(ctx context.Context, id feed.PackID, size int) ([]byte, e
 
 // erase may overwrite another janitor's work with an older version of the pack.
 // This one then has that deletion still to come, and erases it in its turn.
-func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
+func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, bool, error) {
 	data, err := j.s3.Tail(ctx, id, pack.MaxSize)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	erased, left, err := pack.Erase(id, data, gone)
-	switch {
-	case erased == nil:
-		return len(data), err
-	case left:
-		err = j.s3.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{erased}})
-	default:
-		err = j.s3.Delete(ctx, id)
+	if erased == nil {
+		return len(data), false, err
 	}
+	if !left {
+		return len(data), true, nil
+	}
+	defer j.lookAgainAt(id)
+	return len(data), false, j.s3.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{erased}})
+}
+
+// discard deletes packs once the bucket has a record of that, without which an audit would take them for lost.
+func (j *janitor) discard(ctx context.Context, spent []feed.PackID) error {
+	slices.SortFunc(spent, func(a, b feed.PackID) int { return cmp.Compare(a.Seq, b.Seq) })
+	shelves := map[pack.Shelf][]ledger.Span{}
+	for _, id := range spent {
+		if spans := shelves[pack.ShelfOf(id)]; len(spans) > 0 && spans[len(spans)-1].To == id.Seq {
+			spans[len(spans)-1].To++
+		} else {
+			shelves[pack.ShelfOf(id)] = append(spans, ledger.Span{From: id.Seq, To: id.Seq + 1})
+		}
+	}
+	for shelf, spans := range shelves {
+		if err := j.s3.NoteAbsent(ctx, shelf, spans); err != nil {
+			return err
+		}
+	}
+	return inParallel(len(spent), func(i int) error {
+		defer j.lookAgainAt(spent[i])
+		return j.s3.Delete(ctx, spent[i])
+	})
+}
+
+func (j *janitor) lookAgainAt(id feed.PackID) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for _, wait := range lookAgainAfter {
 		due := time.Now().Add(wait).Truncate(round)
 		j.erased[due] = append(j.erased[due], id)
 	}
-	return len(data), err
 }
 
 // lookAgain erases the packs that are due once more, if they have come back.

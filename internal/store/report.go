@@ -127,7 +127,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 	gauge := func(name, help string) prometheus.Gauge {
 		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
-	m := metrics{
+	return metrics{
 		saved:      counter("saved_bytes", "Bytes of new packs synced."),
 		served:     counter("served_bytes", "Bytes read for edges."),
 		scrubbed:   counter("scrubbed_bytes", "Bytes read back to look for damage."),
@@ -136,13 +136,20 @@ func newMetrics(r prometheus.Registerer) metrics {
 		restored:   counter("restored_packs", "Missing or damaged packs copied from other stores."),
 		collected:  counter("collected_packs", "Packs deleted because they can never be committed."),
 		shed:       counter("shed_packs", "Surplus copies deleted because three other stores hold them."),
-		wanting:    gauge("wanting_packs", "Committed packs that belong here and were missing or damaged when the last audit began. NaN if it could not count them."),
+		wanting:    newWantingGauge(r),
 		free:       gauge("free_bytes", "Bytes left for packs."),
 		freeInodes: gauge("free_inodes", "Inodes left for packs, each of which takes one."),
 		syncs: with.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "save_seconds", Help: "Time to write and sync a pack.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 12),
 		}),
 	}
-	m.wanting.Set(math.NaN())
-	return m
+}
+
+func newWantingGauge(r prometheus.Registerer) prometheus.Gauge {
+	g := promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "kiteline_store_wanting_packs",
+		Help: "Committed packs that belong here, or in S3, and were missing or damaged when the last audit began. NaN if it could not count them.",
+	})
+	g.Set(math.NaN())
+	return g
 }

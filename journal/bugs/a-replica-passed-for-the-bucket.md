@@ -11,7 +11,7 @@ With all nodes moved to a replica that lagged, all were ready, a recording was m
 at a listed host reads it at once. It gets one try, since a replica that copies both ways would win the race in the end. A control node at another host cannot vouch for the ledger at a cold start.
 `kiteline recover --same-bucket` lists a host on the operator's word. `kiteline recover --force` goes on from a replica, names what that lacks, and leaves only its host listed.
 
-**What it cannot see.** A listed name that comes to lead to the replica, as by a failover in DNS. And a replica that copies a probe back before it is looked for, as it then does the packs. Both are [a known issue](../../docs/known-issues.md#a-replica-behind-the-buckets-own-host-name-passes-for-the-bucket).
+**What it cannot see.** A listed name that comes to lead to the replica, as by a failover in DNS. And a replica that copies a probe back before it is looked for, as it then does the packs. [The bucket's audit](a-bucket-that-went-back-was-not-noticed.md) finds what either lacks.
 
 **Cost.** Availability: the operator's word is needed when all nodes get a new host at once, after a recovery through a host that no node uses, and for a host that only edges with no right to put use.
 Format: the key `bucket-hosts`, the objects `stamp-probe-NODE`, and a route to read them.

@@ -86,22 +86,24 @@ func (s *S3) key(id feed.PackID) string { return fmt.Sprintf("%s%020d", s.folder
 func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
 	// An HTTP client may read a body after it has returned, so it gets a copy.
 	data := bytes.Join(pk.Chunks, nil)
-	options := minio.PutObjectOptions{
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
+		_, err := insist(ctx, s.watchdog, func(ctx context.Context) (any, error) { return nil, s.put(ctx, s.key(pk.ID), data) })
+		return err == nil, err
+	})
+	return s.explain("write", pk.ID, err)
+}
+
+func (s *S3) put(ctx context.Context, key string, data []byte) error {
+	_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{
 		// A CRC guards the upload for a small part of what SHA-256 would cost the mixer.
 		DisableContentSha256: true,
 		UserMetadata: map[string]string{
 			"X-Amz-Checksum-Crc32c": base64.StdEncoding.EncodeToString(order.AppendUint32(nil, feed.Checksum(data))),
 		},
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
-		_, err := insist(ctx, s.watchdog, func(ctx context.Context) (minio.UploadInfo, error) {
-			return s.client.PutObject(ctx, s.bucket, s.key(pk.ID), bytes.NewReader(data), int64(len(data)), "", "", options)
-		})
-		return err == nil, err
 	})
-	return s.explain("write", pk.ID, err)
+	return err
 }
 
 // Read implements [Bucket].

@@ -57,15 +57,20 @@ func (s *S3) Stamps(ctx context.Context, owners []string) ([]ledger.Stamp, error
 func (s *S3) Stamp(ctx context.Context) (ledger.Stamp, error) { return s.stamp(ctx, "") }
 
 func (s *S3) stamp(ctx context.Context, owner string) (stamp ledger.Stamp, err error) {
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.stampKey(owner), minio.GetObjectOptions{})
-	if err == nil {
-		defer body.Close()
-		err = json.NewDecoder(body).Decode(&stamp)
-	}
+	err = s.getJSON(ctx, s.stampKey(owner), &stamp)
 	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 		return ledger.Stamp{}, fmt.Errorf("read the stamp of the S3 bucket %s: %w", s.bucket, err)
 	}
 	return stamp, nil
+}
+
+func (s *S3) getJSON(ctx context.Context, key string, v any) error {
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(v)
 }
 
 // OpenStamps returns the way to the stamps of the bucket that a node's flags name.

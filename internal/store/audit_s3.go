@@ -1,0 +1,170 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// S3 charges for each listing, so an audit lists only the shelves that are new or were short, and a few of the others.
+const (
+	bucketAuditEvery = 2 * time.Second
+	// newestAudited is how many writers' last shelves are listed although nothing was added.
+	newestAudited = 2
+	// oldAudited is how many of all the shelves are listed in their turn, and shortAudited how many of those that were short.
+	oldAudited, shortAudited = 2, 16
+	// maxShort bounds the shelves that the ledger lists as short.
+	maxShort = 1000
+)
+
+// A bucketAuditor checks that S3 has the packs that the ledger keeps. It cannot restore one. It notes what it finds
+// in the ledger, so that all stores say so until the bucket is whole or a recovery has accepted the loss.
+// Feeds go on meanwhile: what is said now can still be saved.
+type bucketAuditor struct {
+	kv      ledger.KV
+	s3      *bucket.S3
+	log     *slog.Logger
+	wanting prometheus.Gauge
+	// wentBack is called when the bucket is found to lack more.
+	wentBack func()
+	why      atomic.Pointer[error]
+
+	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
+	turn    pack.Shelf        // the next of the old shelves
+}
+
+var errUnaudited = errors.New("this store has yet to read whether the bucket lacks any packs")
+
+func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, wentBack func()) *bucketAuditor {
+	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, wentBack: wentBack, turn: pack.Shelf{Writer: rand.Uint64()}}
+	a.why.Store(&errUnaudited)
+	return a
+}
+
+// unready returns why the bucket cannot be relied on, or nil.
+func (a *bucketAuditor) unready() error { return *a.why.Load() }
+
+// report is the chore that takes up what any store's audit has found.
+func (a *bucketAuditor) report(ctx context.Context) (why error) {
+	short, err := ledger.Lacking(ctx, a.kv)
+	if err != nil {
+		a.wanting.Set(math.NaN())
+		return err
+	}
+	total := 0
+	for _, count := range short {
+		total += count
+	}
+	if total > 0 {
+		why = fmt.Errorf("the bucket lacks at least %d packs that were saved in it; %s", total, ledger.LackingAdvice)
+	}
+	a.wanting.Set(float64(total))
+	a.why.Store(&why)
+	return why
+}
+
+func (a *bucketAuditor) audit(ctx context.Context) error {
+	writers, err := ledger.AuditedWriters(ctx, a.kv)
+	if err != nil || len(writers) == 0 {
+		return err
+	}
+	newest, err := ledger.NewestPacks(ctx, a.kv, writers, newestAudited)
+	if err != nil {
+		return err
+	}
+	short, err := ledger.Lacking(ctx, a.kv)
+	if err != nil {
+		return err
+	}
+	due, reached := map[pack.Shelf]bool{}, map[uint64]uint64{}
+	for _, id := range slices.Concat(newest, someOf(short)) {
+		due[pack.ShelfOf(id)] = true
+	}
+	for _, w := range writers {
+		reached[w.ID] = w.Reach()
+		from := w.Reach()
+		if a.reached != nil {
+			if from = a.reached[w.ID]; from == w.Reach() {
+				continue
+			}
+		}
+		for shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: max(from, 1) - 1}); shelf.First < w.Reach(); shelf.First += pack.ShelfSize {
+			due[shelf] = true
+		}
+	}
+	for range oldAudited {
+		due[a.takeTurn(writers)] = true
+	}
+	if err := a.check(ctx, slices.Collect(maps.Keys(due)), short); err != nil {
+		return err
+	}
+	a.reached = reached
+	return nil
+}
+
+// someOf draws shortAudited of the shelves that were short.
+func someOf(short map[feed.PackID]int) []feed.PackID {
+	ids := slices.Collect(maps.Keys(short))
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids[:min(len(ids), shortAudited)]
+}
+
+// takeTurn returns the next of all the writers' shelves.
+func (a *bucketAuditor) takeTurn(writers []ledger.Writer) pack.Shelf {
+	i, same := slices.BinarySearchFunc(writers, a.turn.Writer, func(w ledger.Writer, id uint64) int { return cmp.Compare(w.ID, id) })
+	if same && a.turn.First >= writers[i].Reach() {
+		i, same = i+1, false
+	}
+	if !same {
+		a.turn = pack.Shelf{Writer: writers[i%len(writers)].ID}
+	}
+	shelf := a.turn
+	a.turn.First += pack.ShelfSize
+	return shelf
+}
+
+// check lists some shelves, and then those before any that it newly finds short, since a replica lacks a run of packs.
+func (a *bucketAuditor) check(ctx context.Context, shelves []pack.Shelf, short map[feed.PackID]int) (failure error) {
+	for len(shelves) > 0 {
+		lacking, errs := make([][]feed.PackID, len(shelves)), make([]error, len(shelves))
+		failure = cmp.Or(failure, inParallel(len(shelves), func(i int) error {
+			lacking[i], errs[i] = a.s3.Lacks(ctx, a.kv, shelves[i])
+			return errs[i]
+		}))
+		var earlier []pack.Shelf
+		for i, shelf := range shelves {
+			first, count := shelf.Pack(shelf.First), len(lacking[i])
+			noted := short[first]
+			if errs[i] != nil || count == noted || noted == 0 && len(short) >= maxShort {
+				continue
+			}
+			if count > noted {
+				a.log.Error("the bucket lacks packs that were saved in it", "count", count, "first", lacking[i][0], "last", lacking[i][count-1])
+				a.wentBack()
+			}
+			if err := ledger.NoteLacking(ctx, a.kv, first, count); err != nil {
+				return err
+			}
+			if short[first] = count; noted == 0 && shelf.First > 0 {
+				earlier = append(earlier, pack.ShelfOf(shelf.Pack(shelf.First-1)))
+			}
+		}
+		shelves = earlier
+	}
+	return failure
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"bytes"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// An s3Cell is a ledger and an S3 service in memory.
+type s3Cell struct {
+	t  *testing.T
+	kv *memory.Ledger
+	s3 *bucket.S3
+
+	mu      sync.Mutex
+	objects map[string][]byte
+	// beforeList runs once, before the next listing is answered.
+	beforeList func()
+}
+
+func newS3Cell(t *testing.T) *s3Cell {
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	c := &s3Cell{t: t, kv: memory.New(), objects: map[string][]byte{}}
+	server := httptest.NewServer(c)
+	t.Cleanup(server.Close)
+	var err error
+	c.s3, err = bucket.OpenS3(&node.Node{Flags: node.Flags{S3: server.URL + "/feeds", S3Region: "here"}, Metrics: prometheus.NewRegistry()})
+	c.check(err)
+	return c
+}
+
+func (c *s3Cell) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *s3Cell) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	key := strings.TrimPrefix(r.URL.Path, "/feeds/")
+	w.Header().Set("ETag", `"0"`)
+	switch data, found := c.objects[key]; {
+	case r.Method == http.MethodPut:
+		c.objects[key] = body
+	case r.Method == http.MethodDelete:
+		delete(c.objects, key)
+		w.WriteHeader(http.StatusNoContent)
+	case key == "":
+		if c.beforeList != nil {
+			c.beforeList()
+			c.beforeList = nil
+		}
+		var list struct {
+			XMLName  xml.Name `xml:"ListBucketResult"`
+			Contents []struct{ Key string }
+		}
+		for _, name := range slices.Sorted(maps.Keys(c.objects)) {
+			if strings.HasPrefix(name, r.URL.Query().Get("prefix")) && name > r.URL.Query().Get("start-after") {
+				list.Contents = append(list.Contents, struct{ Key string }{name})
+			}
+		}
+		_ = xml.NewEncoder(w).Encode(list)
+	case !found:
+		w.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+	default:
+		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
+	}
+}
+
+func objectOf(writer, seq uint64) string { return fmt.Sprintf("%016x/%020d", writer, seq) }
+
+// commit saves and commits a writer's packs in [from, to), each with a part of a room.
+func (c *s3Cell) commit(writer, from, to uint64, id room.ID) {
+	for seq := from; seq < to; seq++ {
+		b := pack.NewBuilder(feed.PackID{Writer: writer, Seq: seq})
+		b.Add(pack.Label{Room: id, Kind: pack.Part}, []byte("part"))
+		p := b.Finish()
+		c.change(func() { c.objects[objectOf(writer, seq)] = bytes.Join(p.Chunks, nil) })
+		_, err := ledger.Commit(c.t.Context(), c.kv, p.ID, nil)
+		c.check(err)
+	}
+}
+
+func (c *s3Cell) settle() {
+	writers, err := ledger.Writers(c.t.Context(), c.kv)
+	c.check(err)
+	for _, w := range writers {
+		c.check(ledger.Settle(c.t.Context(), c.kv, w, w.Reach(), w.Reach()))
+	}
+}
+
+func (c *s3Cell) change(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+func (c *s3Cell) auditor() *bucketAuditor {
+	return newBucketAuditor(c.kv, c.s3, slog.New(slog.DiscardHandler), newWantingGauge(prometheus.NewRegistry()), func() {})
+}
+
+// wantLacking runs some audits, and asks a store that has just started what they found.
+func (c *s3Cell) wantLacking(a *bucketAuditor, audits, want int) {
+	c.t.Helper()
+	for range audits {
+		c.check(a.audit(c.t.Context()))
+	}
+	other := c.auditor()
+	_ = other.report(c.t.Context())
+	if why := other.unready(); (why != nil) != (want > 0) || want > 0 && !strings.Contains(why.Error(), fmt.Sprintf("lacks at least %d packs", want)) {
+		c.t.Fatalf("the bucket lacks %d packs, and a store says: %v", want, why)
+	}
+}
+
+func TestABucketThatGoesBackUnderARunningCellIsNoticed(t *testing.T) {
+	c := newS3Cell(t)
+	a := c.auditor()
+	c.commit(1, 0, 1000, "room")
+	var replica, whole map[string][]byte
+	c.change(func() { replica = maps.Clone(c.objects) })
+	c.commit(1, 1000, 2100, "room")
+	c.settle()
+	c.wantLacking(a, 1, 0)
+
+	c.change(func() { whole, c.objects = c.objects, replica })
+	c.commit(1, 2100, 3200, "room")
+	c.settle()
+	c.wantLacking(a, 1, 1100)
+
+	c.change(func() { maps.Copy(c.objects, whole) })
+	c.wantLacking(a, 1, 0)
+}
+
+func TestAnOldPackThatTheBucketHasLostIsNoticed(t *testing.T) {
+	c := newS3Cell(t)
+	for writer := range uint64(4) {
+		c.commit(writer, 0, 1030, "room")
+		c.settle()
+	}
+	a := c.auditor()
+	c.wantLacking(a, 1, 0)
+	c.change(func() { delete(c.objects, objectOf(0, 7)) })
+	c.wantLacking(a, 4, 1)
+}
+
+func TestNoPackThatWasRightlyRemovedIsWanted(t *testing.T) {
+	c := newS3Cell(t)
+	a := c.auditor()
+	c.commit(1, 0, 3, "kept")
+	c.commit(1, 4, 9, "deleted") // Pack 3 becomes void.
+	c.commit(1, 9, 10, "kept")
+	c.settle()
+	c.wantLacking(a, 1, 0)
+
+	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
+	j := &janitor{kv: c.kv, s3: c.s3, erased: map[time.Time][]feed.PackID{}}
+	c.check(newEraser(c.kv, catalog.New(c.s3.Read), j, a.log).erase(t.Context()))
+	if held, err := c.s3.List(t.Context(), 1, 0, 10); err != nil || len(held) != 4 {
+		t.Fatalf("the bucket holds %v (%v)", held, err)
+	}
+	c.wantLacking(a, 1, 0)
+
+	t.Log("A pack is disowned and collected while it is looked for.")
+	c.commit(1, 10, 11, "kept")
+	c.change(func() {
+		c.beforeList = func() {
+			_ = ledger.Disown(t.Context(), c.kv, feed.PackID{Writer: 1, Seq: 10})
+			delete(c.objects, objectOf(1, 10))
+		}
+	})
+	c.wantLacking(a, 1, 0)
+
+	c.change(func() { delete(c.objects, objectOf(1, 1)) })
+	c.wantLacking(a, 1, 1)
+}
+
+func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {
+	c := newS3Cell(t)
+	c.commit(1, 0, 5, "deleted")
+	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
+	c.change(func() { delete(c.objects, objectOf(1, 4)) })
+	a := c.auditor()
+	c.wantLacking(a, 1, 0)
+
+	c.commit(2, 0, 5, "room")
+	c.change(func() { delete(c.objects, objectOf(2, 4)) })
+	c.wantLacking(a, 1, 1)
+}

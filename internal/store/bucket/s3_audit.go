@@ -1,0 +1,102 @@
+package bucket
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// A pack that the ledger keeps is deleted once all of its rooms are. It is first recorded as absent, so that an audit can
+// tell it from one that is lost. A record lists some packs of one shelf, and never changes, so writers need not take turns.
+
+// absences is the prefix of a shelf's records.
+func (s *S3) absences(shelf pack.Shelf) string {
+	return path.Join(s.prefix, "absent", fmt.Sprintf("%016x/%020d-", shelf.Writer, shelf.First))
+}
+
+// NoteAbsent records that the bucket need not hold some packs of a shelf.
+func (s *S3) NoteAbsent(ctx context.Context, shelf pack.Shelf, spans []ledger.Span) error {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	data, _ := json.Marshal(spans) // Numbers always encode.
+	key := fmt.Sprintf("%s%.16x", s.absences(shelf), sha256.Sum256(data))
+	return s.explain("record the absence of", shelf.Pack(spans[0].From), s.put(ctx, key, data))
+}
+
+// Lacks returns the packs on a shelf that the ledger keeps, and that the bucket neither holds nor has recorded as absent.
+// The shelf's writer must be one of [ledger.AuditedWriters].
+func (s *S3) Lacks(ctx context.Context, kv ledger.KV, shelf pack.Shelf) ([]feed.PackID, error) {
+	end := shelf.First + pack.ShelfSize
+	wanted, err := ledger.Kept(ctx, kv, shelf.Writer, shelf.First, end)
+	if err != nil {
+		return nil, err
+	}
+	held, err := s.List(ctx, shelf.Writer, shelf.First, end)
+	if wanted = slices.DeleteFunc(wanted, among(held)); err != nil || len(wanted) == 0 {
+		return nil, err
+	}
+	if wanted, err = s.withoutAbsent(ctx, shelf, wanted); err != nil {
+		return nil, err
+	}
+	// A listing may be stale, so the first pack is also asked for. Why it may be gone is read after that.
+	for ; len(wanted) > 0; wanted = wanted[1:] {
+		if _, err := s.Tail(ctx, shelf.Pack(wanted[0]), 1); errors.Is(err, fs.ErrNotExist) {
+			return s.stillWanted(ctx, kv, shelf, wanted)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// stillWanted leaves out the packs that have been disowned or erased since the ledger was read.
+func (s *S3) stillWanted(ctx context.Context, kv ledger.KV, shelf pack.Shelf, seqs []uint64) (ids []feed.PackID, _ error) {
+	kept, err := ledger.Kept(ctx, kv, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+	if err == nil {
+		kept, err = s.withoutAbsent(ctx, shelf, kept)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, seq := range seqs {
+		if among(kept)(seq) {
+			ids = append(ids, shelf.Pack(seq))
+		}
+	}
+	return ids, nil
+}
+
+func among(sorted []uint64) func(uint64) bool {
+	return func(seq uint64) bool {
+		_, found := slices.BinarySearch(sorted, seq)
+		return found
+	}
+}
+
+func (s *S3) withoutAbsent(ctx context.Context, shelf pack.Shelf, seqs []uint64) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(shelf), Recursive: true}) {
+		var spans []ledger.Span
+		err := object.Err
+		if err == nil {
+			err = s.getJSON(ctx, object.Key, &spans)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", shelf.Pack(shelf.First), s.bucket, err)
+		}
+		seqs = slices.DeleteFunc(seqs, ledger.Writer{Missing: spans}.Misses)
+	}
+	return seqs, ctx.Err()
+}
