@@ -50,6 +50,7 @@ import "fmt"
 //	   - the archives in a relay's folder. A mixer calls safe only what is committed.
 //	   - on trunks, a mark on audio that may be fresher than its stamp.
 //	   - in S3, the records of absent packs, and the ledger's lists of the shelves that lack some and of the writers that are not audited.
+//	   - whether a control node has a webhook, in its record.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

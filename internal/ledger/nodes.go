@@ -45,6 +45,8 @@ type Node struct {
 	Addr string `json:"addr"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
+	// Webhook says that a control node has one, which whoever deletes a recording must know.
+	Webhook bool `json:"webhook,omitempty"`
 	// Resources is what the process has to work with.
 	Resources machine.Resources `json:"resources,omitzero"`
 	// Run names this life of the process. It grows with every restart, whatever

@@ -17,7 +17,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -673,9 +672,8 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 		if id == "told" {
 			must(c.kv.Do(t.Context(), ledger.Tell(id, ledger.Told{}, 3)))
 		}
-		deleter := catalog.NewDeleter(c.kv, c.Write)
-		deleter.Webhook = id != "unhooked"
-		check(deleter.Delete(t.Context(), id))
+		must(ledger.Register(t.Context(), c.kv, ledger.Node{Name: "control", Role: ledger.Control, Webhook: id != "unhooked"}))
+		c.delete(id)
 	}
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
@@ -685,8 +683,8 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 }
 
 func TestTheWebhookIsToldOfARoomThatTheRetentionDeleted(t *testing.T) {
-	bug := knownbug.Expect(t, "After a recovery, the webhook may never hear of a room that the retention deleted")
 	c := newCell(t)
+	must(ledger.Register(t.Context(), c.kv, ledger.Node{Name: "control", Role: ledger.Control, Webhook: true}))
 	c.publish("live", "ab")
 	c.publish("expired", "ab.")
 	now := must(ledger.Heads(t.Context(), c.kv, []room.ID{"live"}))[0].End()
@@ -695,6 +693,6 @@ func TestTheWebhookIsToldOfARoomThatTheRetentionDeleted(t *testing.T) {
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
 	if untold := must(ledger.Untold(t.Context(), c.kv)); untold["expired"] == nil {
-		bug.Errorf("the webhook is to be told only of %v", untold)
+		t.Errorf("the webhook is to be told only of %v", untold)
 	}
 }

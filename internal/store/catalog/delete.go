@@ -18,9 +18,6 @@ import (
 // removes the head, so an acknowledged deletion outlasts the loss of the ledger, even if some store
 // still has the recording's bytes. A deletion that fails halfway is finished by the stores. It is safe for concurrent use.
 type Deleter struct {
-	// Webhook may be set before the first use. It says that the cell has one, which otherwise shows only once that has accepted some of a room's events.
-	Webhook bool
-
 	kv     ledger.KV
 	write  func(context.Context, pack.Pack) error
 	writer uint64
@@ -80,15 +77,21 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 
 // untold returns the ended rooms whose end the webhook has yet to accept. A recovery must tell it, and a tombstone names no room.
 func (d *Deleter) untold(ctx context.Context, files []ledger.File) (untold []ledger.File, _ error) {
-	for _, f := range files {
-		if !f.Seats.Ended {
-			continue
-		}
+	ended := slices.DeleteFunc(slices.Clone(files), func(f ledger.File) bool { return !f.Seats.Ended })
+	if len(ended) == 0 {
+		return nil, nil
+	}
+	controls, err := ledger.Nodes(ctx, d.kv, ledger.Control)
+	if err != nil {
+		return nil, err
+	}
+	webhook := slices.ContainsFunc(controls, func(n ledger.Node) bool { return n.Webhook })
+	for _, f := range ended {
 		told, err := ledger.ReadTold(ctx, d.kv, []room.ID{f.ID})
 		if err != nil {
 			return nil, err
 		}
-		if (d.Webhook || told[0].Rev != 0) && told[0].Version < f.Seats.Version {
+		if (webhook || told[0].Rev != 0) && told[0].Version < f.Seats.Version {
 			untold = append(untold, f)
 		}
 	}
