@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -105,7 +104,6 @@ func goOnFromAReplica(t *testing.T, prefix string) {
 //
 //e2e:cores 2
 func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovery through a host of S3 that no control node uses leaves the cell waiting")
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)
 	controls := c.ofRole(ledger.Control)
@@ -117,12 +115,27 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	c.loseLedger()
 	must(c.recoverOnBucket(s3.URL))
 	if !within(15*time.Second, controls[0].ready) {
-		controls[0].awaitUnready("no node has looked in the cell's bucket")
-		bug.Errorf("the control nodes wait for a node that can read their probes")
-		must(c.recoverOnBucket(gateway, "--same-bucket"))
+		t.Fatal("the control nodes wait for a node that can read their probes")
 	}
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
+}
+
+//e2e:cores 2
+func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
+	c, s3 := startOnS3(t)
+	id, announced := c.recordShow(1)
+	c.loseLedger()
+	must(c.recoverOnBucket(s3.alias(t)))
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+
+	t.Log("Nodes on the old bucket are not let in after a recovery on its replica.")
+	replica := s3.replicate(t, "")
+	if out := must(c.recoverOnBucket(replica.URL, "--force")); !strings.Contains(out, "what is written there is not in the cell's bucket") {
+		t.Errorf("the recovery says: %s", out)
+	}
+	c.node("control-0").awaitUnready("may be a replica")
 }
 
 // swap gives the bucket's host the objects of another, and that one the host's.

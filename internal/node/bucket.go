@@ -107,12 +107,10 @@ func (n *Node) checkStamp(ctx context.Context) error {
 	return err
 }
 
-var errProbeMissed = errors.New("what is written there is not in the cell's bucket")
-
 // probe returns nil if something new that this node writes is read at once by a peer that has the cell's bucket.
 func (c *bucketCheck) probe(ctx context.Context) error {
 	if c.missed {
-		return errProbeMissed
+		return ErrProbeMissed
 	}
 	nodes, err := ledger.Nodes(ctx, c.Ledger)
 	if err != nil {
@@ -129,7 +127,7 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 		return errors.New("no node has looked in the cell's bucket for what is written there")
 	}
 	if c.missed = !slices.Contains(found.Stamps, probe); c.missed {
-		return errProbeMissed
+		return ErrProbeMissed
 	}
 	return nil
 }

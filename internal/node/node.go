@@ -114,6 +114,9 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		if n.bucket, err = options.OpenStamps(n); err != nil {
 			return err
 		}
+		if role == ledger.Control {
+			n.Mesh.Mux.HandleFunc("GET "+newProbeRoute+"{reader}", n.serveNewProbe)
+		}
 	}
 	if n.hasMember() {
 		member.MakeSpace(filepath.Join(n.Dir, "ledger"))
@@ -241,6 +244,9 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 		if err := n.awaitBucket(ctx); err != nil {
 			return err
 		}
+		starting, started := context.WithCancel(ctx)
+		defer started()
+		n.admitControls(starting)
 	}
 	go n.keepStamp(runtime)
 	go n.witnessed.serve(runtime, nil, n.callWitnesses)

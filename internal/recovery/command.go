@@ -147,12 +147,30 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 				}
 				return stamp, err
 			})
+			if s3, ok := r.sources[0].(s3Source); ok && err == nil {
+				err = c.admit(ctx, node.ProbeReader{Name: "kiteline recover", Ledger: r.kv, Of: r.rebuilt, Bucket: s3, Mesh: m.HTTP}, addr)
+			}
 			if err != nil {
 				fmt.Fprintf(r.out, "The node at %s has not rejoined yet: %v\n", addr, err)
 			}
 		})
 	}
 	asking.Wait()
+}
+
+// admit lists a control node's host of the bucket beside the one that the recovery has read, unless it leads to a replica.
+func (c *Command) admit(ctx context.Context, reader node.ProbeReader, addr string) error {
+	missed, err := await(ctx, c.Wait, func(ctx context.Context) (missed, _ error) {
+		switch err := reader.Admit(ctx, addr); {
+		case errors.Is(err, node.ErrProbeMissed):
+			return err, nil
+		case errors.Is(err, ledger.ErrChanged):
+			return nil, errors.New("another host was listed meanwhile")
+		default:
+			return nil, err
+		}
+	})
+	return cmp.Or(missed, err)
 }
 
 func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags) error {

@@ -13,7 +13,7 @@ at a listed host reads it at once. It gets one try, since a replica that copies 
 
 **What it cannot see.** A listed name that comes to lead to the replica, as by a failover in DNS. And a replica that copies a probe back before it is looked for, as it then does the packs. [The bucket's audit](a-bucket-that-went-back-was-not-noticed.md) finds what either lacks.
 
-**Cost.** Availability: the operator's word is needed when all nodes get a new host at once, after a recovery through a host that no node uses, and for a host that only edges with no right to put use.
+**Cost.** Availability: the operator's word is needed when all nodes get a new host at once, and for a host that only edges with no right to put use.
 Format: the key `bucket-hosts`, the objects `stamp-probe-NODE`, and a route to read them.
 
 **Test.** `TestANodeOnAReplicaOfTheBucketStaysOut`, `TestACellGoesOnFromAReplicaOfTheSameName` and `TestACellGoesOnFromAReplicaOfAnotherName` in `e2e`.
