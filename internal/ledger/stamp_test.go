@@ -195,3 +195,25 @@ func TestNodesThatAreOnlyListedAsUpBecomeNoStandIns(t *testing.T) {
 		}
 	}
 }
+
+func TestACellThatHasHadNoRoomGetsStandIns(t *testing.T) {
+	bug := knownbug.Expect(t, "A lone cell that has had no room acknowledges no drain while its stores are down")
+	named := func(cells ...ledger.Cell) bool {
+		kv, yes := memory.New(), func([]string) bool { return true }
+		_, err := ledger.UpdateDirectory(t.Context(), kv, func(ledger.Directory) (ledger.Directory, error) {
+			return ledger.Directory{Self: "a"}.Merge(cells...), nil
+		})
+		must(t, err)
+		must(t, ledger.KeepStandIns(t.Context(), kv, []ledger.Node{{Name: "relay", Role: ledger.Relay, State: ledger.Up}}, yes, yes))
+		s, err := ledger.ReadStandIns(t.Context(), kv)
+		must(t, err)
+		return len(s.Names) > 0
+	}
+	own, other := ledger.Cell{ID: "a", Name: "a", State: ledger.CellActive}, ledger.Cell{ID: "b", Name: "b", State: ledger.CellActive}
+	if !named(own, other) {
+		t.Error("a cell in a service has none")
+	}
+	if !named(own) {
+		bug.Errorf("a lone cell has none")
+	}
+}

@@ -12,7 +12,7 @@ import (
 // While the stores are down, a change is acknowledged once most of the cell's stand-ins have stamped past it. A copy of the ledger
 // cannot show that an outage came after it, so every cold start must hear enough of the stand-ins that the copy names.
 
-// standInsKey holds the [StandIns]. It is absent until the cell has had a room, and after a recovery.
+// standInsKey holds the [StandIns]. It is absent until the cell [NeedsStandIns], and after a recovery.
 const standInsKey = "stand-ins"
 
 // maxStandIns is odd, so that a change and a cold start can each do without two.
@@ -42,6 +42,15 @@ func ReadStandIns(ctx context.Context, kv KV) (s StandIns, _ error) {
 	return s, err
 }
 
+// NeedsStandIns reports whether the cell has had a room, or is in a service of several. Any other is still being set up,
+// and its cold starts should not wait for folders that may be thrown away.
+func NeedsStandIns(ctx context.Context, kv KV) (bool, error) {
+	if e, err := read(ctx, kv, inServiceKey); err != nil || e.Rev != 0 {
+		return e.Rev != 0, err
+	}
+	return HasRooms(ctx, kv)
+}
+
 // KeepStandIns takes one step toward stand-ins that are among the nodes that are up. stamped reports
 // whether the stores, or else most of some nodes, have stamped past all that the ledger did before its call.
 // running reports that of the nodes alone: a restored ledger lists nodes as up that have never obeyed it, and could not vouch for it.
@@ -58,7 +67,7 @@ func KeepStandIns(ctx context.Context, kv KV, nodes []Node, stamped, running fun
 	case len(next.Names) == 0 || slices.Equal(next.Names, s.Names) || narrows(nodes, s.Names, next.Names):
 		return nil
 	case s.rev == 0:
-		if hasRooms, err := HasRooms(ctx, kv); !hasRooms {
+		if needed, err := NeedsStandIns(ctx, kv); !needed {
 			return err
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	// standInsAfter is how long a change waits for the stores or S3 alone, and witnessTimeout how long any one node is waited for.
 	standInsAfter  = 400 * time.Millisecond
 	witnessTimeout = 3 * time.Second
+	// firstStandInsTimeout is how long a cell's first change waits for them to be named.
+	firstStandInsTimeout = time.Second
 	// witnessPause is the time before witnesses that have failed are asked again.
 	witnessPause = 100 * time.Millisecond
 	// maxWitnesses is how many stores are asked, since each makes a write to the ledger.
@@ -49,12 +51,7 @@ func (n *Node) AwaitWitnesses(ctx context.Context) error {
 var errUnwitnessed = errors.New("neither the stores nor their stand-ins have confirmed that it is saved")
 
 func (n *Node) callWitnesses(ctx context.Context) error {
-	n.firstChange.Do(func() { // The stores may fail as soon as a cell's first room is open.
-		if s, err := ledger.ReadStandIns(ctx, n.Ledger); err == nil && !s.Settled && s.Former == nil {
-			n.stepStandIns(ctx)
-			n.stepStandIns(ctx)
-		}
-	})
+	n.awaitFirstStandIns(ctx)
 	standIns := func() bool {
 		s, err := ledger.ReadStandIns(ctx, n.Ledger)
 		return err == nil && (s.Settled || n.callStandIns(ctx, s.Former)) && n.callStandIns(ctx, s.Names)
@@ -86,6 +83,26 @@ func (n *Node) callWitnesses(ctx context.Context) error {
 	case <-waiting.Done():
 		return errUnwitnessed
 	}
+}
+
+// awaitFirstStandIns names the stand-ins at the first change that needs them, since the stores may fail as soon as that is acknowledged.
+// The change waits for them only a moment, as it can do with the stores alone.
+func (n *Node) awaitFirstStandIns(ctx context.Context) {
+	if n.soughtStandIns {
+		return
+	}
+	if n.soughtStandIns, _ = ledger.NeedsStandIns(ctx, n.Ledger); !n.soughtStandIns {
+		return
+	}
+	waiting, done := context.WithTimeout(ctx, firstStandInsTimeout)
+	go func() {
+		defer done()
+		if s, err := ledger.ReadStandIns(ctx, n.Ledger); err == nil && !s.Settled && s.Former == nil {
+			n.stepStandIns(ctx)
+			n.stepStandIns(ctx)
+		}
+	}()
+	<-waiting.Done()
 }
 
 func (n *Node) callStores(ctx context.Context) (stamped bool) {
