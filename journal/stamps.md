@@ -24,7 +24,7 @@ Only the last was built. The others failed on paper.
 | The first node that notices writes "halt" into the ledger | One store disk from a clone of the cell would stop the whole cell. |
 | **One key for each process** | Nobody renews a mark in a ledger that lacks it, so the verdict never changes with time, and needs no memory beyond the stamp. |
 
-Marks are never deleted, because a disk that comes back old may name any of them. They cost about 50 bytes for each start of a node.
+Marks are never deleted, because a disk that comes back old may name any of them. They cost about 50 bytes each, and a node that merely restarts [takes its own over](bugs/marks-are-kept-for-ever.md).
 
 ## What the fence costs
 

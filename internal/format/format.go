@@ -52,6 +52,7 @@ import "fmt"
 //	   - in S3, the records of absent packs, and the ledger's lists of the shelves that lack some and of the writers that are not audited.
 //	   - whether a control node has a webhook, in its record.
 //	   - the route by which a control node is asked for a probe of its bucket.
+//	   - the name of a folder's lock, in its stamp.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

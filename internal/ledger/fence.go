@@ -36,6 +36,7 @@ type fence struct {
 	replaced     chan struct{}
 	replacedOnce sync.Once
 	othersStayed func(context.Context) bool // See [Config].
+	successor    bool                       // See [Config].
 
 	mu       sync.Mutex
 	stamp    Stamp
@@ -63,7 +64,10 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		}
 		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
 		older := found.identity.Format < format.Version
-		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey)), Then: []Op{Put(key, []byte(f.name)), DropObjection(f.name)}}
+		if f.successor && stamp.Identity == found.identity && found.markedAt > found.liftedAt {
+			key = stamp.Mark.Key
+		}
+		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey), Unchanged(storageKey, found.liftedAt)), Then: []Op{Put(key, []byte(f.name)), DropObjection(f.name)}}
 		if older {
 			if stamp.Role != Control {
 				return errNoIdentity

@@ -16,10 +16,13 @@ import (
 // the mark only to a ledger that holds its previous one, and saves it in its folder.
 // A ledger that lacks a saved mark is therefore another ledger or an older copy, and
 // it goes on lacking that mark however long it runs.
+//
+// A process may take over the key of one that is certainly dead, unless the ledger has been in doubt since that key was last written.
+// Only a ledger that has been in doubt can lack a later write of the key, so none that does ever has it renewed.
 const (
 	// IdentityKey holds the ledger's [Identity].
 	IdentityKey = "identity"
-	// MarksPrefix has one small key for each process that has ever joined the cell.
+	// MarksPrefix has one small key for each process that has joined the cell, and could not take one over.
 	// None is deleted, since a disk that comes back old may name any of them.
 	MarksPrefix = "marks/"
 )
@@ -97,6 +100,8 @@ type inspection struct {
 	doubt    *Doubt
 	storage  string
 	salts    Salts
+	// liftedAt and markedAt are the revisions of the last end of a doubt, and of the last write of the stamp's mark.
+	liftedAt, markedAt int64
 	// unchanged holds for as long as the verdict does.
 	unchanged []Compare
 }
@@ -119,6 +124,9 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 		return inspection{}, err
 	}
 	found.storage, found.salts = string(res.Ops[2].Entry().Value), SaltsOf(res.Ops[3].Entry().Value)
+	if found.liftedAt = res.Ops[2].Entry().Rev; s.Mark.Key != "" {
+		found.markedAt = res.Ops[4].Entry().Rev
+	}
 	if found.unchanged = []Compare{Absent(IdentityKey)}; entry.Rev != 0 {
 		found.unchanged[0] = ValueIs(IdentityKey, Equal, entry.Value)
 	}
@@ -126,7 +134,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	case found.identity.Format > format.Version:
 	case s.Mark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(res.Ops[4].Entry().Rev):
+	case s.Mark.HeldBy(found.markedAt):
 		found.unchanged = append(found.unchanged, s.Mark.held())
 		return found, nil
 	}

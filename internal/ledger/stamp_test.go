@@ -166,10 +166,9 @@ func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
 
 func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "The ledger keeps a key for each start of a node")
 	cfg := startMember(t)
 	operator := dial(t, cfg)
-	cfg.Node, cfg.Stamp.Role = "control", ledger.Control
+	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, true
 	const starts = 20
 	for range starts {
 		node := dial(t, cfg)
@@ -177,8 +176,29 @@ func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
 		cfg.Stamp = node.Stamp()
 	}
 	res, err := operator.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(ledger.MarksPrefix)}})
-	if must(t, err); len(res.Ops[0].Entries) >= starts {
-		bug.Errorf("%d starts have left %d marks", starts, len(res.Ops[0].Entries))
+	if must(t, err); len(res.Ops[0].Entries) != 1 {
+		t.Errorf("%d starts have left %d marks", starts, len(res.Ops[0].Entries))
+	}
+}
+
+// The ledger is a copy that lacks a node's last writes, and the node is started on a folder as old as that.
+func TestAnOldFolderRenewsNoMarkInARestoredLedger(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, true
+	first := dial(t, cfg)
+	bind(t, first)
+	cfg.Stamp = first.Stamp()
+	first.Close()
+	latest := cfg.Stamp
+	latest.Mark.Rev++
+
+	_, err := operator.Do(t.Context(), ledger.RaiseDoubt())
+	must(t, err)
+	bind(t, dial(t, cfg))
+	if _, err := latest.Check(t.Context(), operator); !ledger.Refused(err) {
+		t.Errorf("the node's latest folder says of the copy: %v", err)
 	}
 }
 

@@ -18,8 +18,10 @@ func readText(path ...string) string {
 	return strings.TrimSpace(string(data))
 }
 
-// id returns the boot ID, which all containers on one kernel share.
-func id() string { return readText("/proc/sys/kernel/random/boot_id") }
+// BootID returns the name of the running kernel, which all of its containers share.
+func BootID() string { return readText("/proc/sys/kernel/random/boot_id") }
+
+func id() string { return BootID() }
 
 func affinity() CPUSet {
 	var set unix.CPUSet

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// BootID returns "", since only Linux names its boots.
+func BootID() string { return "" }
+
 func id() string {
 	name, _ := os.Hostname() // Without a name, the node counts as alone on its machine.
 	return name
