@@ -130,12 +130,17 @@ func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
 
+	t.Log("On a ledger that was serving, the control nodes then restart, and the bucket must vouch for it.")
+	must(c.recoverOnBucket(s3.alias(t), "--force"))
+	awaitReady(c.nodes...)
+	c.wantServed(id, announced)
+
 	t.Log("Nodes on the old bucket are not let in after a recovery on its replica.")
 	replica := s3.replicate(t, "")
-	if out := must(c.recoverOnBucket(replica.URL, "--force")); !strings.Contains(out, "what is written there is not in the cell's bucket") {
+	if out := must(c.recoverOnBucket(replica.URL, "--force", "--wait=5s")); !strings.Contains(out, "what is written there is not in the cell's bucket") {
 		t.Errorf("the recovery says: %s", out)
 	}
-	c.node("control-0").awaitUnready("may be a replica")
+	c.node("control-0").awaitUnready("--same-bucket")
 }
 
 // swap gives the bucket's host the objects of another, and that one the host's.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,7 @@ import (
 )
 
 // A recovery lists only the host at which it has read the bucket. A control node with another then has nobody to
-// read its probe, since no node registers before a control node does. So those who have the bucket ask it for one.
+// read its probe, since no node registers before a control node does. So the recovery, and the nodes that wait, ask it for one.
 
 // newProbeRoute is where a control node writes a probe for a reader, and says what it has written.
 const newProbeRoute = "/stamp/new-probe/"
@@ -28,7 +27,7 @@ type newProbe struct {
 }
 
 func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
-	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Stamp{Identity: n.Stamp().Identity, Name: rand.Text()}}
+	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Stamp{Identity: ledger.NewIdentity()}} // It is random.
 	if err := n.bucket.SaveStamp(r.Context(), probe.Owner, probe.Stamp); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -36,56 +35,49 @@ func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(probe) // The reader will ask again.
 }
 
-// A ProbeReader has the bucket of a ledger, at a host that the ledger lists.
-type ProbeReader struct {
-	Name   string
-	Ledger ledger.KV
-	Of     ledger.Identity
-	Bucket StampBucket
-	Mesh   *http.Client
-}
-
 // ErrProbeMissed says that a host leads to a replica. It must not be probed again, since a replica may win a race to copy a probe back.
 var ErrProbeMissed = errors.New("what is written there is not in the cell's bucket")
 
-// Admit lists the host of the control node at addr, if what that writes there is in the bucket at once.
-func (r ProbeReader) Admit(ctx context.Context, addr string) error {
+// ProbeHost returns the host at which the control node at addr has its bucket, and an error unless what it writes there is in bucket at once.
+func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket StampBucket, reader string) (host string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*stampInterval)
+	defer cancel()
 	var probe newProbe
-	body, err := fetch.Get(ctx, r.Mesh, "https://"+addr+newProbeRoute+url.PathEscape(r.Name))
+	body, err := fetch.Get(ctx, mesh, "https://"+addr+newProbeRoute+url.PathEscape(reader))
 	if err == nil {
 		err = json.Unmarshal(body, &probe)
 	}
-	if err == nil && probe.Stamp.Identity != r.Of {
-		err = errors.New("it has yet to obey this ledger")
-	}
 	if err != nil {
-		return fmt.Errorf("ask %s for a probe: %w", addr, err)
+		return "", fmt.Errorf("ask for a probe: %w", err)
 	}
-	stamps, unread := r.Bucket.Stamps(ctx, []string{probe.Owner})
-	hosts, err := ledger.ReadBucketHosts(ctx, r.Ledger)
-	switch {
-	case err != nil || !hosts.Excludes(probe.Host):
-		return err
-	case unread != nil:
-		return unread
-	case !slices.Contains(stamps, probe.Stamp):
-		return fmt.Errorf("%s may be a replica, since %w", probe.Host, ErrProbeMissed)
+	stamps, err := bucket.Stamps(ctx, []string{probe.Owner})
+	if err == nil && !slices.Contains(stamps, probe.Stamp) {
+		err = fmt.Errorf("%s may be a replica, since %w", probe.Host, ErrProbeMissed)
 	}
-	return ledger.AddBucketHost(ctx, r.Ledger, hosts, probe.Host)
+	return probe.Host, err
 }
 
-// admitControls reads the probes of the control nodes that it knows, if they keep a starting node waiting, until ctx ends.
+// admitControls lists the hosts of the control nodes, if they keep a starting node waiting, until ctx ends.
 func (n *Node) admitControls(ctx context.Context) {
-	reader := ProbeReader{n.Name, n.Ledger, n.Stamp().Identity, n.bucket, n.Mesh.HTTP}
 	for _, addr := range n.seeds() {
 		go func() {
 			for clock.Sleep(ctx, stampInterval) {
-				try, cancel := context.WithTimeout(ctx, 10*stampInterval)
-				err := reader.Admit(try, addr)
-				if cancel(); err == nil || errors.Is(err, ErrProbeMissed) {
+				if err := n.admitControl(ctx, addr); err == nil || errors.Is(err, ErrProbeMissed) {
 					return
 				}
 			}
 		}()
 	}
+}
+
+func (n *Node) admitControl(ctx context.Context, addr string) error {
+	host, err := ProbeHost(ctx, n.Mesh.HTTP, addr, n.bucket, n.Name)
+	if err != nil {
+		return err
+	}
+	hosts, err := ledger.ReadBucketHosts(ctx, n.Ledger)
+	if err != nil || !hosts.Excludes(host) {
+		return err
+	}
+	return ledger.AddBucketHost(ctx, n.Ledger, hosts, host)
 }

@@ -80,7 +80,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return r.vouch(ctx)
 	}
 	if c.S3 != "" {
-		err = c.openBucket(ctx, r, flags)
+		err = c.openBucket(ctx, r, flags, peers)
 	} else {
 		err = c.reachStores(ctx, r, peers)
 	}
@@ -147,9 +147,6 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 				}
 				return stamp, err
 			})
-			if s3, ok := r.sources[0].(s3Source); ok && err == nil {
-				err = c.admit(ctx, node.ProbeReader{Name: "kiteline recover", Ledger: r.kv, Of: r.rebuilt, Bucket: s3, Mesh: m.HTTP}, addr)
-			}
 			if err != nil {
 				fmt.Fprintf(r.out, "The node at %s has not rejoined yet: %v\n", addr, err)
 			}
@@ -158,28 +155,33 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 	asking.Wait()
 }
 
-// admit lists a control node's host of the bucket beside the one that the recovery has read, unless it leads to a replica.
-func (c *Command) admit(ctx context.Context, reader node.ProbeReader, addr string) error {
-	missed, err := await(ctx, c.Wait, func(ctx context.Context) (missed, _ error) {
-		switch err := reader.Admit(ctx, addr); {
-		case errors.Is(err, node.ErrProbeMissed):
-			return err, nil
-		case errors.Is(err, ledger.ErrChanged):
-			return nil, errors.New("another host was listed meanwhile")
-		default:
-			return nil, err
+// probeControls finds the hosts at which the control nodes reach the very bucket that is read.
+func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, s3 node.StampBucket) {
+	hosts, errs := make([]string, len(c.Join)), make([]error, len(c.Join))
+	var asking sync.WaitGroup
+	for i, addr := range c.Join {
+		asking.Go(func() { hosts[i], errs[i] = node.ProbeHost(ctx, m.HTTP, addr, s3, "recover") })
+	}
+	asking.Wait()
+	for i, addr := range c.Join {
+		if errs[i] == nil {
+			r.controlsHosts = append(r.controlsHosts, hosts[i])
+		} else {
+			fmt.Fprintf(r.out, "The control node at %s is not known to have this bucket: %v\n", addr, errs[i])
 		}
-	})
-	return cmp.Or(missed, err)
+	}
 }
 
-func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags) error {
+func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags, m *mesh.Mesh) error {
 	s3, err := bucket.OpenS3(&node.Node{Flags: flags, Metrics: prometheus.NewRegistry()})
 	if err != nil {
 		return err
 	}
 	stamp, err := await(ctx, c.Wait, s3.Stamp)
 	r.sources, r.stamps = []source{s3Source{s3}}, []ledger.Stamp{stamp}
+	if err == nil && !c.DryRun {
+		c.probeControls(ctx, r, m, s3)
+	}
 	return err
 }
 

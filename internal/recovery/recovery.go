@@ -64,6 +64,8 @@ type recovery struct {
 	absent []string
 	// storage is where the packs are, and bucketHost where a bucket is read.
 	storage, bucketHost string
+	// controlsHosts have been shown to lead to that bucket too.
+	controlsHosts []string
 	// firstSalt is what the secret gives, for stamps that are too old to have any.
 	firstSalt ledger.Salts
 
@@ -294,13 +296,14 @@ func (r *recovery) readsReplica() bool {
 
 // bucketHosts returns the hosts that are known to lead to the bucket that is read.
 func (r *recovery) bucketHosts() ledger.BucketHosts {
-	switch {
-	case r.bucketHost == "":
+	if r.bucketHost == "" {
 		return nil
-	case len(r.remains.BucketHosts) == 0 || r.readsElsewhere():
-		return ledger.BucketHosts{r.bucketHost}
 	}
-	return r.remains.BucketHosts
+	hosts := append([]string{r.bucketHost}, r.controlsHosts...)
+	if !r.readsElsewhere() {
+		hosts = append(hosts, r.remains.BucketHosts...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(hosts)))
 }
 
 // nextIdentity returns the identity for the rebuilt ledger, or why the ledger must be left alone.
