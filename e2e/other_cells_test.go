@@ -12,6 +12,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
 )
 
 // A cell that has yet to join its service knows that it cannot answer for the others' rooms. It must not deny them.
@@ -183,10 +185,21 @@ func TestADownloadFromAnotherCellDoesNotWaitForASilentEdge(t *testing.T) {
 	}
 }
 
+// awaitStandIns waits until the cell has named them, which takes it a few writes.
+func (c *manualCell) awaitStandIns() {
+	flags := node.Flags{Join: c.join}
+	kv := must(flags.DialLedger(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))))
+	defer kv.Close()
+	eventually(c.t, "the cell to have stand-ins", func() bool {
+		s, err := ledger.ReadStandIns(c.t.Context(), kv)
+		return err == nil && s.Settled
+	})
+}
+
 //e2e:cores 3
 func TestACellThatHasHadNoRoomIsDrainedWithoutItsStores(t *testing.T) {
 	main, b := startUnlimitedService(t)
-	must(b.operator.UndrainCell(t.Context(), "main")) // It changes nothing, but is answered once the cell has had time to name its stand-ins.
+	main.awaitStandIns()
 	stores := main.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
 	patience, cancel := context.WithTimeout(t.Context(), 15*time.Second)

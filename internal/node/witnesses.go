@@ -17,8 +17,6 @@ const (
 	// standInsAfter is how long a change waits for the stores or S3 alone, and witnessTimeout how long any one node is waited for.
 	standInsAfter  = 400 * time.Millisecond
 	witnessTimeout = 3 * time.Second
-	// firstStandInsTimeout is how long a cell's first change waits for them to be named.
-	firstStandInsTimeout = time.Second
 	// witnessPause is the time before witnesses that have failed are asked again.
 	witnessPause = 100 * time.Millisecond
 	// maxWitnesses is how many stores are asked, since each makes a write to the ledger.
@@ -86,7 +84,7 @@ func (n *Node) callWitnesses(ctx context.Context) error {
 }
 
 // awaitFirstStandIns names the stand-ins at the first change that needs them, since the stores may fail as soon as that is acknowledged.
-// The change waits for them only a moment, as it can do with the stores alone.
+// It stops waiting if a node goes down meanwhile, which may be one that it is waiting for.
 func (n *Node) awaitFirstStandIns(ctx context.Context) {
 	if n.soughtStandIns {
 		return
@@ -94,7 +92,8 @@ func (n *Node) awaitFirstStandIns(ctx context.Context) {
 	if n.soughtStandIns, _ = ledger.NeedsStandIns(ctx, n.Ledger); !n.soughtStandIns {
 		return
 	}
-	waiting, done := context.WithTimeout(ctx, firstStandInsTimeout)
+	up := len(reachable(n.Mirror.Nodes()))
+	waiting, done := context.WithCancel(ctx)
 	go func() {
 		defer done()
 		if s, err := ledger.ReadStandIns(ctx, n.Ledger); err == nil && !s.Settled && s.Former == nil {
@@ -102,7 +101,9 @@ func (n *Node) awaitFirstStandIns(ctx context.Context) {
 			n.stepStandIns(ctx)
 		}
 	}()
-	<-waiting.Done()
+	for clock.Sleep(waiting, witnessPause) && len(reachable(n.Mirror.Nodes())) >= up {
+		continue
+	}
 }
 
 func (n *Node) callStores(ctx context.Context) (stamped bool) {

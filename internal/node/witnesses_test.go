@@ -16,10 +16,14 @@ import (
 )
 
 // silentRelay is a mesh on which all answer but a relay, whose requests hang until a context ends.
-type silentRelay struct{ context.Context }
+type silentRelay struct {
+	context.Context
+	asked func()
+}
 
 func (s silentRelay) RoundTrip(r *http.Request) (*http.Response, error) {
 	if strings.HasPrefix(r.URL.Host, "relay") {
+		s.asked()
 		<-s.Done()
 		return nil, s.Err()
 	}
@@ -50,10 +54,16 @@ func dialNewLedger(t *testing.T) *ledger.Client {
 }
 
 func TestSilentStandInsHoldUpNoFirstChange(t *testing.T) {
-	n := &Node{
-		Ledger: dialNewLedger(t), Mirror: ledger.NewMirror(), Log: slog.New(slog.DiscardHandler), witnessed: newRounds(),
-		Mesh: &mesh.Mesh{HTTP: &http.Client{Transport: silentRelay{t.Context()}}},
+	n := &Node{Ledger: dialNewLedger(t), Mirror: ledger.NewMirror(), Log: slog.New(slog.DiscardHandler), witnessed: newRounds()}
+	markDown := func() {
+		down := ledger.PutJSON(ledger.NodeKey("relay"), ledger.Node{Name: "relay", Role: ledger.Relay, State: ledger.Down})
+		for t.Context().Err() == nil {
+			if _, err := n.Ledger.Do(t.Context(), ledger.Txn{Then: []ledger.Op{down}}); err == nil {
+				return
+			}
+		}
 	}
+	n.Mesh = &mesh.Mesh{HTTP: &http.Client{Transport: silentRelay{t.Context(), markDown}}}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	steps := []ledger.Op{ledger.Put(ledger.HeadKey("room"), nil)}
