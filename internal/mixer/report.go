@@ -54,7 +54,7 @@ func (m *mixer) report() {
 			continue
 		}
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
-		r.Excess = r.Excess.Plus(p.excess())
+		r.Excess = r.Excess.Plus(p.usage.Excess())
 		if p.ready != 0 && !p.urgency.CatchingUp() {
 			r.Lateness = max(r.Lateness, now.Sub(p.ready))
 		}

@@ -36,12 +36,9 @@ func (p *post) meter(r *receipt, speed float64) {
 	if r.lag <= courtesy {
 		packets, bytes = r.report.Packets, r.report.Bytes
 	}
-	cpu := time.Duration(speed * float64(r.took))
+	t, cpu := tariff.Of(&p.placement), time.Duration(speed * float64(r.took))
 	if p.placement.Engine != room.Real {
-		cpu = time.Duration(tariff.Of(&p.placement).Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
+		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}
-	p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, partLength)
+	p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, t.Mixer(p.speakers), partLength)
 }
-
-// excess returns what the room has lately cost beyond its price.
-func (p *post) excess() tariff.Cost { return p.usage.Excess(tariff.Of(&p.placement).Mixer(p.speakers)) }

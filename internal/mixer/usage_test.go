@@ -30,7 +30,7 @@ func TestOnlyADearRoomHasAnExcess(t *testing.T) {
 		for range 64 {
 			p.meter(&tt.part, tt.speed)
 		}
-		if got := p.excess().CPU / 1000; got != tt.want {
+		if got := p.usage.Excess().CPU / 1000; got != tt.want {
 			t.Errorf("%s: %d millicores, want %d", tt.name, got, tt.want)
 		}
 	}

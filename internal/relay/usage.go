@@ -54,8 +54,8 @@ func (s *stage) readUsage(elapsed time.Duration) {
 		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
 	}
 	u := &s.usage
-	u.meter.Observe(u.cpu, u.bytes, min(elapsed, time.Second))
-	u.cpu, u.bytes, u.excess = 0, 0, u.meter.Excess(price)
+	u.meter.Observe(u.cpu, u.bytes, price, min(elapsed, time.Second))
+	u.cpu, u.bytes, u.excess = 0, 0, u.meter.Excess()
 	s.dear = u.excess.CPU > 0
 }
 

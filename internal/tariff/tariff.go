@@ -77,20 +77,25 @@ const (
 	averagingTime = 5 * time.Second
 )
 
-// A Meter holds the moving average of what one room costs. The zero value is for a new room.
-type Meter struct{ cpu, bytes float64 }
+// A Meter compares what one room costs with its price. The zero value is for a new room.
+type Meter struct{ cpu, bytes average }
 
-// Observe takes the CPU time and the bytes that the room used in some time.
-func (m *Meter) Observe(cpu time.Duration, bytes int, over time.Duration) {
-	weight := 1 / (averagingTime + over).Seconds()
-	m.cpu += (float64(cpu.Microseconds()) - m.cpu*over.Seconds()) * weight
-	m.bytes += (float64(bytes) - m.bytes*over.Seconds()) * weight
+// Observe takes the CPU time and the bytes that the room used in some time, and its price meanwhile.
+func (m *Meter) Observe(cpu time.Duration, bytes int, price Cost, over time.Duration) {
+	m.cpu.observe(float64(cpu.Microseconds()), float64(price.CPU), over)
+	m.bytes.observe(float64(bytes), float64(price.Bytes), over)
 }
 
-// Cost returns the average.
-func (m *Meter) Cost() Cost { return Cost{int64(m.cpu), int64(m.bytes)} }
+// Excess returns what the room has lately cost beyond the tolerance of its price.
+func (m *Meter) Excess() Cost { return Cost{m.cpu.excess(), m.bytes.excess()} }
 
-// Excess returns what the room costs beyond the tolerance of a price.
-func (m *Meter) Excess(price Cost) Cost {
-	return Cost{int64(max(0, m.cpu-tolerance*float64(price.CPU))), int64(max(0, m.bytes-tolerance*float64(price.Bytes)))}
+// An average is of one resource. The price rises at once and falls no faster than the cost can, so speakers who leave make no excess.
+type average struct{ cost, price float64 }
+
+func (g *average) observe(used, price float64, over time.Duration) {
+	weight := over.Seconds() / (averagingTime + over).Seconds()
+	g.cost += used/(averagingTime+over).Seconds() - g.cost*weight
+	g.price = max(price, g.price+(price-g.price)*weight)
 }
+
+func (g *average) excess() int64 { return int64(max(0, g.cost-tolerance*g.price)) }
