@@ -116,6 +116,9 @@ type Directory struct {
 	Recalled bool `json:"recalled,omitempty"`
 	// RecalledVersion is the version that the cell's own record had before that recovery.
 	RecalledVersion uint64 `json:"recalled_version,omitempty"`
+	// Accepted is the cell's own control nodes as of its last exchange with another cell. The members exchange nothing
+	// with a copy of the cell's disks, so a copy keeps the original's here.
+	Accepted []Endpoint `json:"accepted,omitempty"`
 }
 
 // Unjoined reports whether the cell belongs to a service of which it knows nothing yet.

@@ -164,6 +164,9 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		}
 		d.Joining = len(f.config.Peers) > 0
 		own := d.Own()
+		if d.Accepted == nil && !d.Recalled { // Format 3 kept none.
+			d.Accepted = own.Control
+		}
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
 			return f.withRegistrars(d), nil

@@ -25,6 +25,7 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	}
 	suspect := func(c ledger.Cell) bool { return mayBeOfACopy(d, c) }
 	sender, merged := theirs.Own(), d.Meet(slices.DeleteFunc(slices.Clone(theirs.Cells), suspect)...)
+	merged.Accepted = merged.Own().Control
 	if known, ok := d.ByID(sender.ID); ok {
 		// A cell that was removed may have stayed behind a partition and removed the others, so nothing that it says counts.
 		if !d.IsMember(sender.ID) && sender.Term <= known.Term {
@@ -32,11 +33,19 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 		}
 		return merged, nil
 	}
+	// Cells that meet for the first time have no addresses to check each other by.
+	_, introduced := theirs.ByID(d.Self)
+	if err := checkAccepted(theirs); err != nil {
+		return d, err
+	}
+	if err := checkAccepted(d); err != nil && !introduced {
+		return d, err
+	}
 	if i := slices.IndexFunc(theirs.Cells, suspect); i >= 0 {
 		return d, api.Refusal(api.Unavailable, "cell %s knows cell %s at other addresses than the service does, so its --peer may be a copy of that cell; "+
 			"start it afresh with another, or, if that cell has moved, run `kiteline cell add` for it", sender.Name, theirs.Cells[i].Name)
 	}
-	if _, introduced := theirs.ByID(d.Self); introduced {
+	if introduced {
 		return merged, nil
 	}
 	// Two services are about to become one, so no cell of either may lose its name.
@@ -56,6 +65,18 @@ func mayBeOfACopy(d ledger.Directory, c ledger.Cell) bool {
 	stays := slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return hasControl(known, e.Addr) })
 	return c.ID != d.Self && !d.Recalled && d.IsMember(c.ID) && len(known.Control) > 0 && !stays &&
 		c.State != ledger.CellRemoved && c.Term == known.Term && c.Moves <= known.Moves
+}
+
+// checkAccepted refuses a member of a service that has a control node of which no other member has heard. It may be a copy.
+func checkAccepted(d ledger.Directory) error {
+	accepted := ledger.Cell{Control: d.Accepted}
+	for _, e := range d.Own().Control {
+		if len(d.Others()) > 0 && !hasControl(accepted, e.Addr) {
+			return api.Refusal(api.Unavailable, "no other cell of its service has accepted cell %s at %s, so it may be a copy of that cell; "+
+				"join through another, or, if it has moved, run `kiteline cell add %[2]s` at another", d.Own().Name, e.Addr)
+		}
+	}
+	return nil
 }
 
 // withMove returns d with the operator's word that the cell is at its present addresses.

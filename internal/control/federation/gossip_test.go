@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -146,7 +145,7 @@ func TestANewCellDoesNotCarryACopysAddressesIntoTheService(t *testing.T) {
 		if joinsFirst { // It has both as --peer, and reads the copy's answer first.
 			a, _ = accept(a, joiner)
 		}
-		_ = meet(&joiner, &copied)
+		joiner = joiner.Merge(copied.Cells...) // as from a copy that does not check itself
 		refusal := meet(&joiner, &a)
 		if c, _ := a.ByID("B"); hasControl(c, "copy") || !joinsFirst && refusal == nil {
 			t.Errorf("the service has cell b at %v, and answers the new cell with %v", c.Control, refusal)
@@ -166,7 +165,6 @@ func TestAMoveThatTheOperatorHasVouchedForSpreads(t *testing.T) {
 
 // The new cell has a member and a copy of another as --peer, and reads the copy's answer first.
 func TestANewCellDoesNotTakeACopyForTheMember(t *testing.T) {
-	bug := knownbug.Expect(t, "A new cell whose peer is a copy takes the copy for the member")
 	a, b, joiner := movedTo(alone("A", "a", 1), "a"), movedTo(alone("B", "b", 2), "b"), movedTo(alone("N", "n", 3), "n")
 	_ = meet(&b, &a)
 	copied := movedTo(b, "copy")
@@ -174,6 +172,27 @@ func TestANewCellDoesNotTakeACopyForTheMember(t *testing.T) {
 	_, _, _ = meet(&joiner, &copied), meet(&joiner, &a), meet(&b, &a)
 	_ = meet(&b, &joiner)
 	if c, _ := joiner.ByID("B"); hasControl(c, "copy") {
-		bug.Errorf("after it has met both members, the new cell has cell b at %v", c.Control)
+		t.Errorf("after it has met both members, the new cell has cell b at %v", c.Control)
+	}
+}
+
+func TestACopyMeetsNoNewCellUntilTheOperatorHasVouchedForIt(t *testing.T) {
+	a, b := movedTo(alone("A", "a", 1), "a"), movedTo(alone("B", "b", 2), "b")
+	_ = meet(&b, &a)
+	beside := b.Own()
+	beside.Control = append([]ledger.Endpoint{{Addr: "copy"}}, beside.Control...)
+	recalled := ledger.Service("").Recall("B", b)
+	for name, copied := range map[string]ledger.Directory{
+		"moved": movedTo(b, "copy"), "with a further node": b.With(beside), "recovered": movedTo(recalled, "copy"),
+	} {
+		joiner := movedTo(alone("N", "n", 3), "n")
+		if meet(&joiner, &copied) == nil || meet(&copied, &joiner) == nil || len(joiner.Cells) > 1 || len(copied.Cells) > 2 {
+			t.Errorf("%s: the copy has %+v, and the new cell %+v", name, copied.Cells, joiner.Cells)
+		}
+	}
+	moved, joiner := withMove(movedTo(b, "new")), movedTo(alone("N", "n", 3), "n")
+	_ = meet(&a, &moved)
+	if err := meet(&joiner, &moved); err != nil || len(joiner.Members()) != 3 {
+		t.Errorf("after `cell add`, the new cell gets %v and has %+v", err, joiner.Cells)
 	}
 }

@@ -177,7 +177,9 @@ func (f *Federation) poll(ctx context.Context, l *link, cell string, exchanging 
 		case l.answered(s):
 			slog.Info("reached a control node of the service again", "cell", cell, "addr", l.addr)
 		}
-		if v := f.view.Load(); err == nil && s.Digest != v.digest && l.cell != v.Self && exchanging.TryLock() {
+		// The other may have our new addresses by an exchange that has not left them accepted here.
+		v := f.view.Load()
+		if due := s.Digest != v.digest || checkAccepted(v.Directory) != nil; err == nil && due && l.cell != v.Self && exchanging.TryLock() {
 			go func() {
 				defer exchanging.Unlock()
 				if _, err := f.exchange(ctx, l.addr, false); err == nil {
