@@ -359,11 +359,10 @@ func TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt(t *testing.T) {
 }
 
 func TestViewersCannotGetAnothersNewKeyRefused(t *testing.T) {
-	bug := knownbug.Expect(t, "Viewers who choose their keys can get other viewers' asks refused")
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 2*ledger.AnswersKept)
-	// asks returns a viewer's asks under new keys, which meet in the first shard of the crowd's filter.
+	// asks returns a viewer's asks under new keys, which would meet in the first shard of the crowd's filter if it had no salt.
 	asks := func(viewer uint64, n int) (asks []*control.Request) {
 		for _, key := range keysInFirstShard(fmt.Sprintf("%d.%x", room.Nobody, viewer), n) {
 			ask := room.Change{Op: room.Ask, Origin: room.Origin{Viewer: viewer, At: w.Now}}
@@ -378,7 +377,21 @@ func TestViewersCannotGetAnothersNewKeyRefused(t *testing.T) {
 	honest := asks(8, 10)
 	w.Ask(honest...)
 	if refused := slices.DeleteFunc(honest, func(r *control.Request) bool { return CodeOf(r) != api.KeyReused }); len(refused) > 2 {
-		bug.Errorf("%d of another viewer's 10 new keys are refused as used", len(refused))
+		t.Errorf("%d of another viewer's 10 new keys are refused as used", len(refused))
+	}
+}
+
+func TestAViewersShardOfTheFilterDependsOnTheSalts(t *testing.T) {
+	shards := map[string]bool{}
+	for _, salts := range []ledger.Salts{"one", "two", "three"} {
+		w := NewWorld(t, Config{}, 1, 1)
+		w.Batcher.Salts = func(context.Context) (ledger.Salts, error) { return salts, nil }
+		id := w.Open(1, Pairs)[0]
+		crowdAsks(w, id, 1)
+		shards[w.Do(ledger.Txn{Then: []ledger.Op{ledger.GetPrefix("answers/" + string(id) + "/filter/")}}).Ops[0].Entry().Key] = true
+	}
+	if len(shards) != 3 {
+		t.Errorf("under three salts, one ask is in %v", shards)
 	}
 }
 

@@ -64,11 +64,13 @@ type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
 	reaches   func(relay string) bool // Whether that has lately answered this node on the mesh.
+	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
+	Salts func(context.Context) (ledger.Salts, error)
 }
 
 // NewBatcher returns a batcher that admits to c as a allows.
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
-	return &Batcher{c, a, func(string) bool { return true }}
+	return &Batcher{c, a, func(string) bool { return true }, func(context.Context) (ledger.Salts, error) { return "", nil }}
 }
 
 // Decide tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
@@ -116,7 +118,11 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 			}
 		}
 	}
-	files, err := ledger.ReadFiles(ctx, kv, ids, questions...)
+	salts, err := b.Salts(ctx)
+	if err != nil {
+		return err
+	}
+	files, err := ledger.ReadAnswers(ctx, kv, salts, ids, questions...)
 	if err != nil {
 		return err
 	}

@@ -226,7 +226,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.reaches = s.reaches
+	batcher.reaches, batcher.Salts = s.reaches, s.roomIDSalts
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, roundInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })

@@ -1,10 +1,11 @@
 package ledger
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -21,14 +22,17 @@ const (
 )
 
 // filterOf returns the key of the filter of someone who has waited for a seat. It is still consulted when they are
-// a guest, and a caller can choose keys that fill a filter, so they share it with nobody. It has one shard.
+// a guest, and a flood can fill a filter, so they share it with nobody. It has one shard.
 func filterOf(id room.ID, who room.Speaker) string {
 	return fmt.Sprintf("%sfilter/%d", answersOf(id), who)
 }
 
-// trace returns the key of q's shard, and its bits there.
-func (q Question) trace() (key string, bits [filterBits]uint64) {
-	hash := xxhash.Sum64String(q.name())
+// trace returns the key of q's shard, and its bits there. The ledger's salts hide both from
+// viewers, who could otherwise choose keys that fill one shard. A rebuilt ledger has new salts, and no filters.
+func (q Question) trace(salts Salts) (key string, bits [filterBits]uint64) {
+	mac := hmac.New(sha256.New, []byte(salts))
+	fmt.Fprint(mac, answersOf(q.Room), q.name())
+	hash := binary.BigEndian.Uint64(mac.Sum(nil))
 	for i := range bits {
 		bits[i], hash = hash%(1<<shardBits), hash>>shardBits
 	}
@@ -40,7 +44,7 @@ func (q Question) trace() (key string, bits [filterBits]uint64) {
 
 // MayHaveForgotten reports whether q, which has no answer in the file, may once have had one. If so, it always will.
 func (f *File) MayHaveForgotten(q Question) bool {
-	key, bits := q.trace()
+	key, bits := q.trace(f.salts)
 	shard := f.shards[key]
 	return f.Tally.Sides[Viewers].Number > 1 && len(shard) == 1<<shardBits/8 &&
 		!slices.ContainsFunc(bits[:], func(bit uint64) bool { return shard[bit/8]&(1<<(bit%8)) == 0 })
@@ -56,7 +60,7 @@ func (a *Amendment) traces() (steps []Op) {
 		if d.Side != Viewers || slices.Contains(a.Departed, d.Caller.By) {
 			continue
 		}
-		key, bits := d.trace()
+		key, bits := d.trace(a.salts)
 		i := slices.IndexFunc(steps, func(step Op) bool { return step.Key == key })
 		if i < 0 {
 			i, steps = len(steps), append(steps, Put(key, make([]byte, 1<<shardBits/8)))

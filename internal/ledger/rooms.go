@@ -53,6 +53,7 @@ type File struct {
 	Answers  map[Question]Answer
 	Accounts map[Caller]Account
 	shards   map[string][]byte // of the filters, by key
+	salts    Salts
 	head     Entry
 	// Deleted says that the room's recording has been.
 	Deleted bool
@@ -89,8 +90,13 @@ func decodeRoom(id room.ID, found []Result) (Room, error) {
 }
 
 // ReadFiles returns the files of up to [RoomsPerTxn] rooms, in the order of ids, with every change that
-// was acknowledged before the call. They have the answers to as many questions about those rooms.
-func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question) ([]File, error) {
+// was acknowledged before the call.
+func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
+	return ReadAnswers(ctx, kv, "", ids)
+}
+
+// ReadAnswers is [ReadFiles] with the answers to as many questions about those rooms. The salts must be the ledger's [RoomIDSalts].
+func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questions ...Question) ([]File, error) {
 	var rooms, answers []Op
 	for _, id := range ids {
 		always := []Op{Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id))}
@@ -101,7 +107,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question)
 		}))
 	}
 	for _, q := range questions {
-		answers = append(answers, Nest(Txn{Then: q.reads()}))
+		answers = append(answers, Nest(Txn{Then: q.reads(salts)}))
 	}
 	res, err := kv.Do(ctx, Txn{Then: []Op{Nest(Txn{Then: rooms}), Nest(Txn{Then: answers})}})
 	if err != nil {
@@ -110,6 +116,7 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID, questions ...Question)
 	files := make([]File, len(ids))
 	for i, got := range res.Ops[0].Ops {
 		files[i], err = decodeFile(ids[i], got)
+		files[i].salts = salts
 		for k, q := range questions {
 			if q.Room == ids[i] && err == nil {
 				err = files[i].learn(q, res.Ops[1].Ops[k].Ops)

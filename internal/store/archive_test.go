@@ -165,7 +165,7 @@ func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
 	for _, remembered := range []bool{true, false} {
 		now = now.Add(room.AnswerLife)
 		c.must(a.archive(t.Context()))
-		files, err := ledger.ReadFiles(t.Context(), c.kv, []room.ID{"ended", "refused"}, q)
+		files, err := ledger.ReadAnswers(t.Context(), c.kv, "", []room.ID{"ended", "refused"}, q)
 		if c.must(err); len(files[0].Answers) > 0 != remembered || files[1].Refusal != nil != remembered {
 			t.Errorf("at %v, the files are %+v", now, files)
 		}

@@ -13,11 +13,12 @@
 - A quota for viewers would let a flood, or just a large audience, close the queue for good. So their answers are dropped as before, but each leaves a trace in a Bloom filter. A key that the filter may hold, and that has no answer,
   is `key_reused`. The filter is not consulted until an answer has been dropped. Each who waits for a seat has a filter of their own, which goes when they do, so that nobody else can get a guest refused.
   At first they shared one. A second tester of control filled a shard of it with chosen keys in 9 minutes, after which a guest's new keys in that shard were refused, a mute's too.
+  A viewer could do the same to other viewers, with 2,800 chosen keys. So a key's place in a filter is an HMAC under the ledger's salts, which no rotation changes.
 
 A live room that is upgraded from format 3 has no trace of its viewers' earlier keys. An opening that was *refused* is still remembered only for a minute; its key has then opened no room, and may open one.
 
 **Cost.** The host and the operator get 32,768 answers each in one room, which is 85 minutes at their budget's pace. A guest gets 8,192, and all guests 32,768. A room at all its quotas has about 110,000 keys, and its exempt changes can nearly double that, where
 the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A viewer's answer writes 512 bytes more, and the crowd's filter takes up to 256 KB, and that of an asker, or of a guest who was one, 512 bytes. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
-and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated); viewers who choose their keys could [bring that about](../../docs/known-issues.md#viewers-who-choose-their-keys-can-get-other-viewers-asks-refused) in a few hours. Another key gets through. Speed was not measured. Format 4.
+and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated), and no choice of keys hastens it. Another key gets through. Speed was not measured. Format 4.
 
-**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
+**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
