@@ -66,17 +66,21 @@ func (u *update) withinQuota(c ledger.Caller, side ledger.Side) bool {
 	return side == ledger.Viewers || u.Accounts[c].Total < hostQuota
 }
 
-// afford refuses a change whose answer would be one too many. withdraws says that it succeeds, and is exempt from the budgets.
+// afford returns the side that keeps a change's answer, or refuses one too many. withdraws says that it succeeds, and is exempt from the budgets.
 // Such a refusal is not recorded, so it must either hold for good or leave the key open.
-func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) *api.Error {
-	switch within := u.withinQuota(c, budgets[class].side); {
-	case withdraws && (within || change.Op == room.End || u.Seats.Admits(change.Speaker)): // No quota bounds the asks that could be declined.
+func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) (ledger.Side, *api.Error) {
+	side := budgets[class].side
+	switch within := u.withinQuota(c, side); {
+	case withdraws && !within && change.Op != room.End && !u.Seats.Admits(change.Speaker):
+		// No quota bounds the asks, so this decline is kept only as long as they are. Its asker is gone for good, so no later copy can succeed.
+		side = ledger.Viewers
+	case withdraws:
 	case !within && !slices.Contains(exitOps, change.Op):
-		return refuse(api.Full, "room %s has had as many changes from this caller as it can remember, and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
+		return side, refuse(api.Full, "room %s has had as many changes from this caller as it can remember, and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
 	case !within || !u.withinBudget(c, class):
-		return refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
+		return side, refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
 	}
-	return nil
+	return side, nil
 }
 
 func (u *update) classOf(r *Request) string {
@@ -103,7 +107,7 @@ func (u *update) withinBudget(c ledger.Caller, class string) bool {
 }
 
 // record adds an answer to what will be written, and charges it to the budgets.
-func (u *update) record(q ledger.Question, class string, a ledger.Answer) {
+func (u *update) record(q ledger.Question, class string, side ledger.Side, a ledger.Answer) {
 	if u.Tally.Classes == nil {
 		u.Tally.Classes = map[string]ledger.Rate{}
 	}
@@ -111,7 +115,7 @@ func (u *update) record(q ledger.Question, class string, a ledger.Answer) {
 	account.Rate, account.Total = account.With(u.now), account.Total+1
 	u.Accounts[q.Caller], u.Tally.Classes[class], u.Tally.At = account, u.Tally.Classes[class].With(u.now), u.now
 	a.Event.Name = ""
-	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: budgets[class].side}), true
+	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: side}), true
 }
 
 // noteDepartures lists who is gone for good after a change: an asker who has left or was displaced, or someone who was kicked.

@@ -14,7 +14,6 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -396,7 +395,6 @@ func TestAViewersShardOfTheFilterDependsOnTheSalts(t *testing.T) {
 }
 
 func TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker(t *testing.T) {
-	bug := knownbug.Expect(t, "A host who has used up their quota cannot decline an asker")
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	for made := 0; made < 8*ledger.AnswersKept; made += 100 {
@@ -411,12 +409,18 @@ func TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker(t *testing.T) {
 	crowdAsks(w, id, 1)
 	r, _ := w.Mirror.Room(id)
 	decline := w.Changing(id, room.Kick, r.Seats.Asking[0].Speaker)
+	again, late := *decline, *decline
 	if w.Ask(decline); decline.Refusal != nil {
-		bug.Errorf("after an hour's rest, the decline gets %v", decline.Refusal)
+		t.Errorf("after an hour's rest, the decline gets %v", decline.Refusal)
 	}
-	operators := w.Changing(id, room.Kick, decline.Change.Speaker)
-	operators.Caller = control.Caller{Role: token.Operator, ID: 1}
-	if w.Ask(operators); decline.Refusal != nil && operators.Refusal != nil {
-		t.Errorf("the operator's gets %v", operators.Refusal)
+	if w.Ask(&again); again.Refusal != nil || again.Event != decline.Event {
+		t.Errorf("the decline was %+v, and its copy %+v (%v)", decline.Event, again.Event, again.Refusal)
+	}
+	crowdAsks(w, id, 3*ledger.AnswersKept)
+	before, _ := w.Mirror.Room(id)
+	invite := w.Changing(id, room.Invite, 0)
+	w.Ask(&late, invite)
+	if after, _ := w.Mirror.Room(id); after.Seats.Version != before.Seats.Version || CodeOf(&late) != api.RateLimited || CodeOf(invite) != api.Full {
+		t.Errorf("once the answer is dropped, its copy gets %v, and an invitation %v", late.Refusal, invite.Refusal)
 	}
 }

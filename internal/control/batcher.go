@@ -260,7 +260,8 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if budgets[class].side != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
 	}
-	if tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next)); tooMany != nil {
+	side, tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next))
+	if tooMany != nil {
 		return room.Event{}, tooMany
 	}
 	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {
@@ -291,7 +292,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
 	u.trackSession(r, a)
-	u.record(q, class, a)
+	u.record(q, class, side, a)
 	return outcome(a, r)
 }
 

@@ -62,11 +62,9 @@ func (c Caller) name() string { return fmt.Sprintf("%d.%x", c.By, c.ID) }
 
 // sides returns those on which the caller may have been, the one that counts last.
 func (c Caller) sides() []Side {
-	switch c.By {
-	case room.Host:
-		return []Side{Hosts}
-	case room.Nobody:
-		return []Side{Viewers, Hosts} // The host may ask for a seat on a viewer's behalf.
+	// The host may ask for a seat on a viewer's behalf, and the viewers' side has their declines beyond their quota.
+	if c.By == room.Host || c.By == room.Nobody {
+		return []Side{Viewers, Hosts}
 	}
 	return []Side{Viewers, Guests}
 }

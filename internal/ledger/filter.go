@@ -51,13 +51,13 @@ func (f *File) MayHaveForgotten(q Question) bool {
 }
 
 // traces returns the steps that add the viewers' decisions to the filters. Someone who has departed
-// needs none, as the room refuses them everything from then on.
+// needs none, as the room refuses them everything from then on. Nor does a decline of the host's.
 func (a *Amendment) traces() (steps []Op) {
 	for _, who := range a.Departed {
 		steps = append(steps, Delete(filterOf(a.ID, who)))
 	}
 	for _, d := range a.Decisions {
-		if d.Side != Viewers || slices.Contains(a.Departed, d.Caller.By) {
+		if d.Side != Viewers || d.Caller.By == room.Host || slices.Contains(a.Departed, d.Caller.By) {
 			continue
 		}
 		key, bits := d.trace(a.salts)

@@ -9,7 +9,8 @@
 **Fix.** Keys say nothing of their age, so bounded memory must refuse something. A room now refuses, and never forgets that a key was used.
 
 - The answers of the host, the operator and the guests stay for the room's life. Each caller has a quota, and beyond it is told `full`. A change that takes someone off the air or out of the room is exempt: it undoes one that was counted.
-  Such a change that would do nothing is `rate_limited`, which leaves its key open, since it might succeed later. So is [a decline](../../docs/known-issues.md#a-host-who-has-used-up-their-quota-cannot-decline-an-asker), for good.
+  Such a change that would do nothing is `rate_limited`, which leaves its key open, since it might succeed later.
+  At first a decline was too, for good, since no quota bounds the asks. Now its answer is kept with the viewers', and dropped with them. A later copy is `rate_limited`, and can do nothing: that asker is gone for good.
 - A quota for viewers would let a flood, or just a large audience, close the queue for good. So their answers are dropped as before, but each leaves a trace in a Bloom filter. A key that the filter may hold, and that has no answer,
   is `key_reused`. The filter is not consulted until an answer has been dropped. Each who waits for a seat has a filter of their own, which goes when they do, so that nobody else can get a guest refused.
   At first they shared one. A second tester of control filled a shard of it with chosen keys in 9 minutes, after which a guest's new keys in that shard were refused, a mute's too.
@@ -18,7 +19,7 @@
 A live room that is upgraded from format 3 has no trace of its viewers' earlier keys. An opening that was *refused* is still remembered only for a minute; its key has then opened no room, and may open one.
 
 **Cost.** The host and the operator get 32,768 answers each in one room, which is 85 minutes at their budget's pace. A guest gets 8,192, and all guests 32,768. A room at all its quotas has about 110,000 keys, and its exempt changes can nearly double that, where
-the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A viewer's answer writes 512 bytes more, and the crowd's filter takes up to 256 KB, and that of an asker, or of a guest who was one, 512 bytes. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
+the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A host's change reads three more keys. A viewer's answer writes 512 bytes more, and the crowd's filter takes up to 256 KB, and that of an asker, or of a guest who was one, 512 bytes. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
 and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated), and no choice of keys hastens it. Another key gets through. Speed was not measured. Format 4.
 
-**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
+**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
