@@ -258,6 +258,7 @@ func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 	})
 	b.expectVerb("cell remove b --abandon-recordings", "has left the service", false)
 	b.expectVerb("cell remove b --abandon-recordings", "has left the service", false) // So is a repeat answered.
+	b.expectVerb("cell remove . --abandon-recordings", "has left the service", false)
 	main.awaitCells("main active")
 	main.expectVerb("room show "+string(r.ID), "which was removed from the service", true)
 

@@ -80,11 +80,7 @@ func (c *cellRemoveCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(service *api.Client) (api.Removal, error) { return service.RemoveCell(ctx, c.Name, how) },
 		func(w io.Writer, r api.Removal) {
-			if r.Removed {
-				fmt.Fprintf(w, "Cell %s has left the service. Its nodes can be stopped.\n", c.Name)
-			} else {
-				fmt.Fprintf(w, "The service has no cell %s.\n", c.Name)
-			}
+			fmt.Fprintf(w, either(r.Removed, "Cell %s has left the service. Its nodes can be stopped.\n", "The service has no cell %s.\n"), c.Name)
 		})
 }
 
@@ -94,10 +90,6 @@ func (c *cellForgetCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(service *api.Client) (api.Removal, error) { return service.ForgetCell(ctx, c.Name) },
 		func(w io.Writer, r api.Removal) {
-			if r.Removed {
-				fmt.Fprintf(w, "New keys no longer wait for cell %s.\n", c.Name)
-			} else {
-				fmt.Fprintf(w, "No cell %s has been removed from the service.\n", c.Name)
-			}
+			fmt.Fprintf(w, either(r.Removed, "New keys no longer wait for cell %s.\n", "No cell %s has been removed from the service.\n"), c.Name)
 		})
 }

@@ -86,6 +86,13 @@ func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io
 	return errors.Join(out.Flush(), err)
 }
 
+func either(is bool, yes, no string) string {
+	if is {
+		return yes
+	}
+	return no
+}
+
 type roomCmd struct {
 	List       roomListCmd       `cmd:"" help:"List the live rooms."`
 	Show       roomShowCmd       `cmd:"" help:"Show a room's seats and its feed's URLs."`
@@ -130,11 +137,7 @@ func (c *roomDeleteCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(cell *api.Client) (api.Deletion, error) { return cell.DeleteRecording(ctx, c.Room) },
 		func(w io.Writer, d api.Deletion) {
-			if d.Deleted {
-				fmt.Fprintf(w, "The recording of %s is deleted. The stores are erasing its bytes.\n", c.Room)
-			} else {
-				fmt.Fprintf(w, "There is no recording of %s.\n", c.Room)
-			}
+			fmt.Fprintf(w, either(d.Deleted, "The recording of %s is deleted. The stores are erasing its bytes.\n", "There is no recording of %s.\n"), c.Room)
 		})
 }
 

@@ -174,7 +174,7 @@ type NodeList struct {
 	Nodes []Node `json:"nodes"`
 }
 
-// Removal says whether there was such a node or cell to remove.
+// Removal says whether there was such a node to remove. Of a cell, it says whether that has left the service, now or earlier.
 type Removal struct {
 	Removed   bool   `json:"removed"`
 	WasMember bool   `json:"was_member,omitempty" doc:"The node was a member of the ledger, and is leaving it."`

@@ -104,7 +104,8 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	case refusal != nil && refusal.Code != api.NotFound:
 	case refusal != nil || c.State == ledger.CellRemoved:
 		// A slow removal is asked of two nodes, and both must say that the cell has left.
-		left := slices.ContainsFunc(s.cells.Directory().Cells, func(c ledger.Cell) bool { return c.Name == in.Name && c.State == ledger.CellRemoved })
+		name := cmp.Or(c.Name, in.Name) // The request may say only api.OwnCell.
+		left := slices.ContainsFunc(s.cells.Directory().Cells, func(c ledger.Cell) bool { return c.Name == name && c.State == ledger.CellRemoved })
 		return respond(api.Removal{Removed: left}, cmp.Or(s.confirm(ctx, d), api.AsRefusal(s.queue.awaitWitnesses(ctx))))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)

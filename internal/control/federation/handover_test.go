@@ -169,15 +169,7 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 				_ = s.tryAnyhow(via, fmt.Sprint("key ", key), site.record.ID)
 			}
 		}
-		rooms := map[any]string{}
-		for id, c := range s.cells {
-			for key := range c.keys.Range {
-				if other, twice := rooms[key]; twice {
-					t.Fatalf("seed %d: %s has rooms in %s and %s", seed, key, id, other)
-				}
-				rooms[key], opened = id, opened+1
-			}
-		}
+		opened += s.countRooms(t, seed)
 	}
 	if opened < 25*10 {
 		t.Errorf("only %d rooms opened", opened)

@@ -308,19 +308,26 @@ func TestNoKeyOpensTwoRoomsWhateverHappensToTheCells(t *testing.T) {
 			}
 			all.Wait()
 		}
-		rooms := map[any]string{}
-		for id, c := range s.cells {
-			for key := range c.keys.Range {
-				if other, twice := rooms[key]; twice {
-					t.Fatalf("seed %d: %s has rooms in %s and %s", seed, key, id, other)
-				}
-				rooms[key], opened = id, opened+1
-			}
-		}
+		opened += s.countRooms(t, seed)
 		if opened < 5 {
 			t.Errorf("seed %d: only %d rooms opened", seed, opened)
 		}
 	}
+}
+
+// countRooms fails the test if any key has opened two.
+func (s *testService) countRooms(t *testing.T, seed uint64) int {
+	t.Helper()
+	rooms := map[any]string{}
+	for id, c := range s.cells {
+		for key := range c.keys.Range {
+			if other, twice := rooms[key]; twice {
+				t.Fatalf("seed %d: %s has rooms in %s and %s", seed, key, id, other)
+			}
+			rooms[key] = id
+		}
+	}
+	return len(rooms)
 }
 
 func TestAKeyThatARecoveredRegistrarHasLostOpensNoSecondRoom(t *testing.T) {
