@@ -13,3 +13,11 @@ A script that waited for a drain, and then became the node by `exec`, would inhe
 **Cost.** A new field in a node's record. A repeated drain is written again.
 
 **Test.** e2e `TestADrainReachesAProcessThatIsStarting`, `TestADrainReachesAProcessThatIsPausedAtItsStart` and `TestANodeDoesNotInheritADrainFromItsScript`.
+
+## What cannot be had
+
+A process that is paused just after its `exec` must obey a drain, and one that waits just before it must not. Neither has run any of our code, so only the kernel could tell them apart.
+We stopped one process for 3 s before its `exec` and one after, and compared their `stat`, `status`, `sched`, `schedstat` and `io` in `/proc`. The start is the fork's in both, and they differ only in counts of faults and CPU time, and in load averages that fade within a second.
+The times of the files there are those of their first lookup. Control sees the same in both cases too: an old record, and no port.
+
+So one of the two must be wrong, and we keep the one that a fault cannot bring about. Refusing to drain a node that does not answer would end the doubt, but a paused node could then not be drained.
