@@ -295,7 +295,7 @@ func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() t
 
 func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) {
 	overdue := func(id room.ID, by time.Duration, catchingUp bool) *post {
-		return &post{id: id, due: opening.Add(-by), urgency: Urgency{catchingUp}}
+		return &post{id: id, due: opening.Add(-by), urgency: Urgency{catchingUp: catchingUp}}
 	}
 	posts := []*post{
 		overdue("on time", 50*time.Millisecond, false),

@@ -15,13 +15,18 @@ import (
 const courtesy = 300 * time.Millisecond
 
 // Urgency decides which room's part is cut first. Its zero value is for a room that is on time.
-type Urgency struct{ catchingUp bool }
+type Urgency struct {
+	catchingUp bool
+	resumed    bool // No part has been cut since it went back.
+}
 
 // Resume notes that the room goes back to an earlier part, after a takeover or a refused commit.
-func (u *Urgency) Resume() { u.catchingUp = true }
+func (u *Urgency) Resume() { u.catchingUp, u.resumed = true, true }
 
-// Cut notes how long after it was due a part was cut.
-func (u *Urgency) Cut(lag time.Duration) { u.catchingUp = u.catchingUp && lag > courtesy }
+// Cut notes how long after it was due a part was cut. The first after a Resume may have been begun before it, and so proves nothing.
+func (u *Urgency) Cut(lag time.Duration) {
+	u.catchingUp, u.resumed = u.resumed || u.catchingUp && lag > courtesy, false
+}
 
 // CatchingUp reports whether the room has not been on time since it resumed. Its lag then says nothing about the mixer's health.
 func (u *Urgency) CatchingUp() bool { return u.catchingUp }
