@@ -53,7 +53,7 @@ func (d Directory) brief(c Cell, addressed bool) Cell {
 }
 
 // Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay, as a lone
-// cell's does. Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
+// cell's does unless it lacks a drain or an undrain. Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
 func (s Service) Recall(cell string, found Directory) Directory {
 	var cells []Cell
 	_ = json.Unmarshal([]byte(s), &cells) // An older stamp has none.
@@ -66,10 +66,15 @@ func (s Service) Recall(cell string, found Directory) Directory {
 			}
 		}
 	}
+	own := d.Own()
+	if len(d.Cells) == 1 && found.Self == cell && own.Version > max(found.Own().Version, found.RecalledVersion) {
+		restored := found.Own()
+		restored.State, restored.Version = own.State, own.Version
+		return found.With(restored)
+	}
 	if len(d.Cells) == 0 || len(d.Cells) == 1 && found.Self == cell {
 		return Directory{}
 	}
-	own := d.Own()
 	d.Recalled, d.RecalledVersion, own.Version = len(d.Cells) > 1, own.Version, 0
 	return d.With(own)
 }

@@ -42,3 +42,18 @@ func TestARecoveredCellEndsInItsLatestState(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneCellIsRecoveredInItsLatestState(t *testing.T) {
+	at := func(version uint64) Directory {
+		return Directory{Self: "a"}.With(Cell{ID: "a", Name: "a", State: []CellState{CellActive, CellDraining}[version%2], Version: version})
+	}
+	for _, tc := range []struct{ ledger, stamp uint64 }{{0, 1}, {1, 2}, {2, 1}, {1, 1}} {
+		d := serviceOf(at(tc.stamp)).Recall("a", at(tc.ledger))
+		if d.Self == "" {
+			d = at(tc.ledger)
+		}
+		if want := at(max(tc.ledger, tc.stamp)).Own(); d.Own().State != want.State || d.Own().Version != want.Version || d.Recalled {
+			t.Errorf("%+v: the directory is %+v", tc, d)
+		}
+	}
+}

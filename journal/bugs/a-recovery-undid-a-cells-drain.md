@@ -10,6 +10,8 @@ A drain was undone likewise, if an edge was added before the cell reached anothe
 **Fix.** A restored directory counts for no more than a stamp's: it gives names, states and addresses, and the service's records replace them. The stamp and the recalled directory keep the version of the cell's own record,
 so a drain or an undrain that the service has not heard of is written again on top of the service's record. That holds on empty folders too.
 
+At first a cell that was alone kept its restored directory, and a tester of the runbooks lost a drain so. It now takes its state from the stamps if theirs is later.
+
 **Cost.** Availability: as on empty folders, the cell cannot be drained or undrained until it has met another. Format: that version.
 
-**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, and `TestARecoveredCellEndsInItsLatestState`.
+**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.

@@ -104,6 +104,9 @@ func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exc
 		if err := checkAddress(d, in); err != nil {
 			return d, err
 		}
+		if _, err := f.addressed(d); err != nil {
+			return d, err
+		}
 		d, err := accept(d, in.Directory)
 		if err == nil && in.Vouched && isShared(d) && d.IsMember(d.Self) {
 			d = withMove(d)
@@ -125,6 +128,16 @@ func checkAddress(d ledger.Directory, in exchangeRequest) error {
 	}
 	return api.Refusal(api.Unavailable, "cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+
 		"a copy of a cell needs a secret of its own", known.Name, in.From)
+}
+
+// addressed returns d with the cell's addresses, or refuses an exchange while it has none, as just after a recovery.
+// Another recovered cell would take that record for its own of this cell, and could then neither call nor be called.
+func (f *Federation) addressed(d ledger.Directory) (ledger.Directory, error) {
+	if len(d.Own().Control) == 0 && !f.registered() {
+		return d, api.Refusal(api.Unavailable, "cell %s is still starting", d.Own().Name)
+	}
+	d, _ = f.withAddresses(d)
+	return d, nil
 }
 
 func hasControl(c ledger.Cell, addr string) bool {
@@ -158,7 +171,10 @@ func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (
 func (f *Federation) exchange(ctx context.Context, addr string, vouched bool) (ledger.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout) // for the other cell's ledger, and for ours
 	defer cancel()
-	ours, _ := f.withAddresses(f.Directory())
+	ours, err := f.addressed(f.Directory())
+	if err != nil {
+		return ledger.Directory{}, err
+	}
 	var reply exchangeReply
 	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr, vouched}, &reply); err != nil {
 		return ledger.Directory{}, err
@@ -166,7 +182,7 @@ func (f *Federation) exchange(ctx context.Context, addr string, vouched bool) (l
 	if _, listed := reply.Directory.ByID(ours.Self); reply.Refusal != nil && !listed {
 		return reply.Directory, reply.Refusal
 	}
-	_, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) { return accept(d, reply.Directory) })
+	_, err = f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) { return accept(d, reply.Directory) })
 	return reply.Directory, err
 }
 
@@ -245,6 +261,9 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		}
 		if id == d.Self && d.Recalled && len(d.Others()) > 0 { // The service's record would undo the change.
 			return d, api.Refusal(api.Unavailable, "cell %s has heard from no other cell since its recovery", c.Name)
+		}
+		if id == d.Self { // A later recovery must find this change to be the latest.
+			c.Version = max(c.Version, d.RecalledVersion)
 		}
 		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
 			c.Turns++

@@ -196,3 +196,42 @@ func TestACopyMeetsNoNewCellUntilTheOperatorHasVouchedForIt(t *testing.T) {
 		t.Errorf("after `cell add`, the new cell gets %v and has %+v", err, joiner.Cells)
 	}
 }
+
+// install makes d a cell's directory. None of the cell's nodes has registered.
+func install(t *testing.T, c *testCell, d ledger.Directory) {
+	if _, err := ledger.UpdateDirectory(t.Context(), c.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
+		t.Fatal(err)
+	}
+	v := newView(d)
+	close(v.replaced) // No watch follows the ledger.
+	c.view.Store(v)
+	c.config.Mirror, c.config.Addr = ledger.NewMirror(), c.record.ID
+}
+
+func TestTwoRecoveredCellsKeepEachOthersAddresses(t *testing.T) {
+	for _, pair := range [][2]string{{"c0", "c1"}, {"c1", "c0"}} {
+		s := newTestService(t, 2)
+		early, late := s.cells["c0"], s.cells["c1"]
+		install(t, early, movedTo(ledger.Service("").Recall("c0", early.Directory()), "c0"))
+		install(t, late, ledger.Service("").Recall("c1", late.Directory()))
+		_, _ = s.cells[pair[0]].exchange(t.Context(), pair[1], false)
+		d, err := ledger.ReadDirectory(t.Context(), early.config.Ledger)
+		if c, _ := d.ByID("c1"); err != nil || !hasControl(c, "c1") {
+			t.Errorf("after %s has called, the cell that is still starting is known at %v (%v)", pair[0], c.Control, err)
+		}
+	}
+}
+
+func TestAChangeAfterARecoveryOutranksThoseBeforeIt(t *testing.T) {
+	c := newTestService(t, 1).cells["c0"]
+	d := c.Directory()
+	d.RecalledVersion = 7
+	install(t, c, d)
+	own, err := c.Amend(t.Context(), "c0", func(_ ledger.Directory, c *ledger.Cell) error {
+		c.State = ledger.CellDraining
+		return nil
+	})
+	if err != nil || own.Version <= 7 {
+		t.Errorf("the drain has version %d (%v)", own.Version, err)
+	}
+}
