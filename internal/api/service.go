@@ -121,4 +121,7 @@ func (c *Client) ForgetCell(ctx context.Context, name string) (Removal, error) {
 	return call[Removal](ctx, c, http.MethodPost, cellPath(name)+"/forget", nil)
 }
 
-func cellPath(name string) string { return "/v1/cells/" + url.PathEscape(name) }
+// cellPath escapes [OwnCell] too, which a server would otherwise clean out of the path.
+func cellPath(name string) string {
+	return "/v1/cells/" + strings.ReplaceAll(url.PathEscape(name), ".", "%2E")
+}
