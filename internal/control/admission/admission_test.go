@@ -76,29 +76,29 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"cores that the nodes share", Config{}, 2, func(w *World) {
 			w.Equip(on("m", 0), "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
 		}, 1 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
-		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 61},
+		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 54},
 		{"stock clients in half of the rooms", Config{}, 2, func(w *World) {
 			w.Node("relay-0").Report.Listeners, w.Node("relay-0").Report.StockListeners = 60, 60
 			w.Node("relay-1").Report.Listeners = 60
-		}, sixesPerCore / 1.2},
+		}, sixesPerCore / 1.125},
 		{"rooms that cost a relay more than their price", Config{}, 2, func(w *World) {
-			w.Node("relay-1").Report.Excess.CPU = 305_000 // half of what a core may be booked for
+			w.Node("relay-1").Report.Excess.CPU = 270_000 // half of what a core may be booked for
 		}, sixesPerCore / 2},
 		{"rooms that cost a mixer more than their price", Config{}, 2, func(w *World) { w.Node("mixer-0").Report.Excess.CPU = 1_800_000 }, 0},
 		{"rooms that send more than their price", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1")
 			w.Node("relay-0").Report.Excess.Bytes = 60e6
 		}, 40e6 / (42 * 43e3)},
-		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 61},
+		{"the slower of two relays", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-1") }, 54},
 		{"the best benchmark on a machine", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 101}, "relay-0")
 			w.Equip(machine.Resources{Machine: "m", RoomsPerCore: 80}, "relay-1")
-		}, 61},
+		}, 54},
 		{"the median of three on a machine", Config{}, 3, func(w *World) {
 			for i, rooms := range []float64{51, 40, 90} {
 				w.Equip(machine.Resources{Machine: "m", RoomsPerCore: rooms}, fmt.Sprint("relay-", i))
 			}
-		}, 62},
+		}, 55},
 		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2") }, 54},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")

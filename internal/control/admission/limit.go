@@ -7,13 +7,14 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/tariff"
 )
 
 const (
 	// controlCores is the most of a control node's CPU use that is expected to last. The
 	// rest is the work of opening rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
+	// stockSurcharge is the part of a stock client's extra cost that is booked. The slack in the relays' band covers the rest.
+	stockSurcharge = 0.25
 	// unknown is the size of a limit that no node has reported yet.
 	unknown = 1 << 62
 )
@@ -165,7 +166,7 @@ func (c *Controller) surcharged(u usage) usage {
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] += int64(tariff.StockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(stockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
 	return u
 }
 

@@ -20,8 +20,8 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 
 var (
 	cpuBand = map[ledger.Role]band{
-		// A relay must stay on time with a quarter of its CPU taken away.
-		ledger.Relay: {0.61, 0.69},
+		// A relay must stay on time with a quarter of its CPU taken away, while its rooms cost a tenth more than their price.
+		ledger.Relay: {0.54, 0.61},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
 		ledger.Mixer: {0.9, 0.94},
 		ledger.Store: {0.85, 0.85},
