@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 var (
@@ -77,12 +75,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 	})
 }
 
-// Any change to the simulated code gives these seeds other stories. About one overload in a thousand shows the bug.
+// Any change to the simulated code gives these seeds other stories. The last three once showed a mixer degraded for catching up.
 func TestNoOverloadGetsAHealthyNodeDegraded(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "Catching up after an overload can get a healthy node degraded")
-	for _, seed := range []uint64{200420, 201262, 202346, 702398} {
+	for _, seed := range []uint64{200420, 201262, 202346, 702398, 703414, 706460, 706676} {
 		if b := Run(Overloads, seed, nil).Breach; b != nil && b.Promise == Containment {
-			bug.Errorf("seed %d breaks %v", seed, b)
+			t.Errorf("seed %d breaks %v", seed, b)
 		}
 	}
 }
