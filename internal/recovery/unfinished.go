@@ -89,7 +89,9 @@ type unfinished struct {
 	*inventory
 	holders map[feed.PackID][]source
 	offers  map[room.ID][]offer
-	sound   sync.Map // a func() error for each pack that has been checked
+	// stores is how many the cell has. Those that are no source are away.
+	stores int
+	sound  sync.Map // a func() error for each pack that has been checked
 }
 
 // An offer is a proposal, with the terms of its commit.
@@ -105,6 +107,9 @@ func finishCommits(ctx context.Context, kv ledger.KV, sources []source) error {
 		return err
 	}
 	u := &unfinished{inventory: newInventory(sources), holders: map[feed.PackID][]source{}, offers: map[room.ID][]offer{}}
+	if u.stores, err = countStores(ctx, kv, sources); err != nil {
+		return err
+	}
 	if err := u.list(ctx, writers); err != nil {
 		return err
 	}
@@ -117,6 +122,15 @@ func finishCommits(ctx context.Context, kv ledger.KV, sources []source) error {
 		}
 	}
 	return nil
+}
+
+// countStores returns how many places may hold a pack. A bucket is one, whatever stores look after it.
+func countStores(ctx context.Context, kv ledger.KV, sources []source) (int, error) {
+	if slices.ContainsFunc(sources, func(s source) bool { _, ok := s.(s3Source); return ok }) {
+		return 1, nil
+	}
+	listed, err := ledger.Nodes(ctx, kv, ledger.Store)
+	return max(len(listed), len(sources)), err
 }
 
 // list finds the packs. A writer that the ledger does not know may have enrolled in its last moment, and then has only a few.
@@ -243,7 +257,8 @@ func (u *unfinished) extension(ctx context.Context, head *feed.Head, p proposal)
 	return packs, nil
 }
 
-// secure verifies a pack, and gives it a second copy if its write was cut short. If no store has space, their audits do that later.
+// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the pack must not be announced.
+// Nor has it been, if every store was asked for it. Otherwise its second copy may be on one that is away, and the ledger must wait.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	holders := u.holders[id]
 	if len(holders) == 0 {
@@ -253,10 +268,17 @@ func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 		data, err := s.Tail(ctx, id, pack.MaxSize)
 		return data, cmp.Or(err, pack.Verify(id, data))
 	})
-	for i, copies := 0, len(holders); err == nil && copies < bucket.Quorum && i < len(u.sources); i++ {
+	copies, needed := len(holders), min(bucket.Quorum, u.stores)
+	for i := 0; err == nil && copies < needed && i < len(u.sources); i++ {
 		if s := u.sources[i]; !slices.Contains(holders, s) && s.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}) == nil {
 			copies++
 		}
 	}
-	return err
+	switch {
+	case err != nil || copies >= needed:
+		return err
+	case len(u.sources) < u.stores:
+		return fmt.Errorf("pack %s is on one of the stores that have vouched, and no other of them takes a copy; make space on those, or start the rest, on an empty folder if a disk is lost", id)
+	}
+	return fmt.Errorf("%w: pack %s has never been durable", errUnreadable, id)
 }

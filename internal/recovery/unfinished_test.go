@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // snapshot returns a copy of the ledger as it is now, but for its revisions.
@@ -116,6 +119,32 @@ func TestAFinishedCommitsPackGetsItsSecondCopy(t *testing.T) {
 	if c.wantLive("red", "ab"); c.lose(id, 3) != 2 {
 		t.Error("the pack does not have two copies")
 	}
+}
+
+// A fullStore takes no pack.
+type fullStore struct{ source }
+
+func (fullStore) Write(context.Context, pack.Pack) error { return errors.New("the disk is full") }
+
+func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "a")
+	c.queue("red", "b")
+	c.step()
+	id, all := feed.PackID{Writer: 1, Seq: 1}, c.sources
+	c.lose(id, 1)
+	var answering []source
+	for i, s := range all {
+		all[i] = fullStore{s}
+		check(ledger.ListStore(t.Context(), c.kv, fmt.Sprint("store-", i), ""))
+		if _, err := os.Stat(c.disks[i].Path(id)); err == nil {
+			answering = []source{all[i], fullStore{all[(i+1)%3]}}
+		}
+	}
+	if err := finishCommits(t.Context(), c.kv, answering); err == nil {
+		t.Error("the ledger does not wait for a store that may have the second copy")
+	}
+	c.wantLive("red", "a")
 }
 
 func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {
