@@ -128,10 +128,10 @@ func (a *auditor) missingUnsettled(w ledger.Writer) (missing []feed.PackID, err 
 	return missing, nil
 }
 
-// updateHomes finds the stores that count as homes.
+// updateHomes finds the stores that count as homes. This one always does: as the home of no pack, it would seem whole.
 func (a *auditor) updateHomes(now time.Time) {
 	present := slices.DeleteFunc(a.mirror.Nodes(ledger.Store), func(s ledger.Node) bool {
-		if s.State != ledger.Down {
+		if s.State != ledger.Down || s.Name == a.name {
 			delete(a.downSince, s.Name)
 			return false
 		}

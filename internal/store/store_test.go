@@ -293,6 +293,18 @@ func TestAStoreCoversAnAbsentOneAsSoonAsItHasCopiedItsShare(t *testing.T) {
 	}
 }
 
+func TestAStoreThatIsTakenForDownStillCopiesItsShare(t *testing.T) {
+	c := newCell(t, 3)
+	m := c.stores[0]
+	self, _ := c.mirror.Node(m.name)
+	_, err := c.kv.Do(t.Context(), ledger.SetState(self, ledger.Down))
+	c.must(err)
+	c.mirror.Apply(c.kv.Since(ledger.StatePrefix, c.mirror.Rev()))
+	m.auditor.downSince[m.name] = time.Now().Add(-absentAfter)
+	c.save(5)
+	c.converge(three)
+}
+
 func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)
