@@ -91,7 +91,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			f.stamp.Identity, f.stamp.Mark, f.identity = found.identity, Mark{key, res.Rev}, &found.unchanged[0]
-			f.stamp.Salts, f.present = found.salts, time.Now()
+			// A disk that the last recovery did not read may have rooms, and salts, that the ledger lacks.
+			f.stamp.Salts, f.present = SaltsOf(joinSalts(found.salts, stamp.Salts)), time.Now()
 			return nil
 		}
 	}

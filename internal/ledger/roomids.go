@@ -39,16 +39,22 @@ func (s Salts) Each() [][]byte {
 
 // putSalts is the step that gives a ledger a new salt, before the earlier ones.
 func putSalts(earlier ...Salts) Op {
-	all := [][]byte{make([]byte, saltSize)}
-	_, _ = rand.Read(all[0]) // It never fails.
-	for _, salts := range earlier {
+	salt := make([]byte, saltSize)
+	_, _ = rand.Read(salt) // It never fails.
+	return Put(roomIDSaltKey, joinSalts(append([]Salts{SaltsOf(salt)}, earlier...)...))
+}
+
+// joinSalts returns the first maxSalts different salts of some lists, end to end.
+func joinSalts(lists ...Salts) []byte {
+	var all [][]byte
+	for _, salts := range lists {
 		for _, salt := range salts.Each() {
 			if len(all) < maxSalts && !slices.ContainsFunc(all, func(known []byte) bool { return bytes.Equal(known, salt) }) {
 				all = append(all, salt)
 			}
 		}
 	}
-	return Put(roomIDSaltKey, slices.Concat(all...))
+	return slices.Concat(all...)
 }
 
 // RoomIDSalts returns the cell's salts for room ids. A ledger of an older build may have none, and then gets

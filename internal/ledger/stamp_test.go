@@ -139,6 +139,21 @@ func TestAnUpgradeKeepsTheSaltsOfALedgerThatNoNodeHasJoined(t *testing.T) {
 	}
 }
 
+func TestAStampKeepsASaltThatARecoveredLedgerLacks(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator, ours, lost := dial(t, cfg), bytes.Repeat([]byte{7}, 32), bytes.Repeat([]byte{8}, 32)
+	write(t, operator, ledger.PutIdentity(ledger.Identity{Format: format.Version, Cell: "ours", Lineage: 3}))
+	_, err := ledger.RoomIDSalts(t.Context(), operator, ours)
+	must(t, err)
+	cfg.Stamp = ledger.Stamp{Identity: ledger.Identity{Format: format.Version, Cell: "ours", Lineage: 2}, Role: ledger.Store, Salts: ledger.SaltsOf(lost)}
+	store := dial(t, cfg)
+	bind(t, store)
+	if got := store.Stamp().Salts; got != ledger.SaltsOf(slices.Concat(ours, lost)) {
+		t.Errorf("the stamp has the salts %x", got.Each())
+	}
+}
+
 func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
 	kv := memory.New()
 	step := func(stamped bool, up ...string) ledger.StandIns {
