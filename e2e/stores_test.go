@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 	"kiteline.dev/kiteline/internal/store/disk"
 )
@@ -274,6 +277,35 @@ func TestTheRetentionCountsFromTheRoomsEnd(t *testing.T) {
 		return status == http.StatusNotFound
 	}) {
 		t.Errorf("with a retention of 60 s, the recording is gone %v after the room's end", time.Since(ended))
+	}
+}
+
+// The machines boot with clocks that are behind, and the room clock stays so after those are put right, until the cell restarts.
+//
+//e2e:cores 1
+func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
+	c := planOpenCell(t)
+	seams := filepath.Join(c.dir, "seams")
+	check(os.WriteFile(seams, []byte(`{"wall_skew_ms": -7200000}`), 0o600))
+	for _, n := range c.nodes {
+		n.flags = append(n.flags, "--seams", seams)
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	check(os.Remove(seams))
+	id, _ := c.recordShow(3)
+
+	flags := node.Flags{Join: c.join}
+	kv := must(flags.DialLedger(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))))
+	defer kv.Close()
+	var heads []ledger.Head
+	eventually(t, "the ledger to answer", func() bool {
+		var err error
+		heads, err = ledger.Heads(t.Context(), kv, []room.ID{id})
+		return err == nil
+	})
+	if age := time.Since(heads[0].RetainedFrom().UTC()); age > time.Hour {
+		t.Errorf("the retention takes a recording that has just ended to be %v old", age)
 	}
 }
 

@@ -33,7 +33,12 @@ func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
 type Clock struct {
 	born   time.Time
 	course atomic.Pointer[course]
+	lag    atomic.Int64 // a time.Duration
 }
+
+// Lag returns how far the room clock was last found to be behind the control nodes' wall clocks, or 0 if it was not.
+// It steps forward by about that much when the whole cell restarts.
+func (c *Clock) Lag() time.Duration { return time.Duration(c.lag.Load()) }
 
 // A course maps the process's age to the room clock. It starts where the last
 // one stood, and takes up a correction gradually, so time never runs backward.

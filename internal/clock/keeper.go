@@ -90,6 +90,7 @@ func (k *Keeper) Set(ctx context.Context, rest []string) error {
 			}
 		}
 		if ok {
+			k.noteLag(sources, by)
 			k.Clock.steer(by, 0)
 			k.set.Store(true)
 			return nil
@@ -127,6 +128,7 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 		sources[i].room -= clamp(o.room, (o.trip-k.fastest[o.peer])/2)
 	}
 	by, ok := medianOfSet(sources)
+	k.noteLag(sources, by)
 	switch {
 	case !ok:
 	case by.Abs() > stepBeyond:
@@ -136,6 +138,13 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 		k.Clock.steer(0, by+clamp(medianWall(sources), utcPull))
 	default:
 		k.Clock.steer(0, by)
+	}
+}
+
+// noteLag compares the sources' wall clocks with the cell's room clock, which is ahead of our Clock by room.
+func (k *Keeper) noteLag(sources []offset, room time.Duration) {
+	if len(sources) > 0 {
+		k.Clock.lag.Store(int64(max(0, medianWall(sources)-room)))
 	}
 }
 

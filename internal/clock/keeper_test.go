@@ -119,6 +119,19 @@ func TestWallClocksThatStepHardlyMoveIt(t *testing.T) {
 	})
 }
 
+func TestTheLagIsThatOfMostWallClocks(t *testing.T) {
+	inCell(t, func(c *cell) {
+		c.run(c.boot("a", -time.Hour), c.boot("b", -time.Hour), c.boot("c", -time.Hour))
+		for i, want := range []time.Duration{0, time.Hour} {
+			c.step(sources[i], 0)
+			mixer := c.boot("mixer", 0)
+			if c.run(mixer); (mixer.Clock.Lag() - want).Abs() > time.Second {
+				t.Errorf("with %d wall clocks put right, the lag is %v", i+1, mixer.Clock.Lag())
+			}
+		}
+	})
+}
+
 func TestTheTimeOutlivesAllControlNodes(t *testing.T) {
 	inCell(t, func(c *cell) {
 		stop := c.run(c.boot("a", 0), c.boot("b", 0), c.boot("c", 0))
