@@ -120,12 +120,57 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
 
 //e2e:cores 2
 func TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap(t *testing.T) {
-	bug := knownbug.Expect(t, "A mixer that has the ledger and no relay records silence")
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
 	c.cutTCP(mixer, c.ofRole(ledger.Relay)...)
 	time.Sleep(8 * time.Second)
 	shell(t, "nft flush ruleset")
+	c.awaitProgress(id, 8)
+	c.end(id)
+	if lost := c.lacking(id); lost > 0 {
+		t.Errorf("the recording lacks %v", lost)
+	}
+}
+
+// The other mixer hears the primary, so control finds no fault with it and moves nothing.
+//
+//e2e:cores 2
+func TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap(t *testing.T) {
+	c, id, mixer := showOnRelays(t, 2, 2)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	c.cutTCP(c.node(r.Standby), c.node(r.Relay))
+	c.cutTCP(mixer, c.node(r.Relay))
+	time.Sleep(8 * time.Second)
+	shell(t, "nft flush ruleset")
+	c.awaitProgress(id, 8)
+	c.expectWhole(id)
+}
+
+// Control takes both for dead, and the mixer still hears them.
+//
+//e2e:cores 2
+func TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver(t *testing.T) {
+	c, id, _ := showOnRelays(t, 3, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	c.cutFromLedger(r.Relay, r.Standby)
+	for _, control := range c.ofRole(ledger.Control) {
+		c.dropHeartbeats(c.node(r.Relay), control)
+		c.dropHeartbeats(c.node(r.Standby), control)
+	}
+	c.awaitProgress(id, 8)
+	shell(t, "nft flush ruleset")
+	c.expectWhole(id)
+}
+
+//e2e:cores 2
+func TestAPauseOfBothRelaysBesideAThirdLeavesNoGap(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said as both of a room's relays fail is not recorded")
+	c, id, _ := showOnRelays(t, 3, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	suspendFor(5*time.Second, c.node(r.Relay), c.node(r.Standby))
 	c.awaitProgress(id, 8)
 	c.end(id)
 	if lost := c.lacking(id); lost > 0 {
@@ -156,7 +201,6 @@ func TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen(t *testing.T) {
 //
 //e2e:cores 2
 func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) {
-	bug := knownbug.Expect(t, "A feed that is behind can show video that was turned off")
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
 	killNodes(mixer)
@@ -176,8 +220,20 @@ func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) 
 		}
 	})
 	if shown > 0 {
-		bug.Errorf("%d frames show the guest while their video was off", shown)
+		t.Errorf("%d frames show the guest while their video was off", shown)
 	}
+}
+
+// Control marks the relay down, and the trunk times out.
+//
+//e2e:cores 2
+func TestALongPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
+	c, id, _ := showOnMixers(t, 1)
+	c.letRun(id, 2)
+	suspendFor(9*time.Second, c.node("relay-0"))
+	time.Sleep(9 * time.Second)
+	c.letRun(id, 3)
+	c.expectWhole(id)
 }
 
 func archivesOf(n *manualNode) int {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
@@ -192,7 +191,6 @@ func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
 
 //e2e:cores 2
 func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said while a room's only relay is paused is not recorded")
 	c := startManualCell(t)
 	id := c.openShow(1)
 	c.letRun(id, 2)
@@ -207,7 +205,7 @@ func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 				continue
 			}
 			if gap := frame.At.UTC().Sub(last); !last.IsZero() && gap > 500*time.Millisecond {
-				bug.Errorf("the recording lacks the host for %v", gap)
+				t.Errorf("the recording lacks the host for %v", gap)
 			}
 			last = frame.At.UTC()
 		}

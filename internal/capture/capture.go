@@ -61,6 +61,22 @@ func (s Stamp) After(d time.Duration) Stamp {
 	return s
 }
 
+// Video that seems to lag its audio by less than minEncoding may only be jittery. By more than maxEncoding, a report is wrong.
+const minEncoding, maxEncoding = 40 * time.Millisecond, 2 * time.Second
+
+// BeforeEncoding returns the stamp of a video frame by that of a recent audio packet of the same sender, if that shows it
+// to be older. Without exact reports, a frame's own bounds count its time in the encoder as time before its capture.
+func (s Stamp) BeforeEncoding(audio Stamp) Stamp {
+	apart := s.Sender.Sub(audio.Sender)
+	if s.Sender == 0 || audio.Sender == 0 || audio.Unbounded || apart.Abs() > maxEncoding {
+		return s
+	}
+	if byAudio := audio.After(apart); s.Capture.Sub(byAudio.Capture) > minEncoding && s.Capture.Sub(byAudio.Capture) < maxEncoding {
+		return byAudio
+	}
+	return s
+}
+
 // sameInstant is how far apart the stamps of one camera frame may be in two simulcast layers, each of which
 // has its own sender reports. It is half a frame at 60 frames/s.
 const sameInstant = 8 * time.Millisecond

@@ -163,7 +163,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			break // The rest wait for the next round.
 		}
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
-		u.Seats.Exits.MakeRoom(file.SavedTo())
+		u.Seats.MakeRoom(file.SavedTo())
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
 				r.Placement, r.Refusal = u.open(*r.Open, r.Alone, &r.Catalog)
@@ -267,6 +267,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {
 		return room.Event{}, tooSoon(u.ID, wait)
 	}
+	if err == nil && !u.Seats.CanRemember(event, &next) {
+		return room.Event{}, refuse(api.Unavailable, "the recording of room %s is too many changes behind; ask again when it has caught up, with the same key", u.ID)
+	}
 	if err == nil && next.Silences(&u.Seats) {
 		if notYet := cmp.Or(u.unplaceable(c.Op), u.untellable(c.Op)); notYet != nil {
 			u.deferred = true
@@ -283,7 +286,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		if next.Ended {
 			next.EndedAt = u.now
 		}
-		next.DateVideoOff(&u.Seats, u.now)
+		next.Date(&u.Seats, u.now)
 		u.paceExit(q.Caller, &next)
 		u.noteDepartures(event, &next)
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)

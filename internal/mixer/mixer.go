@@ -96,6 +96,7 @@ type post struct {
 	placement room.Placement
 	taps      taps
 	claimed   bool
+	tapped    bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
 	leaving   bool       // the room has been given to another mixer, which has yet to claim it
 	over      bool       // the feed has ended, or a later epoch has it
@@ -257,16 +258,19 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 // it gives us a room. It reports whether any trunk is new.
 func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 	for _, r := range m.relays {
-		r.alive, r.removed = false, true // unless it is still listed
+		r.alive, r.irreplaceable, r.removed = false, false, true // unless it is still listed
 	}
-	for _, n := range m.node.Mirror.Nodes(ledger.Relay) {
+	listed := m.node.Mirror.Nodes(ledger.Relay)
+	allDown := !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.State != ledger.Down })
+	for _, n := range listed {
 		if old := m.relays[n.Name]; old == nil || old.run != n.Run {
 			if old != nil {
-				old.trunk.Close()
+				old.close()
 			}
 			m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
 		}
-		m.relays[n.Name].alive, m.relays[n.Name].removed = n.State != ledger.Down, false
+		r := m.relays[n.Name]
+		r.alive, r.irreplaceable, r.removed = n.State != ledger.Down, allDown, false
 	}
 	return changed
 }
@@ -313,8 +317,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 
 func (m *mixer) retire(p *post) {
 	p.over, p.due, p.late = true, 0, nil
-	p.taps.follow(nil, nil, 0)
-	p.taps.search(nil, 0)
+	p.taps.close()
 	m.publisher.Release(p.id)
 }
 
@@ -330,7 +333,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
 		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
 		p.taps.report(progress{p.since, p.room.Uncommitted()})
-		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.since)
+		m.tap(p, p.since)
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
 		if now.Sub(p.since) < longestFill/2 {
 			p.punctual = time.Now()
@@ -350,9 +353,17 @@ func (m *mixer) buffer(p *post) {
 		return
 	}
 	p.bufferAt = 0
-	m.change(p, func(now clock.Time) {
-		p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), p.room.Buffer(now))
-	})
+	m.change(p, func(now clock.Time) { m.tap(p, p.room.Buffer(now)) })
+}
+
+// tap subscribes at a room's relays from since, where it has not yet.
+func (m *mixer) tap(p *post, since clock.Time) {
+	first := !p.tapped
+	p.tapped = true
+	p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), since)
+	if first && p.placement.Relay.Epoch > 1 { // Otherwise the primary has had the room since it opened.
+		p.taps.inherit(slices.Collect(maps.Values(m.relays)), since)
+	}
 }
 
 func (m *mixer) relayAt(post room.Post) *relay {
@@ -382,7 +393,11 @@ func (m *mixer) hearOutcomes() {
 				p.urgency.Resume()
 				p.pace.began, p.pace.warm = 0, false
 			}
-			m.change(p, func(now clock.Time) { p.room.Hear(now, o) })
+			m.change(p, func(now clock.Time) {
+				if p.room.Hear(now, o) {
+					p.taps.close()
+				}
+			})
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -20,6 +19,10 @@ func (s *show) takeOverLate(oldest clock.Time) string {
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
 	s.room.opened = opening
 	s.refuse()
+	return s.replay(oldest)
+}
+
+func (s *show) replay(oldest clock.Time) string {
 	s.room.Replay(oldest)
 	var lines []string
 	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
@@ -122,8 +125,24 @@ func TestOnlyACommitMakesPacketsSafe(t *testing.T) {
 	}
 }
 
+func TestASuccessorShowsNoVideoThatWasOff(t *testing.T) {
+	s := started(t)
+	for _, op := range []room.Op{room.VideoOff, room.CameraOn, room.VideoOff, room.ScreenOn, room.VideoOff, room.CameraOn} {
+		s.wait(4 * time.Second)
+		next, _, _ := s.seats.Apply(room.Change{Op: op, Speaker: 2, By: 2})
+		next.Date(&s.seats, s.now)
+		s.seats = next
+	}
+	s.wait(4 * time.Second)
+	got := s.takeOverLate(opening)
+	for off := 26; off < 120; off += 40 {
+		expectPictures(t, got, "[%d %[1]d]", off-20, off-4)
+		expectPictures(t, got, "[%d]", off, off+20)
+	}
+	expectPictures(t, got, "[%d %[1]d]", 126, 140)
+}
+
 func TestASuccessorMixesTheFirstOfOverTwentySpells(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
 	for _, exits := range []int{20, 21} {
 		s := started(t)
 		s.wait(10 * time.Second)
@@ -137,7 +156,7 @@ func TestASuccessorMixesTheFirstOfOverTwentySpells(t *testing.T) {
 		if got := s.takeOverLate(opening); exits == 20 {
 			expectPictures(t, got, "[%d %[1]d]", 4, 52)
 		} else if !strings.Contains(got, "[30 30]") {
-			bug.Errorf("after %d exits, the feed lacks the guest's first 10 s", exits)
+			t.Errorf("after %d exits, the feed lacks the guest's first 10 s", exits)
 		}
 	}
 }

@@ -3,11 +3,13 @@ package mixer
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -20,16 +22,15 @@ const (
 	// failoverTime is by when control has taken a dead relay out of a placement. One
 	// that is silent and still there is alive, and only cut off from us.
 	failoverTime = 1500 * time.Millisecond
-	// longestWait is how long a room's feed waits for a relay that we hear, and that delivers nothing
-	// new. With no relay heard it waits twice silence, which is about when control would move the room to
-	// a mixer that hears one. After that the feed goes on with held pictures, so that no player stalls.
+	// longestWait is how long a room's feed waits for a relay that we hear, and that delivers nothing new. With
+	// no relay heard it waits twice silence. After that the feed goes on with held pictures, so that no player
+	// stalls. None of these limits applies while a relay keeps all the room's speech for us: see taps.withheld.
 	longestWait = 2 * time.Second
 	// longestReplay is how long it waits for a replay from a relay that it hears. In a storm
 	// that only has to wait its turn, and to go on without it would hold the picture for longer.
 	longestReplay = 4 * time.Second
 	// longestCatchUp is how long a feed that catches up by a replay from long ago waits for its relays, heard or not.
 	// It is far behind in any case, and to go on would turn all that they still hold into silence.
-	// If it hears neither, it waits for as long as control hears one.
 	longestCatchUp = 10 * time.Second
 	// lastWords is how late a part may become for the sake of a relay that was primary,
 	// and may have lost that post for being slow. A viewer's buffer is a little longer.
@@ -42,6 +43,8 @@ type relay struct {
 	trunk   *trunk.Client
 	alive   bool // control hears it
 	removed bool // from the cell
+	// irreplaceable says that it is down, and so are all the others. Its rooms cannot fail over.
+	irreplaceable bool
 
 	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
 	heard clock.Time
@@ -51,6 +54,12 @@ type relay struct {
 
 func connect(ctx context.Context, dialer trunk.Dialer, n ledger.Node) *relay {
 	return &relay{run: n.Run, trunk: trunk.Connect(ctx, dialer, n.Addr)}
+}
+
+// close is for a relay that has restarted. No round listens to it again, so it is silent from now on.
+func (r *relay) close() {
+	r.trunk.Close()
+	r.quiet = math.MaxInt64
 }
 
 // listen notes whether the trunk has brought anything since the last round.
@@ -64,6 +73,9 @@ func (r *relay) listen() {
 }
 
 func (r *relay) silent() bool { return r.quiet > silence }
+
+// awaited reports whether the relay may be taking in speech, and no failover will end that.
+func (r *relay) awaited() bool { return r.alive || r.irreplaceable && !r.trunk.Gone() }
 
 // A tap is one room's subscription at one relay.
 type tap struct {
@@ -86,6 +98,11 @@ func (tp *tap) owes(due clock.Time) bool {
 	return !tp.sub.Refused() && tp.sub.UpTo() < due && tp.relay.quiet <= patience
 }
 
+// away reports whether a tap, which may be nil, owes packets and is at a relay that we do not hear and expect back.
+func (tp *tap) away(due clock.Time) bool {
+	return tp != nil && tp.relay.silent() && tp.relay.awaited() && tp.sub.UpTo() < due
+}
+
 // taps pull one room's packets from its two relays. Each gives the speakers who
 // send to it. If we cannot hear one, the other is asked for its speakers too.
 type taps struct {
@@ -100,6 +117,9 @@ type taps struct {
 	// searched are all the cell's relays meanwhile. holds says, of those that have answered, whether they have the next part's packets.
 	searched []*relay
 	holds    map[*relay]bool
+	// former are at the relays that have lost their posts, until they let the room go or fall silent. Speakers
+	// send to those until they have connected anew.
+	former []*tap
 
 	wants     trunk.Wants
 	progress  progress
@@ -114,7 +134,7 @@ type taps struct {
 
 // follow moves the taps to these relays, either of which may be nil. New ones start at since.
 func (t *taps) follow(primary, standby *relay, since clock.Time) {
-	old := [...]*tap{t.primary, t.standby}
+	old := append(t.former, t.primary, t.standby)
 	open := func(r *relay) *tap {
 		if r == nil {
 			return nil
@@ -131,9 +151,20 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 	if t.primary, t.standby = open(primary), open(standby); t.primary != nil {
 		t.primary.led = true
 	}
-	for _, tp := range old {
-		if tp != nil {
+	t.former = slices.DeleteFunc(old, func(tp *tap) bool {
+		over := tp != nil && (tp.sub.Refused() || tp.relay.quiet > failoverTime)
+		if over {
 			tp.sub.Close()
+		}
+		return tp == nil || over
+	})
+}
+
+// inherit taps each relay that we hear and have not tapped, from since. It may have lost its post just before we were given the room.
+func (t *taps) inherit(relays []*relay, since clock.Time) {
+	for _, r := range relays {
+		if !r.silent() && !slices.ContainsFunc(t.all(), func(tp *tap) bool { return tp.relay == r }) {
+			t.former = append(t.former, t.open(r, since))
 		}
 	}
 }
@@ -166,6 +197,14 @@ func (t *taps) search(relays []*relay, since clock.Time) {
 	}
 }
 
+func (t *taps) close() {
+	for _, tp := range t.all() {
+		tp.sub.Close()
+	}
+	t.primary, t.standby, t.others, t.former = nil, nil, nil, nil
+	t.search(nil, 0)
+}
+
 // dismiss takes a relay out of the search.
 func (t *taps) dismiss(r *relay) {
 	if tp := t.others[r]; tp != nil {
@@ -176,7 +215,7 @@ func (t *taps) dismiss(r *relay) {
 
 // all returns the taps that are open.
 func (t *taps) all() []*tap {
-	all := []*tap{t.primary, t.standby}
+	all := append([]*tap{t.primary, t.standby}, t.former...)
 	for _, tp := range t.others {
 		all = append(all, tp)
 	}
@@ -255,21 +294,32 @@ func (t *taps) delivered(now, due clock.Time) bool {
 		}
 	}
 	if t.replaying { // Either relay may have the only archive.
+		if !t.offered() && (t.primary.away(due) || t.standby.away(due)) {
+			t.waited = 0
+			return false
+		}
 		behind = behind || t.primary != nil && t.primary.relay.silent()
 		behind = behind || t.standby != nil && t.standby.relay.silent() && t.standby.relay.quiet <= longestCatchUp-silence
 	}
 	for _, tp := range t.others {
 		behind = behind || tp != nil && tp.owes(due)
 	}
+	for _, tp := range t.former { // A live feed waits only a moment, for a replay: the relay may have lost its post for being slow.
+		behind = behind || t.replaying && tp.owes(due) || tp.sub.Queued() && !tp.relay.silent() && time.Since(tp.asked) < 2*silence
+	}
 	if heard && !behind {
 		t.waited, t.stranded = 0, 0
 		return true
 	}
 	t.waited += round
-	if !heard && (t.unannounced || t.replaying && slices.ContainsFunc(t.all(), t.postedAndAlive)) {
+	if !heard && t.unannounced {
 		if t.stranded += round; t.stranded > 2*silence {
 			t.waited = 0 // When the ledger is back, a trunk gets its time to connect again.
 		}
+		return false
+	}
+	if t.withheld(due) {
+		t.waited = min(t.waited, 2*silence) // The other relay gets its own time afterwards.
 		return false
 	}
 	if !heard && t.stranded <= 2*silence {
@@ -281,9 +331,27 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	return t.waited > patience+round
 }
 
-// postedAndAlive reports whether a tap's relay holds a post, and control hears it.
-func (t *taps) postedAndAlive(tp *tap) bool {
-	return (tp == t.primary || tp == t.standby) && tp.relay.alive
+// withheld reports whether the room's packets up to due are late or out of reach, and not lost. A saved part is never
+// changed, so the feed waits for them however long it takes. They come from the first relay that we hear, or else from either.
+func (t *taps) withheld(due clock.Time) (withheld bool) {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp == nil {
+			continue
+		}
+		if !tp.relay.silent() {
+			return tp.relay.awaited() && tp.sub.UpTo() < due && !tp.sub.Refused()
+		}
+		withheld = withheld || tp.relay.awaited()
+	}
+	return withheld
+}
+
+// offered reports whether a relay that we hear replays from the room's next part on.
+func (t *taps) offered() bool {
+	return slices.ContainsFunc(t.all(), func(tp *tap) bool {
+		from := tp.sub.Resumes()
+		return !tp.relay.silent() && from != 0 && from <= t.progress.since.Add(progressStep+feed.SegmentDuration)
+	})
 }
 
 // want tells the relays the sizes of the tiles, if they have changed.

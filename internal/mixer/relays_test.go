@@ -5,12 +5,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -191,6 +192,87 @@ func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 	}
 }
 
+func TestALiveFeedWaitsForARelayThatHasTheSpeech(t *testing.T) {
+	cut, slow := func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.behind = time.Hour }
+	well, alive := func(*farEnd) {}, func(r *relay) { r.alive = true }
+	for name, test := range map[string]struct {
+		primary, standby func(*farEnd)
+		state            func(*relay)
+		waits            bool
+	}{
+		"relays that control hears":         {cut, cut, alive, true},
+		"relays that no other can replace":  {cut, cut, func(r *relay) { r.irreplaceable = true }, true},
+		"a primary that is behind":          {slow, well, alive, true},
+		"a standby that covers, and lags":   {cut, slow, alive, true},
+		"a primary that the standby covers": {cut, well, alive, false},
+		"a primary that lacks the room":     {func(f *farEnd) { f.unknown = true }, well, alive, false},
+		"a standby beside a sound primary":  {well, func(f *farEnd) { f.talking = true; slow(f) }, alive, false},
+	} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			test.state(taps.primary.relay)
+			test.state(taps.standby.relay)
+			ends[0].set(test.primary)
+			ends[1].set(test.standby)
+			for _, end := range ends {
+				defer time.AfterFunc(time.Minute, func() { end.set(func(f *farEnd) { f.cut, f.behind = false, 0 }) }).Stop()
+			}
+			if waited := wait(); test.waits && waited < time.Minute || !test.waits && waited > longestWait+4*round {
+				t.Errorf("for %s, it waited %v", name, waited)
+			}
+		})
+	}
+}
+
+func TestARelayThatLosesItsPostIsTappedUntilItLetsTheRoomGo(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		var runs atomic.Int64
+		old, next := taps.primary.relay, taps.standby.relay
+		taps.close()
+		taps.deliver = func(trunk.Run) { runs.Add(1) }
+		taps.follow(old, nil, 0)
+		taps.follow(next, nil, 0)
+		if wait(); runs.Load() == 0 {
+			t.Error("those who still send to it are not heard")
+		}
+		ends[0].set(func(f *farEnd) { f.unknown = true })
+		time.Sleep(time.Second)
+		if taps.follow(next, nil, 0); len(taps.all()) != 1 {
+			t.Error("it is still tapped")
+		}
+	})
+}
+
+func TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsPost(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		old, next := taps.primary.relay, taps.standby.relay
+		taps.close()
+		ends[0].set(func(f *farEnd) { f.queued = true })
+		taps.follow(next, nil, 0)
+		taps.inherit([]*relay{old, next}, 0)
+		if waited := wait(); waited < 2*silence || waited > 2*silence+4*round {
+			t.Errorf("it waited %v, want %v", waited, 2*silence)
+		}
+	})
+}
+
+type closedPort struct{}
+
+func (closedPort) Dial(context.Context, string, string) (net.Conn, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestARelayThatIsDownAndRefusesIsNotAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := connect(t.Context(), closedPort{}, ledger.Node{})
+		synctest.Wait()
+		if r.irreplaceable = true; r.awaited() {
+			t.Error("the feed would wait for it")
+		}
+		r.trunk.Close()
+		time.Sleep(time.Second)
+	})
+}
+
 func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
 		taps.replaying = true
@@ -207,16 +289,15 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 
 // The standby is new, and has no archive.
 func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
 	var waited time.Duration
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.replaying = true
+		taps.replaying, taps.primary.relay.alive = true, true
 		ends[0].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(time.Minute, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		waited = wait()
 	})
 	if waited < time.Minute {
-		bug.Errorf("after %v it went on without the primary", waited)
+		t.Errorf("after %v it went on without the primary", waited)
 	}
 }
 

@@ -37,10 +37,12 @@ type Room struct {
 	engine  media.Engine
 	aligner *align.Aligner
 
-	seatsRev     int64
-	seatsVersion uint64
-	ending       bool
-	endedAt      clock.Time
+	// kept is the aligner that has the input from droppedTo on, while refused parts from before that
+	// are composed again from the relays' archive. Otherwise it is nil.
+	kept *align.Aligner
+
+	seats    room.Seats
+	seatsRev int64
 	// reached is when the furthest part so far was due. It does not follow a clock that is set back.
 	reached clock.Time
 	// heldTo is the time up to which we have all packets that are not mixed yet, as far as we can tell: the room
@@ -97,13 +99,20 @@ func NewRoom(id room.ID, profile feed.Profile, engine media.Engine) *Room {
 // Seat takes the room's seats as of a revision of the ledger, learned just now.
 func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 	if rev > r.seatsRev {
-		r.seatsRev, r.seatsVersion, r.ending, r.endedAt = rev, seats.Version, seats.Ended, seats.EndedAt
-		r.aligner.Seat(now, &seats)
+		r.seats, r.seatsRev = seats, rev
+		if r.aligner.Seat(now, &r.seats); r.kept != nil {
+			r.kept.Seat(now, &r.seats)
+		}
 	}
 }
 
 // Receive takes packets from a relay, and keeps none of the run's memory.
-func (r *Room) Receive(run trunk.Run) { r.aligner.Receive(run) }
+func (r *Room) Receive(run trunk.Run) {
+	r.aligner.Receive(run)
+	if first := (trunk.Packet{}); r.kept != nil && first.Read(run.Records) > 0 && first.Capture >= r.droppedTo {
+		r.kept.Receive(run)
+	}
+}
 
 // Buffer is for a room that was given to us just before an outage of the ledger, and whose claim is
 // still unanswered. It returns the time from which the driver should subscribe now, before the relays
@@ -115,14 +124,16 @@ func (r *Room) Buffer(now clock.Time) clock.Time {
 
 // Hear takes an outcome of the room's claim. Taking over from another mixer and
 // having a part refused are the same: go on from the head that the publisher gives.
-func (r *Room) Hear(now clock.Time, o publish.Outcome) {
+// It reports whether the room has dropped input that it now needs. The driver must then subscribe anew.
+func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 	t := &r.turn
 	switch {
 	case o.Kind == publish.Deposed || o.Head.Ended:
 		*t = turn{}
 	case o.Kind == publish.Resume:
-		if t.jumped >= o.Head.Next {
-			r.heldTo, r.droppedTo = 0, 0 // What we hold begins after the jump, which must be made again.
+		jumped := t.jumped >= o.Head.Next
+		if jumped {
+			r.heldTo = 0 // What we hold begins after the jump, which must be made again.
 		}
 		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
 		t.committed, t.spooled, t.next = o.Head.Next-feed.Part(o.Pending), o.Spooled, o.Head.Next
@@ -140,8 +151,13 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		} else if r.start(t.next) < r.bufferedFrom {
 			r.jumpTo = r.bufferedFrom.Add(longestFill - feed.Replayable)
 		}
-		if r.start(t.next) < r.droppedTo {
-			t.redo, r.jumpTo = 0, r.droppedTo.Add(longestFill)
+		if resubscribe = r.start(t.next) < r.droppedTo; resubscribe {
+			if !jumped {
+				t.redo, r.jumpTo = 0, r.droppedTo.Add(longestFill)
+			}
+			// An aligner takes no packet twice.
+			r.kept, r.aligner, r.replayedFrom = cmp.Or(r.kept, r.aligner), align.New(r.profile, r.engine), 0
+			r.aligner.Seat(now, &r.seats)
 		}
 		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)
@@ -151,6 +167,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) {
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 		t.headEnd = t.committedTo
 	}
+	return resubscribe
 }
 
 // phase spreads rooms that open together over a segment, and their work with them.
@@ -236,15 +253,21 @@ func (d Draft) Encode(buf []byte) publish.Part {
 // encodes the draft, and gives that to the publisher.
 func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
-	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seatsVersion}, encoder: t.encoder}
+	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder}
 	opens := t.next.Index() == 0
-	if r.ending && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
-		t.number, p.Last, p.EndedAt = 0, true, r.endedAt
+	if r.seats.Ended && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
+		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		return p
 	}
 	var skip time.Duration
 	if opens && r.adrift(now) {
 		skip = r.astray(now)
+	}
+	if skip < 0 {
+		r.kept, r.droppedTo = nil, 0
+	} else if r.kept != nil && r.start(t.next).Add(skip) >= r.droppedTo {
+		r.kept.Rewind(r.aligner.Cursors())
+		r.aligner, r.kept = r.kept, nil
 	}
 	if skip != 0 {
 		t.origin, t.jumped, r.heldTo = t.origin.Add(skip), t.next, now
@@ -266,8 +289,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 	if now.Sub(max(r.heldTo, r.start(t.next))) <= longestFill {
 		r.heldTo = now
 	}
-	r.droppedTo = r.start(t.next).Add(-keptInput)
-	r.aligner.Forget(max(t.committedTo, r.droppedTo))
+	drop := r.start(t.next).Add(-keptInput)
+	r.droppedTo = max(r.droppedTo, drop)
+	r.aligner.Forget(max(min(t.committedTo, r.start(t.committed)), drop)) // The two differ across a jump, which may be backward.
 	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))
 	t.next++
 	r.reached = max(r.reached, r.start(t.next).Add(Deadline))

@@ -62,9 +62,9 @@ func (s *show) takeOver() {
 	}
 }
 
-func (s *show) refuse() {
+func (s *show) refuse() (resubscribe bool) {
 	s.turn, s.pending = s.turn+1, nil
-	s.room.Hear(s.now, publish.Outcome{Kind: publish.Resume, Head: s.head, Turn: s.turn, SeatsRev: int64(s.seats.Version)})
+	return s.room.Hear(s.now, publish.Outcome{Kind: publish.Resume, Head: s.head, Turn: s.turn, SeatsRev: int64(s.seats.Version)})
 }
 
 // wait lets time pass, with the cameras running and nothing cut.
@@ -224,7 +224,7 @@ func (s *show) catchUp() time.Duration {
 func TestAnOutageWithinTheBacklogLeavesNothingOut(t *testing.T) {
 	for _, outage := range []time.Duration{5 * time.Second, 6 * time.Second, 20 * time.Second, feed.MaxBacklog} {
 		for name, resume := range map[string]func(*show){
-			"commit": func(*show) {}, "refusal": (*show).refuse,
+			"commit": func(*show) {}, "refusal": func(s *show) { s.refuse() },
 			"commit and a refusal": func(s *show) { s.pending = s.pending[:1]; s.commit(); s.refuse() },
 		} {
 			s := started(t)
@@ -391,6 +391,23 @@ func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 		"2.0 @-59m59.857s [7]* [8] [9]")
 }
 
+func TestAMixerLivesThroughABackwardStepOfTheClockAfterAnExit(t *testing.T) {
+	for _, step := range []time.Duration{10 * time.Second, time.Hour} {
+		s := started(t)
+		s.change(room.Kick, 2) // The guest's relay has not heard of it, and goes on.
+		s.now, s.filmedTo = s.now.Add(-step), s.filmedTo.Add(-step)
+		var lines []string
+		for i := range 60 {
+			s.wait(250 * time.Millisecond)
+			if s.cut(); i%4 == 3 {
+				lines = append(lines, s.commit()...)
+			}
+		}
+		got := strings.Join(lines, "\n")
+		expectPictures(t, got, "[%d]", 8, 70)
+	}
+}
+
 func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 	s := started(t)
 	s.standStill(2 * feed.MaxBacklog)
@@ -418,15 +435,35 @@ func TestARoomCutsOnWhileItsPartsAreSpooled(t *testing.T) {
 	}
 }
 
-// The mixer is cut off from the ledger, and no other takes its room. A guest is kicked early in that time.
-func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "An exit just as its relay and mixer are cut off can leave a gap in the recording")
+// refusedLate cuts the mixer off from the ledger for 90 s, and no other takes its room. A guest is kicked early in that time.
+func refusedLate(t *testing.T) *show {
 	s := started(t)
 	s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
 	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})
 	s.spoolFor(90 * time.Second)
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
-	s.refuse()
+	if !s.refuse() {
+		t.Fatal("the room does not ask for the input that it has dropped")
+	}
+	return s
+}
+
+func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
+	s := refusedLate(t)
+	s.wait(3 * time.Second)
+	expectPictures(t, s.replay(opening), "[%d]", 6, 465)
+	if skipped := s.catchUp(); skipped != 0 {
+		t.Errorf("the recording leaves out %v", skipped)
+	}
+}
+
+func TestAMixerThatHearsOfAnExitLateKeepsWhatTheRelaysHaveLost(t *testing.T) {
+	s := refusedLate(t)
+	expectPictures(t, s.replay(s.now.Add(-4*time.Second)), "[%d]", 260, 445)
+}
+
+func TestAMixerThatHearsOfAnExitLateNeedsNoRelayForItsLastSeconds(t *testing.T) {
+	s := refusedLate(t)
 	s.cut()
 	got := strings.Join(s.commit(), "\n")
 	for picture := 260; picture < 445; picture++ {
@@ -434,9 +471,7 @@ func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
 			t.Fatalf("the last 40 s lack the host's picture %d, or have the guest's:\n%s", picture, got)
 		}
 	}
-	if skipped := s.catchUp(); skipped != 0 {
-		bug.Errorf("the recording leaves out %v", skipped)
-	}
+	s.catchUp()
 }
 
 func TestAnEndedRoomFinishesItsSegment(t *testing.T) {

@@ -296,6 +296,7 @@ type guest struct {
 	spread          int    // how far a frame's size may be from the mean
 	keyEvery        uint32 // frames; 0 for only on request, like a browser
 	keyWanted       bool
+	encoding        time.Duration // of each video frame
 	slept           time.Duration // for so long its audio's timestamps have stood still
 	onReportRequest func()
 	frames          [rtc.Kinds]uint32
@@ -433,6 +434,9 @@ func (g *guest) step() {
 
 func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 	e, now, parts := g.active, g.cell.now, 1+size/rtc.MaxPayload
+	if kind == rtc.Video {
+		now = now.Add(-g.encoding)
+	}
 	s := stamp{NAL: nal, Video: kind == rtc.Video, Parts: uint8(parts), Speaker: g.id, Frame: g.frames[kind], Captured: now}
 	g.captured[frameID{g.id, s.Video, s.Frame}] = now
 	g.frames[kind]++

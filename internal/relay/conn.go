@@ -84,6 +84,7 @@ type conn struct {
 	simulcast *rtc.Simulcast                   // nil if the video has one layer
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
+	lastAudio capture.Stamp
 	stream    *stream // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
@@ -235,8 +236,12 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 	}
 	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
 
+	if kind == rtc.Audio {
+		c.lastAudio = packet.Stamp
+	}
+
 	seat := &c.stage.seats[c.seat]
-	if !seat.onAir(c.earliest(packet.Stamp)) {
+	if !seat.onAir(min(c.earliest(packet.Stamp), c.earliest(packet.BeforeEncoding(c.lastAudio)))) {
 		c.core().counts[countMuted]++
 		return
 	}

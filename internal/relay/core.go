@@ -294,6 +294,24 @@ func (c *core) receiveRun(now clock.Time, id room.ID, run trunk.Run) {
 	}
 }
 
+// skipForListeners keeps from the listeners what has come since a pause of the loop began. It is too late
+// for them, and may be from a speaker whose exit we have yet to hear of.
+func (c *core) skipForListeners(now, paused clock.Time) {
+	for _, s := range c.stages {
+		stayed := false // Otherwise all have left for the standby, and need no keyframe from us.
+		for i := range s.seats {
+			seat := &s.seats[i]
+			seat.audios = seat.audios[:0]
+			stayed = stayed || seat.conn != nil && seat.conn.rtpAt.Sub(paused) > longPause
+		}
+		for i := range s.seats {
+			if conn := s.seats[i].conn; conn != nil && stayed {
+				conn.downlink.suspendVideo(now)
+			}
+		}
+	}
+}
+
 // attach starts ticking to a subscriber, and detach ends all its subscriptions.
 func (c *core) attach(s *subscriber) { c.subscribers = append(c.subscribers, s) }
 

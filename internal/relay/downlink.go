@@ -49,9 +49,7 @@ func (c *conn) deliver(now clock.Time, tick time.Duration) {
 	}
 	switch {
 	case c.stage.shed(now):
-		for slot := range d.videos {
-			d.videos[slot].suspend(now)
-		}
+		d.suspendVideo(now)
 	case c.stage.withheld != 0:
 	case d.bandwidth.Limited():
 		sent += c.deliverPaced(now, tick)
@@ -97,6 +95,12 @@ func (c *conn) address(h rtc.Header, slot int, p *trunk.Packet) rtc.Header {
 		h.PlayoutID = c.formats.SlotPlayoutDelay
 	}
 	return h
+}
+
+func (d *downlink) suspendVideo(now clock.Time) {
+	for slot := range d.videos {
+		d.videos[slot].suspend(now)
+	}
 }
 
 // stop lets go of the sources, so that a listener who comes back starts afresh.

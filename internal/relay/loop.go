@@ -27,8 +27,8 @@ const (
 	idleSleep = 40 * time.Millisecond
 	// readBatch is how many datagrams one system call reads.
 	readBatch = 64
-	// longPause is how long the loop must have stood still for the contents of its socket to be discarded.
-	// By then they are too old to be of use, and their speakers have moved to the standby.
+	// longPause is how long the loop must have stood still for the contents of its socket to be kept from the listeners.
+	// By then they are of use only to the feed, and speakers who have a standby have moved to it.
 	longPause = 500 * time.Millisecond
 
 	// mailboxSize has room for a DTLS flight of each handshake under way. Senders block when the mailbox is full,
@@ -123,7 +123,7 @@ func (l *loop) run(ctx context.Context) {
 
 		elapsed := now().Sub(began)
 		if began = began.Add(elapsed); elapsed > longPause {
-			l.discard()
+			l.resume(began.Add(-elapsed))
 		}
 		l.lateness.observe(waited, elapsed)
 		busy.observe(worked, elapsed)
@@ -175,6 +175,9 @@ func (l *loop) step(began clock.Time) {
 	l.takeInbox(began)
 	backlog := l.read(began)
 	now := l.clock.Now()
+	if now.Sub(began) > longPause {
+		return // A tick would vouch for what still waits in the socket.
+	}
 	l.core.shedder.observe(now, backlog)
 	l.setFilter(now)
 	l.core.step(now)
@@ -209,6 +212,7 @@ func (l *loop) read(began clock.Time) (backlog time.Duration) {
 	for now := began; ; {
 		before, datagrams := now, l.socket.Read(l.batch)
 		if now = l.clock.When(l.batch.Taken); now.Sub(began) > longPause {
+			l.salvage(datagrams)
 			return now.Sub(l.readUpTo)
 		}
 		l.core.warm(datagrams)
@@ -228,11 +232,24 @@ func (l *loop) read(began clock.Time) (backlog time.Duration) {
 	}
 }
 
-// discard empties the socket after a long pause.
-func (l *loop) discard() {
-	for n, began := readBatch, l.clock.Now(); n >= readBatch && l.clock.Now().Sub(began) < maxLateness; {
-		n = len(l.socket.Read(l.batch))
-		l.core.counts[countStale] += uint64(n)
+// resume empties the socket after a long pause.
+func (l *loop) resume(paused clock.Time) {
+	for n, began := readBatch, l.clock.Now(); n >= readBatch && (l.readUpTo < began || l.clock.Now().Sub(began) < maxLateness); {
+		datagrams := l.socket.Read(l.batch)
+		l.salvage(datagrams)
+		n = len(datagrams)
+	}
+	l.core.skipForListeners(l.clock.Now(), paused)
+}
+
+// salvage takes in the media of the last batch, which has waited through a long pause. No other node may have it.
+func (l *loop) salvage(datagrams []rtc.Datagram) {
+	taken := l.clock.When(l.batch.Taken)
+	for _, d := range datagrams {
+		l.readUpTo = max(taken.Add(-d.Waited), l.readUpTo)
+		if l.core.counts[countStale]++; rtc.Classify(d.Data) == rtc.RTP {
+			l.core.route(l.readUpTo, d)
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ var countNames = [counts]struct{ name, help string }{
 	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
 	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
 	countMuted:             {"muted_packets", "Packets dropped because their seat was muted."},
-	countStale:             {"stale_datagrams", "Datagrams dropped because they waited through a pause of the process."},
+	countStale:             {"stale_datagrams", "Datagrams that waited through a pause of the process. Only the feed gets their media."},
 	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
 	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},
 	countRetransmitRefused: {"refused_resends", "Resends refused because the listener was over its share, or congested."},

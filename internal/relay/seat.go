@@ -26,7 +26,7 @@ type seat struct {
 	conn       *conn // the connection that has finished its handshake
 	pending    *conn // the one that is being set up, and will replace it
 	streams    []*stream
-	onAirSince clock.Time // when we learned of the join or the unmute
+	onAirSince clock.Time // the join or the unmute was before this
 	requests   requestLimit
 	contact    contact
 	codecs     videoCodecs

@@ -23,6 +23,18 @@ func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
 }
 
 // A speaker goes on sending while muted, as an encoder does. Nothing that they said before the unmute may be passed on.
+func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T) {
+	core := newCell(t).relays[primary].core
+	ch := assignment{room: testRoom, epoch: firstEpoch + 1}
+	for i, ago := range []time.Duration{time.Minute, 100 * ms} {
+		ch.seats[i], ch.onAirAt[i] = room.Seat{Speaker: room.Speaker(i + 1), Since: 1}, epoch.Add(roomLead-ago)
+	}
+	core.carry(epoch, ch)
+	if seats, at := &core.stagesByRoom[testRoom].seats, epoch.Add(-50*ms); !seats[0].onAir(at) || seats[1].onAir(at) {
+		t.Errorf("on air: the old speaker %v, the new one %v", seats[0].onAir(at), seats[1].onAir(at))
+	}
+}
+
 func TestNothingSaidWhileMutedIsForwarded(t *testing.T) {
 	for name, test := range map[string]struct {
 		up, down time.Duration
@@ -131,4 +143,30 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 	expect("while the encoder may yet come back", [2]bool{primary: true})
 	c.run(consentLife)
 	expect("once it has gone", [2]bool{})
+}
+
+// The sender's reports come apart from its echoes, as a browser's do.
+func TestARelayDatesVideoByItsAudioAtAnUnmute(t *testing.T) {
+	c, guests := start(t, clean)
+	listener, talker := guests[0], c.join(wire{delay: 10 * ms})
+	talker.keyEvery, talker.spread, talker.encoding = 1, 0, 300*ms
+	report := func(d time.Duration) {
+		for end := c.now.Add(d); c.now < end; c.run(time.Second) {
+			if e := talker.active; e != nil {
+				e.report(c.now)
+				e.sendRTCP(rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTPAt(c.now), Time: talker.audioTime()}))
+			}
+		}
+	}
+	report(10 * time.Second)
+	c.change(room.Mute, talker.id)
+	muted := c.now
+	report(3 * time.Second)
+	c.change(room.Unmute, talker.id)
+	unmuted := c.now
+	report(3 * time.Second)
+	leaked, shown := listener.share(talker, true, muted, unmuted, time.Minute), listener.share(talker, true, unmuted.Add(100*ms), c.now.Add(-time.Second), time.Second)
+	if leaked > 0 || shown < 1 {
+		t.Errorf("a listener got %.0f%% of the muted video, and %.0f%% of what followed", 100*leaked, 100*shown)
+	}
 }

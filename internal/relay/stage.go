@@ -20,6 +20,8 @@ const (
 	// peerLinger keeps the other relay's streams coming for a while after the last
 	// one here needed them, since a speaker on a bad link soon comes back.
 	peerLinger = 3 * time.Second
+	// maxClockError is more than two nodes' room clocks can be apart, as one that is 1 s off steps.
+	maxClockError = 2 * time.Second
 	// firstEpoch is that of the posts with which a room opens.
 	firstEpoch = 1
 )
@@ -29,6 +31,7 @@ type assignment struct {
 	room    room.ID
 	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
+	onAirAt [room.MaxSeats]clock.Time // on the room clock; see room.Seats
 	primary bool
 	epoch   uint64 // of our post, if we hold one
 	real    bool   // its engine is
@@ -116,6 +119,9 @@ func (s *stage) update(now clock.Time, to assignment) {
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
 			seat.onAirSince = now
+			if at := to.onAirAt[i]; s.inherited == now && at != 0 { // The keyframe with which they move here must not pass for muted.
+				seat.onAirSince = min(now, at.Add(maxClockError-s.core.lead))
+			}
 		}
 		if !next.Live() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send

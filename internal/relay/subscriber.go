@@ -74,6 +74,7 @@ type subscription struct {
 	epoch          uint64
 	until, reached clock.Time
 	archived       map[*archivedTrack]position
+	linked         clock.Time // how far the link has brought the primary's speakers without a gap; see vouch
 	fromDisk       *archivedir.Replay
 }
 
@@ -208,7 +209,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.replay(now, s)
 	}
 	if due {
-		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: now.Add(c.lead)})
+		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: now.Add(c.lead - c.shedder.backlog)})
 		if s.due = now.Add(exportEvery); s.relay {
 			s.due = now.Add(spareEvery)
 		}
@@ -226,8 +227,28 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 	}
 	if !sub.ended {
 		sub.export(now, s, false)
+		sub.vouch(now, s)
 	}
 	return !sub.ended
+}
+
+// vouch is for a mixer that gets the primary's speakers by way of this standby. Until a speaker has moved
+// here, it has all packets only as far as our link has them, and must not go by our ticks.
+func (s *subscription) vouch(now clock.Time, to *subscriber) {
+	stage := s.stage
+	if s.epoch == 0 || s.scope != trunk.Everything || stage.link == nil || stage.assignment.primary || stage.listeners() > 0 {
+		if s.linked != 0 {
+			s.linked = 0
+			to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Loop: stage.core.index})
+		}
+		return
+	}
+	upTo := stage.link.UpTo().Add(-stage.core.lead)
+	// After a longer break, only the primary's archive has the rest, and a link gets none of that.
+	if s.linked = cmp.Or(s.linked, now); upTo.Sub(s.linked) < replayTime {
+		s.linked = max(s.linked, upTo)
+	}
+	to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, UpTo: min(upTo, s.linked).Add(stage.core.lead)})
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {
@@ -266,6 +287,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		}
 		sub.archived, sub.fromDisk = nil, nil
 		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Loop: c.index})
+		sub.vouch(now, s)
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {
 			s.prompt = append(s.prompt, sub)

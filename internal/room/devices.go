@@ -54,11 +54,28 @@ func (d *Devices) apply(op Op) {
 	}
 }
 
-// DateVideoOff notes the time for each seat whose video is off, and was not in earlier.
-func (s *Seats) DateVideoOff(earlier *Seats, now clock.Time) {
+// A VideoPause is a time for which a speaker's video was off. A feed that is behind shows none that they sent in it.
+type VideoPause struct {
+	Version uint64     `json:"version"` // of the change that ended it
+	Speaker Speaker    `json:"speaker"`
+	From    clock.Time `json:"from"`
+	To      clock.Time `json:"to"`
+}
+
+func (s Seat) resumesVideoIn(later Seat) bool {
+	return s.Video == NoVideo && later.Video != NoVideo && later.Speaker == s.Speaker
+}
+
+// Date notes the time for each seat that has gone on air since earlier, or whose video has been turned off or on.
+func (s *Seats) Date(earlier *Seats, now clock.Time) {
 	for i, seat := range s.Seat {
-		if seat.Video == NoVideo && earlier.Seat[i].Video != NoVideo {
+		if seat.Live() && seat.Since != earlier.Seat[i].Since {
+			s.OnAirAt[i] = now
+		}
+		if was := earlier.Seat[i]; seat.Video == NoVideo && was.Video != NoVideo {
 			s.VideoOffAt[i] = now
+		} else if was.resumesVideoIn(seat) {
+			s.VideoPauses = append(slices.Clip(s.VideoPauses), VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now})
 		}
 	}
 }

@@ -2,12 +2,18 @@ package room
 
 import (
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// maxExits bounds a room's record of exits. It is an ending of a full room, and about as many changes before that.
-const maxExits = 20
+const (
+	// maxUnsaved bounds the exits, and the video pauses, that a room remembers for a feed that is behind.
+	// No speaker may have more than maxOwn of either, so that one cannot use them up.
+	maxUnsaved, maxOwn = 200, 50
+	// recentExits are remembered although the feed has passed them, for a mixer that has not heard of them.
+	recentExits = 11
+)
 
 // A Position says how far a room's media has got, in two ways. Either may be zero, for unknown.
 //
@@ -34,6 +40,7 @@ type Exit struct {
 	// These are as the seat had them.
 	Speaker    Speaker     `json:"speaker"`
 	Since      uint64      `json:"since"`
+	OnAirAt    clock.Time  `json:"on_air_at,omitempty"`
 	Video      VideoSource `json:"video,omitempty"`
 	VideoOffAt clock.Time  `json:"video_off_at,omitempty"`
 
@@ -52,38 +59,52 @@ func (x *Exits) forget(i int) {
 	x.Latest, x.Forgotten = without(x.Latest, i), max(x.Forgotten, x.Latest[i].Version)
 }
 
-// MakeRoom forgets exits that the feed has passed, which is saved up to a time, until all speakers could go off the air at no other exit's cost.
-func (x *Exits) MakeRoom(saved clock.Time) {
-	for len(x.Latest) > maxExits-MaxSeats && x.Latest[0].Relayed <= saved {
-		x.forget(0)
-	}
-}
-
-// dispensable returns the oldest exit of the speaker who has the most. A spell whose exit
-// is forgotten can no longer be mixed, and nobody should be able to do that to another.
-func (x *Exits) dispensable() (oldest int) {
-	counts := map[Speaker]int{}
-	for _, exit := range x.Latest {
-		counts[exit.Speaker]++
-	}
-	for i, exit := range x.Latest {
-		if counts[exit.Speaker] > counts[x.Latest[oldest].Speaker] {
-			oldest = i
+// MakeRoom forgets the exits and video pauses that the feed has passed, which is saved up to a time.
+func (s *Seats) MakeRoom(saved clock.Time) {
+	for x, i := &s.Exits, 0; i < len(x.Latest) && len(x.Latest) > recentExits; {
+		if x.Latest[i].Relayed <= saved {
+			x.forget(i)
+		} else {
+			i++
 		}
 	}
-	return oldest
+	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.To.Add(time.Second) <= saved })
+}
+
+// CanRemember reports whether s has room for all that an event, which leads to next, may oblige it to remember. A spell
+// whose exit is forgotten can no longer be mixed, and no exit may be refused. So it is going on air that must wait.
+func (s *Seats) CanRemember(e Event, next *Seats) bool {
+	switch {
+	case e.Seat < 0:
+	case next.Seat[e.Seat].Live() && !s.Seat[e.Seat].Live():
+		own := count(s.Exits.Latest, func(x Exit) bool { return x.Speaker == e.Speaker })
+		return own < maxOwn && len(s.Exits.Latest)+MaxSeats <= maxUnsaved
+	case s.Seat[e.Seat].resumesVideoIn(next.Seat[e.Seat]):
+		own := count(s.VideoPauses, func(p VideoPause) bool { return p.Speaker == e.Speaker })
+		return own < maxOwn && len(s.VideoPauses) < maxUnsaved
+	}
+	return true
+}
+
+func count[T any](list []T, is func(T) bool) (n int) {
+	for _, item := range list {
+		if is(item) {
+			n++
+		}
+	}
+	return n
 }
 
 // noteExits records the spells of earlier that the last change has ended. They have no position yet.
 func (s *Seats) noteExits(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, Video: was.Video, VideoOffAt: earlier.VideoOffAt[i]}
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, OnAirAt: earlier.OnAirAt[i], Video: was.Video, VideoOffAt: earlier.VideoOffAt[i]}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}
-	for len(s.Exits.Latest) > maxExits {
-		s.Exits.forget(s.Exits.dispensable())
+	for len(s.Exits.Latest) > maxUnsaved { // Only in a copy that follows the events, and knows of no feed.
+		s.Exits.forget(0)
 	}
 }
 

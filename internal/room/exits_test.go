@@ -1,42 +1,71 @@
 package room
 
 import (
-	"slices"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-func TestARoomForgetsTheExitsThatAreSavedAndThenThoseOfWhoeverHasTheMost(t *testing.T) {
-	var s Seats
-	change := func(op Op, who Speaker) {
-		next, _, err := s.Apply(Change{Op: op, Speaker: who, By: Host})
-		if err != nil {
-			t.Fatal(err)
+// A writer changes seats as control does, a second apart.
+type writer struct {
+	Seats
+	t *testing.T
+}
+
+func (w *writer) now() clock.Time { return clock.Time(w.Version) * clock.Time(time.Second) }
+
+// change reports whether the seats had room for it.
+func (w *writer) change(op Op, who, by Speaker) bool {
+	next, event, err := w.Apply(Change{Op: op, Speaker: who, By: by})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if !w.CanRemember(event, &next) {
+		return false
+	}
+	next.PlaceExits(w.Version, Position{Relayed: w.now()})
+	next.Date(&w.Seats, w.now())
+	w.Seats = next
+	return true
+}
+
+func TestARoomForgetsOnlyTheExitsThatAreSaved(t *testing.T) {
+	w := writer{t: t}
+	w.change(Join, Host, Host)
+	exits := 0
+	for guest := Host + 1; w.change(Invite, Nobody, Host) && w.change(Join, guest, guest); guest++ {
+		own := 1
+		for ; w.change(Mute, guest, guest) && w.change(Unmute, guest, guest); own++ {
+			w.MakeRoom(0)
 		}
-		next.PlaceExits(s.Version, Position{Relayed: clock.Time(next.Version)})
-		s = next
+		if exits += own; own != maxOwn && exits <= maxUnsaved-MaxSeats {
+			t.Fatalf("guest %d stays off the air after %d exits, of %d in all", guest, own, exits)
+		}
 	}
-	exitsOf := func(who Speaker) int {
-		return len(slices.DeleteFunc(slices.Clone(s.Exits.Latest), func(x Exit) bool { return x.Speaker != who }))
+	if !w.change(End, Nobody, Host) || len(w.Exits.Latest) != exits+1 || w.Exits.Forgotten != 0 {
+		t.Fatalf("of %d exits, the seats have %d", exits+1, len(w.Exits.Latest))
 	}
-	for guest := Host + 1; guest <= maxExits+1; guest++ {
-		change(Invite, Nobody)
-		change(Join, guest)
-		change(Leave, guest)
+	first := w.Exits.Latest[0]
+	if w.MakeRoom(first.Relayed); len(w.Exits.Latest) != exits || w.Permits(first.Version-1, Position{Relayed: 1}) {
+		t.Error("an exit that is saved is kept, or a part from before it is permitted")
 	}
-	saved := clock.Time(s.Version)
-	change(Join, 2)
-	change(Join, 3)
-	for _, who := range slices.Concat([]Speaker{2, 2, 2}, slices.Repeat([]Speaker{3}, 2*maxExits)) {
-		s.Exits.MakeRoom(saved)
-		change(Mute, who)
-		change(Unmute, who)
+	if w.MakeRoom(w.now()); len(w.Exits.Latest) != recentExits {
+		t.Errorf("when all is saved, the seats have %d exits", len(w.Exits.Latest))
 	}
-	if exitsOf(2) != 3 || exitsOf(3) != maxExits-3 {
-		t.Errorf("the exits are %+v", s.Exits.Latest)
+}
+
+func TestVideoStaysOffWhileItsPausesCannotBeRemembered(t *testing.T) {
+	w := writer{t: t}
+	w.change(Join, Host, Host)
+	pauses := 0
+	for ; w.change(VideoOff, Host, Host) && w.change(CameraOn, Host, Host); pauses++ {
+		w.MakeRoom(0)
 	}
-	if s.Permits(uint64(saved), Position{Relayed: 1}) {
-		t.Error("a part from before a forgotten exit is permitted")
+	if pauses != maxOwn || len(w.VideoPauses) != pauses {
+		t.Errorf("the seats have %d of %d pauses", len(w.VideoPauses), pauses)
+	}
+	if w.MakeRoom(w.now()); len(w.VideoPauses) != 0 || !w.change(CameraOn, Host, Host) {
+		t.Error("the video stays off when all is saved")
 	}
 }

@@ -52,7 +52,8 @@ func (h History) with(e Event) History {
 // Public returns s as a client is shown it, without its hidden fields or the origins of its asks.
 func (s Seats) Public() Seats {
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
-	s.Takeovers = [MaxSeats]Takeover{}
+	s.Takeovers, s.VideoPauses = [MaxSeats]Takeover{}, nil
+	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}

@@ -154,8 +154,12 @@ type Seats struct {
 	History   History            `json:"history,omitempty" hidden:"true"`
 	Exits     Exits              `json:"exits,omitzero" hidden:"true"`
 	Takeovers [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
+	// OnAirAt is when each seat's last spell on air began, for a feed that is behind. Whoever writes the change sets it.
+	OnAirAt [MaxSeats]clock.Time `json:"on_air_at,omitzero" hidden:"true"`
 	// VideoOffAt is when each seat's video was last turned off, for a feed that is behind. Whoever writes the change sets it.
 	VideoOffAt [MaxSeats]clock.Time `json:"video_off_at,omitzero" hidden:"true"`
+	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
+	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 }
 
 // A Takeover is the last time that an encoder replaced another client in a seat. An encoder connects

@@ -39,7 +39,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 		}
 	}
 	s.seats().Exits, s.seats().EndedAt = seats.Exits, seats.EndedAt // These times follow from no event. The check of absence catches an exit that is placed too late.
-	s.seats().VideoOffAt = seats.VideoOffAt
+	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
 	if !reflect.DeepEqual(s.seats().Seats, seats) {
 		c.breach(SeatOrder, "room %s: its events lead to %+v, and not to %+v", s.id, s.seats().Seats, seats)
 	}

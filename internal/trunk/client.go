@@ -2,10 +2,12 @@ package trunk
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -39,6 +41,7 @@ type Client struct {
 	stop  context.CancelFunc
 	wake  chan struct{}
 	heard atomic.Int64 // the newest tick
+	gone  atomic.Bool
 
 	mu        sync.Mutex
 	subs      map[uint32]*Subscription
@@ -83,6 +86,9 @@ func (c *Client) Close() { c.stop() }
 // healthy relay ticks to a mixer at least every 100 ms, with or without subscriptions.
 func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
 
+// Gone reports whether the last dial was refused. A relay that is paused or cut off does not answer at all.
+func (c *Client) Gone() bool { return c.gone.Load() }
+
 // Subscribe has deliver called with the packets of a room, from since on. All of
 // a client's deliveries come from one goroutine. A Run points into the read
 // buffer, and is valid only during the call.
@@ -120,7 +126,7 @@ func (s *Subscription) Heard() clock.Time { return s.client.Heard() }
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.loop.Load() == nil }
 
-// Refused reports whether the relay has ever said that it does not know the room.
+// Refused reports whether the relay's last word is that it does not know the room.
 func (s *Subscription) Refused() bool { return s.refused.Load() }
 
 // Resumes returns the time from which the relay last said that a replay from long ago goes on, or 0.
@@ -197,7 +203,7 @@ func (c *Client) session(ctx context.Context, dialer Dialer, addr string) error 
 	dialing, cancel := context.WithTimeout(ctx, ioTimeout)
 	conn, err := dialer.Dial(dialing, addr, Protocol)
 	cancel()
-	if err != nil {
+	if c.gone.Store(errors.Is(err, syscall.ECONNREFUSED)); err != nil {
 		return err
 	}
 	loops := new([MaxLoops]atomic.Int64)
@@ -303,6 +309,7 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		loop := &loops[m.Loop]
 		loop.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
 		s.loop.Store(loop)
+		s.refused.Store(false)
 	case m.Kind == Unknown:
 		s.refused.Store(true)
 		s.standAt(s.UpTo())
@@ -310,6 +317,7 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		s.standAt(m.UpTo)
 	case m.Kind == Resumes:
 		s.resumes.Store(int64(m.UpTo))
+		s.refused.Store(false)
 	default:
 		s.deliver(m.Run)
 	}

@@ -6,11 +6,10 @@
 
 **Cause.** A mixer that starts late knows of a spell on air that has ended only by its exit. The seats kept the last 20, whoever's they were, and whether or not the feed had passed them.
 
-**Fix.** Control reads the room's head with each change, and forgets the exits that the saved feed has passed. If 20 others remain, the oldest of the speaker who has the most goes. So one who toggles loses only their own earlier spells.
+**Fix.** Control reads the room's head with each change, and forgets the exits that the saved feed has passed. It forgets no other. The seats have room for 200, and 50 of one speaker's, and beyond that a join or an unmute is `unavailable`.
+A first fix kept 20, and dropped the oldest of the speaker who had the most. That speaker lost their earliest spells.
 
-**What is left.** That speaker does lose them, and so does the first of over 20 who have one exit each. It is part of [a known issue](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-on-the-rooms-relays).
-The other way to bound the exits is to refuse joins and unmutes, which would let a time with no mixer keep speakers from each other.
+**Cost.** In a long time with no mixer or no stores, a speaker who has gone off the air 50 times stays off until the feed has caught up, as does everyone who is off after about 190 exits. The seats may then take 30 KB more.
+The head is decoded for each round of a room's changes. Speed was not measured.
 
-**Cost.** The head is decoded for each round of a room's changes. Speed was not measured.
-
-**Test.** `TestAGuestsTogglingErasesNobodyElse` in e2e, and `TestARoomForgetsTheExitsThatAreSavedAndThenThoseOfWhoeverHasTheMost` in room.
+**Test.** `TestAGuestsTogglingErasesNobodyElse` in e2e, `TestASuccessorMixesTheFirstOfOverTwentySpells` in the mixer, and `TestARoomForgetsOnlyTheExitsThatAreSaved` in room.

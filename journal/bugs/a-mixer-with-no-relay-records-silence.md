@@ -1,13 +1,22 @@
-# A mixer that has the ledger and no relay records silence
+# A mixer that had the ledger and no relay recorded silence
 
 **Found by** a third tester of the feed.
 
-**How it showed.** A room's mixer and both its relays were cut off from control and the other mixer for 15 s. The speakers talked on, and no process stopped. The recording lacked all 15 s, as it did in format 3.
-It was whole if the other mixer could reach the relays. A cut between the only mixer and the only relay loses its time too.
+**How it showed.** A room's mixer and both its relays were cut off from control and the other mixer for 15 s. The speakers talked on, and no process stopped. The recording lacked all 15 s.
+A cut between the only mixer and the only relay lost its time too. So did a primary that was cut off from its mixer and its standby, of which control knew nothing.
 
-**Cause.** A mixer that has the ledger and hears no relay cuts parts with held pictures once they are 600 ms overdue. And control gives a dead mixer's room to another, whether or not that one hears the room's relays.
+**Cause.** A mixer went on with held pictures after 600 ms with no relay, or after 2 s behind one that it heard. A standby's ticks vouched for the primary's speakers, whether or not it got them.
 
-**Fix.** None has been tried: it is a [known issue](../../docs/known-issues.md#a-mixer-that-has-the-ledger-and-no-relay-records-silence). The mixer could wait, as it does [without the ledger](a-time-with-no-mixer-was-lost.md),
-and then mix from the archive. The feed would then hold still for as long as the cut lasts, and the wait would need an end for relays that are dead.
+**Fix.** No timer ends [the wait](../../docs/mixer.md#waiting-for-the-relays) for a relay that holds a post and may have the speech. A failover does, and so does a refused connection to a relay that is down.
+A standby that covers for the primary tells the mixer how far its link has got, until a speaker moves to it.
 
-**Test.** `TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap` in e2e, which is expected to fail.
+**Cost.** The feed holds for as long as such a cut lasts, where it showed held pictures. A relay's drain waits for the feed in turn, so under a lasting cut the operator must mend it, or stop the relay.
+If the machine of a cell's only relay dies, its rooms' feeds neither go on nor end until a relay is up, or that one is removed. When a relay dies and no speaker moves to a standby, the feed waits for control,
+about 0.9 s, where it waited 0.3 to 0.6. A feed that comes by way of the standby is up to 200 ms later.
+
+**Test.** `TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap` and `TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap` in e2e, and `TestALiveFeedWaitsForARelayThatHasTheSpeech` in the mixer.
+
+## What cannot be had
+
+Relays that are paused, or cut off from control and the mixer, look as dead ones do for as long as that lasts. After a death the feed must go on within 3 s, and its parts are in order and never change. So where the room can
+fail over, what only those relays got is left out. It is [a known issue](../../docs/known-issues.md#what-is-said-as-both-of-a-rooms-relays-fail-is-not-recorded).

@@ -1,11 +1,14 @@
-# A pause of the only relay leaves a gap in the recording
+# A pause of the only relay left a gap in the recording
 
 **Found by** a second tester of the feed.
 
 **How it showed.** A cell's only relay was paused for 1.5 s. The recording lacked both speakers' audio for those 1.5 s, and their video for 1.9 to 2.4 s. With a standby it had no such gap.
 
-**Cause.** It has not been traced. Most likely the mixer, which keeps the feed live, has cut those parts by the time that the relay forwards what had waited for it.
+**Cause.** The mixer [did not wait](a-mixer-with-no-relay-records-silence.md). And after a pause of over 500 ms, the relay discarded all that had waited in its sockets.
 
-**Fix.** None has been tried. It is [a known issue](../../docs/known-issues.md#what-is-said-while-a-rooms-only-relay-is-paused-is-not-recorded).
+**Fix.** The relay takes that media in, dated by the kernel's arrival times, before it ticks again. Listeners get none of it: it is too late, and the relay may have missed a kick.
+A tick also no longer covers what a late loop has left unread.
 
-**Test.** `TestAPauseOfTheOnlyRelayLeavesNoGap` in e2e, which is expected to fail.
+**Cost.** The feed holds for the pause. A socket keeps twice `net.core.rmem_max`, up to 32 MB; what overflows that is lost like any other packet. A relay that is behind with its reading delays the feed by as much.
+
+**Test.** `TestAPauseOfTheOnlyRelayLeavesNoGap` and `TestALongPauseOfTheOnlyRelayLeavesNoGap` in e2e, and `TestWhatWaitedThroughAPauseGoesOnlyToTheFeed` in the relay.

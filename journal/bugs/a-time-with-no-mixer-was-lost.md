@@ -23,7 +23,7 @@ The same tester went on to find [three more](an-archive-was-dropped-or-skipped.m
 The other design was a mixer that goes on without a claim: the holder of the copies, when they stop coming. Its feed would be live at once. But it needs a second mixer, and copies that had begun before the death,
 and does nothing for a cell with no mixer. The archive has since been [put on disk](an-archive-died-with-its-relay.md).
 
-**What is left.** [The archive is only on two relays](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-on-the-rooms-relays), and is bounded. The seats remember 20 exits. If there are more in that time, the speaker who has had the most is also missing from their earliest spells on air.
+**What is left.** [The archive is only on two relays](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-on-the-rooms-relays), and is bounded.
 
 **Cost.** A relay may take a quarter of its machine's memory while mixers are away. It copies each packet once more then, and a speaker's last seconds at each mute. A mixer sends each relay a request a second for each room.
 The feed is live again only when the missed time has been mixed: at up to 20 times real time, or [as fast as spare CPU allows](../../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). It used to jump to the present at once.

@@ -23,7 +23,6 @@
 3. It waits for a silent standby too. While it hears neither relay, it waits for as long as control hears one, [also one that drains](a-draining-relay-is-not-waited-for.md).
 
 **What is left.** The archive has since been [put on disk](an-archive-died-with-its-relay.md). The wait for a silent relay is bounded while another answers.
-A mixer that is under 7 s behind asks only the relays that hold a post.
 
 **Cost.** A relay keeps a room that has moved for a second or two longer, and reads its head. So a drain takes that much longer, and does not end while the mixers or the stores are out. A mixer that starts far behind, beside a dead relay, waits 4 s for it. A feed that is far behind holds for as long as its mixer is cut off from both relays.
 A trunk that reconnects replays about a second more.

@@ -21,7 +21,7 @@ If the nodes turn out to be alive, the feed keeps all up to then, give or take t
 That rule asked which nodes were overdue, and a second tester of control broke it twice. A control node that gets no heartbeats finds nobody overdue, and erased 12 s. And a mixer that was heard was taken to be live, though it was
 catching up from the relays' archive, which erased 18 s. Now only the position's own age counts. If it is over 2 s, an end is dated by the clock, and any other exit is refused, also a leave by timeout.
 
-**Cost.** The seats hold up to 20 exits, of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused while one of them has been unheard for 2 s: an end for 40 s and only if the mixer is missing too, and any other without limit. So while a cell has no live relay, nobody who is on air can be kicked or muted, or leave. Speed was not measured.
+**Cost.** The seats hold [the exits](a-guests-toggling-erased-another.md), of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused while one of them has been unheard for 2 s: an end for 40 s and only if the mixer is missing too, and any other without limit. So while a cell has no live relay, nobody who is on air can be kicked or muted, or leave. Speed was not measured.
 
 **Test.** `TestAControlNodeThatHearsNobodyErasesNothing`, `TestAnEndBesideAnUnheardRelayKeepsTheBacklog`, `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard`, `TestAnExitInALongCutKeepsWhatWasSaid`,
 `TestAMuteWaitsOutACutOfAnyLength`, `TestAnExitGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue`, `TestAnExitWaitsForARelayThatWasNeverHeard` and `TestAControlNodeThatStartedInACutErasesNothing` in control,

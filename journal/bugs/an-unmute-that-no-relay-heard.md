@@ -17,8 +17,7 @@ a kick after a leave that the relay had missed was acknowledged while the guest 
 Refusing changes while the relays report a lost ledger would have left the moment before they notice, and would have kept a kick out of the feed. So the change is written, and only its answer waits.
 The exception is an exit that could reach the mixer in no way, which is refused. Control takes up to 2 s to notice that, and after an exit in that time the parts must be composed again. A successor could not do that: it adopted the refused copies,
 and so asked the relays only for what came after them, and the relays had dropped what was copied. Now it adopts no part that its seats refuse, and a mixer that has lost the ledger has its relays keep all that is not committed.
-The mixer that stays keeps 47 s of input, and a longer cut is [a known issue](../../docs/known-issues.md). We had it ask for the relays' replay, which left 13 s out of a cut of 60: its streams take no packet that is older than those they have had.
-To drop them first would lose the 47 s whenever the relays lack them.
+The mixer that stays keeps 47 s of input, and [has the rest replayed](a-late-exit-left-a-gap.md).
 No relay waits for anything, and speakers talk on without control as before.
 
 A refused connection to a node that is not heard is taken for its death. A firewall that rejects both looks the same. A relay that has lost a room in a cut still forwards between speakers who have lost their signaling too, and so stay on it.

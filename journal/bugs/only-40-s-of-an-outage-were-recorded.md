@@ -18,7 +18,7 @@ Other places had relied on the 40 s:
 - A spool with a full disk kept everything in memory, also for other mixers. It now refuses them after 40 s, and writes what it holds once there is space.
 - A spool could have filled a disk that it shares with a store, which could then never have saved the backlog. It leaves as much as it takes.
 
-**What is left.** A refusal that goes back more than 47 s has no input to compose again. That takes a mixer that mixed for so long without hearing of an exit, and is a [known issue](../../docs/known-issues.md).
+A refusal that goes back more than 47 s is [composed again from the relays' archive](a-late-exit-left-a-gap.md).
 Keeping the speakers' packets on disk as well would close it, at several times the disk and a second encoding of the whole cut. We have not built that.
 
 **Cost.** An outage takes disk on each node that holds a copy, for as long as it lasts: 10 MB a minute for a standard room on each, and 0.5 KB of memory for each part. A feed is live again only when its backlog is saved, at up to 40 times real time (calculated).

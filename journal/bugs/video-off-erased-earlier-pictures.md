@@ -9,7 +9,7 @@
 **Fix.** Control notes the time of a `video_off` in the seats, and an exit carries it on. Parts that end 300 ms or more before it keep the video.
 To show whatever frames exist would have been simpler, but no relay enforces the switch, so a client that goes on sending would have been shown after it.
 
-**What is left.** The seats hold only the last switch. A feed that is behind a `camera_on` [shows](video-that-was-off-is-shown.md) whatever the client sent while it said that its video was off, as it did before. Our client sends nothing then.
+A feed that was behind a `camera_on` still [showed what was sent before it](video-that-was-off-is-shown.md).
 
 **Cost.** A field in the seats and in their exits, in format 4.
 

@@ -44,6 +44,7 @@ type Aligner struct {
 	spells   [room.MaxSeats]spell
 	// ended are the spells that are over, oldest first, and that a feed which is behind may still owe some parts.
 	ended   []endedSpell
+	pauses  []room.VideoPause
 	version uint64 // of the seats
 	cursors [room.MaxSeats]cursor
 	rewound bool // the cursors may be another mixer's
@@ -57,7 +58,10 @@ type spell struct {
 	speaker room.Speaker
 	since   uint64     // room.Seat.Since; 0 if the seat is not on air
 	from    clock.Time // nothing captured earlier is mixed
+	began   clock.Time // by the clock of whoever wrote the change, or 0
 }
+
+func (s *spell) backdate(to clock.Time) { s.from = min(s.from, max(to, s.began.Add(entryMargin))) }
 
 // An endedSpell is in the parts that end by a time, and in no later one.
 type endedSpell struct {
@@ -124,9 +128,15 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		}
 		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt), min(now, exit.Relayed).Add(-maxShift)}
 		if ended.since != exit.Since {
-			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin)} // Only a cursor can say that it began earlier.
+			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin), exit.OnAirAt} // Only a cursor can say that it began earlier.
 		}
 		a.ended = append(a.ended, ended)
+	}
+	for _, pause := range seats.VideoPauses {
+		if pause.Version > a.version {
+			pause.From, pause.To = min(now, pause.From), min(now, pause.To)
+			a.pauses = append(a.pauses, pause)
+		}
 	}
 	if a.version = seats.Version; !seats.Ended {
 		a.featured = seats.Featured()
@@ -136,19 +146,19 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {
-			a.spells[i] = spell{seat.Speaker, seat.Since, now.Add(entryMargin)}
+			a.spells[i] = spell{seat.Speaker, seat.Since, now.Add(entryMargin), seats.OnAirAt[i]}
 		}
 	}
 }
 
-// Backdate is for time that no mixer followed, in which we cannot tell when a spell began. Each then takes all of its
-// own streams from a time on. A relay lets nothing into those that may have been captured before the join or the unmute.
+// Backdate is for time that no mixer followed, so that we learned of its spells late. Each then
+// takes its own streams from a time on, or from when a mixer that had followed would have put it on air.
 func (a *Aligner) Backdate(to clock.Time) {
 	for i := range a.spells {
-		a.spells[i].from = min(a.spells[i].from, to)
+		a.spells[i].backdate(to)
 	}
 	for i := range a.ended {
-		a.ended[i].from = min(a.ended[i].from, to)
+		a.ended[i].backdate(to)
 	}
 }
 
@@ -165,6 +175,16 @@ func (a *Aligner) spellAt(seat int, end clock.Time) (spell, room.VideoSource) {
 		}
 	}
 	return a.spells[seat], a.video[seat].at(end)
+}
+
+// videoFrom returns the capture time from which a speaker's video may be shown in the part that ends at a time.
+func (a *Aligner) videoFrom(who room.Speaker, end clock.Time) (from clock.Time) {
+	for _, pause := range a.pauses {
+		if pause.Speaker == who && end > pause.From.Add(-maxShift) {
+			from = max(from, pause.To)
+		}
+	}
+	return from
 }
 
 // Receive keeps a copy of a run. It does not ask for a seat, since
@@ -226,7 +246,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		if video == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.
 		} else {
-			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, cur, g)
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, a.videoFrom(s.id, at.Add(g.length())), cur, g)
 		}
 		s.play(c, seat, cur, g)
 		if video == room.Screen && !cur.showing && cur.audio.Capture >= at {
@@ -242,6 +262,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 // will not rewind to any of those.
 func (a *Aligner) Forget(before clock.Time) {
 	a.ended = slices.DeleteFunc(a.ended, func(e endedSpell) bool { return e.until < before })
+	a.pauses = slices.DeleteFunc(a.pauses, func(p room.VideoPause) bool { return p.To.Add(maxShift) < before })
 	a.speakers = slices.DeleteFunc(a.speakers, func(s *speaker) bool {
 		s.forget(before.Add(-a.Reach()))
 		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })

@@ -155,15 +155,15 @@ func (s *speaker) decode(g *grid, report *Report) {
 
 // show gives each feed frame the speaker's earliest frame within its window that the feed has
 // not had. The windows overlap, so a frame that just misses one takes the next, and those behind
-// it queue up after it rather than push it out.
-func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoSource, cur *cursor, g *grid) {
+// it queue up after it rather than push it out. None that was captured before from is shown.
+func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoSource, from clock.Time, cur *cursor, g *grid) {
 	var image media.Picture
-	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing && i >= 0 {
+	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing && i >= 0 && cur.video.Capture >= from {
 		image, s.frames[i].shown = s.frames[i].image, true
 	}
 	rest := s.frames
 	for i := range c.Frames {
-		for len(rest) > 0 && rest[0].Capture < g.frame(i).Add(-g.window) {
+		for len(rest) > 0 && rest[0].Capture < max(from, g.frame(i).Add(-g.window)) {
 			rest = rest[1:]
 		}
 		p := s.choose(rest, cur, g.frame(i), g)

@@ -1,0 +1,76 @@
+package align
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// mutedVideo returns how long before an unmute the first frame after it in the feed was captured. The sender goes on
+// through the mute, with nothing but keyframes. If late is set, the mixer comes after the unmute, and mixes from a replay.
+func mutedVideo(t *testing.T, s *sender, late bool) time.Duration {
+	const unmuted = 12*second + 200*ms
+	r := newRig(t, feed.Standard, &s.guest)
+	s.rig = r
+	conns := []*connection{s.connect(0, showLength)}
+	var since uint64
+	var audio capture.Stamp
+	s.link = func(p *sending, _ *rand.Rand) {
+		p.truth.Key, p.Key = true, p.Video && !p.Marker
+		p.Payload = p.truth.encode()
+		s.carry(p, conns)
+		stamp := p.relay
+		p.relay = func(p *sending) bool { // A relay opens a new stream, with what it is sure is from after the unmute.
+			if stamp(p); !p.Video {
+				audio = p.Stamp
+			}
+			p.stream = trunk.NewStream(since, 0)
+			return since != 0 && p.BeforeEncoding(audio).Earliest() >= origin.Add(unmuted)
+		}
+	}
+	r.change(room.Mute, 0)
+	r.runTo(unmuted - deadline - 100*ms)
+	r.advance(unmuted)
+	muted := r.seats
+	r.change(room.Unmute, 0)
+	r.seats.Date(&muted, origin.Add(unmuted))
+	if since = r.seats.Version; late {
+		r.advance(unmuted + 2*second)
+		r.takeOver()
+		r.aligner.Backdate(origin)
+	}
+	for ; r.now < showLength; r.next++ {
+		r.advance(max(r.now, r.profile.Start(r.next+1)+deadline))
+		for _, tiles := range r.aligner.Compose(origin.Add(r.now), r.next, origin.Add(r.profile.Start(r.next))).Frames {
+			if len(tiles) > 0 {
+				return unmuted - tiles[0].Picture.(truth).At
+			}
+		}
+	}
+	return -showLength
+}
+
+func TestASlowEncoderShowsNothingFromBeforeAnUnmute(t *testing.T) {
+	for client, slowest := range map[client]time.Duration{app: 300 * ms, browser: 300 * ms, whip: 100 * ms} {
+		for encoding := time.Duration(0); encoding <= slowest; encoding += 50 * ms {
+			for _, late := range []bool{false, true} {
+				if early := mutedVideo(t, &sender{client: client, answers: true, delay: 10 * ms, encoding: encoding}, late); early > 0 || early < -200*ms {
+					t.Errorf("client %d takes %v to encode, and is shown from %v before the unmute (by a late mixer: %v)", client, encoding, early, late)
+				}
+			}
+		}
+	}
+}
+
+func TestASlowEncoderWithoutReportsShowsNothingFromBeforeAnUnmute(t *testing.T) {
+	bug := knownbug.Expect(t, "A slow video encoder with no sender reports can show a moment from before an unmute")
+	if early := mutedVideo(t, &sender{client: whip, answers: true, delay: 10 * ms, encoding: 300 * ms}, false); early > 0 {
+		bug.Errorf("it is shown from %v before the unmute", early)
+	}
+}

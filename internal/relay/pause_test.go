@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+func TestWhatWaitedThroughAPauseGoesOnlyToTheFeed(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	r, paused := c.relays[primary], c.now
+	mixer := r.mixer(1, paused)
+	c.run(100 * ms)
+	type arrival struct {
+		at clock.Time
+		rtc.Datagram
+	}
+	var socket []arrival
+	r.dead, r.spy = true, func(e *end, b []byte) {
+		if rtc.Classify(b) == rtc.RTP {
+			socket = append(socket, arrival{c.now, rtc.Datagram{Addr: e.addr, Data: slices.Clone(b)}})
+		}
+	}
+	c.run(1500 * ms)
+	r.dead, r.spy = false, nil
+	for _, a := range socket {
+		r.core.receive(a.at, a.Datagram)
+	}
+	resumed := c.now
+	r.core.skipForListeners(resumed, paused)
+	c.run(time.Second)
+
+	mixer.expectAll(paused, resumed, guests...)
+	for _, video := range []bool{false, true} {
+		if got := guests[0].share(guests[1], video, paused.Add(100*ms), resumed.Add(-100*ms), time.Minute); got > 0 {
+			t.Errorf("a listener got %.0f%% of the pause (video: %v)", 100*got, video)
+		}
+	}
+	c.expectAll(resumed.Add(500*ms), 400*ms, guests...)
+}
+
+func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
+	for _, cut := range []time.Duration{time.Second, 2 * replayTime} {
+		c, guests := start(t, clean, clean)
+		mixer := c.relays[standby].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, c.now)
+		c.run(time.Second)
+		link, cutAt := c.relays[standby].core.stagesByRoom[testRoom].link.(*tap), c.now
+		link.stalled = true
+		if c.run(cut); mixer.reached > cutAt || cutAt.Sub(mixer.reached) > 2*spareEvery {
+			t.Errorf("it vouches up to %v before its link was cut", cutAt.Sub(mixer.reached))
+		}
+		link.stalled = false
+		if c.run(time.Second); mixer.reached > cutAt != (cut < replayTime) {
+			t.Errorf("after a cut of %v, it vouches for %v more", cut, mixer.reached.Sub(cutAt))
+		}
+		mixer.current = false
+		guests[0].move(standby)
+		if c.run(200 * ms); !mixer.current {
+			t.Error("it still holds the feed up when a speaker has moved to it")
+		}
+	}
+}
