@@ -20,6 +20,7 @@ type order struct {
 	real bool
 	// adrift allows the room to skip time, as the relays have said what they have of it.
 	adrift bool
+	outage bool // the ledger is out of reach
 }
 
 // A receipt says that an order is done with.

@@ -129,9 +129,7 @@ func TestASuccessorShowsNoVideoThatWasOff(t *testing.T) {
 	s := started(t)
 	for _, op := range []room.Op{room.VideoOff, room.CameraOn, room.VideoOff, room.ScreenOn, room.VideoOff, room.CameraOn} {
 		s.wait(4 * time.Second)
-		next, _, _ := s.seats.Apply(room.Change{Op: op, Speaker: 2, By: 2})
-		next.Date(&s.seats, s.now)
-		s.seats = next
+		s.switchVideo(op)
 	}
 	s.wait(4 * time.Second)
 	got := s.takeOverLate(opening)

@@ -27,6 +27,7 @@ type show struct {
 	cameras  [2]*synthetic.Camera
 	history  []trunk.Run
 	filmedTo clock.Time
+	dark     bool // the guest sends no video
 
 	turn    uint64
 	pending []publish.Part
@@ -72,6 +73,9 @@ func (s *show) wait(d time.Duration) {
 	for s.now = s.now.Add(d); s.filmedTo < s.now; s.filmedTo = s.filmedTo.Add(feed.Thin.FrameTime(1)) {
 		for i, camera := range s.cameras {
 			shot, payloads := camera.Capture(int64(s.filmedTo))
+			if i == 1 && s.dark {
+				continue
+			}
 			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
 			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.NewStream(s.seats.Seat[i].Since, 1)}
 			for j := range 4 {

@@ -77,7 +77,7 @@ func (m *mixer) cutDue() {
 	}
 	slices.SortFunc(m.due, byUrgency(now))
 	for _, p := range m.due {
-		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift})
+		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost})
 	}
 	m.cutters.assign(m.orders)
 }
@@ -109,6 +109,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 	if due, ok := p.room.Due(now); !ok || due > o.due && !skips {
 		return Draft{}, receipt{post: p}
 	}
+	p.room.aligner.Outage(o.outage)
 	draft := p.room.Cut(now)
 	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late(), 0}
 }

@@ -36,7 +36,7 @@ func (p *post) meter(r *receipt, speed float64) {
 	if r.lag <= courtesy {
 		packets, bytes = r.report.Packets, r.report.Bytes
 	}
-	t, cpu := tariff.Of(&p.placement), time.Duration(speed * float64(r.took))
+	t, cpu := tariff.Of(&p.placement), time.Duration(speed*float64(r.took))
 	if p.placement.Engine != room.Real {
 		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}

@@ -47,6 +47,7 @@ type Aligner struct {
 	pauses  []room.VideoPause
 	version uint64 // of the seats
 	cursors [room.MaxSeats]cursor
+	outage  bool // see Outage
 	rewound bool // the cursors may be another mixer's
 
 	composition media.Composition
@@ -167,20 +168,23 @@ func (a *Aligner) Lingers(end clock.Time) bool {
 	return slices.ContainsFunc(a.ended, func(e endedSpell) bool { return end <= e.until })
 }
 
-// spellAt returns a seat's spell and the source of its video, for the part that ends at a time.
-func (a *Aligner) spellAt(seat int, end clock.Time) (spell, room.VideoSource) {
+// spellAt returns a seat's spell and the state of its video, for the part that ends at a time.
+func (a *Aligner) spellAt(seat int, end clock.Time) (spell, videoState) {
 	for _, e := range a.ended {
 		if e.seat == seat && end <= e.until && e.since >= a.cursors[seat].since {
-			return e.spell, e.video.at(end)
+			return e.spell, e.video
 		}
 	}
-	return a.spells[seat], a.video[seat].at(end)
+	return a.spells[seat], a.video[seat]
 }
 
 // videoFrom returns the capture time from which a speaker's video may be shown in the part that ends at a time.
-func (a *Aligner) videoFrom(who room.Speaker, end clock.Time) (from clock.Time) {
+func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 	for _, pause := range a.pauses {
-		if pause.Speaker == who && end > pause.From.Add(-maxShift) {
+		if shownUntil := pause.From.Add(-maxShift); pause.Speaker == s.id && end > shownUntil {
+			if r := &s.resumption; r.shown && r.off.shownUntil == shownUntil {
+				pause.To = min(pause.To, r.began)
+			}
 			from = max(from, pause.To)
 		}
 	}
@@ -228,7 +232,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 	}
 	for seat := range a.spells {
 		cur := &a.cursors[seat]
-		spell, video := a.spellAt(seat, at.Add(g.length()))
+		spell, state := a.spellAt(seat, at.Add(g.length()))
 		if cur.since != spell.since {
 			*cur = cursor{since: spell.since, from: spell.from}
 		}
@@ -243,10 +247,15 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
+		end := at.Add(g.length())
+		video, from := state.at(end), a.videoFrom(s, end)
+		if video == room.NoVideo && s.resumes(state, at, cur.audio.Capture, a.outage) {
+			video, from = room.Camera, max(from, s.resumption.began)
+		}
 		if video == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.
 		} else {
-			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, a.videoFrom(s.id, at.Add(g.length())), cur, g)
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, from, cur, g)
 		}
 		s.play(c, seat, cur, g)
 		if video == room.Screen && !cur.showing && cur.audio.Capture >= at {

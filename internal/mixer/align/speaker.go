@@ -87,7 +87,8 @@ type speaker struct {
 	frames  []videoFrame
 	audio   []audioFrame
 
-	estimator capture.Estimator
+	estimator  capture.Estimator
+	resumption resumption
 
 	credit    [trunk.Layers]int // video frames that may be decoded
 	audioWork int               // samples decoded, less those that time has paid off
