@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -197,12 +198,26 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 	relay := c.node("relay-0")
 	killNodes(mixer)
 	time.Sleep(9 * time.Second)
+	died := time.Now()
 	killNodes(relay)
 	startNodes(relay, mixer)
 	c.awaitProgress(id, 4)
-	if skipped := c.lacking(id); skipped > 0 {
-		t.Errorf("the recording leaves out %v", skipped)
-	}
+	c.end(id)
+	// Nobody hears the speakers from the relay's death until they have connected again, so only the time before it counts.
+	moved := map[int]time.Time{}
+	c.eachFrame(id, string(download(t, c.file(id, "replay.m3u8"))), func(at clock.Time, inputs []synthetic.Input) {
+		for _, input := range inputs {
+			if input.Held || at.UTC().After(died) {
+				continue
+			}
+			if before, seen := moved[input.Seat]; seen && at.UTC().Sub(before) > 500*time.Millisecond {
+				t.Errorf("seat %d is missing for %v", input.Seat, at.UTC().Sub(before))
+			}
+			moved[input.Seat] = at.UTC()
+		}
+	})
+	expectKeptUntil(t, moved[0], died, died)
+	expectKeptUntil(t, moved[1], died, died)
 }
 
 //e2e:cores 2

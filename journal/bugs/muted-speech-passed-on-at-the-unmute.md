@@ -11,3 +11,6 @@
 **Cost.** A sender that talks on through an unmute loses up to one downlink delay more, and an encoder up to its handshake's length. A client must take its keyframe 50 ms after it hears of the unmute, not after the change, so `TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt` now wants that later frame on a long path.
 
 **Test.** `TestNothingSaidWhileMutedIsForwarded` in internal/relay.
+
+`TestREDCarriesNoAudioFromAMuteIntoTheUnmute` fails at 135 of 600 other seeds, and that is no leak: none let a muted packet through. All miss only its floor, that the listener gets a quarter of the packets.
+Half of them are muted, and this rule takes an RTT off each spell of 20 to 400 ms, so a quarter is about the mean.
