@@ -36,7 +36,7 @@ e2e: build tools ## Test real cells, with real clients and faults
 	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m -skip "$$(go run ./scripts/e2e -pattern)" ./e2e/...
 	go run ./scripts/e2e
 
-mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about eight minutes
+mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
 	go run ./mutants
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores

@@ -7,12 +7,19 @@ type mutant struct {
 	breaks   string // the promise
 	// The bug is planted by replacing the one occurrence of old in file.
 	file, old, new string
-	// also is a second replacement, in another file, that removes a defence behind which the bug would not show.
+	// also is a further replacement, which removes a defence behind which the bug would not show. Without the bug, it must keep the promise.
 	also *mutant
 }
 
-// uninformedMixer keeps a mixer that has lost the ledger from hearing of exits by way of its relay.
-var uninformedMixer = &mutant{file: "internal/relay/relay.go", old: "r.tellMixer(&p.told, state)", new: ""}
+// uninformedMixer keeps a mixer that has lost the ledger from hearing of exits, which its relay and control both send it.
+var uninformedMixer = &mutant{file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && "}
+
+// trustingMixer is an uninformedMixer that also never refuses a part by itself: it makes no seat check, and keeps
+// its parts when it hears of an exit. After a cut, either would come before the first commit of a part that is stale.
+var trustingMixer = &mutant{
+	file: "internal/mixer/publish/seatcheck.go", old: "if p.checking || ", new: "if true || ",
+	also: &mutant{file: "internal/mixer/publish/seatcheck.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedMixer},
+}
 
 var mutants = []mutant{
 	{
@@ -25,12 +32,12 @@ var mutants = []mutant{
 		also: uninformedMixer,
 	},
 	{
-		// The same, but only the commit's compare is missing.
+		// The commit's compare is missing, where it is the last defence.
 		name: "no-seat-compare", scenario: "stale-seats.yaml", breaks: "absent",
 		file: "internal/ledger/commit.go",
 		old:  ", NotSince(ExitKey(a.Room), a.SeatsRev)",
 		new:  "",
-		also: uninformedMixer,
+		also: trustingMixer,
 	},
 	{
 		// A mixer may commit after it was replaced. A claim raises the epoch by rewriting the head, so the compare of

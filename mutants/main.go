@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,6 +70,9 @@ func (c cli) run(ctx context.Context) (failures error) {
 			failures = errors.Join(failures, c.expect(ctx, dir, "bin/kiteline", scenario, ""))
 		}
 		failures = errors.Join(failures, c.expect(ctx, dir, filepath.Join(dir, m.name), scenario, m.breaks))
+		if m.also != nil {
+			failures = errors.Join(failures, c.expectHarmless(ctx, dir, m, scenario))
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -84,11 +88,11 @@ func (m mutant) build(ctx context.Context, root, dir, pkg string) error {
 		if err != nil {
 			return err
 		}
-		source, err := os.ReadFile(original)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
 		if n := strings.Count(string(source), edit.old); err != nil || n != 1 {
 			return errors.Join(fmt.Errorf("%s no longer applies: %s has %q %d times; update mutants/bugs.go", m.name, edit.file, edit.old, n), err)
 		}
-		replace[original] = fmt.Sprint(output, len(replace), ".go")
+		replace[original] = cmp.Or(replace[original], fmt.Sprint(output, len(replace), ".go"))
 		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), edit.old, edit.new, 1)), 0o600); err != nil {
 			return err
 		}
@@ -131,6 +135,24 @@ func (c cli) expect(ctx context.Context, dir, binary, scenario, breaks string) e
 			return fmt.Errorf("%s was not caught: %s should have broken %s", name, scenario, breaks)
 		}
 	}
+}
+
+// expectHarmless shows that it is the bug which breaks a mutant's promise, and not the defences that go with it.
+func (c cli) expectHarmless(ctx context.Context, dir string, m mutant, scenario string) error {
+	rest := *m.also
+	rest.name = m.name + "-off"
+	if err := rest.build(ctx, ".", dir, "./cmd/kiteline"); err != nil {
+		return err
+	}
+	r, exit, output, err := c.kitelab(ctx, dir, filepath.Join(dir, rest.name), scenario)
+	if err != nil {
+		return fmt.Errorf("%s on %s: %w\n%s", rest.name, scenario, err, output)
+	}
+	fmt.Printf("%-21s %-18s exit %d  %s\n", rest.name, filepath.Base(scenario), exit, describe(r, m.breaks))
+	if p := r.Promises[m.breaks]; p == nil || !p.OK {
+		return fmt.Errorf("%s does not keep %s without its bug", m.name, m.breaks)
+	}
+	return nil
 }
 
 // kitelab makes one run, and returns its report, its exit code and what it printed.
