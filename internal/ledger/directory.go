@@ -114,7 +114,8 @@ type Directory struct {
 	Joining bool `json:"joining,omitempty"`
 	// Recalled says that a recovery has made this copy from a [Service], and that it has met no other since.
 	Recalled bool `json:"recalled,omitempty"`
-	// RecalledVersion is the version that the cell's own record had before that recovery.
+	// RecalledVersion is the version that the cell's own record had before that recovery, and counts its changes of state since.
+	// The record's own starts again at 0, so that the service's, which has its registrars, replaces it.
 	RecalledVersion uint64 `json:"recalled_version,omitempty"`
 	// Accepted is the cell's own control nodes as of its last exchange with another cell. The members exchange nothing
 	// with a copy of the cell's disks, so a copy keeps the original's here.

@@ -12,6 +12,8 @@ so a drain or an undrain that the service has not heard of is written again on t
 
 At first a cell that was alone kept its restored directory, and a tester of the runbooks lost a drain so. It now takes its state from the stamps if theirs is later.
 
+That tester also had two recovered cells meet first, and a third bring an old record later. So a cell that has met another keeps its own state against any record of itself, and takes only the rest, such as its registrars.
+
 **Cost.** Availability: as on empty folders, the cell cannot be drained or undrained until it has met another. Format: that version.
 
-**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.
+**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState`, `TestACellThatWasAwayUndoesNoDrainOfARecoveredOne` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.

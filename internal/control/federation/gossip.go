@@ -262,8 +262,8 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		if id == d.Self && d.Recalled && len(d.Others()) > 0 { // The service's record would undo the change.
 			return d, api.Refusal(api.Unavailable, "cell %s has heard from no other cell since its recovery", c.Name)
 		}
-		if id == d.Self { // A later recovery must find this change to be the latest.
-			c.Version = max(c.Version, d.RecalledVersion)
+		if id == d.Self && d.RecalledVersion > c.Version { // A later recovery must find this change to be the latest.
+			d.RecalledVersion++
 		}
 		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
 			c.Turns++

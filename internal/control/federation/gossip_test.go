@@ -227,11 +227,12 @@ func TestAChangeAfterARecoveryOutranksThoseBeforeIt(t *testing.T) {
 	d := c.Directory()
 	d.RecalledVersion = 7
 	install(t, c, d)
-	own, err := c.Amend(t.Context(), "c0", func(_ ledger.Directory, c *ledger.Cell) error {
+	_, err := c.Amend(t.Context(), "c0", func(_ ledger.Directory, c *ledger.Cell) error {
 		c.State = ledger.CellDraining
 		return nil
 	})
-	if err != nil || own.Version <= 7 {
-		t.Errorf("the drain has version %d (%v)", own.Version, err)
+	drained, _ := ledger.ReadDirectory(t.Context(), c.config.Ledger)
+	if err != nil || max(drained.Own().Version, drained.RecalledVersion) <= 7 {
+		t.Errorf("the drain leaves %+v (%v)", drained, err)
 	}
 }
