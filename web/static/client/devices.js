@@ -73,10 +73,12 @@ export class Devices {
   update(muted) {
     // A microphone that is turned off goes on, disabled, while it lives. Its timestamps then have no break.
     const audio = this.#live("microphone") ?? this.stream.getAudioTracks().find((track) => track.readyState === "live") ?? this.#silentTrack();
-    const video = this.#live("screen") ?? this.#live("camera");
+    const source = this.#live("screen") ?? this.#live("camera");
     // The relay enforces a mute. Not to send at all is for our own peace of mind.
     audio.enabled = !muted && !this.micOff;
-    if (video) video.enabled = !muted;
+    if (source) source.enabled = !muted;
+    // A sender in Firefox keeps the last frame of a disabled track as it was captured, and opens its next video with that.
+    const video = muted ? undefined : source;
     // A browser may have kept the silence from starting until the person has touched the page.
     if (this.#silence?.state === "suspended") this.#silence.resume();
 
