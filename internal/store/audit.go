@@ -27,6 +27,8 @@ const (
 	// restoreRate, in bytes a second, refills a disk faster than a thousand rooms
 	// fill it, and leaves it time for the packs that viewers wait for.
 	restoreRate = 128 << 20
+	// lastAuditTimeout is ample for what a drain has left out, and does not hold up a store that lacks much more.
+	lastAuditTimeout = 10 * time.Second
 )
 
 // An auditor brings the disk in line with the ledger, which says what is kept,
@@ -38,6 +40,7 @@ type auditor struct {
 	present   []ledger.Node
 	// gapped holds the shelves with packs that a recovery did not find. Any store that comes up may have them.
 	gapped map[pack.Shelf]bool
+	last   bool // No audit follows this one.
 }
 
 func newAuditor(s *store) *auditor {
@@ -85,6 +88,17 @@ func (a *auditor) audit(ctx context.Context) error {
 	return err
 }
 
+// finish is the last audit of a store that was drained, perhaps for a backup. That was sent no new packs, and went on erasing.
+// Without the tombstones, a recovery from it would know nothing of the rooms that it has erased, or only half.
+func (a *auditor) finish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, lastAuditTimeout)
+	defer cancel()
+	a.last = true
+	if err := a.audit(ctx); err != nil {
+		a.log.Warn("this store stops without some packs that belong on it, so its folder is no complete backup", "err", err)
+	}
+}
+
 // survey plans the shelves that are due for an audit, and counts the kept packs that belong here and are not.
 func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, err error) {
 	writers, err := ledger.Writers(ctx, a.kv)
@@ -103,7 +117,7 @@ func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, e
 		unsettled, failure := a.missingUnsettled(w)
 		wanting, err = wanting+len(unsettled), cmp.Or(err, failure)
 		// Later these are mostly third copies on their way, and can wait until they are settled.
-		if len(unsettled) > 0 && !a.caughtUp.Load() {
+		if len(unsettled) > 0 && (a.last || !a.caughtUp.Load()) {
 			plans = append(plans, shelfPlan{shelf: pack.ShelfOf(unsettled[0]), wanted: unsettled})
 		}
 	}

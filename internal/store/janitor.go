@@ -69,6 +69,7 @@ func janitorDuties(n *node.Node) (duties, error) {
 		bucket: s3, catalog: recordings,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
+		finish: func(context.Context) {},
 	}, nil
 }
 

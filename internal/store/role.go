@@ -60,6 +60,8 @@ type duties struct {
 	catalog *catalog.Catalog
 	report  func() heartbeat.Report
 	drain   func(context.Context)
+	// finish ends a drain, once the chores have stopped.
+	finish func(context.Context)
 }
 
 // Run plays the store until ctx ends or it has been drained.
@@ -82,18 +84,23 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}
+	working, stopChores := context.WithCancel(ctx)
+	defer stopChores()
 	deleter := catalog.NewDeleter(n.Ledger, d.bucket.Write)
 	archive := chore(newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now).archive).onDuty(n.Name, n.Mirror, archiveEvery)
 	for _, c := range append(d.chores, archive, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
-		chores.Go(func() { c.repeat(ctx, n) })
+		chores.Go(func() { c.repeat(working, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(ctx, n, d.catalog, deleter, cfg.Retention) })
+		chores.Go(func() { retain(working, n, d.catalog, deleter, cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():
 	case <-n.Draining():
 		d.drain(ctx)
+		stopChores()
+		chores.Wait()
+		d.finish(ctx)
 	}
 	return nil
 }
@@ -111,11 +118,12 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
 	n.Unready = s.unready
-	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, newAuditor(s).audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
+	auditor := newAuditor(s)
+	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	if n.Stamp().Lineage > 1 {
 		chores = append(chores, s.checkRecovery)
 	}
-	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain}, nil
+	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil
 }
 
 func (c chore) repeat(ctx context.Context, n *node.Node) {

@@ -305,6 +305,20 @@ func TestAStoreThatIsTakenForDownStillCopiesItsShare(t *testing.T) {
 	c.converge(three)
 }
 
+func TestADrainEndsWithThePacksThatAreNotSettledYet(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(1)
+	c.converge(three)
+	tombstones := c.nextPack()
+	for _, m := range c.stores[1:] {
+		c.must(m.disk.Put(tombstones.ID, bytes.Join(tombstones.Chunks, nil)))
+	}
+	c.must(ledger.DeleteRecordings(t.Context(), c.kv, tombstones.ID, "first"))
+	if c.stores[0].auditor.finish(t.Context()); c.holders(tombstones.ID) != 3 {
+		t.Error("the store may have erased a room, and lacks its tombstone")
+	}
+}
+
 func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)
