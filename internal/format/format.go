@@ -53,6 +53,7 @@ import "fmt"
 //	   - whether a control node has a webhook, in its record.
 //	   - the route by which a control node is asked for a probe of its bucket.
 //	   - the name of a folder's lock, in its stamp.
+//	   - in a store's stamp, the name and address of another.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -84,6 +84,14 @@ type Stamp struct {
 	Service Service `json:"service,omitempty"`
 	Salts   Salts   `json:"salts,omitempty"`
 	Stores  int     `json:"stores,omitempty"`
+	// Peer is, in a store's stamp, another store of the cell.
+	Peer StorePeer `json:"peer,omitzero"`
+}
+
+// A StorePeer is what a recovery needs to list a store that does not answer.
+type StorePeer struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
 }
 
 // Check returns the ledger's identity. The error is a [*Mismatch] if the node that

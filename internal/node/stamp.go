@@ -115,7 +115,10 @@ func (n *Node) keepStamp(ctx context.Context) {
 	log := newStampLog(n)
 	n.renewals.serve(ctx, time.Tick(stampInterval), func(ctx context.Context) error {
 		stamp, err := n.Ledger.RenewStamp(ctx)
-		stamp.Stores = cmp.Or(len(n.Mirror.Nodes(ledger.Store)), stamp.Stores) // The mirror starts empty.
+		stamp.Stores, stamp.Peer = n.Stamp().Stores, n.Stamp().Peer
+		if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
+			stamp.Stores, stamp.Peer = len(stores), n.peerAmong(stores)
+		}
 		var unsaved error
 		if log.verdict(err); stamp != n.Stamp() {
 			unsaved = n.folder.save(stamp)
@@ -126,6 +129,16 @@ func (n *Node) keepStamp(ctx context.Context) {
 		}
 		return cmp.Or(err, unsaved)
 	})
+}
+
+// peerAmong returns the first of some stores that is not this one, if this is a store.
+func (n *Node) peerAmong(stores []ledger.Node) ledger.StorePeer {
+	for _, s := range stores {
+		if n.Role == ledger.Store && s.Name != n.Name {
+			return ledger.StorePeer{Name: s.Name, Addr: s.Addr}
+		}
+	}
+	return ledger.StorePeer{}
 }
 
 // keepBucketStamp copies the node's stamp to S3, until ctx ends. Every node that writes there does,

@@ -456,6 +456,11 @@ func (r *recovery) listStores(ctx context.Context) error {
 			}
 		}
 	}
+	// A cell that listed only one would announce what is on one disk.
+	if peer := r.stamps[0].Peer; r.storage == ledger.OnDisks && len(r.stamps) == 1 && peer.Name != "" {
+		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
+		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
+	}
 	return nil
 }
 

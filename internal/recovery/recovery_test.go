@@ -696,3 +696,16 @@ func TestTheWebhookIsToldOfARoomThatTheRetentionDeleted(t *testing.T) {
 		t.Errorf("the webhook is to be told only of %v", untold)
 	}
 }
+
+func TestARecoveryFromOneStoreOfTwoListsBoth(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab")
+	c.replaceLedger(memory.New())
+	r := c.recovery()
+	r.sources, r.stamps, r.force = r.sources[:1], r.stamps[:1], true
+	r.stamps[0].Name, r.stamps[0].Peer = "store-0", ledger.StorePeer{Name: "store-1", Addr: "elsewhere:7000"}
+	check(r.run(t.Context()))
+	if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); len(stores) != 2 {
+		t.Errorf("the ledger lists %v, so one copy of a pack would do", stores)
+	}
+}

@@ -1,0 +1,13 @@
+# A recovery forgot the second store
+
+**Found by** a tester of the runbooks.
+
+**How it showed.** A cell of two stores lost its ledger while one was down. After the recovery it announced segments that were on one disk, and they were lost with that.
+
+**Cause.** A recovery listed only the stores that answered, and a cell that lists one store keeps one copy.
+
+**Fix.** A store's stamp names one other store. A recovery that reads only one lists that other too, as down. Two are enough to make every pack need two copies. A made-up name would have been simpler, but the real store could then not vouch for the ledger.
+
+**Cost.** Availability: such a cell saves nothing until a second store is up, as the command says. A stamp from before format 4 names no other. Format: that name and address, in a stamp.
+
+**Test.** `TestARecoveryFromOneStoreOfTwoListsBoth` in `internal/recovery`.
