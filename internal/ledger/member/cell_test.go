@@ -231,9 +231,9 @@ func (c *cell) backUp(i int) (rewind func()) {
 	c.must(os.MkdirAll(c.configs[i].Dir, 0o700)) // It may have been wiped a moment ago.
 	c.must(fs.WalkDir(os.DirFS(c.configs[i].Dir), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
-		case err != nil || filepath.Ext(name) == ".tmp":
+		case err != nil || filepath.Ext(name) == ".tmp" && !d.IsDir():
 			return err
-		case name == "reserve":
+		case name == "reserve" || filepath.Ext(name) == ".tmp":
 			return fs.SkipDir
 		case d.IsDir():
 			return os.MkdirAll(filepath.Join(backup, name), 0o700)
