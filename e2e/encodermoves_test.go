@@ -1,10 +1,16 @@
 package e2e
 
 import (
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -87,6 +93,51 @@ func TestAnEncoderOutlivesADrain(t *testing.T) {
 	go c.connectBare(s.id, s.token, true).talk(t.Context(), s.id, s.whip)
 	eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
 	s.expectEncoder(c.cell)
+}
+
+// The relay is paused for so long that the room leaves it.
+//
+//e2e:cores 2
+func TestAnEncoderOutlivesAPauseOfItsRelay(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
+	s := c.openEncoderShow()
+	show := func() api.RoomDetail { return must(c.operator.Room(t.Context(), s.id)) }
+	eventually(t, "the room to have a standby", func() bool { return show().Standby != "" })
+	paused := c.node(show().Relay)
+	check(paused.cmd.Process.Signal(syscall.SIGSTOP))
+	eventually(t, "the room to leave the relay", func() bool { return show().Relay != paused.name })
+	check(paused.cmd.Process.Signal(syscall.SIGCONT))
+	time.Sleep(2 * room.MoveTime)
+	if !within(15*time.Second, func() bool { return s.listener.audioIn(s.whip, time.Second) >= 25 }) {
+		t.Error("its relay is well again, and the encoder is off the air")
+	}
+}
+
+//e2e:cores 2
+func TestAnEncoderIsRecordedThroughAPauseOfItsRelay(t *testing.T) {
+	bug := knownbug.Expect(t, "An encoder is not recorded while its relay is thought dead")
+	c := startOpenManualCell(t, ledger.Relay)
+	s := c.openEncoderShow()
+	c.letRun(s.id, 3)
+	r := must(c.operator.Room(t.Context(), s.id))
+	suspendFor(3*time.Second, c.node(r.Relay))
+	time.Sleep(2 * room.MoveTime)
+	eventually(t, "the encoder to be back", func() bool { return s.listener.audioIn(s.whip, time.Second) >= 25 })
+	c.letRun(s.id, 3)
+	c.end(s.id)
+	var reader synthetic.Reader
+	var last clock.Time
+	for _, data := range synthetic.Split(slices.Concat(c.announced(s.id)...)) {
+		for _, span := range must(reader.Read(data)).Spans {
+			if span.Seat != r.State.Find(s.whip) {
+				continue
+			}
+			if gap := span.At.Sub(last); last != 0 && gap > 500*time.Millisecond {
+				bug.Errorf("the recording lacks the encoder for %v", gap)
+			}
+			last = span.At
+		}
+	}
 }
 
 // Of two relays, one can be drained only by doing without standbys. The operator must see when they are back.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -79,6 +80,39 @@ func TestAnEncoderThatNeverConnectsLeavesTheHostOnAir(t *testing.T) {
 		t.Fatalf("the only client that ever connected is %s, and the room knows of its microphone: %v", state, told)
 	}
 	c.expectSpeakers(r.ID, 1)
+}
+
+// A second page has no camera, and cannot connect. Then an encoder posts, never connects, and is stopped.
+//
+//e2e:cores 2
+func TestClientsThatNeverConnectLeaveTheSeatAsItWas(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	r := c.openRoomOfThree(room.Synthetic)
+	seat := func() room.Seat { return must(c.operator.Room(t.Context(), r.ID)).State.Seat[0] }
+	b := c.joinWith(c.openChromiumOr(false), r.HostToken)
+	b.until("speaker.relay")
+	eval[any](b, `speaker.setTrack("microphone", null)`)
+	eventually(t, "the microphone to be off", func() bool { return seat().MicOff })
+
+	status := eval[int](b, `
+		const peer = new RTCPeerConnection({bundlePolicy: "max-bundle"});
+		for (const kind of ["audio", "video"]) peer.addTransceiver(kind, {direction: "sendonly"});
+		await peer.setLocalDescription();
+		const [api, headers] = [%q, {Authorization: "Bearer " + %q}];
+		const session = await fetch(api + "/v1/rooms/%s/whip", {method: "POST", headers, body: peer.localDescription.sdp});
+		peer.close();
+		return (await fetch(api + session.headers.get("Location"), {method: "DELETE", headers})).status;`, c.API[0], r.HostToken, r.ID)
+	if !within(30*time.Second, func() bool { return seat().MicOff }) || status != http.StatusConflict {
+		t.Errorf("the encoder's DELETE got %d, and the seat is %+v", status, seat())
+	}
+
+	eval[any](b, `
+		const {Control, Speaker} = await import(%q);
+		await new Speaker(new Control([%q], %q), new MediaStream(), {iceTransportPolicy: "relay"}).join();`,
+		c.Edges[0]+"/static/client/kiteline.js", c.API[0], r.HostToken)
+	if within(3*time.Second, func() bool { return seat().Video != room.Camera }) {
+		t.Error("a page that never connected has hidden the host's video")
+	}
 }
 
 // Each member is replaced as the runbook says, while a host is in a studio that came from one of them.

@@ -45,6 +45,7 @@ type front struct {
 	pack     []byte // the catalog's
 	// holdOffer runs at the relay before it looks at the next offer.
 	holdOffer atomic.Pointer[func() error]
+	occupant  atomic.Pointer[func() (string, error)] // the key of the connection that the relay hears
 }
 
 func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
@@ -53,7 +54,14 @@ func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
 
 func newFront(t testing.TB, config Config) *front {
 	f := &front{TB: t, kv: memory.New()}
-	relay := httptest.NewTLSServer(trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {
+	routes := http.NewServeMux()
+	routes.Handle(trunk.OccupantPath, trunk.OccupantHandler(func(context.Context, room.ID, room.Speaker) (string, error) {
+		if occupant := f.occupant.Load(); occupant != nil {
+			return (*occupant)()
+		}
+		return "", nil
+	}))
+	routes.Handle(trunk.OfferPath, trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {
 		if hold := f.holdOffer.Swap(nil); hold != nil {
 			if err := (*hold)(); err != nil {
 				return "", err
@@ -64,6 +72,7 @@ func newFront(t testing.TB, config Config) *front {
 		}
 		return fmt.Sprint("an answer for speaker ", o.Speaker), nil
 	}))
+	relay := httptest.NewTLSServer(routes)
 	t.Cleanup(relay.Close)
 	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(ledger.NewIdentity())}}))
 	var rev int64

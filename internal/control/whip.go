@@ -23,17 +23,18 @@ import (
 
 const sdpType = "application/sdp"
 
-var errReplaced = errors.New("that session has ended, and a later connection has the seat")
+var errReplaced = errors.New("that session has ended, and another connection has the seat")
 
-// These changes record what the relay has said to a session's offer. They make no event, so they are always refused.
+// These changes record what the relay has said of a session's offer. They make no event, so they are always refused.
 const (
 	offerRefused room.Op = "offer_refused"
 	offerTaken   room.Op = "offer_taken"
+	offerUnused  room.Op = "offer_unused"
 )
 
 // checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices.
 func (u *update) checkSession(c room.Change, session uint64) error {
-	if c.Op == offerRefused || c.Op == offerTaken {
+	if c.Op == offerRefused || c.Op == offerTaken || c.Op == offerUnused {
 		return room.ErrSeated
 	}
 	seat := u.Seats.Find(c.Speaker)
@@ -63,6 +64,8 @@ func (u *update) trackSession(r *Request, a ledger.Answer) {
 	case c.Op == offerTaken && !s.Taken && (r.Session == s.Latest || r.Session == s.Earlier):
 		last := &u.Seats.Takeovers[seat]
 		*last, u.Reseated, s.Taken = room.Takeover{Count: last.Count + 1, Relay: r.Relay}, true, r.Session == s.Latest
+	case c.Op == offerUnused && s.Latest == r.Session:
+		*s = ledger.Sessions{Latest: s.Earlier}
 	case c.Op != room.Join:
 	case a.Code == "":
 		*s = ledger.Sessions{Latest: r.Session}
@@ -208,5 +211,31 @@ func (s *server) endWHIP(ctx context.Context, in *struct {
 },
 ) (*output[room.Event], error) {
 	who := holder(ctx).Speaker
+	if refusal := s.yieldIfUnused(ctx, in.Room, who, in.Session); refusal != nil {
+		return nil, reply(refusal)
+	}
 	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: room.Change{Op: room.Leave, Speaker: who, By: who}}))
+}
+
+// yieldIfUnused gives a seat back to the client from which a session has taken it over, if the relay still hears that one.
+// The session has then never connected, and its end must not take the other off the air.
+func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker, session uint64) *api.Error {
+	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{id})
+	if err != nil {
+		return refusalOf(id, err)
+	}
+	f := &files[0]
+	if seat := f.Seats.Find(who); seat < 0 || f.Tally.Sessions[seat].Latest != session || !f.Tally.Sessions[seat].Taken {
+		return nil
+	}
+	relay, _ := s.mirror.Node(f.Placement.Relay.Node)
+	key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, who)
+	if err != nil || key == "" || hashOf(key) == session {
+		return refusalOf(id, err)
+	}
+	unused := &Request{Room: id, Key: fmt.Sprint(session, "\n", offerUnused), Session: session, Change: room.Change{Op: offerUnused, Speaker: who, By: who}}
+	if _, refusal := s.submit(ctx, unused); refusal != nil && refusal.Code != api.Seated {
+		return refusal
+	}
+	return nil
 }

@@ -182,3 +182,22 @@ func TestAWHIPDeleteThatReusesAKeyForAnotherSessionIsRefused(t *testing.T) {
 	s.expect(http.StatusUnprocessableEntity, "DELETE "+s.post(http.StatusCreated, "", goodOffer), "delete", "")
 	s.expectSeated(true)
 }
+
+func TestTheEndOfASessionThatNeverConnectedLeavesTheSeatToTheClientOnAir(t *testing.T) {
+	s := newStudio(t)
+	hears := func(key string, err error) { s.occupant.Store(new(func() (string, error) { return key, err })) }
+	first, second := s.post(http.StatusCreated, "first", goodOffer), s.post(http.StatusCreated, "second", goodOffer)
+	hears("", trunk.ErrBusy)
+	s.expect(http.StatusServiceUnavailable, "DELETE "+second, "end", "")
+	hears("first", nil)
+	s.expect(http.StatusConflict, "DELETE "+second, "end", "")
+	hears("", nil)
+	s.expect(http.StatusConflict, "DELETE "+second, "end", "")
+	s.expectSeated(true)
+	s.expect(http.StatusOK, "DELETE "+first, "", "")
+
+	s.post(http.StatusCreated, "third", goodOffer)
+	hears("fourth", nil)
+	s.expect(http.StatusOK, "DELETE "+s.post(http.StatusCreated, "fourth", goodOffer), "", "")
+	s.expectSeated(false)
+}

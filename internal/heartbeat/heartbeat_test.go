@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 var keys = NewKeys(mesh.Secret("the secret of a cell under test"))
@@ -68,5 +69,12 @@ func TestAHeartbeatIsTimedByItsArrival(t *testing.T) {
 	})
 	if heard < 4 || longest < Interval(ledger.Mixer) {
 		t.Errorf("%d heartbeats came, and the longest wait was %v", heard, longest)
+	}
+}
+
+func TestARelaysRoomsDoNotFragmentAHeartbeat(t *testing.T) {
+	report := Report{Shelters: make(RoomSet, roomSetBytes), Stranded: slices.Repeat([]room.ID{"abcdefghijklmnop"}, MaxStranded)}
+	if datagram, _ := keys.seal(Heartbeat{Report: report}); len(datagram) > maxDatagram-400 {
+		t.Errorf("they take %d bytes, which leaves too few for the rest", len(datagram))
 	}
 }

@@ -38,6 +38,8 @@ type Report struct {
 	// Shelters holds the rooms in which a speaker may have no other relay than this one: an encoder, or anyone
 	// who uses it as the room's standby.
 	Shelters RoomSet `json:"shelters,omitempty"`
+	// Stranded has up to [MaxStranded] rooms in which a relay has lost its post, and whose encoder still sends to it.
+	Stranded []room.ID `json:"stranded,omitempty"`
 	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them
 	// share their room with a stock client, which makes the room dearer to forward.
 	Listeners      int `json:"listeners,omitempty"`
@@ -106,3 +108,6 @@ func (g *Guest) UnmarshalText(text []byte) error {
 	*g = Guest{room.ID(id), room.Speaker(n)}
 	return err
 }
+
+// MaxStranded rooms fit in a heartbeat beside a full [RoomSet].
+const MaxStranded = 4

@@ -134,6 +134,9 @@ func (c *conn) nackDue(kind rtc.Kind) clock.Time {
 
 func (c *conn) core() *core { return c.stage.core }
 
+// alive reports whether the connection, which may be nil, has been heard lately.
+func (c *conn) alive(now clock.Time) bool { return c != nil && now.Sub(c.heard) < deliveryLife }
+
 // sendOnly reports whether the speaker has no slots, like a WHIP encoder.
 func (c *conn) sendOnly() bool { return c.downlink.slots == [rtc.Kinds]int{} }
 

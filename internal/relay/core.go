@@ -129,7 +129,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat := &s.seats[i]
 	began := now.Add(-o.Age)
-	if conn := seat.conn; conn != nil && conn.client != o.Client && began < conn.clientBegan && now.Sub(conn.heard) < deliveryLife {
+	if conn := seat.conn; conn.alive(now) && conn.client != o.Client && began < conn.clientBegan {
 		return none, trunk.ErrReplaced
 	}
 	// Only the encoder's relay knows whether it connects. If it does, that relay refuses the earlier client meanwhile.

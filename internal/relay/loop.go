@@ -62,6 +62,7 @@ type loop struct {
 	// For the heartbeat.
 	lateness latenessMeter
 	shelters atomic.Pointer[heartbeat.RoomSet] // see stage.shelters
+	encoders atomic.Pointer[map[room.ID]bool]  // see stage.hearsEncoder
 	excess   atomic.Pointer[tariff.Cost]
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
@@ -147,16 +148,27 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 	}
 }
 
+// hearsEncoder reports whether the loop heard an encoder in that room when it last reported.
+func (l *loop) hearsEncoder(id room.ID) bool {
+	rooms := l.encoders.Load()
+	return rooms != nil && (*rooms)[id]
+}
+
 // report publishes the loop's counters, and its share of the heartbeat.
 func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
 	var shelters heartbeat.RoomSet
+	encoders := map[room.ID]bool{}
 	for _, s := range l.core.stages {
 		if s.shelters(now) {
 			shelters.Add(s.assignment.room)
 		}
+		if s.hearsEncoder(now) {
+			encoders[s.assignment.room] = true
+		}
 	}
+	l.encoders.Store(&encoders)
 	l.shelters.Store(&shelters)
 	excess := l.core.excess()
 	l.excess.Store(&excess)

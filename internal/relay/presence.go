@@ -111,3 +111,24 @@ func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
 	}
 	return all, nil
 }
+
+// occupant returns the key of the offer whose connection has a speaker's seat and is heard, or "".
+func (r *relay) occupant(ctx context.Context, id room.ID, who room.Speaker) (string, error) {
+	l, key := r.home(id), make(chan string, 1)
+	l.post(func(now clock.Time) { key <- l.core.occupant(now, id, who) })
+	select {
+	case key := <-key:
+		return key, nil
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+}
+
+func (c *core) occupant(now clock.Time, id room.ID, who room.Speaker) string {
+	if s := c.stagesByRoom[id]; s != nil {
+		if i, ok := s.seatOf(who); ok && s.seats[i].conn.alive(now) {
+			return s.seats[i].conn.offerKey
+		}
+	}
+	return ""
+}

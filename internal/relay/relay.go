@@ -27,6 +27,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,7 @@ type relay struct {
 	archives archiveBudget
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP netip.AddrPort
+	stranded  atomic.Pointer[[]room.ID] // see heartbeat.Report
 
 	mu    sync.Mutex
 	rooms map[room.ID]*posting
@@ -168,6 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
+	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
 	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
@@ -181,6 +184,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 func (r *relay) report() (report heartbeat.Report) {
 	report.Relayed = r.node.Clock.Now()
+	if rooms := r.stranded.Load(); rooms != nil {
+		report.Stranded = *rooms
+	}
 	for _, l := range r.loops {
 		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
 		if rooms := l.shelters.Load(); rooms != nil {
@@ -326,17 +332,25 @@ func (r *relay) updatePeers() {
 }
 
 // sweep shelves the rooms that have lingered long enough, and returns how many are left, shelved or not.
+// One whose encoder still sends to us lingers on, since an encoder follows no move.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.node.Clock.Now()
+	var stranded []room.ID
 	for id, p := range r.rooms {
-		if p.expires <= now && !p.shelved {
+		switch {
+		case p.expires == never || p.shelved:
+		case p.loop.hearsEncoder(id):
+			stranded = append(stranded, id)
+		case p.expires <= now:
 			p.weigh("", 0)
 			p.shelved = true
 			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, assignment{room: id, shelved: true}) })
 		}
 	}
+	stranded = stranded[:min(len(stranded), heartbeat.MaxStranded)] // The map's order gives each its turn.
+	r.stranded.Store(&stranded)
 	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
 }

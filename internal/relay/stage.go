@@ -189,6 +189,16 @@ func (s *stage) shelters(now clock.Time) bool {
 	return false
 }
 
+// hearsEncoder reports whether an encoder is connected and alive.
+func (s *stage) hearsEncoder(now clock.Time) bool {
+	for i := range s.seats {
+		if c := s.seats[i].conn; c.alive(now) && c.sendOnly() {
+			return true
+		}
+	}
+	return false
+}
+
 // receiveRun takes packets from the other relay.
 func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)

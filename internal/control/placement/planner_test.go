@@ -490,3 +490,19 @@ func TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn(t *testing.T
 		}
 	}
 }
+
+func TestARelayGetsBackARoomWhoseEncoderStillSendsToIt(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 1)
+	ids := w.Open(2, api.NewRoom{Engine: room.Synthetic, Speakers: 2, Relay: "relay-0"})
+	w.Pass(10 * time.Second)
+	relay := w.Node("relay-0")
+	relay.Dead = true
+	w.Pass(10 * time.Second)
+	relay.Dead, relay.Report.Stranded = false, ids[:1]
+	w.Pass(time.Second)
+	for i, id := range ids {
+		if r, _ := w.Mirror.Room(id); (r.Placement.Standby.Node == "relay-0") != (i == 0) {
+			t.Errorf("room %d is on %s", i, ByPair(r.Placement))
+		}
+	}
+}

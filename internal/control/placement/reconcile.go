@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -62,6 +63,8 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	mixed := mixer != nil && mixer.State == ledger.Draining && s.moveMixer(r, bestMixer(c, r))
 	switch {
 	case r.Ended || primary == nil:
+	case s.returnToEncoder(r):
+		return true
 	case standby == nil:
 		return s.settled(r, 0) && s.fillStandby(r) || mixed
 	case !s.settled(r, room.MoveTime):
@@ -83,6 +86,23 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		return better != nil && better.Zone != primary.Zone && s.moveStandby(r, better) || mixed
 	}
 	return mixed
+}
+
+// returnToEncoder makes a relay the standby that lost the room while it was thought dead, and still gets its encoder's media.
+// That cannot wait, and goes by no pace or zone: the encoder is off the air until then.
+func (s *sweep) returnToEncoder(r *cell.Room) bool {
+	p := &r.Placement
+	if p.HandingOver() || shelters(s.cell.Holder(p.Standby), r) {
+		return false
+	}
+	for _, n := range s.cell.Nodes(ledger.Relay) {
+		posted := p.Relay.Node == n.Name || p.Standby.HeldBy(n.Name, n.Run)
+		if slices.Contains(n.Report.Stranded, r.ID) && !posted && !n.Health.Silent && !n.Health.Overdue {
+			p.Standby = assignment(n, p.Version)
+			return true
+		}
+	}
+	return false
 }
 
 // moveMixer makes a move that can wait. It does wait while the room's mixer has a backlog, which would be lost.

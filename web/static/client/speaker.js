@@ -82,6 +82,8 @@ export class Speaker extends EventTarget {
   #gate = new Gate();
   /** The last changes of our microphone and our video that the room has acknowledged. @type {(string | undefined)[] | undefined} */
   #announced;
+  /** The room's version after the last of those. */
+  #announcedAt = 0;
   #announcing = false;
   /** When signaling last said what each speaker's video is, by their seat. @type {number[]} */
   #videoSaidAt = [];
@@ -284,6 +286,9 @@ export class Speaker extends EventTarget {
     if (op === "camera_on") delete this.#seats[seat].video;
     if (op === "screen_on") [this.#seats[seat].video, this.#videoSaidAt[seat]] = ["screen", performance.now()];
     if (op === "video_off") [this.#seats[seat].video, this.#videoSaidAt[seat]] = ["off", performance.now()];
+    // Another client with our token has changed a device. If it never connects, we must say ours again.
+    const device = [["mic_on", "mic_off"], ["camera_on", "screen_on", "video_off"]].findIndex((ops) => ops.includes(op));
+    if (speaker === this.#control.speaker && device >= 0 && this.#announced && event.version > this.#announcedAt) this.#announced[device] = op;
     this.dispatchEvent(new CustomEvent("event", { detail: event }));
   }
 
@@ -292,7 +297,8 @@ export class Speaker extends EventTarget {
     if (this.state !== "seated") return;
     const own = this.#seats.find(({ speaker }) => speaker === this.#control.speaker);
     if (this.#devices.update(Boolean(own?.muted_by))) this.#active?.send(this.#devices.stream);
-    if (!own || this.#announcing) return;
+    // In a seat that we found taken, an earlier client is on air until we have connected.
+    if (!own || this.#announcing || !(this.#joinedAt || this.#movedAt)) return;
     this.#announce((this.#announced ??= deviceOps({ micOff: own.mic_off, video: own.video })));
   }
 
@@ -305,7 +311,7 @@ export class Speaker extends EventTarget {
       if (i < 0) break;
       try {
         announced[i] = undefined; // A request that fails may have been applied.
-        await this.#change(wanted[i]);
+        this.#announcedAt = (await this.#change(wanted[i])).version;
         announced[i] = wanted[i];
       } catch (error) {
         if (error instanceof Refusal && error.code === "seated") await this.#reclaim(announced);
@@ -460,6 +466,7 @@ export class Speaker extends EventTarget {
     if (from) from.leftAt = this.#movedAt;
     from?.send(null);
     this.#useCodec();
+    this.#updateDevices();
     to?.send(this.#devices.stream);
     this.#guardSlots();
     this.dispatchEvent(new Event("change"));

@@ -1,0 +1,16 @@
+# A short pause of its relay took an encoder off the air for good
+
+**Found by** a tester of the clients.
+
+**How it showed.** A WHIP encoder's relay was paused, or cut off from control, for 1.5 s. The encoder went on sending, noticed nothing, and was never again in the recording.
+
+**Cause.** Control took the room from the relay, which shelved it 2 s later and closed the connection. An encoder follows no move.
+
+**Fix.** A relay does not shelve a room whose encoder it still hears, and names it in its heartbeat. Control then makes it the room's standby, whose speakers the primary and the mixer get as ever.
+The names are exact, since the Bloom filter of sheltered rooms would draw other rooms to the relay too. A real death is handled as before.
+
+**What is left.** The time until then is not recorded. To keep the relay's post would leave the other speakers with no standby after a real death, and to hold the feed for it would break the 3 s of a failover.
+
+**Cost.** A field in the heartbeat. A relay gets 16 rooms back in a second, and their other speakers connect to a new standby once more.
+
+**Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` in internal/control/placement. `TestAnEncoderIsRecordedThroughAPauseOfItsRelay` shows what is left.
