@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/speaker"
 )
 
 // A guest is in a browser, which has a standby, and starts an encoder with the same token.
@@ -33,6 +36,33 @@ func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
 	// A browser that the standby still served would go on for 15 s, until its connection to the primary had failed.
 	if !within(8*time.Second, func() bool { return eval[bool](b, `return speaker.state === "replaced"`) }) {
 		t.Errorf("the browser still talks through %s", eval[string](b, `return String(speaker.relay)`))
+	}
+}
+
+// A later page reaches only one of the room's relays, and an earlier client sends to the other.
+//
+//e2e:cores 3
+func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	s := c.openEncoderShow()
+	r := must(c.operator.Room(t.Context(), s.id))
+	recorded := func() bool { // Only the encoder's audio has that stamp.
+		return slices.ContainsFunc(c.lastSegment(s.id), func(p *synthetic.Part) bool {
+			return slices.ContainsFunc(p.Spans, func(span synthetic.Span) bool { return span.Source == speaker.Source(s.id, s.whip) })
+		})
+	}
+	c.letRun(s.id, 2)
+	eventually(t, "the encoder to be in the feed", recorded)
+	b := c.openChromiumOr(false)
+	eval[any](b, `
+		const send = fetch;
+		window.fetch = (url, request) => (request?.body?.includes('"relay":%q') ? Promise.reject(new TypeError("blocked")) : send(url, request));`, r.Relay)
+	c.joinWith(b, s.token).until("speaker.relay")
+	if !within(10*time.Second, func() bool { return !recorded() }) {
+		t.Error("the earlier client is still on air")
+	}
+	if state := eval[string](b, `return speaker.state`); state != "seated" {
+		t.Errorf("the later client is %s", state)
 	}
 }
 

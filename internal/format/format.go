@@ -48,7 +48,7 @@ import "fmt"
 //	   - in stamps, the addresses of removed cells, and in packs, the namings of the marks that were copied.
 //	   - the version of a cell's own record, in stamps and in a recalled directory.
 //	   - the archives in a relay's folder. A mixer calls safe only what is committed.
-//	   - a relay's stranded rooms in its heartbeat, and the route on which it says who is connected in a seat.
+//	   - a relay's stranded rooms in its heartbeat, the route on which it says who is connected in a seat, and its claims.
 //	   - on trunks, a mark on audio that may be fresher than its stamp.
 //	   - in S3, the records of absent packs, and the ledger's lists of the shelves that lack some and of the writers that are not audited.
 //	   - whether a control node has a webhook, in its record.

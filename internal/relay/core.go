@@ -129,7 +129,7 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat := &s.seats[i]
 	began := now.Add(-o.Age)
-	if conn := seat.conn; conn.alive(now) && conn.client != o.Client && began < conn.clientBegan {
+	if conn := seat.conn; conn.alive(now) && conn.client != o.Client && began < conn.clientBegan || seat.yieldedTo(now, o.Client, began) {
 		return none, trunk.ErrReplaced
 	}
 	// Only the encoder's relay knows whether it connects. If it does, that relay refuses the earlier client meanwhile.

@@ -101,6 +101,18 @@ func (l *loop) post(f func(now clock.Time)) {
 	}
 }
 
+// ask returns what f does on a loop.
+func ask[T any](ctx context.Context, l *loop, f func(now clock.Time, c *core) T) (none T, _ error) {
+	answer := make(chan T, 1)
+	l.post(func(now clock.Time) { answer <- f(now, l.core) })
+	select {
+	case a := <-answer:
+		return a, nil
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
 func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	var busy load
@@ -163,6 +175,9 @@ func (l *loop) report(now clock.Time) {
 	for _, s := range l.core.stages {
 		if s.shelters(now) {
 			shelters.Add(s.assignment.room)
+		}
+		for _, ours := range s.contests(now) {
+			go l.relay.claim(s.assignment.peer, ours)
 		}
 		if s.hearsEncoder(now) {
 			encoders[s.assignment.room] = true

@@ -114,14 +114,7 @@ func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
 
 // occupant returns the key of the offer whose connection has a speaker's seat and is heard, or "".
 func (r *relay) occupant(ctx context.Context, id room.ID, who room.Speaker) (string, error) {
-	l, key := r.home(id), make(chan string, 1)
-	l.post(func(now clock.Time) { key <- l.core.occupant(now, id, who) })
-	select {
-	case key := <-key:
-		return key, nil
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
+	return ask(ctx, r.home(id), func(now clock.Time, c *core) string { return c.occupant(now, id, who) })
 }
 
 func (c *core) occupant(now clock.Time, id room.ID, who room.Speaker) string {

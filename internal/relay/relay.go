@@ -170,6 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
+	n.Mesh.Mux.Handle("POST "+trunk.ClaimPath, trunk.ClaimHandler(r.weighClaim))
 	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
 	err = n.Announce(ctx, r.report)

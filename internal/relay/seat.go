@@ -36,6 +36,11 @@ type seat struct {
 	audioAt   clock.Time // when that was captured
 	audios    []audio    // the packets that have come since the last tick
 	takenOver clock.Time // when we last learned that an encoder at the other relay has taken it over
+
+	remoteAt    clock.Time  // when the other relay last passed on its media
+	contestedAt clock.Time  // see stage.contests
+	rival       trunk.Claim // the last to which we have yielded, at rivalAt
+	rivalAt     clock.Time
 }
 
 type audio struct {

@@ -206,6 +206,9 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	if !ok || !seat.Live() {
 		return
 	}
+	if !run.Replay && !run.States {
+		seat.remoteAt = now
+	}
 	if run.Spare {
 		s.receiveBackup(now, i, run)
 		return

@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"context"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// Two clients with one token may each reach only one of a room's relays. The standby sees that, since it gets a copy of
+// what the primary receives. The two relays then compare their clients, and the older one loses its connection.
+
+const (
+	// contestTime is how long a seat must send to both relays before they compare. A move overlaps for less.
+	contestTime = 750 * time.Millisecond
+	// claimTimeout bounds one comparison.
+	claimTimeout = 2 * time.Second
+)
+
+// contests returns a claim for each seat that has sent to both relays for contestTime, and then counts that time anew.
+func (s *stage) contests(now clock.Time) (claims []trunk.Claim) {
+	for i := range s.seats {
+		seat := &s.seats[i]
+		switch c := seat.conn; {
+		case c == nil || s.assignment.primary || now.Sub(min(c.rtpAt, seat.remoteAt)) > 2*tidyEvery:
+			seat.contestedAt = 0
+		case seat.contestedAt == 0:
+			seat.contestedAt = now
+		case now.Sub(seat.contestedAt) >= contestTime:
+			seat.contestedAt = now
+			claims = append(claims, trunk.Claim{Room: s.assignment.room, Speaker: seat.Speaker, Client: c.client, Began: c.clientBegan})
+		}
+	}
+	return claims
+}
+
+// weighClaim closes a seat's connection if the other relay has a younger client. Otherwise it returns the claim of ours, if there is one.
+func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim) {
+	s := c.stagesByRoom[theirs.Room]
+	if s == nil {
+		return ours
+	}
+	i, ok := s.seatOf(theirs.Speaker)
+	seat := &s.seats[i]
+	switch conn := seat.conn; {
+	case !ok || !conn.alive(now) || conn.client == theirs.Client:
+	case conn.clientBegan < theirs.Began:
+		c.close(conn)
+		seat.rival, seat.rivalAt = theirs, now
+	default:
+		ours = trunk.Claim{Room: theirs.Room, Speaker: theirs.Speaker, Client: conn.client, Began: conn.clientBegan}
+	}
+	return ours
+}
+
+// yieldedTo reports whether the seat has lately gone to a client at the other relay that is younger than this one.
+func (s *seat) yieldedTo(now clock.Time, client string, began clock.Time) bool {
+	return now.Sub(s.rivalAt) < deliveryLife && s.rival.Speaker == s.Speaker && client != s.rival.Client && began < s.rival.Began
+}
+
+func (r *relay) weighClaim(ctx context.Context, theirs trunk.Claim) (trunk.Claim, error) {
+	return ask(ctx, r.home(theirs.Room), func(now clock.Time, c *core) trunk.Claim { return c.weighClaim(now, theirs) })
+}
+
+// claim compares our client with that of the relay at addr. If that fails, the contest lasts and brings another.
+func (r *relay) claim(addr string, ours trunk.Claim) {
+	ctx, cancel := context.WithTimeout(r.ctx, claimTimeout)
+	defer cancel()
+	if theirs, err := ours.Send(ctx, r.node.Mesh.HTTP, addr); err == nil {
+		_, _ = r.weighClaim(ctx, theirs)
+	}
+}
