@@ -51,7 +51,9 @@ func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysRep
 	}
 	current := currentRegistry(d)
 	known := slices.ContainsFunc(registrarsOf(d).registries, func(r registry) bool { return r.Equal(in.Registry) })
-	if replaced := current.Era > in.Registry.Era || known && !current.Equal(in.Registry); !replaced || in.Lineage != 0 && in.Lineage != f.lineage {
+	// A recovery forgets the era, and a cell that has left meets nobody who could tell it. It records no keys any more.
+	left := d.Recalled && !d.IsMember(d.Self)
+	if replaced := left || current.Era > in.Registry.Era || known && !current.Equal(in.Registry); !replaced || in.Lineage != 0 && in.Lineage != f.lineage {
 		return out, errMembership
 	}
 	salts, err := f.config.Salts(ctx)

@@ -206,3 +206,15 @@ func TestADrainIsNotAcknowledgedBeforeItIsWitnessed(t *testing.T) {
 		t.Errorf("it is answered with %v", err)
 	}
 }
+
+func TestACellThatIsRecoveredAfterItsRemovalHandsItsKeysOver(t *testing.T) {
+	for state, hands := range map[ledger.CellState]bool{ledger.CellRemoved: true, ledger.CellActive: false} {
+		c := newTestService(t, 2).cells["c0"]
+		own := c.Directory().Own()
+		own.State = state
+		install(t, c, ledger.Service("").Recall("c0", c.Directory().With(own)))
+		if _, err := c.serveKeys(t.Context(), keysRequest{Registry: ledger.Registry{Cells: []string{"c0", "c1"}, Era: 2}}); (err == nil) != hands {
+			t.Errorf("a recovered cell that is %s answers %v", state, err)
+		}
+	}
+}
