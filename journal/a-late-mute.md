@@ -46,3 +46,11 @@ own there is no member to ask, and only the old rule applies.
 
 `degraded-control`, `small-zombies` and `frozen` pass. `splits`, `harmless`, `narrow-leader`, `outage-of-ledger` and the first two of those passed with the first try.
 We ran nothing larger than 20 rooms.
+
+## A later look
+
+Three runs of `extra/late-mute.yaml`, with twelve spells of a bad link, did not show a late mute: at most 5 frames of audio in 67,000 or more were missed. So we changed nothing.
+The close of a stream crosses the same bad link as its news, and a client waits out 2.5 s of silence. That may be why some speakers stay, but we have not shown it.
+
+One of the three broke `hold`, `live`, `seat_order` and `calm` in another way. In one spell the ledger committed nothing for 6.6 s, and its leader did not hand over. That run alone had
+its folders on a disk that other work was using. We did not trace it.
