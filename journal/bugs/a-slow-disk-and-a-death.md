@@ -18,6 +18,10 @@ A member with a slow disk answers its leader's heartbeats at once, with the answ
 
 It is fixed in part. Every commit still waits for the slow disk, since it must be on two, so some seat changes take over 1 s. That is in the known issues.
 
+A change also waits for its witnesses, each of which writes the ledger once more. They could stamp the control node's mark instead, with no write. To see the most that this could gain, we ran the test with no wait for witnesses at all.
+In two runs on busy cores, 7 and 5 changes still took over 1 s, against 2 and 1 with the wait, and some joins over 2 s in both. So we did not build it. A write waits for the sync that is under way and then for its own, which is up to 400 ms,
+and the only way to spare it the slow disk is to acknowledge it on one.
+
 **Cost.** None while a quick majority is up. One more of etcd's private fields is used.
 
 **Test.** `TestASlowControlDiskAndADeathHoldNoFeedForOver3s`, which expects the late changes, and `TestRaftWaitsForASlowMemberOnlyIfItIsNeeded`.

@@ -54,7 +54,8 @@ Pausing members at random in a cold start found two hangs. A member that was adm
 And one that joined a cluster just as that was replaced believed the new leader's invitation, which named the same ID; it now compares the cluster too.
 
 **Cost.** A member that was silent for over 5 s takes a new copy of the database when it returns. If a second fails before that one is back, the ledger goes on by a cold start and not by
-an election: the feed stood still for 1.9 s, against 0.7, and on an overloaded machine for 3.4 s, which is in the known issues. A cold start syncs one more small file on each member, and a return takes up to three more writes.
+an election: the feed stood still for 1.9 s, against 0.7, and on an overloaded machine for 3.4 s, which is in the known issues. The survivor now waits half a second for an election, and not a whole one, if the absent members' ports are closed. Over eight failovers each way, that took the hold from 1.7 to 2.2 s down to 1.1 to 1.7. What is left is mostly the start itself, whose copies grow with the ledger.
+A cold start syncs one more small file on each member, and a return takes up to three more writes.
 
 **Test.** `TestTwoControlNodesServeWhileTheThirdIsDead` and `TestADeathJustAfterARestartHoldsNoFeedForLong` in a whole cell. `TestAnOldDiskIsNoQuorumWhileTheThirdIsAway` sets a trap for each step
 of the argument, and `TestNoAcknowledgedWriteIsLostWhileMembersStayAway` draws faults at random. `TestOneOfTwoControlNodesThatStoppedTogetherComesBack` is expected to fail.

@@ -280,7 +280,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 				return errors.New("the ledger has started anew while this member was joining it")
 			} else if invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > e.maxElection() && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
+			} else if time.Since(led) > m.electionWait(p, e) && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
@@ -320,6 +320,17 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 	}
 	m.handOver(e, in.list)
 	return ctx.Err()
+}
+
+// electionWait returns how long a member with no leader waits for an election before it may stop for a cold start. One round will do
+// if some members are absent and the processes of all those have died, since none of them can then turn out to be only slow.
+func (m *Member) electionWait(p poll, e *etcd) time.Duration {
+	absent := p.where(status.silent)
+	mayRun := func(addr string) bool { _, closed := m.streams.silence(addr); return !closed }
+	if len(absent) == 0 || slices.ContainsFunc(absent, mayRun) {
+		return e.maxElection()
+	}
+	return e.maxElection() / 2
 }
 
 // logRefusals logs the refusals that are new.

@@ -48,6 +48,17 @@ func foreign(s status) status {
 	return s
 }
 
+func TestAnElectionIsGivenLessTimeOnlyIfTheAbsentHaveDied(t *testing.T) {
+	m, e := &Member{streams: newStreams()}, &etcd{}
+	p := poll{list: three, of: map[string]status{three.Addrs[0]: {ID: 1}, three.Addrs[1]: {ID: 2}}}
+	m.streams.hear(time.Now(), three.Addrs[2], 0)
+	for closed, want := range map[bool]time.Duration{false: ledger.MaxElection, true: ledger.MaxElection / 2} {
+		if m.streams.setClosed(three.Addrs[2], closed); m.electionWait(p, e) != want {
+			t.Errorf("with the third's port closed: %v, the wait is %v", closed, m.electionWait(p, e))
+		}
+	}
+}
+
 func TestCandidate(t *testing.T) {
 	withdrawn := waiting(3, 9, 9)
 	withdrawn.Withdrawn = three.Version + 1 + 2 + 3
