@@ -293,19 +293,27 @@ func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 	check(os.Remove(seams))
-	id, _ := c.recordShow(3)
+	first, _ := c.recordShow(3)
+	second := c.openShow(1)
+	stopNodes(c.ofRole(ledger.Mixer)...)
+	eventually(t, "the room to end", func() bool { _, err := c.operator.EndRoom(t.Context(), second); return err == nil })
+	killNodes(c.nodes...)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
 
 	flags := node.Flags{Join: c.join}
 	kv := must(flags.DialLedger(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))))
 	defer kv.Close()
 	var heads []ledger.Head
-	eventually(t, "the ledger to answer", func() bool {
+	eventually(t, "both feeds to end", func() bool {
 		var err error
-		heads, err = ledger.Heads(t.Context(), kv, []room.ID{id})
-		return err == nil
+		heads, err = ledger.Heads(t.Context(), kv, []room.ID{first, second})
+		return err == nil && heads[1].Ended
 	})
-	if age := time.Since(heads[0].RetainedFrom().UTC()); age > time.Hour {
-		t.Errorf("the retention takes a recording that has just ended to be %v old", age)
+	for i, head := range heads {
+		if age := time.Since(head.RetainedFrom().UTC()); age > time.Hour {
+			t.Errorf("the retention takes recording %d, which has just ended, to be %v old", i, age)
+		}
 	}
 }
 

@@ -295,8 +295,8 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		p = m.take(id, placement)
 	}
 	p.placement, p.speakers = placement, state.Seats.Taken()
-	if state.Seats.EndedAt != 0 { // The retention counts from it, and must not be cut short when the room clock is set afresh.
-		state.Seats.EndedAt = state.Seats.EndedAt.Add(m.node.Clock.Lag())
+	if c := m.node.Clock; state.Seats.Ended { // The retention counts from it. The room clock may have been set afresh since the end, or may yet be.
+		state.Seats.EndedAt = max(state.Seats.EndedAt, c.Now().Add(c.Lag()))
 	}
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
