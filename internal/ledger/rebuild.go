@@ -184,6 +184,14 @@ func ListStore(ctx context.Context, kv KV, name, addr string) error {
 	return nil
 }
 
+// UnlistStore removes the record of a store that the cell no longer has.
+func UnlistStore(ctx context.Context, kv KV, name string) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{Delete(NodeKey(name))}}); err != nil {
+		return fmt.Errorf("unlist the store %s: %w", name, err)
+	}
+	return nil
+}
+
 // ErrChanged is the refusal of a [Halt].
 var ErrChanged = errors.New("it has changed since it was read")
 

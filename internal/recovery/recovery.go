@@ -211,13 +211,7 @@ func (r *recovery) countStores(ctx context.Context) error {
 			empty++
 		}
 	}
-	// The stores that hold data know how many there were, also if the ledger does not.
-	var latest ledger.Stamp
-	for _, stamp := range r.stamps {
-		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
-			latest = stamp
-		}
-	}
+	latest := r.latestStamp()
 	absent, filled := slices.Clone(r.absent), len(r.sources)-empty
 	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
 		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
@@ -235,6 +229,16 @@ func (r *recovery) countStores(ctx context.Context) error {
 		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
 	}
 	return nil
+}
+
+// latestStamp returns the stamp of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
+func (r *recovery) latestStamp() (latest ledger.Stamp) {
+	for _, stamp := range r.stamps {
+		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
+			latest = stamp
+		}
+	}
+	return latest
 }
 
 // salts returns those of every ledger that may have opened one of the rooms.
@@ -369,6 +373,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 	inv := newInventory(r.sources)
+	inv.copying = !r.dryRun && len(r.absent) == 0 && len(r.sources) >= r.latestStamp().Stores
 	shelves, err := inv.shelves(ctx)
 	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()
 	for i := 0; err == nil && i < len(shelves); i++ {
@@ -456,10 +461,32 @@ func (r *recovery) listStores(ctx context.Context) error {
 			}
 		}
 	}
+	if err := r.unlistStores(ctx); err != nil {
+		return err
+	}
 	// A cell that listed only one would announce what is on one disk.
 	if peer := r.stamps[0].Peer; r.storage == ledger.OnDisks && len(r.stamps) == 1 && peer.Name != "" {
 		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
 		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
+	}
+	return nil
+}
+
+// unlistStores removes the stores of a restored ledger that the cell has replaced since, for which every cold start would wait.
+// It can tell them from those that are away only if as many have answered as the cell last had.
+func (r *recovery) unlistStores(ctx context.Context) error {
+	had := r.latestStamp().Stores
+	for _, store := range r.remains.Stores {
+		switch {
+		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.stamps, func(s ledger.Stamp) bool { return s.Name == store.Name || s.Name == "" }):
+		case had == 0 || len(r.sources) < had:
+			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
+		default:
+			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

@@ -709,3 +709,42 @@ func TestARecoveryFromOneStoreOfTwoListsBoth(t *testing.T) {
 		t.Errorf("the ledger lists %v, so one copy of a pack would do", stores)
 	}
 }
+
+func TestARecoveryAnnouncesNoPackThatCanGetNoSecondCopy(t *testing.T) {
+	for full, want := range map[bool]feed.Part{false: 2, true: 1} {
+		c := newCell(t)
+		c.publish("red", "a")
+		c.queue("red", "b")
+		c.step()
+		id := feed.PackID{Writer: 1, Seq: 1}
+		c.lose(id, 1)
+		c.replaceLedger(memory.New())
+		r := c.recovery()
+		for i := 0; full && i < len(r.sources); i++ {
+			r.sources[i] = fullStore{r.sources[i]}
+		}
+		inv := must(r.takeInventory(t.Context()))
+		if got := must(inv.recordings(t.Context(), nil))[0].head.Next; got != want || !full && c.lose(id, 3) != 2 {
+			t.Errorf("the stores are full: %v; the recording has %d parts, or one with one copy", full, got)
+		}
+	}
+}
+
+func TestARecoveryUnlistsTheStoresThatWereReplaced(t *testing.T) {
+	for had, want := range map[int]int{3: 3, 4: 4} {
+		c := newCell(t)
+		c.publish("red", "ab")
+		check(ledger.ListStore(t.Context(), c.kv, "retired", "elsewhere:7000"))
+		c.replaceLedger(c.backUp())
+		r := c.recovery()
+		r.stamps = nil
+		for i := range r.sources {
+			c.stamp.Name, c.stamp.Stores = fmt.Sprint("store-", i), had
+			r.stamps = append(r.stamps, c.stamp)
+		}
+		check(r.run(t.Context()))
+		if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); len(stores) != want {
+			t.Errorf("the cell had %d stores, and the ledger lists %v", had, stores)
+		}
+	}
+}

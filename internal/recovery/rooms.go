@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
+	"sync"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -173,9 +175,50 @@ func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.H
 			if _, err := inv.read(ctx, ref); err != nil {
 				return err
 			}
+			secure, _ := inv.secured.LoadOrStore(ref.Pack, sync.OnceValue(func() error { return inv.secure(ctx, ref.Pack) }))
+			if err := secure.(func() error)(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// secure gives a proposed pack a second copy if it has one. If no store takes it, they were full then too, so it was never announced, and
+// the error is errUnreadable. While a store is away, that may have the second copy, and the pack is used as it is.
+func (inv *inventory) secure(ctx context.Context, id feed.PackID) error {
+	if !inv.copying {
+		return nil
+	}
+	var holders, others []source
+	for _, s := range inv.sources {
+		switch _, err := s.Tail(ctx, id, 1); {
+		case errors.Is(err, fs.ErrNotExist):
+			others = append(others, s)
+		case err == nil || errors.Is(err, pack.ErrDamaged):
+			holders = append(holders, s)
+		default:
+			return err
+		}
+	}
+	if len(holders) != 1 || len(others) == 0 {
+		return nil
+	}
+	data, err := holders[0].Tail(ctx, id, pack.MaxSize)
+	if err = cmp.Or(err, pack.Verify(id, data)); errors.Is(err, pack.ErrDamaged) {
+		return nil // No store takes it whole. The audits copy what is sound.
+	} else if err != nil {
+		return err
+	}
+	for _, s := range others {
+		if s.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{data}}) == nil {
+			return nil
+		}
+		if _, err := s.Tail(ctx, id, 1); !errors.Is(err, fs.ErrNotExist) { // It has it after all, or has stopped answering.
+			return err
+		}
+	}
+	return fmt.Errorf("%w: pack %s has never been durable", errUnreadable, id)
 }
 
 func decodeCataloged(data []byte) (feed.Head, error) {

@@ -43,6 +43,9 @@ type inventory struct {
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
 	unreadable map[feed.PackID]bool
+	// copying says that every store is a source, and may be written to. secured then has a func() error for each proposed pack.
+	copying bool
+	secured sync.Map
 }
 
 // roomTraces is what the packs hold of one room.

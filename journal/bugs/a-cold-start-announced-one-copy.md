@@ -9,6 +9,8 @@
 **Fix.** It does not. If every store has answered, the pack was never durable, so no lost commit has announced it, and it is left out. If a store is away, that may have the second copy, and the ledger may be a copy that lacks the commit.
 Neither choice is then safe, so the cell waits, and says for what.
 
+`kiteline recover` had the same fault, and now copies such a pack or leaves it out too. It does not wait for a store that is away, since it is the last resort: it then uses the pack, and the audits copy it.
+
 **Cost.** Availability: a cell that stopped with such a pack does not start until a second store has space or all have answered. That includes a cell of two stores, of which one is down. An empty folder under its name will do.
 
-**Test.** `TestAPackThatCanGetNoSecondCopyIsNotAnnounced` in `internal/recovery`.
+**Test.** `TestAPackThatCanGetNoSecondCopyIsNotAnnounced` and `TestARecoveryAnnouncesNoPackThatCanGetNoSecondCopy` in `internal/recovery`.
