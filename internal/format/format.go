@@ -55,6 +55,7 @@ import "fmt"
 //	   - the route by which a control node is asked for a probe of its bucket.
 //	   - the name of a folder's lock, in its stamp.
 //	   - in a store's stamp, the name and address of another.
+//	   - the route by which a store is asked for some of its shelves.
 const Version = 4
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -32,13 +32,28 @@ type source interface {
 	// List returns the sequence numbers of the packs on a shelf.
 	List(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
 	// Walk calls visit, from several goroutines, with each pack that lies in its writer's span.
-	Walk(ctx context.Context, span func(writer uint64) ledger.Span, visit func(feed.PackID)) error
+	Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error
 	// Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
 	Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 	// Read returns the bytes that ref proves.
 	Read(ctx context.Context, ref feed.Ref) ([]byte, error)
 	// Write returns nil once a new pack is durable there.
 	Write(ctx context.Context, p pack.Pack) error
+}
+
+// spans say which packs of each writer are wanted. A writer that is not listed may have enrolled in a ledger's last moment, and then has only a few.
+type spans map[uint64]ledger.Span
+
+func (s spans) of(writer uint64) ledger.Span {
+	if span, listed := s[writer]; listed {
+		return span
+	}
+	return ledger.Span{To: pack.ShelfSize}
+}
+
+func (s spans) touch(shelf pack.Shelf) bool {
+	span := s.of(shelf.Writer)
+	return span.From < shelf.First+pack.ShelfSize && shelf.First < span.To
 }
 
 // s3Source is a bucket as a source.
@@ -48,14 +63,14 @@ func (s s3Source) List(ctx context.Context, shelf pack.Shelf) ([]uint64, error) 
 	return s.S3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
 }
 
-func (s s3Source) Walk(ctx context.Context, span func(uint64) ledger.Span, visit func(feed.PackID)) error {
+func (s s3Source) Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error {
 	writers, err := s.Writers(ctx)
 	if err != nil {
 		return err
 	}
-	writers = slices.DeleteFunc(writers, func(writer uint64) bool { return span(writer).To == 0 })
+	writers = slices.DeleteFunc(writers, func(writer uint64) bool { return spans.of(writer).To == 0 })
 	return inParallel(ctx, writers, func(ctx context.Context, writer uint64) error {
-		seqs, err := s.S3.List(ctx, writer, span(writer).From, span(writer).To)
+		seqs, err := s.S3.List(ctx, writer, spans.of(writer).From, spans.of(writer).To)
 		for _, seq := range seqs {
 			visit(feed.PackID{Writer: writer, Seq: seq})
 		}
@@ -92,18 +107,26 @@ func (s storeSource) List(ctx context.Context, shelf pack.Shelf) (seqs []uint64,
 	return seqs, err
 }
 
-func (s storeSource) Walk(ctx context.Context, span func(uint64) ledger.Span, visit func(feed.PackID)) error {
-	shelves, err := s.Shelves(ctx)
+func (s storeSource) Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error {
+	// A store with millions of shelves may need longer to find them than a silent one is waited for. So it first shows that it is there.
+	if _, err := s.List(ctx, pack.Shelf{}); err != nil {
+		return err
+	}
+	patient := *s.mesh
+	patient.Timeout = 0
+	question, _ := json.Marshal(spans) // Numbers always encode.
+	var shelves []pack.Shelf
+	body, err := storeSource{&patient, s.addr}.call(ctx, http.MethodPost, "/shelves", question)
+	if err == nil {
+		err = json.Unmarshal(body, &shelves)
+	}
 	if err != nil {
 		return err
 	}
-	shelves = slices.DeleteFunc(shelves, func(shelf pack.Shelf) bool {
-		return shelf.First+pack.ShelfSize <= span(shelf.Writer).From || shelf.First >= span(shelf.Writer).To
-	})
 	return inParallel(ctx, shelves, func(ctx context.Context, shelf pack.Shelf) error {
 		seqs, err := s.List(ctx, shelf)
 		for _, seq := range seqs {
-			if span := span(shelf.Writer); span.From <= seq && seq < span.To {
+			if span := spans.of(shelf.Writer); span.From <= seq && seq < span.To {
 				visit(shelf.Pack(seq))
 			}
 		}
@@ -189,6 +212,17 @@ func serveDisk(mux *http.ServeMux, dir string) {
 		shelves, err := d.Shelves()
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil // The store has never joined a cell.
+		}
+		return asJSON(shelves, err)
+	})
+	handle("POST /shelves", http.StatusInternalServerError, func(r request) ([]byte, error) {
+		var wanted spans
+		if err := json.NewDecoder(r.Body).Decode(&wanted); err != nil {
+			return nil, err
+		}
+		shelves, err := d.ShelvesWhere(wanted.touch)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
 		}
 		return asJSON(shelves, err)
 	})

@@ -133,23 +133,16 @@ func countStores(ctx context.Context, kv ledger.KV, sources []source) (int, erro
 	return max(len(listed), len(sources)), err
 }
 
-// list finds the packs. A writer that the ledger does not know may have enrolled in its last moment, and then has only a few.
+// list finds the packs.
 func (u *unfinished) list(ctx context.Context, writers []ledger.Writer) error {
-	known := map[uint64]ledger.Writer{}
+	known, unsettled := map[uint64]ledger.Writer{}, spans{}
 	for _, w := range writers {
-		known[w.ID] = w
-	}
-	span := func(id uint64) ledger.Span {
-		switch w, ok := known[id]; {
-		case !ok:
-			return ledger.Span{To: pack.ShelfSize}
-		case !w.Closed:
-			return ledger.Span{From: w.Settled, To: math.MaxUint64}
+		if known[w.ID], unsettled[w.ID] = w, (ledger.Span{}); !w.Closed {
+			unsettled[w.ID] = ledger.Span{From: w.Settled, To: math.MaxUint64}
 		}
-		return ledger.Span{}
 	}
 	return inParallel(ctx, u.sources, func(ctx context.Context, s source) error {
-		return s.Walk(ctx, span, func(id feed.PackID) {
+		return s.Walk(ctx, unsettled, func(id feed.PackID) {
 			if !known[id.Writer].Committed(id.Seq) {
 				u.mu.Lock()
 				defer u.mu.Unlock()

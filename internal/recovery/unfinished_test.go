@@ -1,13 +1,19 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -118,6 +124,47 @@ func TestAFinishedCommitsPackGetsItsSecondCopy(t *testing.T) {
 	c.lose(id, 1)
 	if c.wantLive("red", "ab"); c.lose(id, 3) != 2 {
 		t.Error("the pack does not have two copies")
+	}
+}
+
+// A slowLister is the way to a store that takes long to look through its shelves. It counts the bytes of those answers.
+type slowLister struct {
+	http.RoundTripper
+	bytes *atomic.Int64
+}
+
+func (l slowLister) RoundTrip(r *http.Request) (*http.Response, error) {
+	res, err := l.RoundTripper.RoundTrip(r)
+	if err != nil || r.URL.Path != "/shelves" {
+		return res, err
+	}
+	data, err := io.ReadAll(res.Body)
+	res.Body = io.NopCloser(bytes.NewReader(data))
+	l.bytes.Add(int64(len(data)))
+	if deadline, _ := r.Context().Deadline(); time.Until(deadline) <= storeTimeout {
+		return nil, context.DeadlineExceeded
+	}
+	return res, err
+}
+
+func TestAColdStartNeitherFetchesNorHurriesTheListOfAllShelves(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "a")
+	older := c.snapshot()
+	c.publish("red", "b")
+	c.kv = older
+	const old, shelves = 2, 500
+	check(ledger.CloseWriter(t.Context(), c.kv, ledger.Writer{ID: old, Settled: shelves * pack.ShelfSize}))
+	var listed atomic.Int64
+	for i, s := range c.sources {
+		for n := range uint64(shelves) {
+			check(os.MkdirAll(filepath.Dir(c.disks[i].Path(feed.PackID{Writer: old, Seq: n * pack.ShelfSize})), 0o700))
+		}
+		store := s.(storeSource)
+		c.sources[i] = storeSource{&http.Client{Transport: slowLister{store.mesh.Transport, &listed}, Timeout: storeTimeout}, store.addr}
+	}
+	if c.wantLive("red", "ab"); listed.Load() > shelves {
+		t.Errorf("the stores have sent %d bytes of shelves", listed.Load())
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -239,6 +240,31 @@ func (d *Disk) Shelves() ([]pack.Shelf, error) {
 		}
 	}
 	return shelves, err
+}
+
+// ShelvesWhere returns, in no order, those of [Disk.Shelves] that are wanted. It is quick even with millions, and holds only those in memory.
+func (d *Disk) ShelvesWhere(wanted func(pack.Shelf) bool) (shelves []pack.Shelf, _ error) {
+	dir, err := os.Open(d.packs)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	for {
+		names, err := dir.Readdirnames(4096)
+		for _, name := range names {
+			writer, first, _ := strings.Cut(name, "-")
+			w, err1 := strconv.ParseUint(writer, 16, 64)
+			f, err2 := strconv.ParseUint(first, 10, 64)
+			if s := (pack.Shelf{Writer: w, First: f}); err1 == nil && err2 == nil && wanted(s) {
+				shelves = append(shelves, s)
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return shelves, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // List returns, in order, the sequence numbers of the packs on a shelf.
