@@ -194,6 +194,7 @@ func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 
 //e2e:cores 2
 func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "What is said with no mixer is only on the room's relays")
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)
@@ -216,8 +217,13 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 			moved[input.Seat] = at.UTC()
 		}
 	})
-	expectKeptUntil(t, moved[0], died, died)
-	expectKeptUntil(t, moved[1], died, died)
+	for seat := range 2 {
+		if missing := died.Sub(moved[seat]); missing > time.Second {
+			t.Errorf("seat %d is missing for the last %v before the relay's death", seat, missing)
+		} else if missing > 500*time.Millisecond {
+			bug.Errorf("the relay had not written the last %v of seat %d", missing, seat)
+		}
+	}
 }
 
 //e2e:cores 2

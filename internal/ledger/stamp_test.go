@@ -179,20 +179,33 @@ func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
 	}
 }
 
-func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
-	t.Parallel()
+// marksOfStarts returns how many marks some starts of one node leave.
+func marksOfStarts(t *testing.T, starts int, successor bool) int {
 	cfg := startMember(t)
 	operator := dial(t, cfg)
-	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, true
-	const starts = 20
+	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, successor
 	for range starts {
 		node := dial(t, cfg)
 		bind(t, node)
 		cfg.Stamp = node.Stamp()
 	}
 	res, err := operator.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(ledger.MarksPrefix)}})
-	if must(t, err); len(res.Ops[0].Entries) != 1 {
-		t.Errorf("%d starts have left %d marks", starts, len(res.Ops[0].Entries))
+	must(t, err)
+	return len(res.Ops[0].Entries)
+}
+
+func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
+	t.Parallel()
+	if marks := marksOfStarts(t, 20, true); marks != 1 {
+		t.Errorf("20 starts have left %d marks", marks)
+	}
+}
+
+func TestRebootsOfANodeLeaveFewKeys(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "The ledger keeps a key for each reboot of a node")
+	if marks := marksOfStarts(t, 20, false); marks >= 20 {
+		bug.Errorf("20 reboots have left %d marks", marks)
 	}
 }
 

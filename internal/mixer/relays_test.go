@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -287,17 +288,27 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 	})
 }
 
-// The standby is new, and has no archive.
-func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
-	var waited time.Duration
+// waitForTheOnlyArchive returns for how long a feed waits for a primary that is silent for a minute. The standby is new, and has no archive.
+func waitForTheOnlyArchive(t *testing.T, controlHears bool) (waited time.Duration) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.replaying, taps.primary.relay.alive = true, true
+		taps.replaying, taps.primary.relay.alive = true, controlHears
 		ends[0].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(time.Minute, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		waited = wait()
 	})
-	if waited < time.Minute {
+	return waited
+}
+
+func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
+	if waited := waitForTheOnlyArchive(t, true); waited < time.Minute {
 		t.Errorf("after %v it went on without the primary", waited)
+	}
+}
+
+func TestAFeedThatIsFarBehindWaitsForAnOnlyArchiveThatNobodyHears(t *testing.T) {
+	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
+	if waited := waitForTheOnlyArchive(t, false); waited < time.Minute {
+		bug.Errorf("after %v it went on without the primary", waited)
 	}
 }
 

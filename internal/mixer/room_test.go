@@ -412,6 +412,23 @@ func TestAMixerLivesThroughABackwardStepOfTheClockAfterAnExit(t *testing.T) {
 	}
 }
 
+// The feed begins while the mixer's reading of the room clock is 10 s ahead, which is put right 5 s later.
+func TestAFeedThatBeginsOnAClockThatIsAheadLosesNothing(t *testing.T) {
+	bug := knownbug.Expect(t, "A mixer whose room clock was ahead leaves speech out")
+	s := newShow(t)
+	s.now = opening.Add(10 * time.Second)
+	s.takeOver()
+	s.now = s.now.Add(time.Second)
+	s.cut()
+	s.commit()
+	s.now = opening.Add(5 * time.Second)
+	s.mixFor(15 * time.Second)
+	got := strings.Join(s.commit(), "\n")
+	if expectPictures(t, got, "[%d %[1]d]", 70, 90); !strings.Contains(got, "[35 35]") {
+		bug.Errorf("the feed lacks what was sent 2 s after the clock was put right")
+	}
+}
+
 func TestARoomWaitsWhenAWindowOfPartsIsUncommitted(t *testing.T) {
 	s := started(t)
 	s.standStill(2 * feed.MaxBacklog)

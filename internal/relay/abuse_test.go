@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -178,7 +179,17 @@ func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.D
 	return spent.Seconds() / length.Seconds()
 }
 
-// The work of a relay is mostly the packets that it sends. Admission counts a room's price and its excess.
+// The work of a relay is mostly the packets that it sends.
+func TestAHostileRoomCostsAboutItsPrice(t *testing.T) {
+	bug := knownbug.Expect(t, "A hostile room can cost a relay more than its price")
+	honest, _ := forwardedInASecond(t, 3*time.Second, nil)
+	hostile, _ := forwardedInASecond(t, 3*time.Second, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
+	if hostile > 2*honest {
+		bug.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
+	}
+}
+
+// Admission counts a room's price and its excess.
 func TestAHostileRoomCostsAboutWhatAdmissionCounts(t *testing.T) {
 	const settled = 12 * time.Second
 	honest, none := forwardedInASecond(t, settled, nil)

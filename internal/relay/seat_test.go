@@ -22,7 +22,6 @@ func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
 	}
 }
 
-// A speaker goes on sending while muted, as an encoder does. Nothing that they said before the unmute may be passed on.
 func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T) {
 	core := newCell(t).relays[primary].core
 	ch := assignment{room: testRoom, epoch: firstEpoch + 1}
@@ -35,6 +34,7 @@ func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T)
 	}
 }
 
+// A speaker goes on sending while muted, as an encoder does. Nothing that they said before the unmute may be passed on.
 func TestNothingSaidWhileMutedIsForwarded(t *testing.T) {
 	for name, test := range map[string]struct {
 		up, down time.Duration

@@ -24,3 +24,4 @@ A key is thus added for each reboot, new folder or cold start that a node meets,
 **Cost.** Format: the name of the lock, in a folder's stamp. A mixer's run that has saved a pack still leaves its writer's key, as the packs need.
 
 **Test.** `TestRestartsOfANodeLeaveFewKeys` and `TestAnOldFolderRenewsNoMarkInARestoredLedger` in `internal/ledger`, and `TestOnlyAProcessInTheSameFolderIsASuccessor` in `internal/node`.
+`TestRebootsOfANodeLeaveFewKeys` is expected to fail.

@@ -10,6 +10,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/space"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -19,6 +20,15 @@ const (
 )
 
 func second(n int) clock.Time { return clock.Time(1_800_000_000e9).Add(time.Duration(n) * time.Second) }
+
+// open is Open on a disk with space, however full the real one is.
+func open(path string, now clock.Time) *Dir {
+	d := Open(path, now)
+	d.Space = func(string) (free, size space.Amount, _ error) {
+		return space.Amount{Bytes: 1 << 40, Inodes: space.Unlimited}, size, nil
+	}
+	return d
+}
 
 // add saves one packet for each of some seconds.
 func add(d *Dir, seconds ...int) {
@@ -48,7 +58,7 @@ func expectRead(t *testing.T, r *Replay, since, until clock.Time, want ...int) {
 }
 
 func TestAReplayReadsEachRunOnceAndNoSoonerThanAsked(t *testing.T) {
-	d := Open(t.TempDir(), second(0))
+	d := open(t.TempDir(), second(0))
 	add(d, 1, 2, 4, 3, 20)
 	r := d.Replay(show)
 	expectRead(t, r, second(2), second(3), 2, 3)
@@ -60,14 +70,14 @@ func TestAReplayReadsEachRunOnceAndNoSoonerThanAsked(t *testing.T) {
 
 func TestDamageCostsOnlyItsOwnRuns(t *testing.T) {
 	dir := t.TempDir()
-	add(Open(dir, second(0)), 1, 2, 3, 4)
+	add(open(dir, second(0)), 1, 2, 3, 4)
 	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
 	data, _ := os.ReadFile(paths[0])
 	data[len(data)/2-checksumSize-1] ^= 1
 	if err := os.WriteFile(paths[0], data[:len(data)-1], 0o600); err != nil {
 		t.Fatal(err)
 	}
-	d := Open(dir, second(5))
+	d := open(dir, second(5))
 	add(d, 5)
 	expectRead(t, d.Replay(show), 0, never, 1, 3, 5)
 }
@@ -77,7 +87,7 @@ func TestAWriteThatFailsIsTriedAgain(t *testing.T) {
 	if err := os.WriteFile(dir, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	d := Open(dir, second(0))
+	d := open(dir, second(0))
 	if add(d, 1, 2); !d.Empty() {
 		t.Error("a drain would wait for a disk that takes nothing")
 	}
@@ -88,11 +98,11 @@ func TestAWriteThatFailsIsTriedAgain(t *testing.T) {
 
 func TestWhatIsErasedLeavesTheDisk(t *testing.T) {
 	dir := t.TempDir()
-	d := Open(dir, second(0))
+	d := open(dir, second(0))
 	add(d, 1, 2, 20, 21)
 	d.Erase(show, second(21))
 	d.Work()
-	expectRead(t, Open(dir, second(30)).Replay(show), 0, never, 20, 21)
+	expectRead(t, open(dir, second(30)).Replay(show), 0, never, 20, 21)
 	d.Erase(show, never)
 	d.Work()
 	if left, _ := os.ReadDir(dir); len(left) > 0 || !d.Empty() || d.taken.Bytes != 0 {
@@ -102,6 +112,6 @@ func TestWhatIsErasedLeavesTheDisk(t *testing.T) {
 
 func TestWhatAClockThatWasAheadHasTimedIsNotReplayed(t *testing.T) {
 	dir := t.TempDir()
-	add(Open(dir, second(0)), 1, 3600)
-	expectRead(t, Open(dir, second(10)).Replay(show), 0, never, 1)
+	add(open(dir, second(0)), 1, 3600)
+	expectRead(t, open(dir, second(10)).Replay(show), 0, never, 1)
 }
