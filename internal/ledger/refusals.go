@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -26,29 +27,35 @@ type Plan struct {
 	Cells []string `json:"cells,omitempty"`
 	// Age is the time since the plan was first recorded, in any cell.
 	Age time.Duration `json:"age,omitempty"`
+	// Copied says that another cell has handed the plan over to this one.
+	Copied bool `json:"copied,omitempty"`
 }
+
+type storedPlan struct {
+	At     clock.Time `json:"at"` // as in a Refusal
+	Cells  []string   `json:"cells"`
+	Copied bool       `json:"copied,omitempty"`
+}
+
+func (p storedPlan) at(now clock.Time) Plan { return Plan{p.Cells, now.Sub(p.At), p.Copied} }
 
 // RecordPlan returns the plan of an opening, or zero. If there is none yet and the proposal
 // has cells, it records that. It may be called again after an error.
 func RecordPlan(ctx context.Context, kv KV, opening room.ID, proposal Plan, now clock.Time) (Plan, error) {
-	type stored struct {
-		At    clock.Time `json:"at"` // as in a Refusal
-		Cells []string   `json:"cells"`
-	}
 	key := plansPrefix + string(opening)
 	t := Txn{Then: []Op{Get(key)}}
 	if len(proposal.Cells) > 0 {
-		t = Txn{If: []Compare{Absent(key)}, Then: []Op{PutJSON(key, stored{now.Add(-proposal.Age), proposal.Cells}), Get(key)}, Else: t.Then}
+		t = Txn{If: []Compare{Absent(key)}, Then: []Op{PutJSON(key, storedPlan{At: now.Add(-proposal.Age), Cells: proposal.Cells}), Get(key)}, Else: t.Then}
 	}
 	res, err := kv.Do(ctx, t)
 	if err != nil {
 		return Plan{}, fmt.Errorf("record the plan of an opening: %w", err)
 	}
-	p, err := Decode[stored](res.Ops[len(res.Ops)-1].Entry())
+	p, err := Decode[storedPlan](res.Ops[len(res.Ops)-1].Entry())
 	if p.Cells == nil {
 		return Plan{}, err
 	}
-	return Plan{p.Cells, now.Sub(p.At)}, err
+	return p.at(now), err
 }
 
 // HasPlans reports whether the ledger holds the plan of any opening.
@@ -60,20 +67,74 @@ func HasPlans(ctx context.Context, kv KV) (bool, error) {
 	return len(res.Ops[0].Entries) > 0, nil
 }
 
-// UsedIDs returns the names of the openings that were planned before the directory's last change, and then the ids of all the heads.
-func UsedIDs(ctx context.Context, kv KV) (ids []room.ID, _ error) {
+// EarlierPlans returns the plans that were recorded before the directory's last change.
+func EarlierPlans(ctx context.Context, kv KV, now func() clock.Time) (map[room.ID]Plan, error) {
 	directory, err := read(ctx, kv, directoryKey)
-	for _, prefix := range []string{plansPrefix, HeadsPrefix} {
-		if err != nil {
-			break
-		}
-		err = scan(ctx, kv, prefix, func(e Entry) error {
-			if prefix == HeadsPrefix || e.Rev < directory.Rev {
-				ids = append(ids, room.ID(strings.TrimPrefix(e.Key, prefix)))
-			}
-			return nil
-		})
+	if err != nil {
+		return nil, err
 	}
+	plans := map[room.ID]Plan{}
+	err = scan(ctx, kv, plansPrefix, func(e Entry) error {
+		p, err := Decode[storedPlan](e)
+		if e.Rev < directory.Rev || p.Copied { // A copy may have rewritten an earlier plan.
+			plans[room.ID(strings.TrimPrefix(e.Key, plansPrefix))] = p.at(now())
+		}
+		return err
+	})
+	return plans, err
+}
+
+// CopyPlans records another cell's plans, whose ages are as of asked or later. Of two equal plans the older
+// stays. It returns the openings that have a different plan here, which stays too.
+func CopyPlans(ctx context.Context, kv KV, plans map[room.ID]Plan, asked clock.Time) (rivals []room.ID, _ error) {
+	for left := slices.Sorted(maps.Keys(plans)); len(left) > 0; {
+		batch := left[:min(len(left), RoomsPerTxn)]
+		left = left[len(batch):]
+		var reads Txn
+		for _, opening := range batch {
+			reads.Then = append(reads.Then, Get(plansPrefix+string(opening)))
+		}
+		res, err := kv.Do(ctx, reads)
+		if err != nil {
+			return nil, fmt.Errorf("read the plans of openings: %w", err)
+		}
+		var writes []Txn
+		var written []room.ID
+		for i, opening := range batch {
+			key, e, theirs := plansPrefix+string(opening), res.Ops[i].Entry(), plans[opening]
+			ours, err := Decode[storedPlan](e)
+			if err != nil {
+				return nil, err
+			}
+			next := storedPlan{asked.Add(-theirs.Age), theirs.Cells, true}
+			if ours.Cells != nil {
+				next.At = min(next.At, ours.At)
+			}
+			if ours.Cells != nil && !slices.Equal(ours.Cells, theirs.Cells) {
+				rivals = append(rivals, opening)
+				continue
+			}
+			writes, written = append(writes, Txn{If: []Compare{Unchanged(key, e.Rev)}, Then: []Op{PutJSON(key, next)}}), append(written, opening)
+		}
+		done, _, err := DoEach(ctx, kv, writes)
+		if err != nil {
+			return nil, fmt.Errorf("copy the plans of openings: %w", err)
+		}
+		for i, ok := range done {
+			if !ok {
+				left = append(left, written[i])
+			}
+		}
+	}
+	return rivals, nil
+}
+
+// UsedIDs returns the ids of all the heads.
+func UsedIDs(ctx context.Context, kv KV) (ids []room.ID, _ error) {
+	err := scan(ctx, kv, HeadsPrefix, func(e Entry) error {
+		ids = append(ids, room.ID(strings.TrimPrefix(e.Key, HeadsPrefix)))
+		return nil
+	})
 	return ids, err
 }
 

@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
@@ -39,6 +40,8 @@ type keysReply struct {
 	Keys    []catalog.Key   `json:"keys"`
 	Next    catalog.Key     `json:"next"` // zero after the last
 	Namings []ledger.Naming `json:"namings"`
+	// Plans come with the first keys. As marks, they would pass for keys that were used before a cell's removal.
+	Plans map[room.ID]ledger.Plan `json:"plans,omitempty"`
 }
 
 func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysReply, _ error) {
@@ -61,6 +64,11 @@ func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysRep
 		return out, err
 	}
 	out.Namings = append(d.Own().Namings, ledger.Naming{Cell: d.Own().Name, Salts: salts})
+	if in.After == (catalog.Key{}) { // A plan turns into a mark, so the plans are read first.
+		if out.Plans, err = ledger.EarlierPlans(ctx, f.config.Ledger, f.config.Clock.Now); err != nil {
+			return out, err
+		}
+	}
 	out.Keys, out.Next, err = f.config.Marks.List(ctx, in.After)
 	return out, err
 }
@@ -154,7 +162,15 @@ func (f *Federation) answering(ctx context.Context, v *view, id string) string {
 func (f *Federation) copyFrom(ctx context.Context, c ledger.Cell, addr string, r ledger.Registry) ([]ledger.Naming, error) {
 	for in := (keysRequest{Registry: r, Lineage: c.Lineage}); ; {
 		var out keysReply
+		var rivals []room.ID
+		asked := f.config.Clock.Now()
 		err := f.callWithin(ctx, listTimeout, addr, c.ID, keysPath, in, &out)
+		if err == nil {
+			rivals, err = ledger.CopyPlans(ctx, f.config.Ledger, out.Plans, asked)
+		}
+		for _, opening := range rivals {
+			out.Keys = append(out.Keys, catalog.KeyOf(opening))
+		}
 		if err == nil {
 			err = f.config.Marks.Copy(ctx, out.Keys, out.Namings...)
 		}

@@ -9,10 +9,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // lose removes a cell by force.
@@ -216,5 +221,146 @@ func TestACellThatIsRecoveredAfterItsRemovalHandsItsKeysOver(t *testing.T) {
 		if _, err := c.serveKeys(t.Context(), keysRequest{Registry: ledger.Registry{Cells: []string{"c0", "c1"}, Era: 2}}); (err == nil) != hands {
 			t.Errorf("a recovered cell that is %s answers %v", state, err)
 		}
+	}
+}
+
+// interrupt leaves a key's plan at one registrar, as a try does that goes no further.
+func (s *testService) interrupt(at, key string, plan ...string) {
+	c := s.cells[at]
+	if _, err := c.find(s.t.Context(), c.record, []byte(key), ledger.Plan{Cells: append(plan, endOfPlan)}); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// withoutThird returns a service that has had a room, and has removed the last of its three cells.
+func withoutThird(t *testing.T) *testService {
+	s := newTestService(t, 3)
+	s.open(0, "old", "c2")
+	s.cells["c2"].lose()
+	s.connect()
+	return s
+}
+
+func TestAHandoverDoesNotMakeANewKeyReused(t *testing.T) {
+	s := withoutThird(t)
+	s.interrupt("c0", "new", "c1", "c0")
+	s.cells["c0"].record.State, s.cells["c0"].record.Turns = ledger.CellDraining, 1
+	s.connect()
+	s.expect("c1", "new", "")
+	for range 2 {
+		s.expect("c1", "old", api.KeyReused)
+		s.forgetPlans()
+	}
+}
+
+// The first cell of the plan has refused the key, and loses that refusal in a recovery.
+func TestAPlanThatWasHandedOverOpensNoSecondRoom(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		s := newTestService(t, 4)
+		for _, registrar := range []string{"c0", "c1", "c2"} {
+			s.interrupt(registrar, "key", "c0", "c3")
+		}
+		if err := s.cells["c3"].open(t.Context(), "key"); err != nil {
+			t.Fatal(err)
+		}
+		if s.recoverLedger(s.cells["c0"]); removed {
+			s.cells["c3"].lose()
+		}
+		s.connect()
+		_, _ = s.try(0, "key", "")
+		s.countRooms(t, 0)
+	}
+}
+
+func TestACopiedPlanKeepsTheGreaterAgeAndReplacesNoOther(t *testing.T) {
+	kv, now := memory.New(), clock.New().Now()
+	ours := map[room.ID]ledger.Plan{"older": {Cells: []string{"a"}, Age: 9}, "younger": {Cells: []string{"a"}, Age: 1}, "rival": {Cells: []string{"b"}}}
+	theirs := map[room.ID]ledger.Plan{}
+	for _, opening := range []room.ID{"older", "younger", "rival", "absent"} {
+		if _, err := ledger.RecordPlan(t.Context(), kv, opening, ours[opening], now); err != nil {
+			t.Fatal(err)
+		}
+		theirs[opening] = ledger.Plan{Cells: []string{"a"}, Age: 5}
+	}
+	if rivals, err := ledger.CopyPlans(t.Context(), kv, theirs, now); err != nil || !slices.Equal(rivals, []room.ID{"rival"}) {
+		t.Errorf("the rivals are %v (%v)", rivals, err)
+	}
+	for opening, age := range map[room.ID]time.Duration{"older": 9, "younger": 5, "rival": 0, "absent": 5} {
+		if p, err := ledger.RecordPlan(t.Context(), kv, opening, ledger.Plan{}, now); err != nil || p.Age != age || p.Copied == (opening == "rival") {
+			t.Errorf("%s has %+v (%v)", opening, p, err)
+		}
+	}
+}
+
+func TestAnArbiterWithOtherNewsIsWaitedForAndThenPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newTestService(t, 3)
+		v, second := s.cells["c0"].view.Load(), s.cells["c1"]
+		v.membership++
+		if _, err := second.agree(t.Context(), Opening{Key: "new"}, true); !errors.Is(err, errMembership) {
+			t.Errorf("a patient try gets: %v", err)
+		}
+		if planned, err := ledger.HasPlans(t.Context(), second.config.Ledger); planned || err != nil {
+			t.Errorf("the second registrar has a plan (%v)", err)
+		}
+		s.open(1, "new", "c1")
+	})
+}
+
+func TestADrainDoesNotChangeTheArbiter(t *testing.T) {
+	s := newTestService(t, 2)
+	s.cells["c0"].record.Named = 2
+	s.connect()
+	s.open(0, "old", "")
+	s.cells["c1"].record.State, s.cells["c1"].record.Turns = ledger.CellDraining, 1
+	s.connect()
+	if ids := s.cells["c0"].view.Load().registrars.ids(); ids[0] != "c1" {
+		t.Errorf("they arbitrate in the order %v", ids)
+	}
+}
+
+func TestThePlanOfTwoRegistrarsOutranksThatOfARecoveredThird(t *testing.T) {
+	s := newTestService(t, 3)
+	s.interrupt("c1", "key", "c1", "c0")
+	s.interrupt("c2", "key", "c1", "c0")
+	s.recoverLedger(s.cells["c0"])
+	s.interrupt("c0", "key", "c0")
+	s.connect()
+	if cell := s.open(0, "key", "c0"); cell != "c1" {
+		t.Errorf("it opens in %q", cell)
+	}
+}
+
+func TestAKeyThatGotNoRoomForAMinuteIsNotReused(t *testing.T) {
+	bug := knownbug.Expect(t, "After a cell's removal, a key that gets no room within a minute is called reused")
+	s := withoutThird(t)
+	s.interrupt("c0", "new", "c1", "c0")
+	s.forgetPlans()
+	if _, err := s.try(0, "new", ""); err != nil {
+		bug.Errorf("it gets: %v", err)
+	}
+}
+
+func TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce(t *testing.T) {
+	bug := knownbug.Expect(t, "A key that is tried while a registrar fails can wait a minute")
+	s := newTestService(t, 2)
+	s.interrupt("c0", "key", "c1", "c0")
+	s.interrupt("c1", "key", "c1", "c0")
+	s.recoverLedger(s.cells["c0"])
+	s.gossip()
+	_, _ = s.try(0, "key", "c0")
+	s.connect()
+	if _, err := s.try(0, "key", "c0"); err != nil {
+		bug.Errorf("it gets: %v", err)
+	}
+}
+
+func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T) {
+	bug := knownbug.Expect(t, "A first cell that is restored from before its service takes keys alone")
+	s, restored := newTestService(t, 1), newTestService(t, 1)
+	s.grow(1)
+	s.open(0, "key", "c1")
+	if restored.tryAnyhow(restored.cells["c0"], "key", "") == nil {
+		bug.Errorf("the key has rooms in c1 and c0")
 	}
 }

@@ -25,7 +25,8 @@ import (
 // the first registrar that answers is the arbiter, and the others are offered what it holds.
 //
 // Refusals are forgotten after a minute, and so is a plan, which leaves a mark for good. A key with a mark
-// is looked for in every cell, and opens a room only if all say that it has none.
+// is looked for in every cell, and opens a room only if all say that it has none. So is one whose plan was handed over,
+// since a cell may have lost its refusals meanwhile.
 
 const (
 	// maxPlan is how many cells are asked for one room before it is refused.
@@ -168,9 +169,10 @@ func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, erro
 	}
 	patience, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	plan, err := f.agree(ctx, o)
-	for errors.Is(err, errMembership) && clock.Sleep(patience, pollInterval/10) {
-		plan, err = f.agree(ctx, o)
+	plan, err := f.agree(ctx, o, true)
+	for patient := true; patient && errors.Is(err, errMembership); {
+		patient = clock.Sleep(patience, pollInterval/10)
+		plan, err = f.agree(ctx, o, patient)
 	}
 	if err != nil {
 		return api.CreatedRoom{}, err
@@ -238,19 +240,23 @@ func (f *Federation) proposeProbed(ctx context.Context, ask api.NewRoom) []strin
 }
 
 // agree returns the cell that has a key's room, or else the plan that all its tries follow.
-func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
+func (f *Federation) agree(ctx context.Context, o Opening, patient bool) ([]string, error) {
 	proposal := ledger.Plan{Cells: f.proposeProbed(ctx, o.Ask)}
 	v := f.view.Load()
 	if len(v.peers) == 0 {
 		return nil, errMembership
 	}
-	findings := f.register(ctx, v, o.Key, proposal)
+	findings, err := f.register(ctx, v, o.Key, proposal, patient)
+	if err != nil {
+		return nil, err
+	}
 	plan := v.agreed(findings)
 	marked := slices.ContainsFunc(findings, func(found finding) bool { return found.Marked })
 	ending := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Age > planLife })
+	copied := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Copied })
 	opened := func(found finding) bool { return found.Opened }
 	if !slices.ContainsFunc(findings, opened) {
-		if plan != nil && !marked && !ending {
+		if plan != nil && !marked && !ending && !copied {
 			return plan, nil
 		}
 		asked := len(findings)
@@ -267,12 +273,16 @@ func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
 	if i := slices.IndexFunc(findings, func(found finding) bool { return found.err != nil }); i >= 0 {
 		return nil, f.inDoubt(o, findings[i].peer, findings[i].err)
 	}
-	if marked && len(v.Cells) > len(v.peers) {
+	if marked && len(v.Cells) > len(v.peers) || slices.ContainsFunc(findings, v.plansRemoved) {
 		return nil, errRemoved
 	}
 	instead, _ := v.ByID(proposal.Cells[0])
 	if err := v.checkAbsent(instead.Name); err != nil {
 		return nil, err
+	}
+	// No other plan can have had a quorum, if this one has it without the cells that have a mark.
+	if firm := v.agreed(slices.DeleteFunc(slices.Clone(findings), func(found finding) bool { return found.Marked })); firm != nil && !ending {
+		return firm, nil
 	}
 	// A try from before a handover may follow a plan of which the holders have only the mark.
 	rival := func(found finding) bool { return found.Plan.Cells != nil && !slices.Equal(found.Plan.Cells, plan) }
@@ -282,8 +292,14 @@ func (f *Federation) agree(ctx context.Context, o Opening) ([]string, error) {
 	return plan, nil
 }
 
+// plansRemoved reports whether a finding's plan has a cell that has left the service.
+func (v *view) plansRemoved(found finding) bool {
+	return slices.ContainsFunc(found.Plan.Cells, func(id string) bool { _, listed := v.ByID(id); return listed && v.peer(id) == nil })
+}
+
 // register offers a plan to the registrars, unless too few can be reached, and returns their findings.
-func (f *Federation) register(ctx context.Context, v *view, key string, proposal ledger.Plan) (findings []finding) {
+// A patient try does not pass over an arbiter that has other news of the cells, since the next would record a rival plan.
+func (f *Federation) register(ctx context.Context, v *view, key string, proposal ledger.Plan, patient bool) (findings []finding, _ error) {
 	for _, id := range v.registrars.ids() {
 		findings = append(findings, finding{peer: v.peer(id)})
 	}
@@ -293,10 +309,13 @@ func (f *Federation) register(ctx context.Context, v *view, key string, proposal
 	in, next := lookup{Key: []byte(key), Membership: v.membership}, 0
 	for ; next < len(findings) && in.Proposal.Cells == nil && v.registrars.quorum(mayAnswer); next++ {
 		f.askEach(ctx, findings[next:next+1], lookup{Key: in.Key, Membership: v.membership, Proposal: proposal})
+		if patient && errors.Is(findings[next].err, errMembership) {
+			return nil, errMembership
+		}
 		in.Proposal = findings[next].Plan
 	}
 	f.askEach(ctx, findings[next:], in)
-	return findings
+	return findings, nil
 }
 
 // agreed returns the plan that a quorum of the registrars holds, or nil.

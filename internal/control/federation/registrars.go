@@ -30,7 +30,7 @@ type registry struct {
 // registrars are a service's registries, the smallest first.
 type registrars struct {
 	registries []registry
-	members    []string // the IDs of the service's cells
+	members    []string // the IDs of the service's cells, the oldest first
 }
 
 func registrarsOf(d ledger.Directory) (r registrars) {
@@ -39,6 +39,8 @@ func registrarsOf(d ledger.Directory) (r registrars) {
 		if all = append(all, c.Registrars...); len(c.Registrars) == 0 { // It has yet to say whether it has rooms.
 			all = append(all, loneRegistry(c))
 		}
+	}
+	for _, c := range slices.SortedStableFunc(slices.Values(d.Cells), bySeniority) {
 		if d.IsMember(c.ID) {
 			r.members = append(r.members, c.ID)
 		}
@@ -67,12 +69,20 @@ func (r registrars) digest() uint64 { return digestOf([]any{r.registries, r.memb
 
 func loneRegistry(c ledger.Cell) ledger.Registry { return ledger.Registry{Cells: []string{c.ID}} }
 
-// currentRegistry puts a service's first cell first, whatever the others' clocks said when they were named.
+// bySeniority puts a service's first cell first, whatever the others' clocks said when they were named.
+func bySeniority(a, b ledger.Cell) int {
+	return cmp.Or(falseFirst(!a.HasBareIDs(), !b.HasBareIDs()), cmp.Compare(a.Named, b.Named))
+}
+
+func falseFirst(a, b bool) int {
+	one := map[bool]int{true: 1}
+	return cmp.Compare(one[a], one[b])
+}
+
 func currentRegistry(d ledger.Directory) (r ledger.Registry) {
-	members, one := d.Members(), map[bool]int{true: 1}
+	members := d.Members()
 	slices.SortStableFunc(members, func(a, b ledger.Cell) int {
-		return cmp.Or(cmp.Compare(one[a.State == ledger.CellDraining], one[b.State == ledger.CellDraining]),
-			cmp.Compare(one[!a.HasBareIDs()], one[!b.HasBareIDs()]), cmp.Compare(a.Named, b.Named))
+		return cmp.Or(falseFirst(a.State == ledger.CellDraining, b.State == ledger.CellDraining), bySeniority(a, b))
 	})
 	for _, c := range members[:min(registrarCount, len(members))] {
 		r.Cells = append(r.Cells, c.ID)
@@ -116,7 +126,7 @@ func roomCellsOf(d ledger.Directory, r ledger.Registry) (ids []string) {
 	return ids
 }
 
-// ids returns the cells that are asked about every key, in the order in which they arbitrate.
+// ids returns the cells that are asked about every key, in the order in which they arbitrate. No drain changes that order.
 func (r registrars) ids() (ids []string) {
 	for _, reg := range r.registries {
 		for _, id := range slices.Concat(reg.Cells, slices.Concat(reg.usable...)) {
@@ -125,6 +135,7 @@ func (r registrars) ids() (ids []string) {
 			}
 		}
 	}
+	slices.SortFunc(ids, func(a, b string) int { return cmp.Compare(slices.Index(r.members, a), slices.Index(r.members, b)) })
 	return ids
 }
 

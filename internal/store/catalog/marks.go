@@ -46,8 +46,8 @@ func NewMarks(kv ledger.KV, c *Catalog, write func(context.Context, pack.Pack) e
 	return &Marks{kv, c, write, feed.PackID{Writer: rand.Uint64()}}
 }
 
-// List returns some keys of the cell's rooms, plans and marks, and where to go on. Both after and next are zero at the ends.
-// A plan turns into a head, and a head moves to the catalog, so they are read in that order and none is missed.
+// List returns some keys of the cell's rooms and marks, and where to go on. Both after and next are zero at the ends.
+// A head moves to the catalog, so they are read in that order and none is missed.
 func (m *Marks) List(ctx context.Context, after Key) (keys []Key, next Key, _ error) {
 	if after == (Key{}) {
 		ids, err := ledger.UsedIDs(ctx, m.kv)
