@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -111,6 +115,40 @@ func TestAnEncoderOutlivesAPauseOfItsRelay(t *testing.T) {
 	if !within(15*time.Second, func() bool { return s.listener.audioIn(s.whip, time.Second) >= 25 }) {
 		t.Error("its relay is well again, and the encoder is off the air")
 	}
+}
+
+// The relay is away for so long that the ledger no longer tells it of the room. Then the encoder's token is used
+// by one that never connects, and by one that does.
+//
+//e2e:cores 2
+func TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
+	s := c.openEncoderShow()
+	paused := c.node(must(c.operator.Room(t.Context(), s.id)).Relay)
+	check(paused.cmd.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(7 * time.Second)
+	other := c.openRoomOfThree(room.Synthetic).ID // A share changes only with the ledger.
+	must(c.operator.Invite(t.Context(), other))
+	check(paused.cmd.Process.Signal(syscall.SIGCONT))
+	expectOnAir := func(want bool, after string) {
+		t.Helper()
+		time.Sleep(2 * room.MoveTime)
+		if !within(15*time.Second, func() bool { return s.listener.audioIn(s.whip, time.Second) >= 25 == want }) {
+			t.Fatalf("after %s, the encoder is on air: %v", after, !want)
+		}
+	}
+	expectOnAir(true, "the pause")
+
+	_, offer := newStockEncoder(t)
+	post := must(http.NewRequest(http.MethodPost, fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], s.id), strings.NewReader(offer)))
+	post.Header = http.Header{"Authorization": {"Bearer " + s.token}, "Content-Type": {"application/sdp"}}
+	check(must(http.DefaultClient.Do(post)).Body.Close())
+	expectOnAir(true, "another's offer")
+
+	talking, stop := context.WithTimeout(t.Context(), 5*time.Second)
+	defer stop()
+	c.connectBare(s.id, s.token, true).talk(talking, s.id, s.whip)
+	expectOnAir(false, "another has come and gone")
 }
 
 //e2e:cores 2

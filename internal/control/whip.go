@@ -65,7 +65,7 @@ func (u *update) trackSession(r *Request, a ledger.Answer) {
 		last := &u.Seats.Takeovers[seat]
 		*last, u.Reseated, s.Taken = room.Takeover{Count: last.Count + 1, Relay: r.Relay}, true, r.Session == s.Latest
 	case c.Op == offerUnused && s.Latest == r.Session:
-		*s = ledger.Sessions{Latest: s.Earlier}
+		*s = ledger.Sessions{Latest: s.Earlier, Taken: true} // That one may never have connected either.
 	case c.Op != room.Join:
 	case a.Code == "":
 		*s = ledger.Sessions{Latest: r.Session}
@@ -217,7 +217,7 @@ func (s *server) endWHIP(ctx context.Context, in *struct {
 	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: room.Change{Op: room.Leave, Speaker: who, By: who}}))
 }
 
-// yieldIfUnused gives a seat back to the client from which a session has taken it over, if the relay still hears that one.
+// yieldIfUnused gives a seat back to the client from which a session has taken it over, if a relay still hears that one.
 // The session has then never connected, and its end must not take the other off the air.
 func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker, session uint64) *api.Error {
 	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{id})
@@ -228,10 +228,22 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 	if seat := f.Seats.Find(who); seat < 0 || f.Tally.Sessions[seat].Latest != session || !f.Tally.Sessions[seat].Taken {
 		return nil
 	}
-	relay, _ := s.mirror.Node(f.Placement.Relay.Node)
-	key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, who)
-	if err != nil || key == "" || hashOf(key) == session {
-		return refusalOf(id, err)
+	var heard []uint64 // sessions
+	for _, post := range [...]room.Post{f.Placement.Relay, f.Placement.Standby} {
+		if post.Vacant() {
+			continue
+		}
+		relay, _ := s.mirror.Node(post.Node)
+		key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, who)
+		if err != nil {
+			return refusalOf(id, err)
+		}
+		if key != "" {
+			heard = append(heard, hashOf(key))
+		}
+	}
+	if len(heard) == 0 || slices.Contains(heard, session) {
+		return nil
 	}
 	unused := &Request{Room: id, Key: fmt.Sprint(session, "\n", offerUnused), Session: session, Change: room.Change{Op: offerUnused, Speaker: who, By: who}}
 	if _, refusal := s.submit(ctx, unused); refusal != nil && refusal.Code != api.Seated {

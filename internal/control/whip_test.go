@@ -201,3 +201,13 @@ func TestTheEndOfASessionThatNeverConnectedLeavesTheSeatToTheClientOnAir(t *test
 	s.expect(http.StatusOK, "DELETE "+s.post(http.StatusCreated, "fourth", goodOffer), "", "")
 	s.expectSeated(false)
 }
+
+func TestTheEndsOfTwoSessionsThatNeverConnectedFreeNoSeat(t *testing.T) {
+	s := newStudio(t)
+	s.post(http.StatusCreated, "on air", goodOffer)
+	s.occupant.Store(new(func() (string, error) { return "on air", nil }))
+	first, second := s.post(http.StatusCreated, "", goodOffer), s.post(http.StatusCreated, "", goodOffer)
+	s.expect(http.StatusConflict, "DELETE "+second, "", "")
+	s.expect(http.StatusConflict, "DELETE "+first, "", "")
+	s.expectSeated(true)
+}

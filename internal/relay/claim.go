@@ -29,7 +29,7 @@ func (s *stage) contests(now clock.Time) (claims []trunk.Claim) {
 			seat.contestedAt = now
 		case now.Sub(seat.contestedAt) >= contestTime:
 			seat.contestedAt = now
-			claims = append(claims, trunk.Claim{Room: s.assignment.room, Speaker: seat.Speaker, Client: c.client, Began: c.clientBegan})
+			claims = append(claims, trunk.Claim{Room: s.assignment.room, Speaker: seat.Speaker, Client: c.clientName(), Began: c.clientBegan})
 		}
 	}
 	return claims
@@ -44,12 +44,12 @@ func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim)
 	i, ok := s.seatOf(theirs.Speaker)
 	seat := &s.seats[i]
 	switch conn := seat.conn; {
-	case !ok || !conn.alive(now) || conn.client == theirs.Client:
+	case !ok || !conn.alive(now) || conn.clientName() == theirs.Client:
 	case conn.clientBegan < theirs.Began:
 		c.close(conn)
 		seat.rival, seat.rivalAt = theirs, now
 	default:
-		ours = trunk.Claim{Room: theirs.Room, Speaker: theirs.Speaker, Client: conn.client, Began: conn.clientBegan}
+		ours = trunk.Claim{Room: theirs.Room, Speaker: theirs.Speaker, Client: conn.clientName(), Began: conn.clientBegan}
 	}
 	return ours
 }

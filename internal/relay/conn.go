@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -136,6 +137,20 @@ func (c *conn) core() *core { return c.stage.core }
 
 // alive reports whether the connection, which may be nil, has been heard lately.
 func (c *conn) alive(now clock.Time) bool { return c != nil && now.Sub(c.heard) < deliveryLife }
+
+// superseded reports whether this is an encoder that has fallen silent after a later one was answered at the other relay.
+// If both send, [stage.contests] decides.
+func (c *conn) superseded(now clock.Time) bool {
+	return c.sendOnly() && c.secured < c.stage.seats[c.seat].takenOver && now.Sub(c.heard) > standbyLife
+}
+
+// clientName tells clients apart. An encoder names none, and is known by its session.
+func (c *conn) clientName() string {
+	if c.sendOnly() {
+		return cmp.Or(c.client, c.offerKey)
+	}
+	return c.client
+}
 
 // sendOnly reports whether the speaker has no slots, like a WHIP encoder.
 func (c *conn) sendOnly() bool { return c.downlink.slots == [rtc.Kinds]int{} }

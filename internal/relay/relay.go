@@ -234,6 +234,9 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 	return addrs[0].Unmap(), nil
 }
 
+// longestStranding bounds the wait for a post in a room whose encoder still sends to us. It may have ended without our hearing.
+const longestStranding = time.Minute
+
 // drainNotice is how often a drain that cannot finish says why.
 const drainNotice = 10 * time.Second
 
@@ -304,6 +307,7 @@ func (r *relay) update(id room.ID) *loop {
 func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours bool) {
 	n, placement := r.node, state.Placement
 	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch.unknown = placement.Relay.Vacant()
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
 	for i, t := range state.Seats.Takeovers {
@@ -342,7 +346,7 @@ func (r *relay) sweep() int {
 	for id, p := range r.rooms {
 		switch {
 		case p.expires == never || p.shelved:
-		case p.loop.hearsEncoder(id):
+		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
 			stranded = append(stranded, id)
 		case p.expires <= now:
 			p.weigh("", 0)

@@ -37,6 +37,7 @@ type assignment struct {
 	real    bool   // its engine is
 	thin    bool   // its profile is
 	shelved bool   // the room has ended or moved, and we keep only its archive
+	unknown bool   // the ledger no longer tells us of the room
 	peer    string // the mesh address of the room's other relay, if it has one
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
@@ -96,6 +97,9 @@ func (s *stage) update(now clock.Time, to assignment) {
 		s.inherited = now
 	}
 	from := s.assignment
+	if to.unknown {
+		s.keepEncoders(&to)
+	}
 	s.assignment = to
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
@@ -106,7 +110,10 @@ func (s *stage) update(now clock.Time, to assignment) {
 			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
 		}
 		if from.room != "" && to.takeovers[i] > from.takeovers[i] {
-			s.core.close(seat.conn)
+			// The later encoder may never connect, and an earlier one would not come back. See conn.superseded.
+			if seat.conn != nil && !seat.conn.sendOnly() {
+				s.core.close(seat.conn)
+			}
 			s.core.close(seat.pending)
 			seat.takenOver = now
 		}
@@ -187,6 +194,17 @@ func (s *stage) shelters(now clock.Time) bool {
 		}
 	}
 	return false
+}
+
+// keepEncoders leaves their seats to the encoders of a room of which the ledger tells us no more.
+// They are off the air until it does again, since we would miss a kick.
+func (s *stage) keepEncoders(to *assignment) {
+	to.takeovers = s.assignment.takeovers
+	for i := range s.seats {
+		if seat := &s.seats[i]; seat.conn != nil && seat.conn.sendOnly() {
+			to.seats[i] = room.Seat{Speaker: seat.Speaker, MutedBy: room.Host}
+		}
+	}
 }
 
 // hearsEncoder reports whether an encoder is connected and alive.
@@ -318,7 +336,7 @@ func (s *stage) tidy(now clock.Time) {
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
-		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
+		if c := seat.conn; c != nil && (now.Sub(c.heard) > consentLife || c.superseded(now)) {
 			s.core.close(c)
 		}
 		if c := seat.pending; c != nil && now.Sub(c.heard) > deliveryLife {

@@ -9,8 +9,12 @@
 **Fix.** A relay does not shelve a room whose encoder it still hears, and names it in its heartbeat. Control then makes it the room's standby, whose speakers the primary and the mixer get as ever.
 The names are exact, since the Bloom filter of sheltered rooms would draw other rooms to the relay too. A real death is handled as before.
 
+A tester of this fix found three holes. After 4 s the ledger no longer tells the relay of the room, which closed the connection: it now keeps it, off the air, for up to a minute.
+A second such relay found no post: it now takes the primary's, if nobody depends on that. And a later encoder's offer closed the earlier one on the standby, though it never connected:
+that is now left to [the relays' comparison](two-clients-on-two-relays.md), or to the earlier one's silence.
+
 **What is left.** The time until then is not recorded. To keep the relay's post would leave the other speakers with no standby after a real death, and to hold the feed for it would break the 3 s of a failover.
 
 **Cost.** A field in the heartbeat. A relay gets 16 rooms back in a second, and their other speakers connect to a new standby once more.
 
-**Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` in internal/control/placement. `TestAnEncoderIsRecordedThroughAPauseOfItsRelay` shows what is left.
+**Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` and `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` and `TestTwoRelaysGetBackARoomWhoseEncodersSendToThem` in internal/control/placement. `TestAnEncoderIsRecordedThroughAPauseOfItsRelay` shows what is left.

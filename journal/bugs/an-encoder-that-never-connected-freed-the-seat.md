@@ -6,8 +6,9 @@
 
 **Cause.** The seat is that of the latest session, whether or not it has connected. Only the relay knows that.
 
-**Fix.** Before a session that took a seat over may leave, control asks the room's primary whose connection it hears in the seat. If that is another's, the seat goes back to the earlier session, and the `DELETE` gets 409.
+**Fix.** Before a session that took a seat over may leave, control asks the room's relays whose connection they hear in the seat. If that is another's, the seat goes back to the earlier session, and the `DELETE` gets 409.
+A tester of this fix freed the seat with two such encoders, so the earlier session is asked about in its turn.
 
-**Cost.** A route on the mesh, and a read of the ledger for each `DELETE`. Such a session's `DELETE` is `unavailable` while the relay does not answer; the seat then times out.
+**Cost.** A route on the mesh, and a read of the ledger for each `DELETE`. Such a session's `DELETE` is `unavailable` while a relay does not answer; the seat then times out.
 
-**Test.** `TestTheEndOfASessionThatNeverConnectedLeavesTheSeatToTheClientOnAir` in internal/control, and `TestClientsThatNeverConnectLeaveTheSeatAsItWas` in e2e.
+**Test.** `TestTheEndOfASessionThatNeverConnectedLeavesTheSeatToTheClientOnAir` and `TestTheEndsOfTwoSessionsThatNeverConnectedFreeNoSeat` in internal/control, and `TestClientsThatNeverConnectLeaveTheSeatAsItWas` in e2e.

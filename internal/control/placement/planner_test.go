@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -504,5 +505,23 @@ func TestARelayGetsBackARoomWhoseEncoderStillSendsToIt(t *testing.T) {
 		if r, _ := w.Mirror.Room(id); (r.Placement.Standby.Node == "relay-0") != (i == 0) {
 			t.Errorf("room %d is on %s", i, ByPair(r.Placement))
 		}
+	}
+}
+
+func TestTwoRelaysGetBackARoomWhoseEncodersSendToThem(t *testing.T) {
+	w := NewWorld(t, Config{}, 4, 1)
+	ids := w.Open(1, Pairs)
+	w.Pass(10 * time.Second)
+	before, _ := w.Mirror.Room(ids[0])
+	relays := []string{before.Placement.Relay.Node, before.Placement.Standby.Node}
+	for _, dead := range []bool{true, false} {
+		for _, name := range relays {
+			w.Node(name).Dead, w.Node(name).Report.Stranded = dead, ids
+		}
+		shelter(w, relays...)
+		w.Pass(10 * time.Second)
+	}
+	if r, _ := w.Mirror.Room(ids[0]); !slices.Contains(relays, r.Placement.Relay.Node) || !slices.Contains(relays, r.Placement.Standby.Node) {
+		t.Errorf("the room is on %s, and its encoders on %v", ByPair(r.Placement), relays)
 	}
 }

@@ -88,17 +88,19 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	return mixed
 }
 
-// returnToEncoder makes a relay the standby that lost the room while it was thought dead, and still gets its encoder's media.
-// That cannot wait, and goes by no pace or zone: the encoder is off the air until then.
+// returnToEncoder gives a post to a relay that lost the room while it was thought dead, and still gets its encoder's media.
+// It takes one on which nobody depends, and goes by no pace or zone: the encoder is off the air until then.
 func (s *sweep) returnToEncoder(r *cell.Room) bool {
-	p := &r.Placement
-	if p.HandingOver() || shelters(s.cell.Holder(p.Standby), r) {
-		return false
-	}
-	for _, n := range s.cell.Nodes(ledger.Relay) {
-		posted := p.Relay.Node == n.Name || p.Standby.HeldBy(n.Name, n.Run)
-		if slices.Contains(n.Report.Stranded, r.ID) && !posted && !n.Health.Silent && !n.Health.Overdue {
+	c, p := s.cell, &r.Placement
+	for _, n := range c.Nodes(ledger.Relay) {
+		switch {
+		case !slices.Contains(n.Report.Stranded, r.ID) || n.Health.Silent || n.Health.Overdue:
+		case p.Relay.Node == n.Name || p.Standby.HeldBy(n.Name, n.Run) || p.HandingOver():
+		case !shelters(c.Holder(p.Standby), r):
 			p.Standby = assignment(n, p.Version)
+			return true
+		case !shelters(c.Holder(p.Relay), r) && s.settled(r, room.MoveTime):
+			p.Relay = assignment(n, p.Version)
 			return true
 		}
 	}
