@@ -164,6 +164,18 @@ func TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver(t *testing.T) {
 	c.expectWhole(id)
 }
 
+// The speakers move to the standby, whose connections have had no media before. Nothing can fail over.
+//
+//e2e:cores 2
+func TestAPauseOfACellsTwoRelaysLeavesNoGap(t *testing.T) {
+	c, id, _ := showOnRelays(t, 2, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	suspendFor(5*time.Second, c.node(r.Relay), c.node(r.Standby))
+	c.awaitProgress(id, 8)
+	c.expectWhole(id)
+}
+
 //e2e:cores 2
 func TestAPauseOfBothRelaysBesideAThirdLeavesNoGap(t *testing.T) {
 	bug := knownbug.Expect(t, "What is said as both of a room's relays fail is not recorded")

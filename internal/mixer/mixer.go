@@ -331,6 +331,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
+		p.taps.ended = p.room.seats.Ended
 		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
 		p.taps.report(progress{p.since, p.room.Uncommitted()})
 		m.tap(p, p.since)

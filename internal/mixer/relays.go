@@ -103,6 +103,12 @@ func (tp *tap) away(due clock.Time) bool {
 	return tp != nil && tp.relay.silent() && tp.relay.awaited() && tp.sub.UpTo() < due
 }
 
+// leads reports whether a tap has delivered well past where another stands. A replay from
+// long ago waits for the feed, so it cannot become current while the other holds that up.
+func (tp *tap) leads(other *tap) bool {
+	return !other.sub.Queued() && tp.sub.UpTo() > other.sub.UpTo().Add(silence)
+}
+
 // taps pull one room's packets from its two relays. Each gives the speakers who
 // send to it. If we cannot hear one, the other is asked for its speakers too.
 type taps struct {
@@ -124,6 +130,7 @@ type taps struct {
 	wants     trunk.Wants
 	progress  progress
 	replaying bool // the room catches up by a replay from long ago, or is so far behind that it may
+	ended     bool // the room has, and its feed not yet
 	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
 	unannounced bool
 	// stranded is for how long that has been so while no relay was heard either.
@@ -267,7 +274,7 @@ func (t *taps) reroute(now, since clock.Time) {
 		case !matters || tp.relay.silent():
 		case tp.scope == trunk.Local && other.relay.silent():
 			t.subscribe(tp, trunk.Everything, since)
-		case tp.scope == trunk.Everything && !other.relay.silent() && other.sub.UpTo() > now.Add(-silence):
+		case tp.scope == trunk.Everything && !other.relay.silent() && (other.sub.UpTo() > now.Add(-silence) || other.leads(tp)):
 			t.subscribe(tp, trunk.Local, since)
 		}
 	}
@@ -339,6 +346,9 @@ func (t *taps) withheld(due clock.Time) (withheld bool) {
 			continue
 		}
 		if !tp.relay.silent() {
+			if t.ended && tp.scope == trunk.Everything && tp == t.standby && !withheld {
+				return false // It may stand where a primary that is gone left it, and is not promoted after an end.
+			}
 			return tp.relay.awaited() && tp.sub.UpTo() < due && !tp.sub.Refused()
 		}
 		withheld = withheld || tp.relay.awaited()

@@ -358,6 +358,51 @@ func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
 	})
 }
 
+// The standby's link had a gap, and the primary's replay waits for the feed.
+func TestTheDetourEndsWhenThePrimaryIsAheadOfIt(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+		ends[1].set(func(f *farEnd) { f.behind = time.Minute })
+		ends[0].set(func(f *farEnd) { f.behind = time.Second })
+		taps.subscribe(taps.standby, trunk.Everything, 0)
+		time.Sleep(100 * time.Millisecond)
+		if taps.reroute(clock.At(time.Now()), 0); taps.standby.scope != trunk.Local {
+			t.Error("the feed still waits for the primary's speakers by way of the standby")
+		}
+	})
+}
+
+func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
+	for _, alive := range []bool{false, true} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			taps.ended, taps.primary.relay.alive, taps.standby.relay.alive = true, alive, true
+			ends[0].set(func(f *farEnd) { f.cut = true })
+			ends[1].set(func(f *farEnd) { f.talking, f.behind = true, time.Hour })
+			defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.behind = 0 }) }).Stop()
+			if waited := wait(); alive && waited < time.Minute || !alive && waited > longestWait+2*silence {
+				t.Errorf("it waited %v for a primary that is alive: %v", waited, alive)
+			}
+		})
+	}
+}
+
+// Nothing has failed over, and the primary's ticks say nothing of the standby's speakers.
+func TestAFeedWaitsForAStandbyThatIsInUse(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker is not recorded while their relay is out of reach and the room's other one is not")
+	var waited time.Duration
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		taps.primary.relay.alive, taps.standby.relay.alive = true, true
+		ends[1].set(func(f *farEnd) { f.talking = true })
+		wait()
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		defer time.AfterFunc(4*time.Second, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		time.Sleep(100 * time.Millisecond)
+		waited = wait()
+	})
+	if waited < 3*time.Second {
+		bug.Errorf("after %v it went on without the standby's speakers", waited)
+	}
+}
+
 // withTaps runs a test in virtual time. wait runs rounds until a part that is due now may be cut.
 func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() time.Duration)) {
 	synctest.Test(t, func(t *testing.T) {

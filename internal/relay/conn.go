@@ -292,7 +292,8 @@ func (c *conn) earliest(s capture.Stamp) clock.Time {
 	return min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
 }
 
-func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
+// receiveRTCP takes only the reports of a stale datagram. It is too late to act on its feedback.
+func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 	messages, ok := c.cipher.OpenRTCP(d.Data)
 	if !ok {
 		return countGarbage
@@ -312,6 +313,9 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram) count {
 				return countFlood
 			}
 			c.stage.usage.cpu += messagesTime
+		}
+		if stale && m.Type != rtc.SenderReport && m.Type != rtc.ReceiverReport {
+			continue
 		}
 		switch m.Type {
 		case rtc.SenderReport:

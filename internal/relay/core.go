@@ -244,9 +244,21 @@ func (c *core) route(now clock.Time, d rtc.Datagram) count {
 	case protocol == rtc.RTP:
 		return conn.receiveRTP(now, d)
 	case protocol == rtc.RTCP:
-		return conn.receiveRTCP(now, d)
+		return conn.receiveRTCP(now, d, false)
 	}
 	return countGarbage
+}
+
+// salvage takes a datagram that has waited through a long pause, if it is media or RTCP. A
+// connection that was idle before, as a standby's are, has only the reports in that to date its media by.
+func (c *core) salvage(arrived clock.Time, d rtc.Datagram) {
+	c.counts[countStale]++
+	switch protocol, conn := rtc.Classify(d.Data), c.byAddr[d.Addr]; {
+	case protocol == rtc.RTP:
+		c.route(arrived, d)
+	case protocol == rtc.RTCP && conn != nil && conn.cipher != nil && len(d.Data) <= rtc.MaxDatagram:
+		conn.receiveRTCP(arrived, d, true)
+	}
 }
 
 // receiveCheck answers a connectivity check, and lets its address speak for the connection. Any other STUN may answer a check of ours.

@@ -274,9 +274,7 @@ func (l *loop) salvage(datagrams []rtc.Datagram) {
 	taken := l.clock.When(l.batch.Taken)
 	for _, d := range datagrams {
 		l.readUpTo = max(taken.Add(-d.Waited), l.readUpTo)
-		if l.core.counts[countStale]++; rtc.Classify(d.Data) == rtc.RTP {
-			l.core.route(l.readUpTo, d)
-		}
+		l.core.salvage(l.readUpTo, d)
 	}
 }
 

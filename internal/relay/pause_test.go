@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -59,8 +60,27 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 		}
 		mixer.current = false
 		guests[0].move(standby)
+		if c.run(200 * ms); mixer.current {
+			t.Error("it vouches for a speaker who is still on the primary")
+		}
+		guests[1].move(standby)
 		if c.run(200 * ms); !mixer.current {
-			t.Error("it still holds the feed up when a speaker has moved to it")
+			t.Error("it still holds the feed up when the speakers have moved to it")
+		}
+	}
+}
+
+func TestAStandbyVouchesForAnEndOnlyIfItHadThatOfThePrimary(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		c, _ := start(t, clean, clean)
+		r := c.relays[standby]
+		mixer := r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, c.now)
+		c.run(time.Second)
+		r.core.stagesByRoom[testRoom].link.(*tap).stalled, mixer.current = cut, false
+		c.run(room.MoveTime)
+		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+		if c.run(3 * time.Second); mixer.current == cut {
+			t.Errorf("its link was cut: %v; it vouches for the end: %v", cut, mixer.current)
 		}
 	}
 }

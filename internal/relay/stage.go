@@ -183,6 +183,16 @@ func (s *stage) listeners() (n int) {
 	return n
 }
 
+// hasAllSpeakers reports whether somebody listens here, and so does everybody who is on air.
+func (s *stage) hasAllSpeakers() bool {
+	for i := range s.seats {
+		if seat := &s.seats[i]; seat.Live() && (seat.conn == nil || !seat.conn.listening) {
+			return false
+		}
+	}
+	return s.listeners() > 0
+}
+
 // shelters reports whether the room has a speaker who may have no other relay: an encoder, or anyone whose media comes
 // to us although we are only the standby. Sender reports do not count, as they go on in a connection that has been left.
 func (s *stage) shelters(now clock.Time) bool {

@@ -33,6 +33,8 @@ const (
 	// linkWait is how long a replay of the scope Everything waits for the other relay's part. If that relay's
 	// ticks were overdue before the request came, as they are after its death, the wait counts from then.
 	linkWait = 200 * time.Millisecond
+	// linkOverdue is how far a link may be behind as its room is shelved, and still have brought all up to the room's end.
+	linkOverdue = room.MoveTime - 500*time.Millisecond
 )
 
 // A pipe carries batches of messages to one subscriber, and never waits.
@@ -232,11 +234,14 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 	return !sub.ended
 }
 
-// vouch is for a mixer that gets the primary's speakers by way of this standby. Until a speaker has moved
+// vouch is for a mixer that gets the primary's speakers by way of this standby. Until all of them have moved
 // here, it has all packets only as far as our link has them, and must not go by our ticks.
 func (s *subscription) vouch(now clock.Time, to *subscriber) {
 	stage := s.stage
-	if s.epoch == 0 || s.scope != trunk.Everything || stage.link == nil || stage.assignment.primary || stage.listeners() > 0 {
+	if stage.assignment.shelved && s.linked != 0 && now.Sub(s.linked) > linkOverdue {
+		return // The room is over here, and only the primary has its last words.
+	}
+	if s.epoch == 0 || s.scope != trunk.Everything || stage.link == nil || stage.assignment.primary || stage.hasAllSpeakers() {
 		if s.linked != 0 {
 			s.linked = 0
 			to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Loop: stage.core.index})
