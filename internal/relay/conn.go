@@ -138,10 +138,11 @@ func (c *conn) core() *core { return c.stage.core }
 // alive reports whether the connection, which may be nil, has been heard lately.
 func (c *conn) alive(now clock.Time) bool { return c != nil && now.Sub(c.heard) < deliveryLife }
 
-// superseded reports whether this is an encoder that has fallen silent after a later one was answered at the other relay.
+// superseded reports whether this is an encoder that fell silent about when a later one was answered at the other relay.
 // If both send, [stage.contests] decides.
 func (c *conn) superseded(now clock.Time) bool {
-	return c.sendOnly() && c.secured < c.stage.seats[c.seat].takenOver && now.Sub(c.heard) > standbyLife
+	takenOver := c.stage.seats[c.seat].takenOver
+	return c.sendOnly() && c.secured < takenOver && c.heard.Sub(takenOver) < standbyLife && now.Sub(c.heard) > standbyLife
 }
 
 // clientName tells clients apart. An encoder names none, and is known by its session.

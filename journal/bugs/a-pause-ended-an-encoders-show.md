@@ -11,7 +11,7 @@ The names are exact, since the Bloom filter of sheltered rooms would draw other 
 
 A tester of this fix found three holes. After 4 s the ledger no longer tells the relay of the room, which closed the connection: it now keeps it, off the air, for up to a minute.
 A second such relay found no post: it now takes the primary's, if nobody depends on that. And a later encoder's offer closed the earlier one on the standby, though it never connected:
-that is now left to [the relays' comparison](two-clients-on-two-relays.md), or to the earlier one's silence.
+that is now left to [the relays' comparison](two-clients-on-two-relays.md), or to the earlier one's silence just then (`TestOnlyAnEncoderThatFallsSilentAtATakeoverIsClosed`).
 
 **What is left.** The time until then is not recorded. To keep the relay's post would leave the other speakers with no standby after a real death, and to hold the feed for it would break the 3 s of a failover.
 
