@@ -142,10 +142,17 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 }
 
 // noteLag compares the sources' wall clocks with the cell's room clock, which is ahead of our Clock by room.
+// Two that disagree outvote nobody, so a lag that is between them stands. A node that knows none yet takes the later, which deletes nothing early.
 func (k *Keeper) noteLag(sources []offset, room time.Duration) {
-	if len(sources) > 0 {
-		k.Clock.lag.Store(int64(max(0, medianWall(sources)-room)))
+	if len(sources) == 0 {
+		return
 	}
+	walls := wallsOf(sources)
+	lag := median(walls) - room
+	if k.set.Load() {
+		lag = min(lag, max(k.Clock.Lag(), walls[(len(walls)-1)/2]-room))
+	}
+	k.Clock.lag.Store(int64(max(0, lag)))
 }
 
 // ask reads the peers' clocks, and leaves out those that do not answer.
@@ -207,12 +214,16 @@ func confirmedWall(sources, others []offset, need int) (by time.Duration, ok boo
 	return medianWall(confirmed), true
 }
 
-func medianWall(offsets []offset) time.Duration {
+func medianWall(offsets []offset) time.Duration { return median(wallsOf(offsets)) }
+
+// wallsOf returns the offsets of the wall clocks, in order.
+func wallsOf(offsets []offset) []time.Duration {
 	walls := make([]time.Duration, len(offsets))
 	for i, o := range offsets {
 		walls[i] = o.wall
 	}
-	return median(walls)
+	slices.Sort(walls)
+	return walls
 }
 
 // median takes the later of two, so that a disagreement moves time forward.

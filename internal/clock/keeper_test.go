@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 // A cell is some keepers on a network with 10 ms each way, in virtual time.
@@ -128,6 +130,41 @@ func TestTheLagIsThatOfMostWallClocks(t *testing.T) {
 			if c.run(mixer); (mixer.Clock.Lag() - want).Abs() > time.Second {
 				t.Errorf("with %d wall clocks put right, the lag is %v", i+1, mixer.Clock.Lag())
 			}
+		}
+	})
+}
+
+func TestOneWallClockOfTwoDoesNotChangeTheLag(t *testing.T) {
+	for _, lag := range []time.Duration{0, time.Hour} {
+		inCell(t, func(c *cell) {
+			mixer := c.boot("mixer", -lag)
+			c.run(c.boot("a", -lag), c.boot("b", -lag), c.boot("c", -lag), mixer)
+			c.step("a", time.Hour-2*lag)
+			c.step("b", 0)
+			c.step("c", 0)
+			time.Sleep(3 * period)
+			c.mu.Lock()
+			delete(c.keepers, "c")
+			c.mu.Unlock()
+			if time.Sleep(3 * period); (mixer.Clock.Lag() - lag).Abs() > time.Second {
+				t.Errorf("the lag is %v, and was %v before a source stopped", mixer.Clock.Lag(), lag)
+			}
+		})
+	}
+}
+
+// A mixer dates a room's end by its clock and the lag, and a store compares that date with its own clock.
+func TestARoomThatEndsUnderWrongWallClocksIsDatedRight(t *testing.T) {
+	bug := knownbug.Expect(t, "Wrong wall clocks misdate a room's end, and so its retention")
+	inCell(t, func(c *cell) {
+		mixer := c.boot("mixer", 0)
+		stop := c.run(c.boot("a", -time.Hour), c.boot("b", -time.Hour), c.boot("c", -time.Hour), mixer)
+		ended := mixer.Clock.Now().Add(mixer.Clock.Lag())
+		stop()
+		store := c.boot("store", 0)
+		c.run(c.boot("a", 0), c.boot("b", 0), c.boot("c", 0), c.boot("mixer", 0), store)
+		if age := store.Clock.Now().Sub(ended); age > time.Minute {
+			bug.Errorf("after a restart with the right time, a recording that has just ended is %v old", age)
 		}
 	})
 }

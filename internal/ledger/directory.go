@@ -117,6 +117,8 @@ type Directory struct {
 	// RecalledVersion is the version that the cell's own record had before that recovery, and counts its changes of state since.
 	// The record's own starts again at 0, so that the service's, which has its registrars, replaces it.
 	RecalledVersion uint64 `json:"recalled_version,omitempty"`
+	// Restated says that the cell was drained or undrained since its last recovery, if any, so that no record from before has a later state.
+	Restated bool `json:"restated,omitempty"`
 	// Accepted is the cell's own control nodes as of its last exchange with another cell. The members exchange nothing
 	// with a copy of the cell's disks, so a copy keeps the original's here.
 	Accepted []Endpoint `json:"accepted,omitempty"`

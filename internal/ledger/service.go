@@ -81,12 +81,12 @@ func (s Service) Recall(cell string, found Directory) Directory {
 
 // Meet is [Directory.Merge] for the records of another cell's directory. A recalled cell takes the service's record
 // of itself, but keeps a drain or an undrain of which the service has not heard. The first cell that it meets may lack
-// that record, so any later one may bring it, and then has an older state than the cell's.
+// that record, so any later one may bring it, and may then have a later state, if the stamps were a backup's.
 func (d Directory) Meet(records ...Cell) Directory {
 	met := d.Merge(records...)
 	met.Recalled = false
 	own, recalled := met.Own(), d.Own()
-	older := own.Version < d.RecalledVersion || !d.Recalled && len(d.Cells) > 1
+	older := own.Version < d.RecalledVersion || d.Restated
 	if older && own.Term == recalled.Term && own.State != recalled.State && own.State != CellRemoved {
 		own.State, own.Turns, own.Version = recalled.State, own.Turns+1, max(own.Version, d.RecalledVersion)+1
 		return met.With(own)

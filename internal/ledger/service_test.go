@@ -65,6 +65,7 @@ func TestACellThatWasAwayUndoesNoDrainOfARecoveredOne(t *testing.T) {
 	drain := func(d Directory) Directory {
 		own := d.Own()
 		own.State, own.Version = CellDraining, own.Version+1
+		d.Restated = true
 		return d.With(own)
 	}
 	recoverAndMeet := func(d Directory) Directory {
@@ -78,5 +79,16 @@ func TestACellThatWasAwayUndoesNoDrainOfARecoveredOne(t *testing.T) {
 		if own := d.Meet(old).Own(); own.State != CellDraining || !own.supersedes(old) || len(own.Registrars) == 0 {
 			t.Errorf("drained %s, the cell has %+v", name, own)
 		}
+	}
+}
+
+// Cell b was drained after its backup, and first meets a cell that was away for the drain.
+func TestACellThatIsRestoredFromABackupTakesALaterDrain(t *testing.T) {
+	old := Cell{ID: "b", Name: "b", State: CellActive, Version: 8}
+	backup := Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 5}, old)
+	drained := old
+	drained.State, drained.Version = CellDraining, 11
+	if own := serviceOf(backup).Recall("b", Directory{}).Meet(old).Meet(drained).Own(); own.State != CellDraining {
+		t.Errorf("the cell has %+v", own)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -65,4 +66,41 @@ func TestAFeedThatIsFarBehindWaitsForRelaysThatMayHaveTheOnlyArchive(t *testing.
 			}
 		})
 	}
+}
+
+// Both relays have the room's archive, in which nobody sends for half a minute. One dies before the feed has come to that time.
+func TestAFeedThatCatchesUpPassesASilenceWithoutADeadRelay(t *testing.T) {
+	bug := knownbug.Expect(t, "A feed that catches up can wait for a dead relay at a long silence")
+	const since = clock.Time(time.Hour)
+	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+		for _, end := range ends {
+			end.set(func(f *farEnd) { f.oldest = since })
+		}
+		live, dead := taps.primary.relay, taps.standby.relay
+		passes := func(due clock.Time) (passed bool) {
+			for began := time.Now(); time.Since(began) < time.Second || !passed && time.Since(began) < 2*longestRestart; {
+				time.Sleep(round)
+				live.listen()
+				dead.listen()
+				passed = taps.delivered(clock.At(time.Now()), due)
+			}
+			return passed
+		}
+		taps.replaying = true
+		taps.search([]*relay{live, dead}, since)
+		taps.report(progress{since, since})
+		passes(since)
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		dead.alive = false
+		taps.follow(live, nil, since)
+		if !passes(clock.At(time.Now().Add(time.Second))) {
+			t.Fatal("the feed waits although the live relay has its next part")
+		}
+		silent := since.Add(time.Minute)
+		taps.report(progress{silent, silent})
+		ends[0].set(func(f *farEnd) { f.oldest = silent.Add(30 * time.Second) })
+		if !passes(clock.At(time.Now().Add(time.Second))) {
+			bug.Errorf("the feed has waited for %v", 2*longestRestart)
+		}
+	})
 }

@@ -87,6 +87,9 @@ func (r *recovery) run(ctx context.Context) error {
 	if err == nil {
 		err = r.countStores(ctx)
 	}
+	if err == nil {
+		err = r.checkSecondStore()
+	}
 	if err != nil {
 		return err
 	}
@@ -150,6 +153,9 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 	}
 	if err == nil && r.report(inv, recordings) {
 		err = r.accept("some of what was saved cannot be read on the stores that were named")
+	}
+	if n := inv.uncopied.Load(); err == nil && n > 0 {
+		err = r.accept(fmt.Sprintf("%d packs with the last parts of live rooms are on one store, and no other takes a copy, so make space on those. The parts would be lost with that one disk", n))
 	}
 	switch {
 	case err != nil:
@@ -229,6 +235,22 @@ func (r *recovery) countStores(ctx context.Context) error {
 		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
 	}
 	return nil
+}
+
+// checkSecondStore returns nil unless only one of several stores answers. The new catalog and the last parts would then have one copy.
+func (r *recovery) checkSecondStore() error {
+	if r.storage != ledger.OnDisks || len(r.sources) > 1 {
+		return nil
+	}
+	const risk = "only one of the cell's stores answers, so the new catalog would be on one disk. If no other can be started, name one on an empty folder in its place"
+	stamp := r.stamps[0]
+	switch {
+	case cmp.Or(stamp.Stores, 1+len(r.absent)) == 1:
+		return nil
+	case stamp.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun: // No second store could be listed, so one copy would do from now on.
+		return fmt.Errorf("%s. Nothing was changed, and --force does not help, since the stamp of an older build names no other store", risk)
+	}
+	return r.accept(risk)
 }
 
 // latestStamp returns the stamp of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
@@ -373,7 +395,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 	inv := newInventory(r.sources)
-	inv.copying = !r.dryRun && len(r.absent) == 0 && len(r.sources) >= r.latestStamp().Stores
+	inv.copying = !r.dryRun
 	shelves, err := inv.shelves(ctx)
 	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()
 	for i := 0; err == nil && i < len(shelves); i++ {

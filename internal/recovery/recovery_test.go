@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -710,8 +711,49 @@ func TestARecoveryFromOneStoreOfTwoListsBoth(t *testing.T) {
 	}
 }
 
-func TestARecoveryAnnouncesNoPackThatCanGetNoSecondCopy(t *testing.T) {
-	for full, want := range map[bool]feed.Part{false: 2, true: 1} {
+func TestARecoveryFromOneStoreOfTwoNeedsForce(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		stamp           ledger.Stamp
+		absent          []string
+		plain, forcible bool
+	}{
+		{"a cell of one store", ledger.Stamp{Stores: 1}, nil, true, true},
+		{"a cell of two", ledger.Stamp{Stores: 2, Peer: ledger.StorePeer{Name: "store-1"}}, nil, false, true},
+		{"a stamp that names no other", ledger.Stamp{Stores: 2}, nil, false, false},
+		{"a stamp that counts none", ledger.Stamp{}, []string{"elsewhere:7000"}, false, false},
+	} {
+		for force, want := range map[bool]bool{false: test.plain, true: test.forcible} {
+			c := newCell(t)
+			c.disks[1], c.disks[2] = c.disks[0], c.disks[0]
+			c.publish("red", "ab")
+			c.replaceLedger(memory.New())
+			r := c.recovery()
+			r.sources, r.absent, r.force = r.sources[:1], test.absent, force
+			r.stamps[0].Stores, r.stamps[0].Peer = test.stamp.Stores, test.stamp.Peer
+			if err := r.run(t.Context()); (err == nil) != want || !want && !strings.Contains(err.Error(), "only one") {
+				t.Errorf("%s, with force %v: %v", test.name, force, err)
+			}
+		}
+	}
+}
+
+// A crampedStore has no space for one pack.
+type crampedStore struct {
+	source
+	refused feed.PackID
+}
+
+func (s crampedStore) Write(ctx context.Context, p pack.Pack) error {
+	if p.ID == s.refused {
+		return errors.New("the disk is full")
+	}
+	return s.source.Write(ctx, p)
+}
+
+// The part may have been announced, with its second copy on a disk that is away or has come back old.
+func TestARecoveryNeitherDropsNorAnnouncesAPackWithOneCopy(t *testing.T) {
+	for _, test := range []struct{ away, full bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		c := newCell(t)
 		c.publish("red", "a")
 		c.queue("red", "b")
@@ -719,13 +761,25 @@ func TestARecoveryAnnouncesNoPackThatCanGetNoSecondCopy(t *testing.T) {
 		id := feed.PackID{Writer: 1, Seq: 1}
 		c.lose(id, 1)
 		c.replaceLedger(memory.New())
-		r := c.recovery()
-		for i := 0; full && i < len(r.sources); i++ {
-			r.sources[i] = fullStore{r.sources[i]}
+		run := func(force bool) error {
+			r := c.recovery()
+			for i := 0; test.full && i < len(r.sources); i++ {
+				r.sources[i] = crampedStore{r.sources[i], id}
+			}
+			if r.force = force; test.away {
+				i := slices.IndexFunc(c.disks, func(d *disk.Disk) bool { _, err := os.Stat(d.Path(id)); return err != nil })
+				r.sources, r.absent = slices.Delete(r.sources, i, i+1), []string{"one"}
+			}
+			return r.run(t.Context())
 		}
-		inv := must(r.takeInventory(t.Context()))
-		if got := must(inv.recordings(t.Context(), nil))[0].head.Next; got != want || !full && c.lose(id, 3) != 2 {
-			t.Errorf("the stores are full: %v; the recording has %d parts, or one with one copy", full, got)
+		if err := run(false); (err != nil) != test.full || test.full && !strings.Contains(err.Error(), "make space") {
+			t.Fatalf("%+v: %v", test, err)
+		}
+		if test.full {
+			check(run(true))
+		}
+		if got := c.feeds("red"); got != "red=ab" || !test.full && c.lose(id, 3) != 2 {
+			t.Errorf("%+v: recovered %s, or a part with one copy", test, got)
 		}
 	}
 }
@@ -746,5 +800,25 @@ func TestARecoveryUnlistsTheStoresThatWereReplaced(t *testing.T) {
 		if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); len(stores) != want {
 			t.Errorf("the cell had %d stores, and the ledger lists %v", had, stores)
 		}
+	}
+}
+
+func TestARecoveryWithAStoreAwayUnlistsOneThatWasReplaced(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery with a store away keeps retired stores listed")
+	c := newCell(t)
+	c.publish("red", "ab")
+	for _, name := range []string{"store-0", "store-1", "retired"} {
+		check(ledger.ListStore(t.Context(), c.kv, name, "elsewhere:7000"))
+	}
+	c.replaceLedger(c.backUp())
+	r := c.recovery()
+	r.sources, r.absent, r.stamps = r.sources[:2], []string{"store-2"}, nil
+	for i := range r.sources {
+		c.stamp.Name, c.stamp.Stores = fmt.Sprint("store-", i), 3
+		r.stamps = append(r.stamps, c.stamp)
+	}
+	check(r.run(t.Context()))
+	if slices.ContainsFunc(must(ledger.Nodes(t.Context(), c.kv, ledger.Store)), func(n ledger.Node) bool { return n.Name == "retired" }) {
+		bug.Errorf("the ledger lists the retired store")
 	}
 }

@@ -184,8 +184,8 @@ func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.H
 	return nil
 }
 
-// secure gives a proposed pack a second copy if it has one. If no store takes it, they were full then too, so it was never announced, and
-// the error is errUnreadable. While a store is away, that may have the second copy, and the pack is used as it is.
+// secure gives a proposed pack a second copy if it has one. One that no store takes may have been announced
+// all the same, with its second copy on a disk that is away or has come back old. So it is counted, and not left out.
 func (inv *inventory) secure(ctx context.Context, id feed.PackID) error {
 	if !inv.copying {
 		return nil
@@ -218,7 +218,8 @@ func (inv *inventory) secure(ctx context.Context, id feed.PackID) error {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: pack %s has never been durable", errUnreadable, id)
+	inv.uncopied.Add(1)
+	return nil
 }
 
 func decodeCataloged(data []byte) (feed.Head, error) {

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,9 +44,11 @@ type inventory struct {
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
 	unreadable map[feed.PackID]bool
-	// copying says that every store is a source, and may be written to. secured then has a func() error for each proposed pack.
+	// copying says that the sources may be written to. secured then has a func() error for each proposed pack.
 	copying bool
 	secured sync.Map
+	// uncopied counts the proposed packs that are on one source, and that no other takes.
+	uncopied atomic.Int64
 }
 
 // roomTraces is what the packs hold of one room.

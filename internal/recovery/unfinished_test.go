@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -192,6 +193,21 @@ func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
 		t.Error("the ledger does not wait for a store that may have the second copy")
 	}
 	c.wantLive("red", "a")
+}
+
+func TestAColdStartKeepsAnAnnouncedPartWhoseSecondDiskIsOldAndFull(t *testing.T) {
+	bug := knownbug.Expect(t, "A cold start on an old ledger and an old, full store can drop the last parts")
+	c := newCell(t)
+	c.publish("red", "a")
+	older := c.snapshot()
+	c.publish("red", "b")
+	c.lose(feed.PackID{Writer: 1, Seq: 1}, 1)
+	for i, s := range c.sources {
+		c.sources[i] = fullStore{s}
+	}
+	if c.kv = older; finishCommits(t.Context(), c.kv, c.sources) == nil && c.announced("red") < 2 {
+		bug.Errorf("the ledger is served without a part that was announced")
+	}
 }
 
 func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {

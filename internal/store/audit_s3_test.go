@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/node"
@@ -214,4 +215,17 @@ func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {
 	c.commit(2, 0, 5, "room")
 	c.change(func() { delete(c.objects, objectOf(2, 4)) })
 	c.wantLacking(a, 1, 1)
+}
+
+func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
+	bug := knownbug.Expect(t, "Packs of older formats that the bucket loses may go unreported")
+	c := newS3Cell(t)
+	c.commit(1, 0, 2, "deleted")
+	c.commit(1, 2, 5, "kept")
+	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
+	c.change(func() { delete(c.objects, objectOf(1, 4)) })
+	a := c.auditor()
+	if c.check(a.audit(t.Context())); a.report(t.Context()) == nil {
+		bug.Errorf("the bucket lacks a pack of a recording, and the store is ready")
+	}
 }

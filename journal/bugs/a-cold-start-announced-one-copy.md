@@ -9,8 +9,11 @@
 **Fix.** It does not. If every store has answered, the pack was never durable, so no lost commit has announced it, and it is left out. If a store is away, that may have the second copy, and the ledger may be a copy that lacks the commit.
 Neither choice is then safe, so the cell waits, and says for what.
 
-`kiteline recover` had the same fault, and now copies such a pack or leaves it out too. It does not wait for a store that is away, since it is the last resort: it then uses the pack, and the audits copy it.
+That first conclusion fails if the ledger lacks the commit and a full store has gone back too, which is a known issue.
 
-**Cost.** Availability: a cell that stopped with such a pack does not start until a second store has space or all have answered. That includes a cell of two stores, of which one is down. An empty folder under its name will do.
+`kiteline recover` had the same fault, and now copies such a pack too, among the stores that answer. At first it left out one that no store took, and a tester of the runbooks lost an announced part so, whose second disk had come back old and full.
+It now refuses, and with `--force` uses the pack, which the audits then copy.
 
-**Test.** `TestAPackThatCanGetNoSecondCopyIsNotAnnounced` and `TestARecoveryAnnouncesNoPackThatCanGetNoSecondCopy` in `internal/recovery`.
+**Cost.** Availability: a cell that stopped with such a pack does not start until a second store has space or all have answered. That includes a cell of two stores, of which one is down. An empty folder under its name will do. A recovery with such a pack needs space or `--force`.
+
+**Test.** `TestAPackThatCanGetNoSecondCopyIsNotAnnounced` and `TestARecoveryNeitherDropsNorAnnouncesAPackWithOneCopy` in `internal/recovery`.

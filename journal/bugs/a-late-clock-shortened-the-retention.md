@@ -9,8 +9,10 @@
 **Fix.** Each node knows how far the room clock is behind the median of the control nodes' wall clocks. A mixer adds that to the time at which it hears of the end, and writes the sum in the head, from which alone the retention counts.
 At first it added it to the time that control had written. The tester then ended a room with no mixer running, and restarted the cell, after which the lag was 0.
 
+With one control node down, the median was the later of two clocks, and one that was a year ahead kept a recording for a year. Now two that disagree leave the lag as it was.
+
 A room that ends while most wall clocks are still wrong is dated by them. Nothing can tell their correction from time that has passed with the cell down.
 
 **Cost.** Until such a cell restarts, its recordings are deleted later by that lag. A room that ends with no mixer is kept from when one is back. To judge the present by the wall clocks too would let [one wrong machine](one-wrong-clock-erased-recordings.md) delete early.
 
-**Test.** `TestClocksThatWereBehindAtTheStartShortenNoRetention` in `e2e`, and `TestTheLagIsThatOfMostWallClocks` in `internal/clock`.
+**Test.** `TestClocksThatWereBehindAtTheStartShortenNoRetention` in `e2e`, and `TestTheLagIsThatOfMostWallClocks` and `TestOneWallClockOfTwoDoesNotChangeTheLag` in `internal/clock`.

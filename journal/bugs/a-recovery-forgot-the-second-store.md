@@ -8,6 +8,8 @@
 
 **Fix.** A store's stamp names one other store. A recovery that reads only one lists that other too, as down. Two are enough to make every pack need two copies. A made-up name would have been simpler, but the real store could then not vouch for the ledger.
 
-**Cost.** Availability: such a cell saves nothing until a second store is up, as the command says. A stamp from before format 4 names no other. Format: that name and address, in a stamp.
+The new catalog was still on one disk, and a tester lost it with that. So a recovery from one store of several now needs `--force`. A stamp from before format 4 names no other, and then not even that helps, unless a restored ledger lists one.
 
-**Test.** `TestARecoveryFromOneStoreOfTwoListsBoth` in `internal/recovery`.
+**Cost.** Availability: such a cell needs a second store, if only an empty one. If forced, it saves nothing until one is up. Format: that name and address, in a stamp.
+
+**Test.** `TestARecoveryFromOneStoreOfTwoListsBoth` and `TestARecoveryFromOneStoreOfTwoNeedsForce` in `internal/recovery`.

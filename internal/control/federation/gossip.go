@@ -265,6 +265,7 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		if id == d.Self && d.RecalledVersion > c.Version { // A later recovery must find this change to be the latest.
 			d.RecalledVersion++
 		}
+		d.Restated = d.Restated || id == d.Self
 		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
 			c.Turns++
 		}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -232,7 +233,38 @@ func TestAChangeAfterARecoveryOutranksThoseBeforeIt(t *testing.T) {
 		return nil
 	})
 	drained, _ := ledger.ReadDirectory(t.Context(), c.config.Ledger)
-	if err != nil || max(drained.Own().Version, drained.RecalledVersion) <= 7 {
+	if err != nil || max(drained.Own().Version, drained.RecalledVersion) <= 7 || !drained.Restated {
 		t.Errorf("the drain leaves %+v (%v)", drained, err)
+	}
+}
+
+// Cells A and B lose their ledgers while C is away. The keys that only they had recorded are then known to the rooms' cells alone.
+func TestCellsThatAreRecoveredWhileAThirdIsAwayAreNotTakenForIntact(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovered cell can outrun its own record in a cell that is away")
+	for writes, report := range map[int]func(string, ...any){0: t.Errorf, 6: bug.Errorf} {
+		ids := []string{"A", "B", "C"}
+		c := ledger.Directory{Self: "C"}
+		for _, id := range ids {
+			c = c.With(ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Registrars: []ledger.Registry{{Cells: ids}}, Lineage: 1, Version: 5})
+		}
+		recalled := func(id string) ledger.Directory {
+			return ledger.Service("").Recall(id, ledger.Directory{Self: id, Cells: c.Cells})
+		}
+		a, b := recalled("A"), recalled("B")
+		gossip := func(cells ...*ledger.Directory) {
+			for i := range 4 * len(cells) {
+				d := cells[i%len(cells)]
+				_ = meet(d, cells[(i+1)%len(cells)])
+				*d = (&Federation{lineage: c.Own().Lineage + map[string]uint64{"A": 1, "B": 1}[d.Self]}).withRegistrars(*d)
+			}
+		}
+		gossip(&a, &b)
+		for range writes { // as for each edge that is added
+			set(&b, "B", ledger.CellActive)
+		}
+		gossip(&a, &b, &c)
+		if registrarsOf(c).quorum(func(id string) bool { return id != "A" }) {
+			report("after %d writes of B's record, B and C may call a key new whose room is in A", writes)
+		}
 	}
 }

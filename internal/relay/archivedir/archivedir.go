@@ -64,6 +64,7 @@ type Dir struct {
 	reads        []*read
 	erasures     map[room.ID]clock.Time
 	audio, video bool // the disk has space for it
+	wanted       bool // a room has asked for space since the last Work
 	failing      bool // the first of the writes has failed
 }
 
@@ -130,6 +131,7 @@ func (d *Dir) Span(id room.ID, since clock.Time) (first, last clock.Time, ok boo
 func (d *Dir) Takes() (audio, video bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.wanted = true
 	return d.audio && d.queued < maxQueued, d.video && d.queued < maxQueued
 }
 
@@ -168,8 +170,8 @@ func (d *Dir) Run(ctx context.Context) {
 // Work does what has been asked for so far. Only one goroutine may call it.
 func (d *Dir) Work() {
 	d.mu.Lock()
-	writes, reads, erasures := d.writes, d.reads, d.erasures
-	d.reads, d.erasures = nil, map[room.ID]clock.Time{}
+	writes, reads, erasures, wanted := d.writes, d.reads, d.erasures, d.wanted
+	d.reads, d.erasures, d.wanted = nil, map[room.ID]clock.Time{}, false
 	d.mu.Unlock()
 
 	var err error
@@ -187,7 +189,7 @@ func (d *Dir) Work() {
 		d.erase(id, before)
 	}
 	audio, video := d.hasSpace()
-	if err == nil && !video && d.taken.Bytes > 0 {
+	if err == nil && !video && (wanted || d.taken.Bytes > 0) {
 		err = errors.New("the disk is nearly full")
 	}
 	if err != nil {

@@ -1,10 +1,12 @@
 package archivedir
 
 import (
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -114,4 +116,18 @@ func TestWhatAClockThatWasAheadHasTimedIsNotReplayed(t *testing.T) {
 	dir := t.TempDir()
 	add(open(dir, second(0)), 1, 3600)
 	expectRead(t, open(dir, second(10)).Replay(show), 0, never, 1)
+}
+
+func TestADiskThatWasFullFromTheStartIsReportedOnceItIsNeeded(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	d := Open(t.TempDir(), second(0))
+	d.Space = func(string) (free, size space.Amount, _ error) { return leaveFree.Times(0.5), leaveFree, nil }
+	for _, needed := range []bool{false, true} {
+		if d.Work(); strings.Contains(log.String(), "nearly full") != needed {
+			t.Errorf("the disk is needed: %v; the log has %q", needed, log.String())
+		}
+		d.Takes()
+	}
 }
