@@ -132,7 +132,7 @@ func TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap(t *testing.T) {
 	}
 }
 
-// The other mixer hears the primary, so control finds no fault with it and moves nothing.
+// The other mixer hears the primary, so control finds no fault with that.
 //
 //e2e:cores 2
 func TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap(t *testing.T) {

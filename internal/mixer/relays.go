@@ -356,6 +356,11 @@ func (t *taps) withheld(due clock.Time) (withheld bool) {
 	return withheld
 }
 
+// stalled reports whether the feed holds for a primary that is alive and cut off from us, and that no standby covers for.
+func (t *taps) stalled(now, due clock.Time) bool {
+	return t.primary != nil && t.primary.relay.alive && t.primary.relay.quiet > failoverTime && now.Sub(due) > lastWords && t.withheld(due)
+}
+
 // offered reports whether a relay that we hear replays from the room's next part on.
 func (t *taps) offered() bool {
 	return slices.ContainsFunc(t.all(), func(tp *tap) bool {

@@ -403,6 +403,31 @@ func TestAFeedWaitsForAStandbyThatIsInUse(t *testing.T) {
 	}
 }
 
+func TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor(t *testing.T) {
+	for _, behind := range []time.Duration{0, time.Hour} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+			taps.primary.relay.alive, taps.standby.relay.alive = true, true
+			ends[0].set(func(f *farEnd) { f.cut = true })
+			ends[1].set(func(f *farEnd) { f.talking, f.behind = true, behind })
+			due := clock.At(time.Now())
+			for now := due; now.Sub(due) < 2*failoverTime; now = clock.At(time.Now()) {
+				taps.primary.relay.listen()
+				taps.standby.relay.listen()
+				if taps.reroute(now, due); taps.stalled(now, due) {
+					if behind == 0 || now.Sub(due) < failoverTime-2*round {
+						t.Errorf("stalled after %v, with a standby that is %v behind", now.Sub(due), behind)
+					}
+					return
+				}
+				time.Sleep(round)
+			}
+			if behind != 0 {
+				t.Error("the mixer would not say that it waits")
+			}
+		})
+	}
+}
+
 // withTaps runs a test in virtual time. wait runs rounds until a part that is due now may be cut.
 func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() time.Duration)) {
 	synctest.Test(t, func(t *testing.T) {

@@ -46,7 +46,7 @@ func (m *mixer) heartbeat() heartbeat.Report {
 func (m *mixer) report() {
 	now := m.node.Clock.Now()
 	r := heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
-	replaying := map[*relay]bool{}
+	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var syntheticRooms, realRooms majority
 	for _, p := range m.posts {
 		if !p.claimed || p.over {
@@ -70,6 +70,9 @@ func (m *mixer) report() {
 				replaying[tp.relay] = true
 			}
 		}
+		if p.due != 0 && p.taps.stalled(now, p.due) {
+			awaited[p.taps.primary.relay] = true
+		}
 		for _, who := range p.late[:min(len(p.late), maxLate-len(r.Late))] {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
 		}
@@ -82,6 +85,9 @@ func (m *mixer) report() {
 		late := relay.heard != 0 && now.Sub(relay.heard) > 2*silence
 		if relay.silent() || late && !replaying[relay] {
 			r.Unreachable = append(r.Unreachable, name)
+		}
+		if awaited[relay] {
+			r.Awaited = append(r.Awaited, name)
 		}
 		if late && now.Sub(relay.heard) > relay.quiet+silence {
 			r.Delayed = append(r.Delayed, name)

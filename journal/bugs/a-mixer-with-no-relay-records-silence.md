@@ -10,7 +10,7 @@ A cut between the only mixer and the only relay lost its time too. So did a prim
 **Fix.** No timer ends [the wait](../../docs/mixer.md#waiting-for-the-relays) for a relay that holds a post and may have the speech. A failover does, and so does a refused connection to a relay that is down.
 A standby that covers for the primary tells the mixer how far its link has got, until [all the speakers](a-standby-vouched-for-what-it-lacked.md) have moved to it.
 
-**Cost.** The feed holds for as long as such a cut lasts, where it showed held pictures. A relay's drain waits for the feed in turn, so under a lasting cut the operator must mend it, or stop the relay.
+**Cost.** The feed holds for as long as such a cut lasts, unless [another mixer hears the relay](a-feed-held-for-a-whole-cut.md), where it showed held pictures. A relay's drain waits for the feed in turn, so under a lasting cut the operator must mend it, or stop the relay.
 If the machine of a cell's only relay dies, its rooms' feeds neither go on nor end until a relay is up, or that one is removed. When a relay dies and no speaker moves to a standby, the feed waits for control,
 about 0.9 s, where it waited 0.3 to 0.6. A feed that comes by way of the standby is up to 200 ms later.
 

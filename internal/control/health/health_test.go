@@ -320,6 +320,20 @@ func TestAMixerThatIsUnwellTestifiesAgainstNoRelay(t *testing.T) {
 	r.want(time.Second, "relay-0 degraded")
 }
 
+func TestAMixerIsDegradedForOneRelayOnlyIfAFeedHoldsForItAndAnotherMixerHearsIt(t *testing.T) {
+	relay := []string{"relay-0"}
+	r := newRig(t, 3, 2, 2)
+	r.reports["mixer-0"].Unreachable = relay
+	r.want(5 * time.Second)
+	r.reports["mixer-0"].Awaited = relay
+	r.want(time.Second, "mixer-0 degraded")
+
+	r = newRig(t, 3, 2, 2)
+	*r.reports["mixer-0"] = heartbeat.Report{Unreachable: relay, Awaited: relay}
+	r.reports["mixer-1"].Unreachable = relay
+	r.want(time.Second, "relay-0 degraded")
+}
+
 func TestAMixerIsNotDegradedForTheWorkOfCommittingItsBacklog(t *testing.T) {
 	r := newRig(t, 3, 3, 3)
 	*r.reports["mixer-0"] = heartbeat.Report{Backlog: true, Lateness: time.Second}

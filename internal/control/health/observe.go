@@ -269,12 +269,17 @@ func (s *survey) storesLost(mixer *track) (float64, bool) {
 	return over(reached < need && alive >= need), true
 }
 
-// trunksLost finds a mixer that misses two live relays, or the only one. For any one, a room's other relay covers.
+// trunksLost finds a mixer that misses two live relays, or the only one. For any one, a room's other relay
+// mostly covers. Where it does not, one is enough, if another mixer hears that.
 func (s *survey) trunksLost(mixer *track) (float64, bool) {
 	relays, lost := s.current[ledger.Relay], 0
 	for _, relay := range relays {
 		if slices.Contains(mixer.report.Unreachable, relay.Name) {
 			lost++
+		}
+		hears := func(other *track) bool { return !slices.Contains(other.report.Unreachable, relay.Name) }
+		if slices.Contains(mixer.report.Awaited, relay.Name) && slices.ContainsFunc(s.current[ledger.Mixer], hears) {
+			return over(true), true
 		}
 	}
 	return over(lost > 0 && lost >= min(2, len(relays))), true

@@ -158,6 +158,26 @@ func TestNoRoomsAreEvenedOutOntoADegradedNode(t *testing.T) {
 	w.Want(ByMixer, Counts{"mixer-0": 6, "mixer-1": 4})
 }
 
+func TestRoomsLeaveAMixerThatWaitsForTheirRelayUntilItHearsThat(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
+	deaf := &w.Node("mixer-0").Report
+	deaf.Unreachable, deaf.Awaited = []string{"relay-0"}, []string{"relay-0"}
+	w.Pass(time.Second)
+	w.Want(ByMixer, Counts{"mixer-1": 10})
+	deaf.Awaited = nil
+	w.Pass(30 * time.Second)
+	for _, r := range w.Mirror.Rooms() {
+		if p := r.Placement; p.Mixer.Node == "mixer-0" && p.Relay.Node == "relay-0" {
+			t.Fatal("a room went back to the mixer that cannot hear its relay")
+		}
+	}
+	deaf.Unreachable = nil
+	if w.Pass(10 * time.Second); w.Tally(ByMixer)["mixer-0"] == 0 {
+		t.Error("it was given no rooms after it healed")
+	}
+}
+
 func TestADegradedNodeIsBetterThanADeadOne(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(10, Pairs)

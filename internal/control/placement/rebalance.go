@@ -77,7 +77,7 @@ func (s *sweep) rebalanceMixer(r *cell.Room) bool {
 		return false
 	}
 	to := bestMixer(c, r)
-	return to != nil && s.worthMoving(r, mixer, to) && s.moveMixer(r, to)
+	return to != nil && hears(to, primary) && s.worthMoving(r, mixer, to) && s.moveMixer(r, to)
 }
 
 // rebalanceStandby moves a room's standby to a relay that would be much less full after the primary's death.
