@@ -92,6 +92,7 @@ type unfinished struct {
 	// stores is how many the cell has. Those that are no source are away.
 	stores int
 	sound  sync.Map // a func() error for each pack that has been checked
+	stamps sync.Map // a func() (ledger.Stamp, error) for each source that has been asked
 }
 
 // An offer is a proposal, with the terms of its commit.
@@ -219,7 +220,7 @@ func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, e
 	}
 	slices.SortFunc(proposals, latestFirst)
 	for _, p := range proposals {
-		if packs, err := u.extension(ctx, &head.Head, p); !errors.Is(err, errUnreadable) {
+		if packs, err := u.extension(ctx, &head, p); !errors.Is(err, errUnreadable) {
 			return p.Head, packs, err
 		}
 	}
@@ -228,7 +229,7 @@ func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, e
 
 // extension returns the packs that a proposal adds to a head, once each is durable. The error
 // is errUnreadable if it does not continue the head, or if one of them was not saved.
-func (u *unfinished) extension(ctx context.Context, head *feed.Head, p proposal) ([]feed.PackID, error) {
+func (u *unfinished) extension(ctx context.Context, head *ledger.Head, p proposal) ([]feed.PackID, error) {
 	packs := []feed.PackID{p.pack}
 	for part := max(head.Next, 1) - 1; part < p.Next; part++ {
 		ref, err := feed.Locate(&p.Head, part, func(page feed.Ref) ([]byte, error) { return u.read(ctx, page) })
@@ -243,15 +244,18 @@ func (u *unfinished) extension(ctx context.Context, head *feed.Head, p proposal)
 	}
 	for _, id := range packs {
 		secure, _ := u.sound.LoadOrStore(id, sync.OnceValue(func() error { return u.secure(ctx, id) }))
-		if err := secure.(func() error)(); err != nil {
+		if err := secure.(func() error)(); errors.Is(err, errUncopied) {
+			return nil, u.neverDurable(ctx, id, head.Rev)
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	return packs, nil
 }
 
-// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the pack must not be announced.
-// Nor has it been, if every store was asked for it. Otherwise its second copy may be on one that is away, and the ledger must wait.
+var errUncopied = errors.New("no store takes a second copy")
+
+// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the error is errUncopied.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	holders := u.holders[id]
 	if len(holders) == 0 {
@@ -267,10 +271,27 @@ func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 			copies++
 		}
 	}
-	switch {
-	case err != nil || copies >= needed:
-		return err
-	case len(u.sources) < u.stores:
+	if err == nil && copies < needed {
+		return errUncopied
+	}
+	return err
+}
+
+// neverDurable returns errUnreadable if a pack that can get no second copy has not had one, and so was not announced. That is so if every store
+// that lacks it has stamped the ledger since headRev, when the feed last moved. Any other may be away, wiped or old, and the ledger must wait.
+func (u *unfinished) neverDurable(ctx context.Context, id feed.PackID, headRev int64) error {
+	current := 0
+	for _, s := range u.sources {
+		fetch, _ := u.stamps.LoadOrStore(s, sync.OnceValues(func() (ledger.Stamp, error) { return s.Stamp(ctx) }))
+		stamp, err := fetch.(func() (ledger.Stamp, error))()
+		if err != nil {
+			return err
+		}
+		if stamp.Mark.Rev > headRev || slices.Contains(u.holders[id], s) {
+			current++
+		}
+	}
+	if current < u.stores {
 		return fmt.Errorf("pack %s is on one of the stores that have vouched, and no other of them takes a copy; make space on those, or start the rest, on an empty folder if a disk is lost", id)
 	}
 	return fmt.Errorf("%w: pack %s has never been durable", errUnreadable, id)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -174,6 +175,51 @@ type fullStore struct{ source }
 
 func (fullStore) Write(context.Context, pack.Pack) error { return errors.New("the disk is full") }
 
+func (fullStore) Stamp(context.Context) (ledger.Stamp, error) {
+	return ledger.Stamp{Mark: ledger.Mark{Rev: math.MaxInt64}}, nil
+}
+
+// An oldStore is a full one on a disk that was copied at some revision of the ledger, or is blank.
+type oldStore struct {
+	fullStore
+	rev int64
+}
+
+func (s oldStore) Stamp(context.Context) (ledger.Stamp, error) {
+	return ledger.Stamp{Mark: ledger.Mark{Rev: s.rev}}, nil
+}
+
+// rollBack announces the parts "ab", and takes the ledger and the disk with a copy of "b" back to before that part. It
+// returns the stores as they are while all are full, with stamps that are so many revisions later than the ledger's head.
+func (c *cell) rollBack(stampedAfter int64) (full []source) {
+	c.publish("red", "a")
+	older := c.snapshot()
+	c.publish("red", "b")
+	c.kv = older
+	c.lose(feed.PackID{Writer: 1, Seq: 1}, 1)
+	head := must(ledger.Heads(c.Context(), c.kv, []room.ID{"red"}))[0]
+	for _, s := range c.sources {
+		full = append(full, oldStore{fullStore{s}, head.Rev + stampedAfter})
+	}
+	return full
+}
+
+func TestAColdStartWaitsForSpaceOnAnOldDisk(t *testing.T) {
+	c := newCell(t)
+	if err := finishCommits(t.Context(), c.kv, c.rollBack(0)); err == nil {
+		t.Error("the ledger is served without a part that was announced")
+	}
+	c.wantLive("red", "ab")
+}
+
+func TestAColdStartWaitsForSpaceOnADiskThatIsOnePartOld(t *testing.T) {
+	bug := knownbug.Expect(t, "A ledger and a full store that are both a moment old lose a part")
+	c := newCell(t)
+	if err := finishCommits(t.Context(), c.kv, c.rollBack(1)); err == nil {
+		bug.Errorf("the ledger is served without a part that was announced")
+	}
+}
+
 func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
 	c := newCell(t)
 	c.publish("red", "a")
@@ -193,21 +239,6 @@ func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
 		t.Error("the ledger does not wait for a store that may have the second copy")
 	}
 	c.wantLive("red", "a")
-}
-
-func TestAColdStartKeepsAnAnnouncedPartWhoseSecondDiskIsOldAndFull(t *testing.T) {
-	bug := knownbug.Expect(t, "A cold start on an old ledger and an old, full store can drop the last parts")
-	c := newCell(t)
-	c.publish("red", "a")
-	older := c.snapshot()
-	c.publish("red", "b")
-	c.lose(feed.PackID{Writer: 1, Seq: 1}, 1)
-	for i, s := range c.sources {
-		c.sources[i] = fullStore{s}
-	}
-	if c.kv = older; finishCommits(t.Context(), c.kv, c.sources) == nil && c.announced("red") < 2 {
-		bug.Errorf("the ledger is served without a part that was announced")
-	}
 }
 
 func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {
