@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -68,6 +70,28 @@ func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
 	if !eval[bool](b, `return speaker.state === "seated" && Boolean(speaker.relay)`) {
 		t.Errorf("the rotation has taken a seated speaker off the air: %s", eval[string](b, "return speaker.state"))
 	}
+}
+
+// The link's token runs out while its guest is on air. One that a rotation of the secret ends is replaced in the same way.
+//
+//e2e:cores 2
+func TestTheStudioComesBackWithItsRenewedToken(t *testing.T) {
+	c := startOpenManualCell(t)
+	id := c.openRoomOfThree(room.Synthetic).ID
+	guest := must(c.operator.Invite(t.Context(), id))
+	b := openBrowser(t, c.API[0]+"/studio")
+	expiry := time.Now().Add(20 * time.Second)
+	short := token.NewKey(must(mesh.ReadSecret(c.secretFile()))).Sign(token.Speaker(id, guest.Speaker), expiry)
+	eval[any](b, "location.hash = %q", "token="+short)
+	reload := func() { check(chromedp.Do(b.ctx, chromedp.Reload())) }
+	reload()
+	b.enter("Ann")
+	time.Sleep(time.Until(expiry) + time.Second)
+	b.press("", "Leave")
+	b.press("", "Take a seat again")
+	b.enter("")
+	reload()
+	b.enter("Ann")
 }
 
 // The host has no seat, so their token is not renewed.

@@ -113,16 +113,22 @@ function showLevel(stream) {
   }, 80);
 }
 
+/** Puts a token in the page's link, where a reload and the next seat find it. */
+function keepToken(token) {
+  link.set("token", token);
+  history.replaceState(null, "", `#${link}`);
+}
+
 async function takeSeat() {
   // Someone whose devices have all failed is told why again. One who has turned them off may join to listen.
   if (!tracks.microphone && !tracks.camera) await openDevices().catch((error) => tracks.microphone || tracks.camera || Promise.reject(error));
   if (!control.room) {
     const { host_token: token } = await control.request("POST", "/v1/rooms", {});
     // From here on the page holds only the host's token, and a reload returns to this room.
-    link.set("token", token);
-    history.replaceState(null, "", `#${link}`);
+    keepToken(token);
     control = controlFor(token);
   }
+  control.onrenew = keepToken;
   const room = await control.show();
   ui.watch.href = room.watch[0];
   ui.watch.hidden = false;

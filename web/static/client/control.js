@@ -77,6 +77,9 @@ function claimsOf(token) {
 
 /** Speaks to a cell's control nodes with one token. */
 export class Control {
+  /** Called with each token that signaling gives in place of the last. Keep it, to come back with. @type {((token: string) => void) | undefined} */
+  onrenew;
+
   #urls;
   #discover;
   #token;
@@ -228,7 +231,7 @@ export class Control {
           const signal = JSON.parse(line.slice("data: ".length));
           const place = signal.event ?? signal.seats;
           if (place) resume["Last-Event-ID"] = String(place.version);
-          if (signal.token) this.#token = signal.token;
+          if (signal.token) this.#renew(signal.token);
           else hear(signal);
         }
       } catch (error) {
@@ -237,6 +240,12 @@ export class Control {
       }
       this.#passOver(node);
     }
+  }
+
+  /** @param {string} token */
+  #renew(token) {
+    this.#token = token;
+    this.onrenew?.(token);
   }
 
   /**
