@@ -81,6 +81,7 @@ type Connection struct {
 	deaf      bool       // it has reported on that media without an echo, so it does not read our reports
 	echoDue   clock.Time // no first echo is overdue before this
 	idleAt    clock.Time // when the sender was first heard in the latest silence of their audio
+	awayAt    clock.Time // when they were first known to send to the other relay in that silence
 	resumedAt clock.Time // when that silence ended
 	resumedIn clock.Time // the transit of the packet that ended it
 
@@ -202,11 +203,22 @@ func (c *Connection) Heard(now clock.Time) {
 	}
 }
 
-// paused reports whether the audio's timestamps have stood still through a silence, given the media time of the packet
-// that ends it. A browser's do while it sends to the other relay. A stalled path looks alike, but lets nothing else through.
+// Away notes that the other relay has passed on some of the sender's media.
+func (c *Connection) Away(now clock.Time) {
+	if heard := c.tracks[rtc.Audio].heard; c.awayAt <= heard && now.Sub(heard) > MaxFrameGap {
+		c.awayAt = now
+	}
+}
+
+// paused reports whether the audio's timestamps have fallen behind in a silence, given the media time of the packet
+// that ends it. A browser's stand still while it sends to the other relay, or make up for only part of that time.
+// A stalled path looks alike, but lets nothing else through, and holds nothing that was captured after the sender left it.
 func (c *Connection) paused(now, media clock.Time) bool {
 	t := &c.tracks[rtc.Audio]
-	return !c.sendOnly && c.idleAt > t.heard && now.Sub(c.idleAt) > MaxFrameGap && c.idleAt.Sub(media+t.offset.hi) > maxJump
+	captured := media + t.offset.hi
+	stood := c.idleAt > t.heard && now.Sub(c.idleAt) > MaxFrameGap && c.idleAt.Sub(captured) > maxJump
+	slipped := c.awayAt > t.heard && captured > c.awayAt && now.Sub(captured) > maxJump
+	return !c.sendOnly && (stood || slipped)
 }
 
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.

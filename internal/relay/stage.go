@@ -235,7 +235,9 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 		return
 	}
 	if !run.Replay && !run.States {
-		seat.remoteAt = now
+		if seat.remoteAt = now; seat.conn != nil {
+			seat.conn.capture.Away(now)
+		}
 	}
 	if run.Spare {
 		s.receiveBackup(now, i, run)

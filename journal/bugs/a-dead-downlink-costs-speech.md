@@ -1,0 +1,27 @@
+# A browser whose downlink was dead lost speech, or was mixed early
+
+**Found by** a tester of the clients.
+
+**How it showed.** Everything from the relays to a Chromium was dropped for 4 or 5 s, while its uplink worked. The recording lacked from 0.3 to 5 s of its speech.
+In one trace its audio was stamped 800 ms early for 5 s, with an error of 37 ms, and the little of it that made its part was mixed there.
+
+**Cause.** The client takes the silence for its relay's death, and moves. If it had sent on that connection before, Chromium advanced the audio's timestamps by only 92% of the pause:
+9.7 s lost 800 ms, and 3.6 s lost 300. That is the ratio of a 44.1 kHz microphone to Opus's clock. The relay knew only of timestamps that stand still in a pause, and took these for a queue.
+A round trip corrects that within a moment, but with no downlink there is none.
+
+**Fix.** A relay notes when a silent connection's speaker is first heard at the other relay. Audio that comes back late, and was captured after that, is not from a stalled path.
+Its track starts afresh, as after timestamps that stood still, and the next sender report places it by the sender's clock.
+
+**Cost.** A speaker who returns to a relay through a queue of over 150 ms needs a new sender report or round trip before their audio is placed.
+
+**Test.** `TestABrowserThatReturnsWithNoDownlinkIsNotMisplaced` in internal/relay.
+
+## What is left
+
+Audio on a fresh track has only its arrival, which does not bound its age, until a round trip or a sender report comes. The relay's checks and requests need the downlink,
+and Chromium reports on audio about every 5 s of its own accord. Until then the audio is left out.
+
+No fix has been tried. A client cannot wait to hear from the standby before it moves, since it checks that only every 2.5 s, and a relay's death would cost as long.
+The header extension abs-capture-time would put the sender's clock on the packets themselves, in browsers that can be made to offer it.
+
+`TestABrowserThatMovesWithNoDownlinkIsRecorded` shows it, and is expected to fail.
