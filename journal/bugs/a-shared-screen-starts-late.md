@@ -1,0 +1,21 @@
+# A shared screen sometimes misses its first seconds
+
+**Found by** a tester of the clients.
+
+**How it showed.** A host whose camera had been off for 4 s shared a screen. In 5 of 58 rounds the recording lacked its first 4 to 5 s, though Chromium counted 70 frames as sent.
+Several cells shared four cores. With one cell it did not show.
+
+**Cause.** In the browser, as far as it was traced. Each frame was logged at the relay and at the mixer, in 184 rounds with three or four cells on four cores. None was as late as 4 s, but two smaller cases showed:
+
+- The starved browser sent no video for up to 3.7 s. The byte count of its own sender reports stood still, and the first frame that it sent was recorded.
+- It encoded 15 frames a second, which reached the relay in bursts, 250 to 890 ms after their capture. Those that came after their part was cut were left out. Before a keyframe it discarded a dozen frames that it counted as sent,
+  with no gap in the sequence numbers. That is how its pacer treats a queue.
+
+The second, if it lasts, gives what the tester saw, including the extra keyframes: a mixer asks for one while it has no picture of a screen. That it did last is inferred, and so is the reason for the queue:
+a bandwidth estimate that fell under starvation, and had only audio to grow on.
+
+The first guess was that a track which resumes starts afresh, and stays unbounded for `settleTime`. In the 30 rounds that were searched for that, no resumed frame was unbounded.
+
+**Fix.** None has been tried. A part cannot wait for one speaker. The client might watch its pacer's delay, and lower the screen's frame rate.
+
+**Test.** `TestVideoThatABrowserHoldsBackIsInTheFeed` in internal/mixer/align shows what such a queue costs, and is expected to fail.
