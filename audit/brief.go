@@ -162,7 +162,7 @@ func (s *season) readBack() {
 			s.claim("spent_key", "the key of an opening is remembered for good", "key_reused", decode[refusal](s.insist(b.open)).Code)
 			continue
 		}
-		resp, err := b.fetch(rand.IntN(3), partName(2))
+		resp, err := b.reread(rand.IntN(3), partName(2))
 		s.claim("outlasts", "a recording in the catalog outlasts a restart", fmt.Sprint(b.life.Part, nil), fmt.Sprint(sumOf(resp), err))
 		b.look(true)
 	}

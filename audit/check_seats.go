@@ -146,14 +146,18 @@ func checkPresent(rec *record, room *roomRecord, v *result) {
 }
 
 // checkUnforwarded wants the relays to drop a silenced speaker within 1 s, unless they or the ledger have a fault.
+// What was said under a mute must not come out at the unmute either.
 func checkUnforwarded(rec *record, room *roomRecord, v *result) {
+	const onItsWay = 200 * time.Millisecond // A packet that is this fresh at the unmute may reach the relay after it.
 	for _, s := range stretches(room) {
 		_, excused := rec.excuse(s.from-faultPace, s.from+time.Second, "relay", "control")
 		if s.onAir || excused || rec.inOutage(s.from, s.from+time.Second) {
 			continue
 		}
 		for _, listener := range room.Voices {
-			leaks := func(p packet) bool { return p.Tone == s.Tone && p.Sent > s.from+time.Second && p.Got < s.to }
+			leaks := func(p packet) bool {
+				return p.Tone == s.Tone && p.Sent > s.from+time.Second && (p.Got < s.to || p.Sent < s.to-onItsWay)
+			}
 			seen := slices.ContainsFunc(listener.Seen, func(p picture) bool { return leaks(p.packet) })
 			v.require(!seen && !slices.ContainsFunc(listener.Heard, leaks), "speaker %d, off the air from %s, reached speaker %d", s.Speaker, clock(s.from), listener.Speaker)
 		}

@@ -52,7 +52,7 @@ func faultless() *record {
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
 		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
-	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2,
+	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2, Peak: &peak{Viewers: peakViewers, Rooms: peakRooms},
 		Openings: []opening{{Status: 201}, {Status: 503, Explained: true}}}
 }
 
@@ -110,6 +110,10 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"unforwarded": {
 			"sound":   func(_ rec, r room) { r.Voices[0].Heard = []packet{{0, 12 * second, 12 * second}} },
 			"picture": func(_ rec, r room) { r.Voices[0].Seen[0].packet = packet{0, 12 * second, 12 * second} },
+			"held back until the unmute": func(_ rec, r room) {
+				r.Changes = append(r.Changes, change{"unmute", host, 2, 20 * second, 20 * second, []answer{{}}})
+				r.Voices[0].Heard = []packet{{0, 19 * second, 21 * second}}
+			},
 		},
 		"pictures": {
 			"a broken chain":  func(_ rec, r room) { r.Voices[1].Seen = slices.Delete(r.Voices[1].Seen, 301, 302) },
@@ -158,6 +162,14 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			c.Faults = []fault{{To: 30 * second, Outage: true}}
 			r.Segments = slices.Delete(r.Segments, 20, 21)
 		}},
+		"recorded": {"in a mixer's failover": func(c rec, r room) {
+			c.Faults = failover("kill", "mixer")
+			r.Segments[11].Tones = [frames]uint32{}
+		}},
+		"peak": {
+			"a viewer short": func(c rec, _ room) { c.Peak.Viewers-- },
+			"a room short":   func(c rec, _ room) { c.Peak.Rooms-- },
+		},
 		"hooked": {
 			"a gap":     func(_ rec, r room) { r.Hooked[0].Events = slices.Delete(r.Hooked[0].Events, 1, 2) },
 			"cut short": func(_ rec, r room) { r.Hooked[0].Events = r.Hooked[0].Events[:3] },

@@ -194,3 +194,19 @@ func cameras(s *trial) error {
 	s.inTurn("mixer", "mixer", "relay", "control", "store")
 	return nil
 }
+
+// sleeper pauses a control node for over a minute, while clients keep their connections to it open and get answers elsewhere.
+// The copies of their requests, which it reads on waking, must change nothing.
+func sleeper(s *trial) error {
+	longestPause = 70 * time.Second
+	s.open(2, "standard", (*room).direct)
+	s.open(6, "thin", (*room).scramble)
+	s.wait(9)
+	s.rec.From = now()
+	undo := s.hit("pause", true, pickFrom(s, s.leader(), s.shuffled("control")[0]))
+	s.wait(longestPause.Seconds())
+	undo()
+	s.well()
+	s.wait(10)
+	return nil
+}

@@ -204,7 +204,7 @@ func backup(s *trial) error {
 	}
 	s.wait(3)
 	for _, r := range rooms {
-		resp, err := r.fetch(0, "recording.mp4")
+		resp, err := r.reread(0, "recording.mp4")
 		s.must(err)
 		sums[r] = crc32.ChecksumIEEE(resp.body)
 	}
@@ -229,7 +229,7 @@ func backup(s *trial) error {
 	s.expect("operates", err == nil, "recover: %v: %s", err, out)
 	s.well()
 	for _, r := range rooms {
-		resp, err := r.fetch(0, "recording.mp4")
+		resp, err := r.reread(0, "recording.mp4")
 		s.expect("restores", err == nil && crc32.ChecksumIEEE(resp.body) == sums[r], "room %s is not as it was backed up: %v", r.log.ID, err)
 	}
 	s.wait(3)

@@ -63,6 +63,7 @@ var drills = map[string]drill{
 	"crowded":   {rules: timed, run: crowded, setup: setup{flags: map[string][]string{"control": {"--node-rooms=4"}}}},
 	"placement": {rules: timed, run: placement, setup: setup{flags: map[string][]string{"control": {"--node-rooms=6"}, "relay-2": {"--site=oslo"}}}},
 	"leaks":     {run: leaks},
+	"peak":      {rules: timed, run: climb, alone: true, setup: setup{flags: map[string][]string{"control": {fmt.Sprint("--node-rooms=", peakRooms)}}}},
 	// Services in place of the cell's own.
 	"own-etcd": {run: outside("0", "1", "2"), service: "etcd"},
 	"own-s3":   {run: outside("gateway"), service: "ceph"},
@@ -74,6 +75,7 @@ var drills = map[string]drill{
 	"chaos-timeouts": {run: chaos(false), setup: withTimeouts("20s", "30s")},
 	"timeouts":       {run: timeouts, setup: withTimeouts("8s", "15s")},
 	"freeze":         {run: freeze},
+	"sleeper":        {run: sleeper},
 	// Disks.
 	"cold":       {run: cold},
 	"disks":      {run: disks},
@@ -83,12 +85,13 @@ var drills = map[string]drill{
 	"power":      {run: power, setup: setup{mounts: "ext4"}},
 	"retention":  {run: expire, setup: setup{flags: map[string][]string{"store": {fmt.Sprint("--retention=", retention)}}}},
 	// Two cells.
-	"cells":        {run: cells, setup: twoCells},
-	"cells-chaos":  {run: chaos(true), setup: twoCells},
-	"cells-single": {run: single("control", "control", "control", "edge", "store", "mixer"), setup: twoCells},
-	"cells-blip":   {run: blip, setup: twoCells},
-	"cells-calm":   {run: calm, setup: twoCells},
-	"cells-up":     {run: chaos(true), setup: setup{cells: []string{"main", "b"}}, up: true},
+	"cells":         {run: cells, setup: twoCells},
+	"cells-chaos":   {run: chaos(true), setup: twoCells},
+	"cells-single":  {run: single("control", "control", "control", "edge", "store", "mixer"), setup: twoCells},
+	"cells-blip":    {run: blip, setup: twoCells},
+	"cells-sleeper": {run: sleeper, setup: twoCells},
+	"cells-calm":    {run: calm, setup: twoCells},
+	"cells-up":      {run: chaos(true), setup: setup{cells: []string{"main", "b"}}, up: true},
 	// The runbooks of docs/operating.md.
 	"restarts":            {rules: timed, run: restarts},
 	"rotate":              {rules: timed, run: rotate},

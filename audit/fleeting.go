@@ -98,7 +98,7 @@ func (s *trial) fleet() {
 	})
 	if !hasty && rand.IntN(2) == 0 {
 		note(&s.afterwards, func() {
-			resp, err := r.fetch(rand.IntN(6), partName(2))
+			resp, err := r.reread(rand.IntN(6), partName(2))
 			s.expect("outlasts", err == nil && sumOf(resp) == sumOf(first), "room %s had %v, and now %v: %v", r.log.ID, sumOf(first), sumOf(resp), err)
 			s.ask(open, false, heard)
 			recorded("ended")

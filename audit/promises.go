@@ -20,13 +20,13 @@ var promises = []promise{
 	{"Numbers are contiguous", "numbers replay", ""},
 	{"Timestamps run on", "numbers", ""},
 	{"The replay and the download are whole", "replay download", ""},
-	{"What was said on air is recorded", "kept", ""},
+	{"What was said on air is recorded", "kept recorded", ""},
 	{"Drains and upgrades lose nothing", "kept@restarts hold@restarts saved@restarts kept@*-drain", ""},
 	{"One bad store loses nothing", "two_copies saved@rounds saved@chaos saved@cold saved@disks saved@rot", ""},
 	{"A store refills itself", "three_copies", ""},
 	{"Acknowledged changes survive", "linearizable@rounds linearizable@chaos* linearizable@cold linearizable@disks", ""}, // P10
 	{"An old or empty disk catches up first", "no_rollback linearizable@rounds linearizable@cold linearizable@disks", "another cell's disk"},
-	{"A deletion is for good", "stays_deleted", ""},
+	{"A deletion is for good", "deletes stays_deleted", ""},
 	{"A deleted recording leaves edges and disks", "unserved erased", ""},
 	{"Nothing else is deleted", "outlasts retained", ""},
 	{"An ended room's recording is served", "recording outlasts", ""},
@@ -65,13 +65,13 @@ var promises = []promise{
 	{"A relay's death is short", "speakers@rounds speakers@single* pictures@rounds pictures@single*", "the half second"},
 	{"No storm", "calm", "signaling; 2,000 rooms"},
 	{"A join shows in 2 s", "unmuted", ""}, // P50
-	{"Other addresses, transports and codecs", "reaches present@encoders kept@encoders speakers@encoders pictures@encoders", "VP8, simulcast, a narrow downlink"},
+	{"Other addresses, transports and codecs", "reaches hiccup present@encoders kept@encoders speakers@encoders pictures@encoders", "VP8, simulcast, a narrow downlink"},
 	{"Existing rooms are not degraded", "*@crowded", "admission by measured load"},
 	{"Refusals are clear and quick", "capacity", ""},
 	{"The limit is not overshot", "capacity cap", ""},
 	{"A full cell survives a loss", "live@crowded hold@crowded speakers@crowded pictures@crowded", "machines and zones; admission by measured load"},
 	{"Admission closes before a disk is full", "closes reopens", ""},
-	{"20,000 rooms, 50,000 viewers", "", "all"},
+	{"20,000 rooms, 50,000 viewers", "peak", "speakers in more than two of those rooms; the rooms and the viewers at once"},
 	{"Tokens are needed, and expire", "trespass expires", ""},
 	{"Tokens keep to their role", "trespass", ""},
 	{"Budgets are each caller's own", "budgets", "keys and asks"}, // P60
@@ -98,6 +98,9 @@ var promises = []promise{
 	{"Speakers are told of trouble", "warned", ""},
 	{"S3 and an outside etcd", "*@own-*", "time limits"},
 	{"A deletion holds from its acknowledgement", "gone", ""},
+	{"A mixer's fault costs the recording nothing", "recorded", ""},
+	{"A late copy of a request changes nothing", "one_answer@*sleeper told@*sleeper linearizable@*sleeper", "copies that outlast the room"},
+	{"What was said under a mute stays unheard", "unforwarded", "slow links"},
 }
 
 func (p promise) restsOn(check, run string) bool {

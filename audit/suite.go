@@ -38,7 +38,7 @@ func choose(patterns string) (runs []*run, err error) {
 	for pattern := range strings.SplitSeq(patterns, ",") {
 		count := len(runs)
 		for _, name := range names {
-			if (pattern == "all" || matches(pattern, name)) && (!drills[name].previous || *previous != "") {
+			if (pattern == name || !drills[name].alone && (pattern == "all" || matches(pattern, name))) && (!drills[name].previous || *previous != "") {
 				runs = append(runs, &run{name: name})
 			}
 		}
