@@ -1,7 +1,7 @@
 # Runs of the audit
 
 Each file has the tables that [`go run ./audit --runs`](../../audit/README.md) printed, the commit that was audited, and what was made of each failure.
-Failed runs are kept too. Each is a subset of the drills, and none was `--runs all`. A failed check marks every promise that it speaks for.
+Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together have every one, on one seed. A failed check marks every promise that it speaks for.
 
 | run | commit | held | broken | not checked |
 |---|---|---|---|---|
@@ -24,6 +24,11 @@ Failed runs are kept too. Each is a subset of the drills, and none was `--runs a
 | [17](17-0de9650-quiet-rounds.md) | 0de9650 | 57 | none | 26 |
 | [18](18-14f6956-empty-edges.md) | 14f6956 | 0 | P1, P2, P6, P44 | 79 |
 | [19](19-53364d1-after-the-fixes.md) | 53364d1 | 41 | none | 42 |
+| [20](20-92feb87-all-starved.md) | 92feb87 | 24 | P1, P2, P5, P6, P7, P8, P10, P11, P15, P18, P19, P28, P44, P53, P54, P60, P64, P70, P78, P84 | 42 |
+| [21](21-92feb87-faults-and-runbooks.md) | 92feb87 | 54 | P6, P16, P65, P76, P78, P83 | 26 |
+| [22](22-e570403-time-limits.md) | e570403 | 54 | none | 32 |
+| [23](23-e570403-rounds.md) | e570403 | 43 | none | 43 |
+| [24](24-e570403-peak.md) | e570403 | 38 | P57 | 47 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
