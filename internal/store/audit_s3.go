@@ -40,9 +40,9 @@ type bucketAuditor struct {
 	s3      *bucket.S3
 	log     *slog.Logger
 	wanting prometheus.Gauge
-	// wentBack is called when the bucket is found to lack more.
-	wentBack func()
-	why      atomic.Pointer[error]
+	// changed is called when the bucket is found to lack more packs, or fewer.
+	changed func()
+	why     atomic.Pointer[error]
 
 	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
 	turn    pack.Shelf        // the next of the old shelves
@@ -50,8 +50,8 @@ type bucketAuditor struct {
 
 var errUnaudited = errors.New("this store has yet to read whether the bucket lacks any packs")
 
-func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, wentBack func()) *bucketAuditor {
-	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, wentBack: wentBack, turn: pack.Shelf{Writer: rand.Uint64()}}
+func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, changed func()) *bucketAuditor {
+	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, changed: changed, turn: pack.Shelf{Writer: rand.Uint64()}}
 	a.why.Store(&errUnaudited)
 	return a
 }
@@ -155,8 +155,8 @@ func (a *bucketAuditor) check(ctx context.Context, shelves []pack.Shelf, short m
 			}
 			if count > noted {
 				a.log.Error("the bucket lacks packs that were saved in it", "count", count, "first", lacking[i][0], "last", lacking[i][count-1])
-				a.wentBack()
 			}
+			a.changed()
 			if err := ledger.NoteLacking(ctx, a.kv, first, count); err != nil {
 				return err
 			}

@@ -229,3 +229,25 @@ func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
 		bug.Errorf("the bucket lacks a pack of a recording, and the store is ready")
 	}
 }
+
+func TestAPackThatReturnsToTheBucketIsErasedIfItsRecordingWasDeletedMeanwhile(t *testing.T) {
+	c := newS3Cell(t)
+	c.commit(1, 0, 1, "kept")
+	c.commit(1, 1, 2, "deleted")
+	c.settle()
+	a := c.auditor()
+	e := newEraser(c.kv, catalog.New(c.s3.Read), &janitor{kv: c.kv, s3: c.s3, erased: map[time.Time][]feed.PackID{}}, a.log)
+	a.changed = e.summaries.Clear
+	var lacking []byte
+	c.change(func() { lacking = c.objects[objectOf(1, 1)]; delete(c.objects, objectOf(1, 1)) })
+	c.wantLacking(a, 1, 1)
+	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
+	c.check(e.erase(t.Context()))
+
+	c.change(func() { c.objects[objectOf(1, 1)] = lacking })
+	c.wantLacking(a, 1, 0)
+	c.check(e.erase(t.Context()))
+	if held, err := c.s3.List(t.Context(), 1, 0, 2); err != nil || len(held) != 1 {
+		t.Errorf("the bucket holds %v (%v)", held, err)
+	}
+}

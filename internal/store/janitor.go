@@ -58,7 +58,7 @@ func janitorDuties(n *node.Node) (duties, error) {
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
 	eraser := newEraser(n.Ledger, recordings, j, n.Log)
-	// A bucket that has gone back may also hold what was erased.
+	// A bucket that has gone back may also hold what was erased, and so may packs that return to it.
 	auditor := newBucketAuditor(n.Ledger, s3, n.Log, newWantingGauge(n.Metrics), eraser.summaries.Clear)
 	n.Unready = auditor.unready
 	return duties{

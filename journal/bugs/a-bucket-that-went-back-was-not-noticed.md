@@ -12,6 +12,7 @@
 - A cold start lists the newest shelves. If one is short, the bucket is an old copy whose stamps prove nothing, and the cell does not serve.
 
 A running cell is not stopped. The missing parts are answered 503, and those that are said meanwhile could not be replaced. For the same reason a cold start passes a bucket that was reported before.
+A recording may be deleted meanwhile, so the eraser looks at all shelves again when packs return. At first it left their bytes until the next deletion.
 
 We weighed a counter that the ledger and the bucket both hold. It misses a replica that is less than its period behind, or copies out of order. A floor in the ledger below which packs may be gone would hide all before a deleted recording.
 
