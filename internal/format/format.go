@@ -46,7 +46,7 @@ import "fmt"
 //	   - the ledger's list of the bucket's hosts, and the probes by which a node adds its own.
 //	   - the session in an answer's digest, the ids of untold rooms beside tombstones, and a count of moves in each cell's record.
 //	   - in stamps, the addresses of removed cells, and in packs, the namings of the marks that were copied.
-//	   - the version of a cell's own record, in stamps and in a recalled directory, and whether the cell has changed its state since.
+//	   - the version of a cell's own record, in stamps and in a recalled directory, and the time of its last change of state.
 //	   - the archives in a relay's folder. A mixer calls safe only what is committed.
 //	   - a relay's stranded rooms in its heartbeat, the route on which it says who is connected in a seat, and its claims.
 //	   - on trunks, a mark on audio that may be fresher than its stamp.

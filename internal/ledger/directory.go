@@ -44,6 +44,8 @@ type Cell struct {
 	ID    string    `json:"id"`
 	Name  string    `json:"name"`
 	State CellState `json:"state"`
+	// Stated is when the cell last changed its own state, in Unix milliseconds. It orders the changes where a recovery has used versions again.
+	Stated int64 `json:"stated,omitempty"`
 	// Control and Edges list the cell's registered nodes, up or not.
 	Control []Endpoint `json:"control"`
 	Edges   []Endpoint `json:"edges"`
@@ -103,6 +105,11 @@ func (c Cell) supersedes(old Cell) bool {
 	return string(a) > string(b)
 }
 
+// lacksStateOf reports whether another record of the cell has a drain or an undrain that came after c's.
+func (c Cell) lacksStateOf(other Cell) bool {
+	return c.Stated < other.Stated && c.Term == other.Term && c.State != CellRemoved && other.State != CellRemoved
+}
+
 // Directory lists the cells of a service. Every cell's ledger holds a copy, and control nodes merge each other's.
 // It is a value: its methods return changed copies. It is zero until a control node has named the cell.
 type Directory struct {
@@ -117,8 +124,6 @@ type Directory struct {
 	// RecalledVersion is the version that the cell's own record had before that recovery, and counts its changes of state since.
 	// The record's own starts again at 0, so that the service's, which has its registrars, replaces it.
 	RecalledVersion uint64 `json:"recalled_version,omitempty"`
-	// Restated says that the cell was drained or undrained since its last recovery, if any, so that no record from before has a later state.
-	Restated bool `json:"restated,omitempty"`
 	// Accepted is the cell's own control nodes as of its last exchange with another cell. The members exchange nothing
 	// with a copy of the cell's disks, so a copy keeps the original's here.
 	Accepted []Endpoint `json:"accepted,omitempty"`

@@ -43,7 +43,7 @@ func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 func (d Directory) brief(c Cell, addressed bool) Cell {
 	brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
 	if c.ID == d.Self {
-		brief.Version = max(c.Version, d.RecalledVersion)
+		brief.Version, brief.Stated = max(c.Version, d.RecalledVersion), c.Stated
 	} else if addressed {
 		for _, e := range c.Control[:min(3, len(c.Control))] {
 			brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})
@@ -69,7 +69,7 @@ func (s Service) Recall(cell string, found Directory) Directory {
 	own := d.Own()
 	if len(d.Cells) == 1 && found.Self == cell && own.Version > max(found.Own().Version, found.RecalledVersion) {
 		restored := found.Own()
-		restored.State, restored.Version = own.State, own.Version
+		restored.State, restored.Stated, restored.Version = own.State, own.Stated, own.Version
 		return found.With(restored)
 	}
 	if len(d.Cells) == 0 || len(d.Cells) == 1 && found.Self == cell {
@@ -80,15 +80,24 @@ func (s Service) Recall(cell string, found Directory) Directory {
 }
 
 // Meet is [Directory.Merge] for the records of another cell's directory. A recalled cell takes the service's record
-// of itself, but keeps a drain or an undrain of which the service has not heard. The first cell that it meets may lack
-// that record, so any later one may bring it, and may then have a later state, if the stamps were a backup's.
+// of itself, whichever cell brings it and whenever, but with the latest state of all. No cell gives up a drain or an undrain for
+// a record that lacks it, as that of a cell that was restored from a backup may. That cell learns of it, and writes a record that has it.
 func (d Directory) Meet(records ...Cell) Directory {
-	met := d.Merge(records...)
+	met, latest := d, d.Own()
+	for _, c := range records {
+		if c.ID == d.Self && latest.lacksStateOf(c) {
+			latest = c
+		}
+		if known, _ := d.ByID(c.ID); c.ID == d.Self || !c.lacksStateOf(known) {
+			met = met.Merge(c)
+		}
+	}
 	met.Recalled = false
-	own, recalled := met.Own(), d.Own()
-	older := own.Version < d.RecalledVersion || d.Restated
-	if older && own.Term == recalled.Term && own.State != recalled.State && own.State != CellRemoved {
-		own.State, own.Turns, own.Version = recalled.State, own.Turns+1, max(own.Version, d.RecalledVersion)+1
+	own := met.Own()
+	// Changes before format 4 have no time.
+	older := own.Stated == latest.Stated && own.Version < d.RecalledVersion && own.Term == latest.Term && own.State != latest.State && own.State != CellRemoved
+	if older || own.lacksStateOf(latest) {
+		own.State, own.Stated, own.Turns, own.Version = latest.State, latest.Stated, own.Turns+1, max(own.Version, d.RecalledVersion)+1
 		return met.With(own)
 	}
 	return met

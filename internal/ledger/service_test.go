@@ -64,8 +64,7 @@ func TestACellThatWasAwayUndoesNoDrainOfARecoveredOne(t *testing.T) {
 	before := Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 5}, old)
 	drain := func(d Directory) Directory {
 		own := d.Own()
-		own.State, own.Version = CellDraining, own.Version+1
-		d.Restated = true
+		own.State, own.Stated, own.Version = CellDraining, own.Stated+1, own.Version+1
 		return d.With(own)
 	}
 	recoverAndMeet := func(d Directory) Directory {

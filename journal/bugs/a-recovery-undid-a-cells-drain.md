@@ -13,13 +13,14 @@ so a drain or an undrain that the service has not heard of is written again on t
 At first a cell that was alone kept its restored directory, and a tester of the runbooks lost a drain so. It now takes its state from the stamps if theirs is later.
 
 That tester also had two recovered cells meet first, and a third bring an old record later. So a cell keeps its own state against any older record of itself, whenever that comes, and takes only the rest, such as its registrars.
-At first every record counted as older after the first meeting, which undid a drain that came after a backup. Now that is so only once the cell has changed its state again.
+At first every record counted as older after the first meeting, which undid a drain that came after a backup. Versions cannot order those: a restored cell that got a few more edges outran the record with the drain.
+So a record says when its state was set. No cell takes a record with an earlier state than it knows, and a cell that hears of a later state of its own writes that again.
 
-**Cost.** Availability: as on empty folders, the cell cannot be drained or undrained until it has met another. Format: that version, and a flag for such a change.
+**Cost.** Availability: as on empty folders, the cell cannot be drained or undrained until it has met another. Format: that version, and that time. A change after a restore must be later by the wall clocks than one that the cell has yet to hear of.
 
-**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState`, `TestACellThatWasAwayUndoesNoDrainOfARecoveredOne`, `TestACellThatIsRestoredFromABackupTakesALaterDrain` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.
+**Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState`, `TestACellThatWasAwayUndoesNoDrainOfARecoveredOne`, `TestACellThatIsRestoredFromABackupTakesALaterDrain`, `TestARestoredCellOutrunsNoLaterDrain` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.
 
 ## What is left
 
-Records are ordered by their versions, and a recovered cell's start again from the best record that it has met. If a better one is in a cell that is away, enough writes outrun it, and that cell then drops it unseen.
+Records are ordered by their versions, and a recovered cell's start again from the best record that it has met. If a better one is in a cell that is away, enough writes outrun it, and that cell then drops it unseen, unless it has a later state.
 A fix needs an order in which a record does not replace one that its writer has never seen. We have not tried one.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -265,7 +266,9 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		if id == d.Self && d.RecalledVersion > c.Version { // A later recovery must find this change to be the latest.
 			d.RecalledVersion++
 		}
-		d.Restated = d.Restated || id == d.Self
+		if id == d.Self {
+			c.Stated = max(c.Stated+1, time.Now().UnixMilli())
+		}
 		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
 			c.Turns++
 		}

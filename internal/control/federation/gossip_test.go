@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/knownbug"
@@ -233,8 +234,34 @@ func TestAChangeAfterARecoveryOutranksThoseBeforeIt(t *testing.T) {
 		return nil
 	})
 	drained, _ := ledger.ReadDirectory(t.Context(), c.config.Ledger)
-	if err != nil || max(drained.Own().Version, drained.RecalledVersion) <= 7 || !drained.Restated {
+	if err != nil || max(drained.Own().Version, drained.RecalledVersion) <= 7 || drained.Own().Stated <= d.Own().Stated {
 		t.Errorf("the drain leaves %+v (%v)", drained, err)
+	}
+}
+
+// Cell B is drained after its backup, while C is away. It is restored, and meets C first.
+func TestARestoredCellOutrunsNoLaterDrain(t *testing.T) {
+	for writes := range 6 {
+		for _, order := range []string{"AB BA BC", "BA AB BC", "AC CB BA", "CA AB BC"} {
+			a, b, c := alone("A", "a", 1), alone("B", "b", 2), alone("C", "c", 3)
+			set(&b, "B", ledger.CellActive)
+			_, _, _ = meet(&b, &a), meet(&c, &a), meet(&b, &a)
+			backup, drained := b, b.Own()
+			drained.State, drained.Stated, drained.Version = ledger.CellDraining, 1, drained.Version+2
+			a, b = a.With(drained), ledger.Service("").Recall("B", backup)
+			_ = meet(&b, &c)
+			for range writes { // as for each edge that is added
+				set(&b, "B", ledger.CellActive)
+			}
+			_ = meet(&b, &c)
+			cells := map[byte]*ledger.Directory{'A': &a, 'B': &b, 'C': &c}
+			for pair := range strings.FieldsSeq(order + " AB BC") {
+				_ = meet(cells[pair[0]], cells[pair[1]])
+			}
+			if own := b.Own(); own.State != ledger.CellDraining || !reflect.DeepEqual(a.Cells, b.Cells) || !reflect.DeepEqual(c.Cells, b.Cells) {
+				t.Errorf("after %d writes and the meetings %s, the cells have\n%+v\n%+v\n%+v", writes, order, a.Cells, b.Cells, c.Cells)
+			}
+		}
 	}
 }
 
