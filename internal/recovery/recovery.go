@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -370,8 +371,13 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		next.Cell = refusing[0]
 	case (r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
 		next.Cell = current.Cell
-	case r.remains.HasRooms():
+	case r.remains.HasRooms() && !r.catalogIsLost(ctx):
 		return next, errHealthy
+	case r.remains.HasRooms():
+		if next.Cell = current.Cell; !r.force && !r.dryRun {
+			return next, errors.New("the ledger's catalog of recordings is on none of the cell's stores. Nothing was changed. " +
+				"If no disk that has it can be brought back, pass --force to rebuild it from the packs, which ends all rooms")
+		}
 	default:
 		// Disks of format 1 have no stamp, and adopt a ledger that knows nothing of their packs.
 		if shelves, err := newInventory(r.sources).shelves(ctx); len(shelves) == 0 {
@@ -391,6 +397,18 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	// A backup knows nothing of later recoveries, whose lineages other nodes and cells may have seen. The time sets this one above those.
 	next.Lineage = max(next.Lineage+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
+}
+
+// catalogIsLost reports whether each of the cell's stores says that it lacks the pack with the catalog's root.
+func (r *recovery) catalogIsLost(ctx context.Context) bool {
+	root := r.remains.Catalog.Root
+	if root == (feed.Ref{}) || r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestStamp().Stores) {
+		return false
+	}
+	return !slices.ContainsFunc(r.sources, func(s source) bool {
+		_, err := s.Tail(ctx, root.Pack, 1)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {

@@ -738,6 +738,33 @@ func TestARecoveryFromOneStoreOfTwoNeedsForce(t *testing.T) {
 	}
 }
 
+func TestACatalogThatIsOnNoStoreIsRebuiltByForce(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab.")
+	c.archive()
+	root := must(ledger.ReadCatalog(t.Context(), c.kv)).Root
+	run := func(force bool, absent ...string) error {
+		r := c.recovery()
+		r.force, r.absent = force, absent
+		return r.run(t.Context())
+	}
+	if c.lose(root.Pack, 1); !errors.Is(run(true), errHealthy) {
+		t.Fatal("a catalog that has one copy is taken for lost")
+	}
+	if c.lose(root.Pack, 1); !errors.Is(run(true, "one"), errHealthy) {
+		t.Fatal("a catalog that an absent store may have is taken for lost")
+	}
+	if err := run(false); err == nil || !strings.Contains(err.Error(), "--force") {
+		t.Fatalf("without force: %v", err)
+	}
+	if err := run(true); err != nil {
+		t.Fatal(err)
+	}
+	if got := c.feeds("red"); got != "red=ab" {
+		t.Errorf("recovered %s", got)
+	}
+}
+
 // A crampedStore has no space for one pack.
 type crampedStore struct {
 	source

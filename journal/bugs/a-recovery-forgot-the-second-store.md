@@ -10,6 +10,8 @@
 
 The new catalog was still on one disk, and a tester lost it with that. So a recovery from one store of several now needs `--force`. A stamp from before format 4 names no other, and then not even that helps, unless a restored ledger lists one.
 
+If a forced recovery's one disk was then lost, no recording was served, and `kiteline recover` had nothing to recover. With `--force` it now rebuilds a catalog that every store says it lacks.
+
 **Cost.** Availability: such a cell needs a second store, if only an empty one. If forced, it saves nothing until one is up. Format: that name and address, in a stamp.
 
-**Test.** `TestARecoveryFromOneStoreOfTwoListsBoth` and `TestARecoveryFromOneStoreOfTwoNeedsForce` in `internal/recovery`.
+**Test.** `TestARecoveryFromOneStoreOfTwoListsBoth`, `TestACatalogThatIsOnNoStoreIsRebuiltByForce` and `TestARecoveryFromOneStoreOfTwoNeedsForce` in `internal/recovery`.
