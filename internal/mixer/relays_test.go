@@ -288,6 +288,23 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 	})
 }
 
+// After a pause of the mixer the room counts its input as held, so no relay is asked for a replay from long ago, and none offers one.
+func TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff(t *testing.T) {
+	bug := knownbug.Expect(t, "A mixer that wakes can hold a feed for a relay that it does not need")
+	var waited time.Duration
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		taps.primary.relay.alive, taps.standby.relay.alive = true, true
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		wait()
+		taps.replaying = true
+		waited = wait()
+	})
+	if waited > longestCatchUp+time.Second {
+		bug.Errorf("it waited %v, until the cut was mended, although the primary had delivered", waited)
+	}
+}
+
 // waitForTheOnlyArchive returns for how long a feed waits for a primary that is silent for a minute. The standby is new, and has no archive.
 func waitForTheOnlyArchive(t *testing.T, controlHears bool) (waited time.Duration) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
