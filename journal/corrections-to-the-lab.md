@@ -356,7 +356,7 @@ A reader who wrote none of these held each changed test to its old form, and the
 
 | what changed | second reading |
 |---|---|
-| The edge's sweep of pauses ends at 2 s, not 2.2 s. | **Laxer, and the test was not wrong.** At 2.2 s it fails. The longer wait that passed it was to be deleted, so this is an [open defect](../docs/known-issues.md#a-pause-of-over-2-s-leaves-a-new-viewer-behind). |
+| The edge's sweep of pauses ends at 2 s, not 2.2 s. | **Laxer, and the test was not wrong.** At 2.2 s it fails. The longer wait that passed it was to be deleted, so this was a defect, [since mended](bugs/a-pause-leaves-new-viewers-behind.md). |
 | The tests of the dropped second, of the edge's waits and of a part's timings are gone. | **Stands.** Their mechanisms are gone. A new viewer's wait is bounded lower, at 900 ms, except beside a dead edge, where the sweep still bounds the first picture. |
 | The mixer's and the publisher's outage tests want nothing left out, up to 40 s. | **Stricter, but one case was lost.** The old sweep also had a takeover by another mixer. It is back, with all its lapses, and wants nothing left out. |
 | The aligner's rig has a deadline of 340 ms. Admission's floods. | **Stand.** That is the mixer's own deadline, and every bound is the old one or lower. |
