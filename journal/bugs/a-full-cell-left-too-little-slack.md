@@ -13,3 +13,5 @@ A host that slows by much more than a quarter [still sheds video](../../docs/kno
 **Cost.** Capacity: 11% fewer rooms where the relays are the limit, or 1% with stock clients.
 
 **Test.** `TestWhatLimitsAdmission` in `internal/control/admission`, and the scenario.
+
+**Afterwards.** `squeeze.yaml` passed on the seed that had failed. `stock.yaml` had fitted the old limit with almost nothing to spare, and failed because one of its 400 rooms was refused. [The runs](../runs/README.md#format-4).

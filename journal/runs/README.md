@@ -23,6 +23,14 @@ One run each at e533476, on 28 cores while builds ran on the other four, with th
 | crowd | passed, with no hold | 1,508 apart | 18% |
 | outage | passed | 20,649 apart, in its outage; 99.997% of the audio in the feed | |
 
+After the later fixes, three were run again with the same seeds, on all 32 cores.
+
+| scenario | verdict | figures | steal |
+|---|---|---|---|
+| squeeze | passed | 241 rooms; video p99 318 | 5% |
+| cold | passed | 2,835 apart, and a stall of 829; a speaker's longest gap 2,945 | 11% |
+| stock | **failed** `capacity` | One of its 400 rooms was refused, since [relays are booked less far](../bugs/a-full-cell-left-too-little-slack.md). All else held; p99 174 / 366. | 16% |
+
 ## Format 3
 
 One run each at 8766f89, on a quiet machine. `stock` had 32 cores, and the others ran two at a time on 16 each. The other large scenarios have not been run on this format.
