@@ -135,5 +135,6 @@ func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.
 
 	etcd.restartOn(own)
 	c.vouch(c.flags...)
+	awaitReady(c.ofRole(ledger.Store)...) // They rejoin only now, and until then an edge rightly answers 503.
 	s.audit("the restore was undone")
 }
