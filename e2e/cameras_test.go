@@ -222,15 +222,14 @@ func TestARealRoomLeavesAMixerThatIsShortOfCPU(t *testing.T) {
 
 	stop := watchPlaylist(c, r.ID)
 	time.Sleep(5 * time.Second)
-	if _, behind := stop(); behind > 2*time.Second {
-		t.Skipf("with no fault the feed is %v behind: this machine is too busy", behind)
-	}
+	_, behind := stop()
+	t.Logf("with no fault the feed is %v behind", behind)
 
 	hogCore(t, cores[3], 5)
 	time.Sleep(20 * time.Second) // Ample time for a move.
 	stop = watchPlaylist(c, r.ID)
 	time.Sleep(15 * time.Second)
-	_, behind := stop()
+	_, behind = stop()
 	if skipped := skippedTime(c, r.ID); behind > 4*time.Second || skipped > 0 {
 		states := map[string]any{}
 		for _, n := range must(c.operator.Nodes(t.Context())) {

@@ -289,9 +289,7 @@ func TestAGuestCannotFreezeTheFeedByMutingThemselves(t *testing.T) {
 	eventually(t, "the room's third segment", func() bool { _, ok := tryDownload(c.file(r.ID, "2.m4s")); return ok })
 	longestHold := watchForHolds(t, c.cell, r.ID)
 	time.Sleep(3 * time.Second)
-	if hold := longestHold(); hold > 1500*time.Millisecond {
-		t.Skipf("this machine is too busy: the feed holds for %v by itself", hold)
-	}
+	t.Logf("by itself the feed holds for %v", longestHold())
 
 	accepted := 0
 	for i, tick := 0, time.Tick(120*time.Millisecond); i < 31; i++ {
