@@ -211,7 +211,13 @@ func (r *Room) adrift(now clock.Time) bool {
 	behind := now.Sub(r.start(t.next))
 	held := t.next < t.redo || r.start(t.next) < r.heldTo && behind <= keptInput
 	held = held || r.Replaying() && r.replayedFrom.Sub(r.start(t.next)) < feed.SegmentDuration
-	return behind > longestFill && !held || -behind > longestFill
+	return behind > longestFill && !held || -behind > longestFill || r.postdated(now)
+}
+
+// postdated reports whether the next part was dated by a clock that was ahead, and has since been put right. To wait for
+// it would leave out what is said meanwhile. If the feed has had media from the future too, it is our clock that is behind.
+func (r *Room) postdated(now clock.Time) bool {
+	return r.start(r.turn.next).Sub(now) > feed.SegmentDuration && r.aligner.Mixed() < now
 }
 
 // Due returns the time up to which the relays should have delivered before the
@@ -259,6 +265,11 @@ func (r *Room) Cut(now clock.Time) Draft {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		return p
 	}
+	if !opens && r.postdated(now) { // Only a segment can jump, and the aligner would drop all that it holds as stale.
+		p.composition, p.Cursors, p.Position.Relayed = r.aligner.Blank(t.next, r.start(t.next)), r.aligner.Cursors(), r.reached
+		t.next++
+		return p
+	}
 	var skip time.Duration
 	if opens && r.adrift(now) {
 		skip = r.astray(now)
@@ -301,12 +312,16 @@ func (r *Room) Cut(now clock.Time) Draft {
 
 // astray returns how far the next segment must move to be in the present. That is whole
 // segments, so the room keeps its phase, and no more than it must for the first part to be due.
+// A postdated feed goes back further, to the media that has waited for it.
 func (r *Room) astray(now clock.Time) time.Duration {
 	if r.jumpTo.Sub(r.start(r.turn.next)) > longestFill/2 {
 		now = min(now, max(r.jumpTo, now.Add(-feed.MaxBacklog)))
 	}
+	untilDue := r.start(r.turn.next+1).Sub(r.start(r.turn.next)) + Deadline
 	if r.Replaying() && r.replayedFrom > r.start(r.turn.next) {
-		now = min(now, r.replayedFrom.Add(r.start(r.turn.next+1).Sub(r.start(r.turn.next))+Deadline))
+		now = min(now, r.replayedFrom.Add(untilDue))
+	} else if r.postdated(now) {
+		now = min(now, r.aligner.Earliest(max(r.aligner.Mixed(), now.Add(-feed.MaxBacklog))).Add(untilDue))
 	}
 	behind := now.Sub(r.start(r.turn.next + 1).Add(Deadline))
 	if behind < 0 {

@@ -414,7 +414,6 @@ func TestAMixerLivesThroughABackwardStepOfTheClockAfterAnExit(t *testing.T) {
 
 // The feed begins while the mixer's reading of the room clock is 10 s ahead, which is put right 5 s later.
 func TestAFeedThatBeginsOnAClockThatIsAheadLosesNothing(t *testing.T) {
-	bug := knownbug.Expect(t, "A mixer whose room clock was ahead leaves speech out")
 	s := newShow(t)
 	s.now = opening.Add(10 * time.Second)
 	s.takeOver()
@@ -425,7 +424,54 @@ func TestAFeedThatBeginsOnAClockThatIsAheadLosesNothing(t *testing.T) {
 	s.mixFor(15 * time.Second)
 	got := strings.Join(s.commit(), "\n")
 	if expectPictures(t, got, "[%d %[1]d]", 70, 90); !strings.Contains(got, "[35 35]") {
-		bug.Errorf("the feed lacks what was sent 2 s after the clock was put right")
+		t.Errorf("the feed lacks what was sent 2 s after the clock was put right")
+	}
+}
+
+// The relays' clocks are right, so nothing is cut for as long as the mixer's is ahead, or only one part that had to wait for none.
+func TestAFeedThatWasPostdatedGoesBackForWhatHasWaited(t *testing.T) {
+	for _, ahead := range []time.Duration{5 * time.Second, 10 * time.Second, time.Hour} {
+		for parts := range 3 {
+			for _, refused := range []bool{false, true} {
+				s := newShow(t)
+				s.now = opening.Add(ahead)
+				s.takeOver()
+				for range parts {
+					s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
+				}
+				s.commit()
+				s.now = opening
+				s.wait(2 * time.Second)
+				if s.cut(); refused && parts > 0 {
+					s.refuse()
+				}
+				s.mixFor(8 * time.Second)
+				expectPictures(t, strings.Join(s.commit(), "\n"), "[%d %[1]d]", 1, 40)
+			}
+		}
+	}
+}
+
+func TestAnUnmuteThatIsLearnedOnAClockThatIsAheadLosesNothing(t *testing.T) {
+	s := started(t)
+	s.change(room.Mute, 2)
+	s.mixFor(time.Second)
+	s.now = s.now.Add(3 * time.Second)
+	s.change(room.Unmute, 2)
+	s.now = s.now.Add(-3 * time.Second)
+	s.cameras[1].RequestKeyframe()
+	first := int(s.filmedTo.Sub(opening) / feed.Thin.FrameTime(1))
+	s.mixFor(6 * time.Second)
+	expectPictures(t, strings.Join(s.commit(), "\n"), "[%d %[1]d]", first+1, first+20)
+}
+
+func TestAMixerWhoseClockIsBehindDoesNotTakeTheFeedBack(t *testing.T) {
+	s := started(t)
+	s.now = s.now.Add(-5 * time.Second)
+	s.takeOver()
+	s.mixFor(10 * time.Second)
+	if s.commit(); len(s.head.Anchors) > 1 {
+		t.Errorf("the feed has jumped: %v", s.head.Anchors)
 	}
 }
 

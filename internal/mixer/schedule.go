@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -56,7 +57,7 @@ func (m *mixer) cutDue() {
 		if now >= p.bufferAt {
 			m.buffer(p)
 		}
-		if p.due > now.Add(2*longestFill) { // The room clock has stepped back.
+		if p.due > now.Add(feed.SegmentDuration) { // The room clock has stepped back.
 			m.change(p, func(clock.Time) {})
 		}
 		ready := cmp.Or(p.ready, now)

@@ -218,18 +218,42 @@ func (a *Aligner) speaker(id room.Speaker) *speaker {
 // decodable, for the part to go on seamlessly from the one before.
 func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoWindow(a.profile) }
 
+// Blank returns a part with nobody in it, and leaves the cursors where they are. The result is valid until the next part's.
+func (a *Aligner) Blank(part feed.Part, at clock.Time) *media.Composition {
+	c, frames := &a.composition, int(a.profile.FirstFrame(part+1)-a.profile.FirstFrame(part))
+	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
+	c.Frames = slices.Grow(c.Frames[:0], frames)[:frames]
+	for i := range c.Frames {
+		c.Frames[i] = c.Frames[i][:0]
+	}
+	return c
+}
+
+// Mixed returns the latest capture time that the feed has had of anyone who is still on air, or 0.
+func (a *Aligner) Mixed() (latest clock.Time) {
+	for i := range a.cursors {
+		latest = max(latest, a.cursors[i].video.Capture, a.cursors[i].audio.Capture)
+	}
+	return latest
+}
+
+// Earliest returns the first capture time after a given one among the media that is held, or else one far in the future.
+func (a *Aligner) Earliest(after clock.Time) clock.Time {
+	a.sortArena()
+	earliest := notDue
+	for _, s := range a.speakers {
+		earliest = min(earliest, s.earliest(after))
+	}
+	return earliest
+}
+
 // Compose lays out the part that starts at a time on the room clock, and moves
 // the cursors past it. The result is valid until the next call.
 func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.Composition {
 	a.sortArena()
 	defer a.rotateArena()
 	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
-	c := &a.composition
-	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
-	c.Frames = slices.Grow(c.Frames[:0], g.frames)[:g.frames]
-	for i := range c.Frames {
-		c.Frames[i] = c.Frames[i][:0]
-	}
+	c := a.Blank(part, at)
 	for seat := range a.spells {
 		cur := &a.cursors[seat]
 		spell, state := a.spellAt(seat, at.Add(g.length()))
@@ -239,8 +263,9 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		if spell.since == 0 {
 			continue
 		}
-		cur.from = min(cur.from, now.Add(entryMargin)) // a spell that begins later was timed by a clock that was wrong
 		s := a.speaker(spell.speaker)
+		// A spell that begins later than now, or than its own first packet, was timed by a clock that was wrong.
+		cur.from = min(cur.from, min(now, s.firstOf(spell.since)).Add(entryMargin))
 		if a.rewound {
 			// A relay's replay may not reach back to the last time that the speaker's clock was well known.
 			s.estimator.Observe(rtc.Video, cur.video.Stamp)

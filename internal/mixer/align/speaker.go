@@ -67,6 +67,8 @@ type audioFrame struct {
 
 func (p place) captured() clock.Time { return p.Capture }
 
+func (p packet) captured() clock.Time { return p.Capture }
+
 // insert keeps a list in the order of capture, and within its bound.
 func insert[T interface{ captured() clock.Time }](list []T, item T) []T {
 	if len(list) == maxDecoded {
@@ -131,6 +133,40 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 	}
 	s.streams = append(s.streams, newStream(id, engine))
 	return s.streams[len(s.streams)-1]
+}
+
+// firstOf returns the earliest capture time that has come of a spell, or one far in the future.
+// A relay opens a spell's stream with nothing from before it had learned of the spell.
+func (s *speaker) firstOf(since uint64) clock.Time {
+	first := notDue
+	for _, st := range s.streams {
+		if st.id.Within(since) {
+			first = min(first, st.first)
+		}
+	}
+	return first
+}
+
+// earliest returns the first capture time after a given one among all that is held, decoded or not.
+func (s *speaker) earliest(after clock.Time) clock.Time {
+	first := notDue
+	for _, st := range s.streams {
+		first = firstAfter(st.audio.packets, after, first)
+		for _, l := range st.layers {
+			first = firstAfter(l.packets, after, first)
+		}
+	}
+	return firstAfter(s.audio, after, firstAfter(s.frames, after, first))
+}
+
+// firstAfter returns the first capture time in a list that is after one time, unless another is earlier.
+func firstAfter[T interface{ captured() clock.Time }](list []T, after, first clock.Time) clock.Time {
+	for _, item := range list {
+		if t := item.captured(); t > after {
+			first = min(first, t)
+		}
+	}
+	return first
 }
 
 // decode brings video and audio up to the end of a part.

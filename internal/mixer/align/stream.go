@@ -100,6 +100,7 @@ func (in *inbox) due(by clock.Time) int {
 // A stream is what a speaker sends over one connection.
 type stream struct {
 	id     trunk.Stream
+	first  clock.Time // the earliest capture time that has come
 	latest clock.Time // the capture time of the last packet to come
 
 	audio  audioTrack
@@ -107,7 +108,7 @@ type stream struct {
 }
 
 func newStream(id trunk.Stream, engine media.Engine) *stream {
-	return &stream{id: id, audio: audioTrack{inbox: inbox{next: math.MinInt64}, decoder: engine.NewAudioDecoder()}}
+	return &stream{id: id, first: notDue, audio: audioTrack{inbox: inbox{next: math.MinInt64}, decoder: engine.NewAudioDecoder()}}
 }
 
 func (s *stream) layer(id trunk.Layer) *layer {
@@ -121,7 +122,7 @@ func (s *stream) layer(id trunk.Layer) *layer {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, composed clock.Time) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.latest = p.Capture
+		s.first, s.latest = min(s.first, p.Capture), p.Capture
 	}
 	if !p.Video {
 		from.estimator.Observe(rtc.Audio, p.Stamp)
