@@ -38,7 +38,7 @@ type Endpoint struct {
 	URL  string `json:"url"`  // for the public
 }
 
-// Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back.
+// Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back, and to join two records that a recovery has parted.
 type Cell struct {
 	// ID is the cell's [Identity.Cell], which tells apart two cells that were given one name.
 	ID    string    `json:"id"`
@@ -60,7 +60,7 @@ type Cell struct {
 	// Holds has the earlier registries of whose keys the cell has a full copy, and Namings those of the cells that it copied from.
 	Holds   []Registry `json:"holds,omitempty"`
 	Namings []Naming   `json:"namings,omitempty"`
-	// Turns counts the cell's recoveries, and the changes of its state that changed the registrars. IntactFrom is the era that its last recovery began.
+	// Turns rises with the cell's recoveries, and the changes of its state that change the registrars. IntactFrom is the first era of which no recovery has cost it keys.
 	Turns      uint64 `json:"turns,omitempty"`
 	IntactFrom uint64 `json:"intact_from,omitempty"`
 	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
@@ -170,6 +170,16 @@ func (d Directory) Members() []Cell {
 // Others returns the members but for the cell that holds this copy.
 func (d Directory) Others() []Cell {
 	return slices.DeleteFunc(d.Members(), func(c Cell) bool { return c.ID == d.Self })
+}
+
+// Era returns that of the current [Registry]. It counts all that could bring earlier registrars back.
+func (d Directory) Era() (era uint64) {
+	for _, c := range d.Cells {
+		if era += 2*c.Term + c.Turns; c.State == CellRemoved {
+			era++
+		}
+	}
+	return era
 }
 
 // Elsewhere returns the other cell that a room belongs to. It reports false if the room is this

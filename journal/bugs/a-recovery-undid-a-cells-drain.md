@@ -20,7 +20,4 @@ So a record says when its state was set. No cell takes a record with an earlier 
 
 **Test.** `TestARecoveryOnRestoredDisksKeepsAnUndrain` in `e2e`, `TestARecoveredCellEndsInItsLatestState`, `TestALoneCellIsRecoveredInItsLatestState`, `TestACellThatWasAwayUndoesNoDrainOfARecoveredOne`, `TestACellThatIsRestoredFromABackupTakesALaterDrain`, `TestARestoredCellOutrunsNoLaterDrain` and `TestAChangeAfterARecoveryOutranksThoseBeforeIt`.
 
-## What is left
-
-Records are ordered by their versions, and a recovered cell's start again from the best record that it has met. If a better one is in a cell that is away, enough writes outrun it, and that cell then drops it unseen, unless it has a later state.
-A fix needs an order in which a record does not replace one that its writer has never seen. We have not tried one.
+The same order by versions let a recovered cell [outrun what its record said of its keys](a-recovered-cell-outran-its-record.md).

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -267,8 +267,7 @@ func TestARestoredCellOutrunsNoLaterDrain(t *testing.T) {
 
 // Cells A and B lose their ledgers while C is away. The keys that only they had recorded are then known to the rooms' cells alone.
 func TestCellsThatAreRecoveredWhileAThirdIsAwayAreNotTakenForIntact(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovered cell can outrun its own record in a cell that is away")
-	for writes, report := range map[int]func(string, ...any){0: t.Errorf, 6: bug.Errorf} {
+	for writes, report := range map[int]func(string, ...any){0: t.Errorf, 6: t.Errorf} {
 		ids := []string{"A", "B", "C"}
 		c := ledger.Directory{Self: "C"}
 		for _, id := range ids {
@@ -292,6 +291,80 @@ func TestCellsThatAreRecoveredWhileAThirdIsAwayAreNotTakenForIntact(t *testing.T
 		gossip(&a, &b, &c)
 		if registrarsOf(c).quorum(func(id string) bool { return id != "A" }) {
 			report("after %d writes of B's record, B and C may call a key new whose room is in A", writes)
+		}
+	}
+}
+
+// Cells are drained, get new nodes and lose their ledgers, while any two may or may not meet. One keeps its ledger.
+func TestNoRecoveredCellCountsForKeysThatItHasLost(t *testing.T) {
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		type cell struct {
+			ledger.Directory
+			lineage uint64
+			// served has the registries that were current in its ledger, and lost those that were in its earlier ones.
+			served, lost []ledger.Registry
+		}
+		var cells []*cell
+		write := func(c *cell) {
+			if c.Directory = (&Federation{lineage: c.lineage}).withRegistrars(c.Directory); isShared(c.Directory) {
+				c.served = append(c.served, currentRegistry(c.Directory))
+			}
+		}
+		exchange := func(a, b *cell) {
+			for _, pair := range [][2]*cell{{b, a}, {a, b}} {
+				pair[0].Directory, _ = accept(pair[0].Directory, pair[1].Directory)
+				write(pair[0])
+			}
+		}
+		heal := func() {
+			for range 6 {
+				for _, a := range cells {
+					for _, b := range cells {
+						exchange(a, b)
+					}
+				}
+			}
+		}
+		for i := range 3 + int(seed%3) {
+			cells = append(cells, &cell{Directory: alone(fmt.Sprint(i), fmt.Sprint("c", i), int64(i)), lineage: 1})
+		}
+		heal()
+		keeper := cells[random.IntN(len(cells))]
+		var used []ledger.Registry // Two cells at least must agree on a registry that takes keys.
+		for step := range 60 {
+			c, other := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
+			switch own, dice := c.Own(), random.IntN(12); {
+			case dice == 0 && c != keeper:
+				c.Directory, c.lineage = ledger.Service("").Recall(c.Self, c.Directory), 1e9+uint64(1000*step+random.IntN(1000))
+				c.lost, c.served = append(c.lost, c.served...), nil
+			case dice < 3 && !c.Recalled:
+				own.State = []ledger.CellState{ledger.CellActive, ledger.CellDraining}[dice%2]
+				own.Stated, own.Turns, own.Version = int64(step+1), own.Turns+1, own.Version+1
+				c.Directory = c.With(own)
+				write(c)
+			case dice < 6 && !c.Recalled:
+				own.Version += 3
+				c.Directory = c.With(own)
+			case c != other:
+				if exchange(c, other); c == keeper || other == keeper {
+					used = append(used, currentRegistry(keeper.Directory))
+				}
+			}
+		}
+		heal()
+		for _, c := range cells {
+			if !reflect.DeepEqual(c.Cells, keeper.Cells) {
+				t.Fatalf("seed %d: cell %s has\n%+v\nand cell %s has\n%+v", seed, c.Self, c.Cells, keeper.Self, keeper.Cells)
+			}
+			for _, r := range used {
+				if slices.ContainsFunc(c.lost, r.Equal) && c.Own().IntactFrom <= r.Era {
+					t.Fatalf("seed %d: cell %s has lost the keys of %+v, and has the record %+v", seed, c.Self, r, c.Own())
+				}
+			}
+			if c.Own().IntactFrom > c.Era() {
+				t.Fatalf("seed %d: cell %s does not count in the current era, %d: %+v", seed, c.Self, c.Era(), c.Own())
+			}
 		}
 	}
 }

@@ -87,12 +87,7 @@ func currentRegistry(d ledger.Directory) (r ledger.Registry) {
 	for _, c := range members[:min(registrarCount, len(members))] {
 		r.Cells = append(r.Cells, c.ID)
 	}
-	// The era counts all that could bring earlier registrars back.
-	for _, c := range d.Cells {
-		if r.Era += 2*c.Term + c.Turns; c.State == ledger.CellRemoved {
-			r.Era++
-		}
-	}
+	r.Era = d.Era()
 	return r
 }
 
@@ -168,11 +163,12 @@ func (f *Federation) withRegistrars(d ledger.Directory) ledger.Directory {
 		return d
 	}
 	own := d.Own()
-	switch {
-	case len(own.Registrars) == 0:
-		own.Registrars = []ledger.Registry{loneRegistry(own)}
-	case own.Lineage != f.lineage: // It may have lost any key that it had.
-		own.Turns++
+	recovered := own.Lineage != f.lineage
+	if len(own.Registrars) == 0 { // It is new to the service, or the cells that it has met were recovered too.
+		own.Registrars, recovered = []ledger.Registry{loneRegistry(own)}, f.lineage > 1
+	}
+	if recovered { // It may have lost any key that it had. A lineage is a date, so no era of a record that it has not met is used again.
+		own.Turns = max(own.Turns+1, f.lineage)
 		own.IntactFrom, own.Holds = currentRegistry(d.With(own)).Era, nil
 	}
 	own.Registrars = append(slices.Clip(own.Registrars), currentRegistry(d.With(own)))
