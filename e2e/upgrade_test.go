@@ -68,6 +68,9 @@ func TestWhatFormat2StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 2) }
 //e2e:cores 2
 func TestWhatFormat3StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 3) }
 
+//e2e:cores 2
+func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
+
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered. If KITELINE_OLD names such a build, the archive is made anew.
 func upgradeFrom(t *testing.T, version int) {

@@ -56,11 +56,13 @@ import "fmt"
 //	   - the name of a folder's lock, in its stamp.
 //	   - in a store's stamp, the name and address of another.
 //	   - the route by which a store is asked for some of its shelves.
-const Version = 4
+//	5  What formats 2 to 4 stored is read as it is. New are:
+//	   - in the name of an idempotency key's mark, how many removals of cells its plan came after.
+const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes
 // refuse a newer one in any case, so all nodes stop to cross a format.
-const OldestPeer = 4
+const OldestPeer = 5
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {
