@@ -317,6 +317,37 @@ func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 	}
 }
 
+// All clocks are behind until the cell restarts, so that no node can tell their correction from two hours of downtime.
+//
+//e2e:cores 1
+func TestClocksThatArePutRightAtARestartShortenNoRetention(t *testing.T) {
+	const retention = 20 * time.Second
+	c := planOpenCell(t)
+	seams := filepath.Join(c.dir, "seams")
+	check(os.WriteFile(seams, []byte(`{"wall_skew_ms": -7200000}`), 0o600))
+	c.node("store-0").flags = []string{fmt.Sprint("--retention=", retention)}
+	for _, n := range c.nodes {
+		n.flags = append(n.flags, "--seams", seams)
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(1)
+	c.letRun(id, 2)
+	asked := time.Now()
+	c.end(id)
+	killNodes(c.nodes...)
+	check(os.Remove(seams))
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	gone := within(3*retention, func() bool {
+		status, _ := request(t, http.MethodGet, c.file(id, "0.m4s"), "", "")
+		return status == http.StatusNotFound
+	})
+	if age := time.Since(asked); !gone || age < retention {
+		t.Errorf("%v after the room's end, its recording is gone: %v", age, gone)
+	}
+}
+
 //e2e:cores 1
 func TestAStoreRestoresAShelfThatHasVanished(t *testing.T) {
 	c := startOpenManualCell(t)

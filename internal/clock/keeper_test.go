@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 // A cell is some keepers on a network with 10 ms each way, in virtual time.
@@ -151,22 +149,6 @@ func TestOneWallClockOfTwoDoesNotChangeTheLag(t *testing.T) {
 			}
 		})
 	}
-}
-
-// A mixer dates a room's end by its clock and the lag, and a store compares that date with its own clock.
-func TestARoomThatEndsUnderWrongWallClocksIsDatedRight(t *testing.T) {
-	bug := knownbug.Expect(t, "Wrong wall clocks misdate a room's end, and so its retention")
-	inCell(t, func(c *cell) {
-		mixer := c.boot("mixer", 0)
-		stop := c.run(c.boot("a", -time.Hour), c.boot("b", -time.Hour), c.boot("c", -time.Hour), mixer)
-		ended := mixer.Clock.Now().Add(mixer.Clock.Lag())
-		stop()
-		store := c.boot("store", 0)
-		c.run(c.boot("a", 0), c.boot("b", 0), c.boot("c", 0), c.boot("mixer", 0), store)
-		if age := store.Clock.Now().Sub(ended); age > time.Minute {
-			bug.Errorf("after a restart with the right time, a recording that has just ended is %v old", age)
-		}
-	})
 }
 
 func TestTheTimeOutlivesAllControlNodes(t *testing.T) {

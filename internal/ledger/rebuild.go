@@ -221,6 +221,7 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
 			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(standInsKey), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
 			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
+			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.
 		},
 		Else: []Op{Get(catalogKey)},
 	}

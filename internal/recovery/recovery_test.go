@@ -849,3 +849,14 @@ func TestARecoveryWithAStoreAwayUnlistsOneThatWasReplaced(t *testing.T) {
 		bug.Errorf("the ledger lists the retired store")
 	}
 }
+
+func TestARecoveryCountsTheRetentionAnew(t *testing.T) {
+	c := newCell(t)
+	c.publish("red", "ab")
+	check(ledger.WriteUptime(t.Context(), c.kv, 0, ledger.Uptime{Intervals: []ledger.Interval{{To: c.now.Add(time.Hour)}}}))
+	c.replaceLedger(c.backUp())
+	check(c.recovery().run(t.Context()))
+	if u, rev, _, err := ledger.ReadUptime(t.Context(), c.kv); err != nil || rev == 0 || u.Cutoff(time.Second) != 0 {
+		t.Errorf("the uptime is %v at revision %d (%v)", u, rev, err)
+	}
+}

@@ -28,12 +28,13 @@ type archivist struct {
 	kv      ledger.KV
 	bucket  bucket.Bucket
 	catalog *catalog.Catalog
+	time    *timekeeper
 	now     func() clock.Time
 	next    feed.PackID
 }
 
 func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archivist {
-	return &archivist{kv, b, c, now, feed.PackID{Writer: rand.Uint64()}}
+	return &archivist{kv, b, c, &timekeeper{kv: kv, now: now}, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
 // onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
@@ -52,7 +53,7 @@ func (c chore) onDuty(name string, cell *ledger.Mirror, period time.Duration) ch
 }
 
 func (a *archivist) archive(ctx context.Context) error {
-	ended, err := ledger.EndedFeeds(ctx, a.kv)
+	ended, err := a.time.advance(ctx)
 	if err != nil {
 		return err
 	}

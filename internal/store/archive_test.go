@@ -86,7 +86,7 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 		}
 	}
 
-	old, err := endedBefore(t.Context(), c.kv, a.catalog, 4*hour)
+	old, err := endedBefore(t.Context(), nil, a.catalog, current, 4*hour)
 	c.must(err)
 	for id, h := range kept {
 		if slices.Contains(old, id) != (h.End() < 4*hour) {

@@ -15,15 +15,14 @@ import (
 // retain deletes the recordings that have outlived the retention, until ctx ends.
 // It goes round seldom, and at the same moments on every store, so that the rooms
 // that share a pack mostly go together and it is rewritten once.
-func retain(ctx context.Context, n *node.Node, c *catalog.Catalog, deleter *catalog.Deleter, retention time.Duration) {
+func retain(ctx context.Context, n *node.Node, k *timekeeper, c *catalog.Catalog, deleter *catalog.Deleter, retention time.Duration) {
 	period := min(max(retention/10, time.Second), time.Hour)
 	for {
 		now := n.Clock.Now().UTC()
 		if !clock.Sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
 			return
 		}
-		// A deletion cannot be undone, so the cell's clock and this machine's must both say that it is time.
-		ids, err := endedBefore(ctx, n.Ledger, c, min(n.Clock.Now(), clock.At(n.Wall())).Add(-retention))
+		ids, err := expired(ctx, k, c, retention, clock.At(n.Wall()))
 		for batch := range slices.Chunk(ids, ledger.DeletionsPerTxn) {
 			deleted, failure := deleter.DeleteEnded(ctx, batch)
 			for _, id := range deleted {
@@ -57,12 +56,26 @@ func finishDeletions(kv ledger.KV, deleter *catalog.Deleter) chore {
 	}
 }
 
-// endedBefore returns the recordings that ended before t: all, or some and an error.
-func endedBefore(ctx context.Context, kv ledger.KV, c *catalog.Catalog, t clock.Time) ([]room.ID, error) {
-	ended, err := ledger.EndedFeeds(ctx, kv)
+// expired returns the recordings that have outlived the retention: all, or some and an error.
+// A deletion cannot be undone, so the cell's uptime and this machine's wall clock must both say that it is time.
+func expired(ctx context.Context, k *timekeeper, c *catalog.Catalog, retention time.Duration, wall clock.Time) ([]room.ID, error) {
+	ended, err := k.advance(ctx)
 	if err != nil {
 		return nil, err
 	}
+	current, err := ledger.ReadCatalog(ctx, k.kv)
+	if err != nil {
+		return nil, err
+	}
+	uptime, _, _, err := ledger.ReadUptime(ctx, k.kv) // It is read last, so it covers that catalog.
+	if err != nil {
+		return nil, err
+	}
+	return endedBefore(ctx, ended, c, current, min(uptime.Cutoff(retention), wall.Add(-retention)))
+}
+
+// endedBefore returns those of some feeds and of a catalog's recordings that ended before t.
+func endedBefore(ctx context.Context, ended []ledger.Feed, c *catalog.Catalog, current ledger.Catalog, t clock.Time) ([]room.ID, error) {
 	var recent, deleted []room.ID
 	for _, f := range ended {
 		if f.Deleted {
@@ -70,10 +83,6 @@ func endedBefore(ctx context.Context, kv ledger.KV, c *catalog.Catalog, t clock.
 		} else if f.RetainedFrom() < t {
 			recent = append(recent, f.Room)
 		}
-	}
-	current, err := ledger.ReadCatalog(ctx, kv)
-	if err != nil {
-		return recent, err
 	}
 	listed, err := c.EndedBefore(ctx, current.Root, t, deleted)
 	return append(recent, listed...), err

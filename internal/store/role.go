@@ -87,12 +87,13 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	working, stopChores := context.WithCancel(ctx)
 	defer stopChores()
 	deleter := catalog.NewDeleter(n.Ledger, d.bucket.Write)
-	archive := chore(newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now).archive).onDuty(n.Name, n.Mirror, archiveEvery)
-	for _, c := range append(d.chores, archive, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
+	archivist := newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now)
+	archive := chore(archivist.archive).onDuty(n.Name, n.Mirror, archiveEvery)
+	for _, c := range append(d.chores, archive, archivist.time.watch, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
 		chores.Go(func() { c.repeat(working, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(working, n, d.catalog, deleter, cfg.Retention) })
+		chores.Go(func() { retain(working, n, archivist.time, d.catalog, deleter, cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():

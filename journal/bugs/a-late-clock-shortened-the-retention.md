@@ -11,7 +11,7 @@ At first it added it to the time that control had written. The tester then ended
 
 With one control node down, the median was the later of two clocks, and one that was a year ahead kept a recording for a year. Now two that disagree leave the lag as it was.
 
-A room that ends while most wall clocks are still wrong is dated by them. Nothing can tell their correction from time that has passed with the cell down.
+A room that ends while most wall clocks are still wrong is dated by them. Nothing can tell their correction from time that has passed with the cell down, so the retention [counts neither](corrected-clocks-shortened-the-retention.md).
 
 **Cost.** Until such a cell restarts, its recordings are deleted later by that lag. A room that ends with no mixer is kept from when one is back. To judge the present by the wall clocks too would let [one wrong machine](one-wrong-clock-erased-recordings.md) delete early.
 
