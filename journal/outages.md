@@ -75,7 +75,7 @@ behind its place, which no failover causes. It was 2.9 to 3.1 s behind one secon
 
 ## A viewer who arrives in a pause
 
-**The rule.** If the feed is between 1.5 and 3.5 s behind the present, a new viewer's first playlist has an `EXT-X-START` that places them 3.4 s behind it, or one part before the end. Such a
+**The rule.** If the feed is between 1.5 and 4 s behind the present, a new viewer's first playlist has an `EXT-X-START` that places them 3.4 s behind it, or 0.3 s before the end. From 3.4 s on it [first waits](bugs/a-viewer-who-came-late-in-a-pause.md) for the feed to go on. Such a
 pause may stall nobody and have no excuse, but a player that starts its hold-back into it is over 4 s behind: 14 new viewers of 92 were, in a pause of 2 s. The playlist [once waited instead](bugs/a-pause-leaves-new-viewers-behind.md).
 
 All else that we built here served one gap in the old definitions. Only a viewer who was held for over 3 s could rejoin. One who arrived late in an outage of

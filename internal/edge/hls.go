@@ -173,6 +173,9 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	if firstSegment := feed.FirstPart(1) - 1; err == nil && v.Next <= firstSegment {
 		v, err = s.block(ctx, id, firstSegment)
 	}
+	if err == nil && file == liveName {
+		v, err = s.awaitResumption(ctx, id, v, asked)
+	}
 	switch {
 	case err != nil:
 		return answer{}, err
@@ -187,6 +190,22 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	}
 	err = s.stock(v, enough)
 	return playlist(withStart(v.live(), s.behind(v)), never), err
+}
+
+// awaitResumption is for a viewer who asked too late in a pause to start within 4 s of live. If the feed goes on before
+// it is stalledAt behind, they still can. The wait ends 0.6 s after they asked at the latest, before a player tries another edge.
+func (s *hls) awaitResumption(ctx context.Context, id room.ID, v *view, asked clock.Time) (*view, error) {
+	left := stalledAt - s.behind(v)
+	if v.Ended || left <= 0 || asked.Sub(v.End()) <= startDelay {
+		return v, nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, left)
+	defer cancel()
+	_, _ = s.block(waiting, id, v.Next) // The head is as good if it has not advanced.
+	if v = s.heads.known(id); v != nil {
+		return v, nil
+	}
+	return s.heads.fresh(ctx, id)
 }
 
 // initialization answers once the parts that a new viewer asks for next are in hand too. It would

@@ -16,10 +16,10 @@ const (
 	// feed of 1.6 s: itself, less one part.
 	holdBack = 2200 * time.Millisecond
 	// A player that starts its hold-back into a feed that is pausedAt behind the present plays nearly 4 s from live. So
-	// it is told to start startDelay behind the present, but no less than leastStart before the end, which is one part.
-	// Past stalledAt no start is within 4 s, and the player keeps its whole buffer.
-	pausedAt, stalledAt    = 1500 * time.Millisecond, 3500 * time.Millisecond
-	startDelay, leastStart = 3400 * time.Millisecond, feed.SegmentDuration / feed.PartsPerSegment
+	// it is told to start startDelay behind the present, but no less than leastStart before the end, which is what Chromium needs to begin.
+	// Past stalledAt every viewer is over 4 s behind, and the player keeps its whole buffer.
+	pausedAt, stalledAt    = 1500 * time.Millisecond, 4 * time.Second
+	startDelay, leastStart = 3400 * time.Millisecond, 300 * time.Millisecond
 	// window is how many segments the live playlist lists. A viewer may be 7 s
 	// behind after a failover, and must still find its place.
 	window = 12
@@ -57,7 +57,7 @@ func livePlaylist(h *feed.Head) []byte {
 
 // withStart returns a live playlist for a new viewer of a feed whose end is so far behind the present.
 func withStart(playlist []byte, behind time.Duration) []byte {
-	if behind <= pausedAt || behind > stalledAt {
+	if behind <= pausedAt || behind >= stalledAt {
 		return playlist
 	}
 	start := fmt.Appendf(nil, "#EXT-X-START:TIME-OFFSET=-%.1f,PRECISE=YES\n%s", max(leastStart, startDelay-behind).Seconds(), initTag)

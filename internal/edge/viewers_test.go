@@ -26,6 +26,14 @@ func (s socket) Write(b []byte) (int, error) {
 	return s.Conn.Write(b)
 }
 
+// A distant connection's requests take 50 ms to arrive.
+type distant struct{ net.Conn }
+
+func (d distant) Write(b []byte) (int, error) {
+	time.Sleep(50 * time.Millisecond)
+	return d.Conn.Write(b)
+}
+
 // onOneThread spares a test the race detector's own crash, which it met when many viewers' timers fired at once in virtual time.
 func onOneThread(t *testing.T) {
 	threads := runtime.GOMAXPROCS(1)
@@ -125,6 +133,31 @@ func TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind(t *testing.T) {
 	}
 }
 
+func TestAViewerWhoComesLateInAPauseIsNoFurtherBehindThanTheOthers(t *testing.T) {
+	onOneThread(t)
+	for pause := 2700 * time.Millisecond; pause <= 3200*time.Millisecond; pause += 100 * time.Millisecond {
+		withOrigin(t, func(o *origin) {
+			o.mix(8)
+			go func() {
+				o.mix(2)
+				time.Sleep(pause)
+				o.mix(12)
+			}()
+			a := o.audience(2, 0)
+			near := a.Dial
+			a.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				conn, err := near(ctx, network, addr)
+				return distant{conn}, err
+			}
+			for _, v := range o.watch(a, 30*time.Millisecond, 5*time.Second, 7*time.Second).Troubled {
+				if len(v.Excursions) > 0 {
+					t.Errorf("in a pause of %v, the viewer who came at %v was %v behind", pause, v.Stay.From, v.Excursions[0].Behind)
+				}
+			}
+		})
+	}
+}
+
 func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		get := o.edge()
@@ -132,7 +165,7 @@ func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
 		for _, tt := range []struct {
 			behind time.Duration
 			offset string
-		}{{1400, ""}, {1800, "-1.6"}, {2500, "-0.9"}, {3400, "-0.5"}, {3600, ""}} {
+		}{{1400, ""}, {1800, "-1.6"}, {2500, "-0.9"}, {3300, "-0.3"}, {3600, ""}} {
 			time.Sleep(time.Until(o.head.End().Add(tt.behind * time.Millisecond).UTC()))
 			_, rest, _ := strings.Cut(get("r/index.m3u8").Body.String(), "#EXT-X-START:TIME-OFFSET=")
 			if offset, _, _ := strings.Cut(rest, ","); offset != tt.offset {
