@@ -19,7 +19,7 @@ const refusalsPrefix = "refusals/"
 func refusalKey(id room.ID) string { return refusalsPrefix + string(id) }
 
 // A key under plansPrefix holds the cells that an opening asks, in order. It is forgotten like a refusal,
-// and leaves an empty head under the opening's name, which moves to the catalog as a deleted room's does.
+// and leaves an empty head under the name of its mark, which moves to the catalog as a deleted room's does.
 const plansPrefix = refusalsPrefix + "plans/"
 
 // A Plan lists the cells that every try of one opening asks, in order.
@@ -38,6 +38,37 @@ type storedPlan struct {
 }
 
 func (p storedPlan) at(now clock.Time) Plan { return Plan{p.Cells, now.Sub(p.At), p.Copied} }
+
+// Removals counts the times that a cell has been removed from the service.
+func (d Directory) Removals() (n uint64) {
+	for _, c := range d.Cells {
+		if n += c.Term; c.State == CellRemoved {
+			n++
+		}
+	}
+	return n
+}
+
+// MarkName returns the name of an opening's mark, which says that the service's first so many removals took no cell of its plan.
+func MarkName(opening room.ID, removals uint64) room.ID {
+	if removals == 0 {
+		return opening
+	}
+	return room.ID(fmt.Sprint(opening, "-", removals))
+}
+
+// Outlasted returns the removals that the mark of a plan counts. A cell that has left may know of some that its service does not.
+func (d Directory) Outlasted(plan []string) uint64 {
+	if d.LacksAny(plan) || !d.IsMember(d.Self) {
+		return 0
+	}
+	return d.Removals()
+}
+
+// LacksAny reports whether any of a plan's cells has left the service.
+func (d Directory) LacksAny(plan []string) bool {
+	return slices.ContainsFunc(plan, func(id string) bool { _, listed := d.ByID(id); return listed && !d.IsMember(id) })
+}
 
 // RecordPlan returns the plan of an opening, or zero. If there is none yet and the proposal
 // has cells, it records that. It may be called again after an error.
@@ -146,13 +177,17 @@ type Refusal struct {
 
 // ForgetRefusals forgets the openings whose refusal or plan is old.
 func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {
+	d, err := ReadDirectory(ctx, kv)
+	if err != nil {
+		return fmt.Errorf("forget old refusals: %w", err)
+	}
 	var old []Txn
-	err := scan(ctx, kv, refusalsPrefix, func(e Entry) error {
-		refusal, err := Decode[Refusal](e)
+	err = scan(ctx, kv, refusalsPrefix, func(e Entry) error {
+		refusal, err := Decode[storedPlan](e)
 		if err == nil && now.Sub(refusal.At) > room.AnswerLife {
 			t := Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{Delete(e.Key)}}
 			if opening, isPlan := strings.CutPrefix(e.Key, plansPrefix); isPlan {
-				t.Then = append(t.Then, Put(HeadKey(room.ID(opening)), nil))
+				t.Then = append(t.Then, Put(HeadKey(MarkName(room.ID(opening), d.Outlasted(refusal.Cells))), nil))
 			}
 			old = append(old, t)
 		}

@@ -21,6 +21,6 @@ To trust a mark whose key has a young plan would be wrong: every retry of an old
 
 ## What is left
 
-A plan that got no room still becomes a mark after a minute, and so does a rival in a handover. To tell those from a room in a removed cell, a mark would have to name its cells, at up to five entries of the catalog for each key. That was not tried.
+A plan that got no room still became a mark after a minute, and so did a rival in a handover. [Marks now tell those](a-key-with-no-room-was-called-reused.md) from a room in a removed cell.
 
 If no plan has a quorum, as when the first of two cells has lost its own, the key waits until the plans are forgotten. Replacing one sooner needs ballots, as in Paxos. That was not tried either.

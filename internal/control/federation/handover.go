@@ -34,6 +34,8 @@ type keysRequest struct {
 	// Lineage is that of the ledger whose keys the caller expects, or zero if any will do.
 	Lineage uint64      `json:"lineage"`
 	After   catalog.Key `json:"after"`
+	// Removals are those that the caller knows of. It would not look for a mark that counts more.
+	Removals uint64 `json:"removals,omitempty"`
 }
 
 type keysReply struct {
@@ -69,7 +71,12 @@ func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysRep
 			return out, err
 		}
 	}
-	out.Keys, out.Next, err = f.config.Marks.List(ctx, in.After)
+	if out.Keys, out.Next, err = f.config.Marks.List(ctx, in.After); err != nil {
+		return out, err
+	}
+	if d, err = ledger.ReadDirectory(ctx, f.config.Ledger); err == nil && d.Outlasted(nil) > in.Removals {
+		err = errMembership
+	}
 	return out, err
 }
 
@@ -138,7 +145,7 @@ func (f *Federation) copyKeys(ctx context.Context, v *view, r registry) (namings
 			if at == len(r.Covers)-1 && c.State == ledger.CellRemoved {
 				c.Lineage = 0 // It cannot tell of a recovery, but the last cover rests on the rooms, which outlast one.
 			}
-			theirs, err = f.copyFrom(ctx, c, addrs[c.ID], r.Registry)
+			theirs, err = f.copyFrom(ctx, v, c, addrs[c.ID], r.Registry)
 			namings = append(namings, theirs...)
 		}
 		if err == nil { // The claim to hold the keys would come back from other cells after a rollback, and the keys would not.
@@ -159,8 +166,8 @@ func (f *Federation) answering(ctx context.Context, v *view, id string) string {
 	return ""
 }
 
-func (f *Federation) copyFrom(ctx context.Context, c ledger.Cell, addr string, r ledger.Registry) ([]ledger.Naming, error) {
-	for in := (keysRequest{Registry: r, Lineage: c.Lineage}); ; {
+func (f *Federation) copyFrom(ctx context.Context, v *view, c ledger.Cell, addr string, r ledger.Registry) ([]ledger.Naming, error) {
+	for in := (keysRequest{Registry: r, Lineage: c.Lineage, Removals: v.Removals()}); ; {
 		var out keysReply
 		var rivals []room.ID
 		asked := f.config.Clock.Now()
@@ -169,7 +176,7 @@ func (f *Federation) copyFrom(ctx context.Context, c ledger.Cell, addr string, r
 			rivals, err = ledger.CopyPlans(ctx, f.config.Ledger, out.Plans, asked)
 		}
 		for _, opening := range rivals {
-			out.Keys = append(out.Keys, catalog.KeyOf(opening))
+			out.Keys = append(out.Keys, catalog.KeyOf(ledger.MarkName(opening, v.Outlasted(out.Plans[opening].Cells))))
 		}
 		if err == nil {
 			err = f.config.Marks.Copy(ctx, out.Keys, out.Namings...)

@@ -227,7 +227,7 @@ func TestACellThatIsRecoveredAfterItsRemovalHandsItsKeysOver(t *testing.T) {
 // interrupt leaves a key's plan at one registrar, as a try does that goes no further.
 func (s *testService) interrupt(at, key string, plan ...string) {
 	c := s.cells[at]
-	if _, err := c.find(s.t.Context(), c.record, []byte(key), ledger.Plan{Cells: append(plan, endOfPlan)}); err != nil {
+	if _, err := c.find(s.t.Context(), c.Directory(), []byte(key), ledger.Plan{Cells: append(plan, endOfPlan)}); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -332,12 +332,38 @@ func TestThePlanOfTwoRegistrarsOutranksThatOfARecoveredThird(t *testing.T) {
 }
 
 func TestAKeyThatGotNoRoomForAMinuteIsNotReused(t *testing.T) {
-	bug := knownbug.Expect(t, "After a cell's removal, a key that gets no room within a minute is called reused")
 	s := withoutThird(t)
 	s.interrupt("c0", "new", "c1", "c0")
 	s.forgetPlans()
 	if _, err := s.try(0, "new", ""); err != nil {
-		bug.Errorf("it gets: %v", err)
+		t.Errorf("it gets: %v", err)
+	}
+}
+
+func TestAMarkThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.T) {
+	s := withoutThird(t)
+	s.interrupt("c0", "new", "c1", "c0")
+	s.open(0, "later", "c0")
+	s.forgetPlans()
+	s.cells["c0"].record.State, s.cells["c0"].record.Turns = ledger.CellDraining, 1
+	s.connect()
+	s.expect("c1", "new", "")
+	s.cells["c0"].lose()
+	s.connect()
+	for range 2 {
+		s.expect("c1", "old", api.KeyReused)
+		s.expect("c1", "later", api.KeyReused)
+		s.forgetPlans()
+	}
+}
+
+func TestNoCellCopiesMarksThatItWouldNotLookFor(t *testing.T) {
+	s := withoutThird(t)
+	for removals, hands := range []bool{false, true} {
+		in := keysRequest{Registry: ledger.Registry{Cells: []string{"c0", "c1", "c2"}}, Removals: uint64(removals)}
+		if _, err := s.cells["c0"].serveKeys(t.Context(), in); (err == nil) != hands {
+			t.Errorf("a cell that knows of %d removals gets %v", removals, err)
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 //
 // Refusals are forgotten after a minute, and so is a plan, which leaves a mark for good. A key with a mark
 // is looked for in every cell, and opens a room only if all say that it has none. So is one whose plan was handed over,
-// since a cell may have lost its refusals meanwhile.
+// since a cell may have lost its refusals meanwhile. A removed cell cannot be asked, so a mark's name tells whether its plan may have had one.
 
 const (
 	// maxPlan is how many cells are asked for one room before it is refused.
@@ -53,6 +53,8 @@ type finding struct {
 	Plan            ledger.Plan `json:"plan"`
 	// Marked says that the key has had an earlier plan, or was handed over by another cell.
 	Marked bool `json:"marked,omitempty"`
+	// Orphaned says that such a mark may stand for a room in a cell that has left the service.
+	Orphaned bool `json:"orphaned,omitempty"`
 
 	peer *peer
 	err  error
@@ -67,7 +69,7 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (finding, error
 		return finding{OtherMembership: true}, nil
 	}
 	for { // A change of the ledger's leader fails what is under way.
-		found, err := f.find(ctx, v.Own(), in.Key, in.Proposal)
+		found, err := f.find(ctx, v.Directory, in.Key, in.Proposal)
 		if err == nil && !found.Opened { // The view may be behind, and a plan that comes after a handover of the keys must not count.
 			var now uint64
 			now, err = f.readMembership(ctx)
@@ -107,7 +109,7 @@ func (f *Federation) readMembership(ctx context.Context) (uint64, error) {
 }
 
 // find looks a key up in this cell. The plan is read before the mark that it turns into.
-func (f *Federation) find(ctx context.Context, own ledger.Cell, key []byte, proposal ledger.Plan) (found finding, err error) {
+func (f *Federation) find(ctx context.Context, d ledger.Directory, key []byte, proposal ledger.Plan) (found finding, err error) {
 	hash := sha256.Sum256(key)
 	name := "key-" + room.IDFrom(hash[:])
 	if found.Plan, err = ledger.RecordPlan(ctx, f.config.Ledger, name, proposal, f.config.Clock.Now()); err != nil {
@@ -116,18 +118,38 @@ func (f *Federation) find(ctx context.Context, own ledger.Cell, key []byte, prop
 	if found.Opened, err = f.config.Opened(ctx, string(key)); err != nil || found.Opened {
 		return found, err
 	}
+	outlasted, err := f.marksOf(ctx, d, string(key), name)
 	if found.Plan.Age > room.AnswerLife {
-		return finding{Marked: true}, nil
+		outlasted, found.Plan = append(outlasted, d.Outlasted(found.Plan.Cells)), ledger.Plan{}
 	}
-	if found.Marked, err = f.config.Known(ctx, name); err != nil || found.Marked {
-		return found, err
-	}
-	ids := []room.ID{name}
-	for _, naming := range own.Namings {
-		ids = append(ids, naming.RoomIDs(string(key))...)
-	}
-	found.Marked, err = f.config.Marks.Copied(ctx, ids)
+	found.Marked = len(outlasted) > 0
+	found.Orphaned = found.Marked && slices.ContainsFunc(d.Cells, func(c ledger.Cell) bool {
+		// A cell that has lost its name leaves with no removal.
+		return !d.IsMember(c.ID) && (slices.Min(outlasted) < d.Removals() || c.State != ledger.CellRemoved)
+	})
 	return found, err
+}
+
+// marksOf returns the removals that each of a key's marks counts, be it this cell's or a copy. The copied id of its room counts none.
+func (f *Federation) marksOf(ctx context.Context, d ledger.Directory, key string, name room.ID) (outlasted []uint64, _ error) {
+	var rooms []room.ID
+	for _, naming := range d.Own().Namings {
+		rooms = append(rooms, naming.RoomIDs(key)...)
+	}
+	for removals := range d.Removals() + 1 {
+		mark := ledger.MarkName(name, removals)
+		has, err := f.config.Known(ctx, mark)
+		if err == nil && !has {
+			has, err = f.config.Marks.Copied(ctx, append(rooms, mark))
+		}
+		if err != nil {
+			return nil, err
+		}
+		if rooms = nil; has {
+			outlasted = append(outlasted, removals)
+		}
+	}
+	return outlasted, nil
 }
 
 var errRemoved error = api.Refusal(api.KeyReused, "that idempotency key was used before, and may have opened a room in a cell that has been removed; use a new one")
@@ -142,10 +164,10 @@ func (f *Federation) CheckAlone(ctx context.Context, key string) error {
 	case len(d.Others()) > 0 || !d.IsMember(d.Self):
 		return errMembership
 	}
-	switch found, err := f.find(ctx, d.Own(), []byte(key), ledger.Plan{}); {
+	switch found, err := f.find(ctx, d, []byte(key), ledger.Plan{}); {
 	case err != nil || found.Opened:
 		return err
-	case found.Marked || found.Plan.Cells != nil:
+	case found.Orphaned || d.LacksAny(found.Plan.Cells):
 		return errRemoved
 	}
 	return newView(d).checkAbsent(d.Own().Name)
@@ -252,6 +274,7 @@ func (f *Federation) agree(ctx context.Context, o Opening, patient bool) ([]stri
 	}
 	plan := v.agreed(findings)
 	marked := slices.ContainsFunc(findings, func(found finding) bool { return found.Marked })
+	orphaned := slices.ContainsFunc(findings, func(found finding) bool { return found.Orphaned })
 	ending := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Age > planLife })
 	copied := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Copied })
 	opened := func(found finding) bool { return found.Opened }
@@ -273,7 +296,7 @@ func (f *Federation) agree(ctx context.Context, o Opening, patient bool) ([]stri
 	if i := slices.IndexFunc(findings, func(found finding) bool { return found.err != nil }); i >= 0 {
 		return nil, f.inDoubt(o, findings[i].peer, findings[i].err)
 	}
-	if marked && len(v.Cells) > len(v.peers) || slices.ContainsFunc(findings, v.plansRemoved) {
+	if orphaned || slices.ContainsFunc(findings, func(found finding) bool { return v.LacksAny(found.Plan.Cells) }) {
 		return nil, errRemoved
 	}
 	instead, _ := v.ByID(proposal.Cells[0])
@@ -290,11 +313,6 @@ func (f *Federation) agree(ctx context.Context, o Opening, patient bool) ([]stri
 		return nil, api.Refusal(api.Unavailable, "earlier tries of that idempotency key may be under way; ask again with the same key")
 	}
 	return plan, nil
-}
-
-// plansRemoved reports whether a finding's plan has a cell that has left the service.
-func (v *view) plansRemoved(found finding) bool {
-	return slices.ContainsFunc(found.Plan.Cells, func(id string) bool { _, listed := v.ByID(id); return listed && v.peer(id) == nil })
 }
 
 // register offers a plan to the registrars, unless too few can be reached, and returns their findings.
