@@ -57,8 +57,9 @@ import "fmt"
 //	   - in a store's stamp, the name and address of another.
 //	   - the route by which a store is asked for some of its shelves.
 //	5  What formats 2 to 4 stored is read as it is. New are:
-//	   - in the name of an idempotency key's mark, how many removals of cells its plan came after.
 //	   - the ledger's record of the time that the stores have seen pass.
+//	   - in the name of an idempotency key's mark, how many removals of cells its plan has outlasted, and those that a cell knows of, in a handover.
+//	   - the lineage in a forwarded opening, and whether a registrar's plan is older than its directory.
 const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

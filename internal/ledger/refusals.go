@@ -29,6 +29,8 @@ type Plan struct {
 	Age time.Duration `json:"age,omitempty"`
 	// Copied says that another cell has handed the plan over to this one.
 	Copied bool `json:"copied,omitempty"`
+	// Rev is that of the plan's key in the ledger that it was read from.
+	Rev int64 `json:"-"`
 }
 
 type storedPlan struct {
@@ -37,7 +39,9 @@ type storedPlan struct {
 	Copied bool       `json:"copied,omitempty"`
 }
 
-func (p storedPlan) at(now clock.Time) Plan { return Plan{p.Cells, now.Sub(p.At), p.Copied} }
+func (p storedPlan) at(now clock.Time, rev int64) Plan {
+	return Plan{p.Cells, now.Sub(p.At), p.Copied, rev}
+}
 
 // Removals counts the times that a cell has been removed from the service.
 func (d Directory) Removals() (n uint64) {
@@ -82,11 +86,12 @@ func RecordPlan(ctx context.Context, kv KV, opening room.ID, proposal Plan, now 
 	if err != nil {
 		return Plan{}, fmt.Errorf("record the plan of an opening: %w", err)
 	}
-	p, err := Decode[storedPlan](res.Ops[len(res.Ops)-1].Entry())
+	e := res.Ops[len(res.Ops)-1].Entry()
+	p, err := Decode[storedPlan](e)
 	if p.Cells == nil {
 		return Plan{}, err
 	}
-	return p.at(now), err
+	return p.at(now, e.Rev), err
 }
 
 // HasPlans reports whether the ledger holds the plan of any opening.
@@ -108,7 +113,7 @@ func EarlierPlans(ctx context.Context, kv KV, now func() clock.Time) (map[room.I
 	err = scan(ctx, kv, plansPrefix, func(e Entry) error {
 		p, err := Decode[storedPlan](e)
 		if e.Rev < directory.Rev || p.Copied { // A copy may have rewritten an earlier plan.
-			plans[room.ID(strings.TrimPrefix(e.Key, plansPrefix))] = p.at(now())
+			plans[room.ID(strings.TrimPrefix(e.Key, plansPrefix))] = p.at(now(), e.Rev)
 		}
 		return err
 	})

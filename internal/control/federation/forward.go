@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -22,6 +23,8 @@ const (
 	probePath    = "/probe"
 	// cellHeader has the ID of the cell that a request is for, or that a response is from.
 	cellHeader = "Kiteline-Cell-Id"
+	// lineageHeader has the lineage of the ledger whose answers an opening relies on.
+	lineageHeader = "Kiteline-Lineage"
 )
 
 // Handler serves [Prefix] on the mesh. The requests that other nodes forward go to the cell's API.
@@ -38,6 +41,10 @@ func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 		w.Header().Set(cellHeader, self)
 		if to := r.Header.Get(cellHeader); to != "" && to != self {
 			w.WriteHeader(http.StatusMisdirectedRequest)
+			return
+		}
+		if lineage := r.Header.Get(lineageHeader); lineage != "" && lineage != fmt.Sprint(f.lineage) {
+			respond(w, nil, api.Refusal(api.Unavailable, "cell %s has just been recovered; ask again with the same key", f.Name()))
 			return
 		}
 		mux.ServeHTTP(w, r)

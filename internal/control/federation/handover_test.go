@@ -390,3 +390,27 @@ func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T)
 		bug.Errorf("the key has rooms in c1 and c0")
 	}
 }
+
+// The first cell of the plan has refused the key, and is recovered. At first nobody knows of that, and then no registrar has copied the plans yet.
+func TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover(t *testing.T) {
+	for _, first := range []string{"c0", "c3"} {
+		s := newTestService(t, 5)
+		s.cells[first].lineage = 1
+		s.connect()
+		for _, registrar := range []string{"c0", "c1", "c2"} {
+			s.interrupt(registrar, "key", first, "c4")
+		}
+		if err := s.cells["c4"].open(t.Context(), "key"); err != nil {
+			t.Fatal(err)
+		}
+		s.recoverLedger(s.cells[first])
+		install(t, s.cells[first], ledger.Service("").Recall(first, s.cells[first].Directory()))
+		if cell, err := s.try(1, "key", ""); cell != "c4" && api.CodeOf(err) != api.Unavailable {
+			t.Errorf("before the news of %s, the key gets %q (%v)", first, cell, err)
+		}
+		s.gossip()
+		if cell := s.open(1, "key", ""); cell != "c4" {
+			t.Errorf("after the recovery of %s, the key has rooms in c4 and %s", first, cell)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,8 +26,11 @@ import (
 // the first registrar that answers is the arbiter, and the others are offered what it holds.
 //
 // Refusals are forgotten after a minute, and so is a plan, which leaves a mark for good. A key with a mark
-// is looked for in every cell, and opens a room only if all say that it has none. So is one whose plan was handed over,
-// since a cell may have lost its refusals meanwhile. A removed cell cannot be asked, so a mark's name tells whether its plan may have had one.
+// is looked for in every cell, and opens a room only if all say that it has none. A removed cell cannot be asked,
+// so a mark's name tells whether its plan may have had one.
+//
+// A recovery loses a cell's refusals too. So that cell takes no try that was agreed without news of it, and a key whose plan
+// is older than that news, or was handed over, is also looked for in every cell.
 
 const (
 	// maxPlan is how many cells are asked for one room before it is refused.
@@ -55,6 +59,8 @@ type finding struct {
 	Marked bool `json:"marked,omitempty"`
 	// Orphaned says that such a mark may stand for a room in a cell that has left the service.
 	Orphaned bool `json:"orphaned,omitempty"`
+	// Earlier says that the plan was recorded before the directory's last change.
+	Earlier bool `json:"earlier,omitempty"`
 
 	peer *peer
 	err  error
@@ -71,9 +77,10 @@ func (f *Federation) serveLookup(ctx context.Context, in lookup) (finding, error
 	for { // A change of the ledger's leader fails what is under way.
 		found, err := f.find(ctx, v.Directory, in.Key, in.Proposal)
 		if err == nil && !found.Opened { // The view may be behind, and a plan that comes after a handover of the keys must not count.
-			var now uint64
+			var now reading
 			now, err = f.readMembership(ctx)
-			found.OtherMembership = err == nil && now != in.Membership
+			found.OtherMembership = err == nil && now.membership != in.Membership
+			found.Earlier = found.Plan.Cells != nil && found.Plan.Rev < now.rev
 		}
 		if err == nil && found.Plan.Cells != nil && !found.Opened && !found.OtherMembership { // The room may be in another cell.
 			err = f.config.AwaitWitnesses(ctx)
@@ -91,21 +98,21 @@ type reading struct {
 }
 
 // readMembership returns the ledger's membership, and decodes the directory only if it has changed.
-func (f *Federation) readMembership(ctx context.Context) (uint64, error) {
+func (f *Federation) readMembership(ctx context.Context) (reading, error) {
 	e, err := ledger.ReadDirectoryEntry(ctx, f.config.Ledger)
 	if last := f.lastReading.Load(); err == nil && last != nil && last.rev == e.Rev {
-		return last.membership, nil
+		return *last, nil
 	}
 	var d ledger.Directory
 	if err == nil {
 		d, err = ledger.Decode[ledger.Directory](e)
 	}
 	if err != nil {
-		return 0, err
+		return reading{}, err
 	}
 	now := &reading{e.Rev, registrarsOf(d).digest()}
 	f.lastReading.Store(now)
-	return now.membership, nil
+	return *now, nil
 }
 
 // find looks a key up in this cell. The plan is read before the mark that it turns into.
@@ -187,23 +194,25 @@ var errMembership = errors.New("the directory of cells is changing")
 // Open opens the room of an idempotency key, or finds it.
 func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, error) {
 	if o.Key == "" { // No other try can exist, so there is nothing to agree on or to find again.
-		return f.follow(ctx, o, f.propose(o.Ask))
+		return f.follow(ctx, o, f.propose(o.Ask), ledger.Directory{})
 	}
 	patience, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
+	before := f.Directory()
 	plan, err := f.agree(ctx, o, true)
 	for patient := true; patient && errors.Is(err, errMembership); {
 		patient = clock.Sleep(patience, pollInterval/10)
+		before = f.Directory()
 		plan, err = f.agree(ctx, o, patient)
 	}
 	if err != nil {
 		return api.CreatedRoom{}, err
 	}
-	return f.follow(ctx, o, plan)
+	return f.follow(ctx, o, plan, before)
 }
 
-// follow asks the cells of a plan in turn, until one has space.
-func (f *Federation) follow(ctx context.Context, o Opening, plan []string) (api.CreatedRoom, error) {
+// follow asks the cells of a plan in turn, until one has space. Each must still have the ledger that it had before the plan was agreed.
+func (f *Federation) follow(ctx context.Context, o Opening, plan []string, before ledger.Directory) (api.CreatedRoom, error) {
 	var full error
 	for _, id := range plan {
 		v := f.view.Load()
@@ -215,7 +224,12 @@ func (f *Federation) follow(ctx context.Context, o Opening, plan []string) (api.
 		case p == nil:
 			return api.CreatedRoom{}, errMembership
 		default:
-			created, err := Ask[api.CreatedRoom](ctx, f, p.Cell, o.Request)
+			request := o.Request
+			if c, _ := before.ByID(id); c.Lineage != 0 {
+				request.Header = request.Header.Clone()
+				request.Header.Set(lineageHeader, fmt.Sprint(c.Lineage))
+			}
+			created, err := Ask[api.CreatedRoom](ctx, f, p.Cell, request)
 			if api.CodeOf(err) == api.Unavailable && !p.takesRooms() {
 				err = f.inDoubt(o, p, err)
 			}
@@ -276,10 +290,10 @@ func (f *Federation) agree(ctx context.Context, o Opening, patient bool) ([]stri
 	marked := slices.ContainsFunc(findings, func(found finding) bool { return found.Marked })
 	orphaned := slices.ContainsFunc(findings, func(found finding) bool { return found.Orphaned })
 	ending := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Age > planLife })
-	copied := slices.ContainsFunc(findings, func(found finding) bool { return found.Plan.Copied })
+	earlier := slices.ContainsFunc(findings, func(found finding) bool { return found.Earlier || found.Plan.Copied })
 	opened := func(found finding) bool { return found.Opened }
 	if !slices.ContainsFunc(findings, opened) {
-		if plan != nil && !marked && !ending && !copied {
+		if plan != nil && !marked && !ending && !earlier {
 			return plan, nil
 		}
 		asked := len(findings)
