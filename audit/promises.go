@@ -101,6 +101,14 @@ var promises = []promise{
 	{"A mixer's fault costs the recording nothing", "recorded", ""},
 	{"A late copy of a request changes nothing", "one_answer@*sleeper told@*sleeper linearizable@*sleeper", "copies that outlast the room"},
 	{"What was said under a mute stays unheard", "unforwarded", "slow links"},
+	{"Nothing waits for what can be recomputed", "returns@chaos* returns@rounds closed@chaos*", "the loss of most folders while the cell is down; a relay that never returns"},
+	{"A change is in force when it is acknowledged", "", "all of it; P22 allows 1 s"},
+	{"A later client takes the seat over", "sessions", "clients that name themselves"},
+	{"Streams end with their tokens, which are renewed", "", "all of it"}, // P90
+	{"Odd bodies are refused", "", "all of it"},
+	{"A bucket that lost packs is noticed", "", "all of it"},
+	{"A removed cell hands over its keys and events", "", "all of it"},
+	{"A recovery tells the webhook", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {
