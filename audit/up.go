@@ -56,13 +56,18 @@ func (c *cell) adopt(n *node, pid int) {
 	n.process, n.exited = process, exited
 	n.doomed.Store(false)
 	go func() {
-		for stat := ""; process.Signal(syscall.Signal(0)) == nil && !strings.Contains(stat, ") Z "); time.Sleep(20 * time.Millisecond) {
-			content, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/stat"))
-			stat = string(content)
+		for process.Signal(syscall.Signal(0)) == nil && !defunct(pid) {
+			time.Sleep(20 * time.Millisecond)
 		}
 		c.expect("runs", n.doomed.Load(), "%s has exited by itself", n.name)
 		close(exited)
 	}()
+}
+
+// defunct reports whether a process only waits to be reaped. Its first thread is a zombie sooner, while the others still hold its locks.
+func defunct(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status"))
+	return strings.Contains(string(status), "\nState:\tZ") && strings.Contains(string(status), "\nThreads:\t1\n")
 }
 
 func (c *cell) awaitRestart(n *node) error {
