@@ -147,6 +147,24 @@ func TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap(t *testing.T) 
 	c.expectWhole(id)
 }
 
+// The speakers cannot reach the primary, and nothing fails over.
+//
+//e2e:cores 2
+func TestAStandbyInUseThatIsCutOffFromTheMixerAndThePrimaryLeavesNoGap(t *testing.T) {
+	c, id, mixer := showOnRelays(t, 2, 1)
+	c.letRun(id, 2)
+	r := must(c.operator.Room(t.Context(), id))
+	primary, standby := c.node(r.Relay), c.node(r.Standby)
+	shell(t, "nft add table ip media; nft add chain ip media out '{ type filter hook output priority 0; }'; nft add rule ip media out udp sport %d drop", primary.port)
+	c.letRun(id, 3)
+	c.cutTCP(primary, standby)
+	c.cutTCP(mixer, standby)
+	time.Sleep(6 * time.Second)
+	shell(t, "nft delete table ip cut")
+	c.awaitProgress(id, 8)
+	c.expectWhole(id)
+}
+
 // Control takes both for dead, and the mixer still hears them.
 //
 //e2e:cores 2

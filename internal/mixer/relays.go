@@ -86,6 +86,7 @@ type tap struct {
 	resumes clock.Time  // see trunk.Subscription.Resumes
 	asked   time.Time   // when it was subscribed
 	used    atomic.Bool // a speaker has sent through it
+	rewound bool        // it was subscribed with the feed far behind, so its relay says where the replay goes on
 	led     bool        // its relay is the primary, or has been
 }
 
@@ -131,6 +132,8 @@ type taps struct {
 	progress  progress
 	replaying bool // the room catches up by a replay from long ago, or is so far behind that it may
 	ended     bool // the room has, and its feed not yet
+	// absent says that someone who is on air has sent nothing for the part that is due, and so may be at a standby that we do not hear.
+	absent bool
 	// unannounced says that the ledger is out of reach. No viewer would then get held pictures, and the relays keep the speech.
 	unannounced bool
 	// stranded is for how long that has been so while no relay was heard either.
@@ -239,7 +242,7 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	if tp.sub != nil {
 		tp.sub.Close()
 	}
-	tp.scope, tp.since, tp.resumes, tp.asked = scope, since, 0, time.Now()
+	tp.scope, tp.since, tp.resumes, tp.asked, tp.rewound = scope, since, 0, time.Now(), t.replaying
 	tp.sub = tp.relay.trunk.Mix(t.room, t.epoch, scope, since, t.wants, func(run trunk.Run) {
 		tp.relay.busy.Store(true)
 		if !run.Spare {
@@ -264,18 +267,25 @@ func (t *taps) rewind(since clock.Time) {
 // reroute has each relay cover for the other while that is needed. A change of
 // scope costs a replay, so none is made for a relay that no speaker uses.
 func (t *taps) reroute(now, since clock.Time) {
+	// The primary may not have heard that its standby is dead or dismissed, and none is dismissed after an end.
+	standbyGone := t.standby == nil || t.standby.relay.silent() && !t.standby.relay.awaited()
+	if tp := t.primary; standbyGone && tp != nil && tp.scope == trunk.Everything && t.waited > 0 && !tp.sub.Queued() && now.Sub(tp.sub.UpTo()) > longestWait {
+		t.subscribe(tp, trunk.Local, since)
+	}
 	if t.primary == nil || t.standby == nil {
 		return
 	}
 	for _, pair := range [...][2]*tap{{t.primary, t.standby}, {t.standby, t.primary}} {
 		tp, other := pair[0], pair[1]
-		matters := other == t.primary || other.used.Load() || other.relay.quiet > failoverTime
+		matters := other == t.primary || !standbyGone && (other.used.Load() || t.absent || other.relay.quiet > failoverTime)
 		switch {
-		case !matters || tp.relay.silent():
-		case tp.scope == trunk.Local && other.relay.silent():
+		case tp.relay.silent():
+		case matters && tp.scope == trunk.Local && other.relay.silent():
 			t.subscribe(tp, trunk.Everything, since)
 		case tp.scope == trunk.Everything && !other.relay.silent() && (other.sub.UpTo() > now.Add(-silence) || other.leads(tp)):
 			t.subscribe(tp, trunk.Local, since)
+		case t.replaying && !tp.rewound && other.away(now): // See offered.
+			t.subscribe(tp, tp.scope, since)
 		}
 	}
 }
@@ -356,9 +366,19 @@ func (t *taps) withheld(due clock.Time) (withheld bool) {
 	return withheld
 }
 
-// stalled reports whether the feed holds for a primary that is alive and cut off from us, and that no standby covers for.
+// stalled reports whether the feed holds for a relay that is alive and cut off from us, and that the other does not cover for.
 func (t *taps) stalled(now, due clock.Time) bool {
-	return t.primary != nil && t.primary.relay.alive && t.primary.relay.quiet > failoverTime && now.Sub(due) > lastWords && t.withheld(due)
+	return t.unheard() != nil && now.Sub(due) > lastWords && t.withheld(due)
+}
+
+// unheard returns the relay, if there is one, that has a post, is alive, has long been silent, and whose speakers we want.
+func (t *taps) unheard() *relay {
+	for _, tp := range [...]*tap{t.primary, t.standby} {
+		if tp != nil && tp.relay.alive && tp.relay.quiet > failoverTime && (tp == t.primary || t.primary != nil && t.primary.scope == trunk.Everything) {
+			return tp.relay
+		}
+	}
+	return nil
 }
 
 // offered reports whether a relay that we hear replays from the room's next part on.

@@ -27,6 +27,8 @@ type farEnd struct {
 	queued  bool       // its replay has not been sent
 	unknown bool       // it does not know the room
 	oldest  clock.Time // of its archive, if it is to say so
+	archive clock.Time // what oldest becomes at the next subscription
+	linked  clock.Time // how far it has the other relay's speakers, if that is not up to the present
 	id      uint32
 	scopes  []trunk.Scope // of the subscriptions so far
 }
@@ -42,7 +44,7 @@ func (f *farEnd) Dial(context.Context, string, string) (net.Conn, error) {
 	go func() {
 		for r, err := trunk.ReadRequest(far); err == nil; r, err = trunk.ReadRequest(far) {
 			if r.Verb == trunk.Subscribe {
-				f.set(func(f *farEnd) { f.id, f.scopes = r.ID, append(f.scopes, r.Scope) })
+				f.set(func(f *farEnd) { f.id, f.scopes, f.oldest = r.ID, append(f.scopes, r.Scope), max(f.oldest, f.archive) })
 			}
 		}
 	}()
@@ -68,6 +70,8 @@ func (f *farEnd) batch() (b []byte) {
 	}
 	if f.unknown {
 		b = trunk.Message{Kind: trunk.Unknown, ID: f.id}.Append(b)
+	} else if f.linked != 0 && f.scopes[len(f.scopes)-1] == trunk.Everything {
+		b = trunk.Message{Kind: trunk.Reached, ID: f.id, UpTo: f.linked}.Append(b)
 	} else if !f.queued {
 		b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
 	}
@@ -288,20 +292,20 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 	})
 }
 
-// After a pause of the mixer the room counts its input as held, so no relay is asked for a replay from long ago, and none offers one.
+// After a pause of the mixer the room counts its input as held, so no relay has been asked for a replay from long ago.
 func TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff(t *testing.T) {
-	bug := knownbug.Expect(t, "A mixer that wakes can hold a feed for a relay that it does not need")
 	var waited time.Duration
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
 		taps.primary.relay.alive, taps.standby.relay.alive = true, true
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		wait()
+		ends[0].set(func(f *farEnd) { f.archive = clock.Time(time.Second) })
 		taps.replaying = true
 		waited = wait()
 	})
 	if waited > longestCatchUp+time.Second {
-		bug.Errorf("it waited %v, until the cut was mended, although the primary had delivered", waited)
+		t.Errorf("it waited %v, until the cut was mended, although the primary had delivered", waited)
 	}
 }
 
@@ -402,22 +406,64 @@ func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
 	}
 }
 
-// Nothing has failed over, and the primary's ticks say nothing of the standby's speakers.
-func TestAFeedWaitsForAStandbyThatIsInUse(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker is not recorded while their relay is out of reach and the room's other one is not")
-	var waited time.Duration
+// waitForAStandby returns for how long a feed waits for a standby that has a speaker, and that neither the mixer nor the primary hears for 4 s.
+func waitForAStandby(t *testing.T, used bool, after func(*taps)) (waited time.Duration) {
 	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.primary.relay.alive, taps.standby.relay.alive = true, true
-		ends[1].set(func(f *farEnd) { f.talking = true })
+		taps.primary.relay.alive, taps.standby.relay.alive, taps.absent = true, true, !used
+		ends[1].set(func(f *farEnd) { f.talking = used })
 		wait()
+		ends[0].set(func(f *farEnd) { f.linked = clock.At(time.Now()) })
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(4*time.Second, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		time.Sleep(100 * time.Millisecond)
+		after(taps)
 		waited = wait()
 	})
-	if waited < 3*time.Second {
+	return waited
+}
+
+// The speaker may have moved there only in the cut.
+func TestAFeedWaitsForAStandbyThatIsInUse(t *testing.T) {
+	for _, used := range []bool{true, false} {
+		if waited := waitForAStandby(t, used, func(*taps) {}); waited < 3*time.Second {
+			t.Errorf("after %v it went on without the standby's speakers (it had had some: %v)", waited, used)
+		}
+	}
+}
+
+func TestAFeedGoesOnWithoutAStandbyThatIsDownThoughThePrimaryStillWaits(t *testing.T) {
+	if waited := waitForAStandby(t, true, func(taps *taps) {
+		taps.subscribe(taps.primary, trunk.Everything, 0)
+		taps.standby.relay.alive = false
+	}); waited > longestWait+silence {
+		t.Errorf("it waited %v", waited)
+	}
+}
+
+// The standby is only paused, and has what its speaker sent before they moved.
+func TestAFeedWaitsForAStandbyThatHasLostItsPost(t *testing.T) {
+	bug := knownbug.Expect(t, "What only a relay that loses its post has is not recorded")
+	if waited := waitForAStandby(t, true, func(taps *taps) { taps.follow(taps.primary.relay, nil, 0) }); waited < 3*time.Second {
 		bug.Errorf("after %v it went on without the standby's speakers", waited)
 	}
+}
+
+func TestAFeedIsStalledByAStandbyThatThePrimaryDoesNotCoverFor(t *testing.T) {
+	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+		taps.primary.relay.alive, taps.standby.relay.alive = true, true
+		due := clock.At(time.Now())
+		ends[0].set(func(f *farEnd) { f.linked = due - 1 })
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		for range 2 * failoverTime / round {
+			time.Sleep(round)
+			taps.primary.relay.listen()
+			taps.standby.relay.listen()
+			taps.reroute(clock.At(time.Now()), due)
+		}
+		if !taps.stalled(clock.At(time.Now()), due) || taps.unheard() != taps.standby.relay {
+			t.Error("the mixer would not say that it waits")
+		}
+	})
 }
 
 func TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor(t *testing.T) {

@@ -71,7 +71,7 @@ func (m *mixer) report() {
 			}
 		}
 		if p.due != 0 && p.taps.stalled(now, p.due) {
-			awaited[p.taps.primary.relay] = true
+			awaited[p.taps.unheard()] = true
 		}
 		for _, who := range p.late[:min(len(p.late), maxLate-len(r.Late))] {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})

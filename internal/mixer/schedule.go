@@ -64,7 +64,7 @@ func (m *mixer) cutDue() {
 		if p.ready = 0; p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
-		p.taps.unannounced = lost
+		p.taps.unannounced, p.taps.absent = lost, p.missesSpeaker()
 		p.taps.reroute(now, p.since)
 		delivered := p.taps.delivered(now, p.due)
 		if from, news := p.taps.resumes(); news { // It comes before what the replay delivers.
@@ -81,6 +81,16 @@ func (m *mixer) cutDue() {
 		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost})
 	}
 	m.cutters.assign(m.orders)
+}
+
+// missesSpeaker reports whether the standby is silent, and someone has sent nothing for the end of the next part.
+func (p *post) missesSpeaker() bool {
+	if p.taps.standby == nil || !p.taps.standby.relay.silent() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.room.aligner.Misses(p.room.start(p.room.turn.next + 1))
 }
 
 // cut runs on a cutter.

@@ -64,8 +64,8 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 			t.Error("it vouches for a speaker who is still on the primary")
 		}
 		guests[1].move(standby)
-		if c.run(200 * ms); !mixer.current {
-			t.Error("it still holds the feed up when the speakers have moved to it")
+		if c.run(200 * ms); mixer.current != (cut < replayTime) {
+			t.Errorf("after a cut of %v, and with all speakers at it, it lets the feed go on: %v", cut, mixer.current)
 		}
 	}
 }

@@ -74,6 +74,7 @@ type stage struct {
 	seats         [room.MaxSeats]seat
 	subscriptions []*subscription
 	archive       archive
+	coverage      coverage
 	presence      roomPresence
 	talkers       bwe.Talkers
 	usage         usage
@@ -82,8 +83,8 @@ type stage struct {
 	link       link
 	linkNeeded clock.Time
 	linkWants  trunk.Wants // what the link was last told
-	// backupLink takes the link's place on a standby that needs none. What the feed has not
-	// committed is otherwise only on the primary and the mixer, and both may die at once.
+	// backupLink takes the link's place on a relay that needs none. What the feed has not
+	// committed is otherwise only on the other relay and the mixer, and both may die at once.
 	backupLink link
 }
 
@@ -100,6 +101,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.unknown {
 		s.keepEncoders(&to)
 	}
+	s.repost(now, &from, &to)
 	s.assignment = to
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
@@ -183,22 +185,14 @@ func (s *stage) listeners() (n int) {
 	return n
 }
 
-// hasAllSpeakers reports whether somebody listens here, and so does everybody who is on air.
-func (s *stage) hasAllSpeakers() bool {
-	for i := range s.seats {
-		if seat := &s.seats[i]; seat.Live() && (seat.conn == nil || !seat.conn.listening) {
-			return false
-		}
-	}
-	return s.listeners() > 0
-}
-
 // shelters reports whether the room has a speaker who may have no other relay: an encoder, or anyone whose media comes
 // to us although we are only the standby. Sender reports do not count, as they go on in a connection that has been left.
+// A standby that hears neither its encoder nor the primary may hear nothing at all, and the feed must not wait for it.
 func (s *stage) shelters(now clock.Time) bool {
+	cutOff := !s.assignment.primary && now.Sub(s.coverage.upTo) > standbyLife
 	for i := range s.seats {
 		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
-			if c != nil && (c.sendOnly() || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife) {
+			if c != nil && (c.sendOnly() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife) {
 				return true
 			}
 		}
@@ -281,6 +275,7 @@ func (s *stage) remote(seat int, id trunk.Stream) *stream {
 func (s *stage) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
 	s.warm()
+	s.cover(now)
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
 	}
@@ -364,7 +359,7 @@ func (s *stage) tidy(now clock.Time) {
 	if now.Sub(s.linkNeeded) > peerLinger {
 		unlink(&s.link)
 	}
-	if s.link != nil || s.assignment.primary {
+	if s.link != nil {
 		unlink(&s.backupLink)
 	} else {
 		s.follow(&s.backupLink, trunk.Backup, now.Add(-time.Second))
@@ -383,6 +378,9 @@ func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
 	if *l == nil && s.assignment.peer != "" {
 		*l = s.core.driver.follow(s.assignment.peer, s.assignment.room, scope, since.Add(s.core.lead))
 		s.linkWants = trunk.Wants{}
+		if since.Sub(s.coverage.upTo) > regroupTime {
+			s.skipTo(since)
+		}
 	}
 }
 

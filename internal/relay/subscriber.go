@@ -33,8 +33,6 @@ const (
 	// linkWait is how long a replay of the scope Everything waits for the other relay's part. If that relay's
 	// ticks were overdue before the request came, as they are after its death, the wait counts from then.
 	linkWait = 200 * time.Millisecond
-	// linkOverdue is how far a link may be behind as its room is shelved, and still have brought all up to the room's end.
-	linkOverdue = room.MoveTime - 500*time.Millisecond
 )
 
 // A pipe carries batches of messages to one subscriber, and never waits.
@@ -76,7 +74,7 @@ type subscription struct {
 	epoch          uint64
 	until, reached clock.Time
 	archived       map[*archivedTrack]position
-	linked         clock.Time // how far the link has brought the primary's speakers without a gap; see vouch
+	next, vouched  clock.Time // from when its next part needs packets, and up to when it was last told that it has all
 	fromDisk       *archivedir.Replay
 }
 
@@ -114,6 +112,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 		sub.want(r.Wants)
 	case r.Verb == trunk.Progress:
 		sub.stage.archive.hear(sub.epoch, r.Since.Add(-c.lead), r.Safe.Add(-c.lead))
+		sub.next = max(sub.next, r.Since.Add(-c.lead))
 		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
 		sub.requestKeyframe(now, r.Source)
@@ -145,7 +144,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since, epoch: r.Epoch, until: never}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
 	if disk := stage.core.archives.disk; disk != nil && sub.epoch != 0 {
 		sub.fromDisk = disk.Replay(r.Room)
 	}
@@ -229,31 +228,26 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 	}
 	if !sub.ended {
 		sub.export(now, s, false)
-		sub.vouch(now, s)
+		sub.vouch(s)
 	}
 	return !sub.ended
 }
 
-// vouch is for a mixer that gets the primary's speakers by way of this standby. Until all of them have moved
-// here, it has all packets only as far as our link has them, and must not go by our ticks.
-func (s *subscription) vouch(now clock.Time, to *subscriber) {
-	stage := s.stage
-	if stage.assignment.shelved && s.linked != 0 && now.Sub(s.linked) > linkOverdue {
-		return // The room is over here, and only the primary has its last words.
+// vouch says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else
+// as our ticks say. A mixer that gets the other relay's speakers from us has them only as far as we do.
+func (s *subscription) vouch(to *subscriber) {
+	upTo := s.reached
+	if s.epoch != 0 && s.scope == trunk.Everything {
+		upTo = min(upTo, s.stage.coverage.reach(s.next))
 	}
-	if s.epoch == 0 || s.scope != trunk.Everything || stage.link == nil || stage.assignment.primary || stage.hasAllSpeakers() {
-		if s.linked != 0 {
-			s.linked = 0
-			to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Loop: stage.core.index})
-		}
-		return
+	switch core := s.stage.core; upTo {
+	case s.vouched:
+	case never:
+		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Loop: core.index})
+	default:
+		to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, UpTo: upTo.Add(core.lead)})
 	}
-	upTo := stage.link.UpTo().Add(-stage.core.lead)
-	// After a longer break, only the primary's archive has the rest, and a link gets none of that.
-	if s.linked = cmp.Or(s.linked, now); upTo.Sub(s.linked) < replayTime {
-		s.linked = max(s.linked, upTo)
-	}
-	to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, UpTo: min(upTo, s.linked).Add(stage.core.lead)})
+	s.vouched = upTo
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {
@@ -266,6 +260,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			sub.until = never
 		}
 		if sub.reached == sub.until {
+			sub.vouch(s)
 			return false
 		}
 		if link := sub.stage.link; !sub.ready && sub.scope == trunk.Everything && link != nil {
@@ -286,13 +281,11 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			sub.exportArchive(s)
 		}
 		sub.export(now, s, true)
-		if sub.reached = sub.until; sub.until != never {
-			s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, UpTo: sub.until.Add(c.lead)})
+		sub.reached = sub.until
+		if sub.vouch(s); sub.until != never {
 			return false
 		}
 		sub.archived, sub.fromDisk = nil, nil
-		s.say(trunk.Message{Kind: trunk.Current, ID: sub.id, Loop: c.index})
-		sub.vouch(now, s)
 		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {
 			s.prompt = append(s.prompt, sub)

@@ -103,7 +103,7 @@ const (
 	// mixer's progress and then. It opens such a replay, and comes again before each long gap.
 	Resumes
 	// Reached says that the replay for ID has had all that the relay had at time UpTo, and waits for Progress.
-	// A standby also says so how far it has the primary's speakers. Either way, no tick covers ID until Current.
+	// For the scope Everything it also says how far the relay has the other's speakers. Either way, no tick covers ID until Current.
 	Reached
 )
 

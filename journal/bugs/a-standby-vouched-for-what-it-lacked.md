@@ -28,5 +28,5 @@ If the primary dies in such a cut after the end, the recording ends up to 10 s l
 
 ## What is left
 
-Nothing vouches the other way, for the standby's own speakers. That needs the primary to know of speakers whom it may never have heard, or every feed to wait out every standby's silence. Neither has been tried.
-And speakers who all move to the standby are taken to have left a dead primary, although it may have been cut off for a while before. Both are [a known issue](../../docs/known-issues.md#a-speaker-is-not-recorded-while-their-relay-is-out-of-reach-and-the-rooms-other-one-is-not).
+The primary [now vouches too](a-standby-in-use-was-not-waited-for.md). But a failover ends either wait: a relay that is paused looks as a dead one does, and one that is degraded may stay so, while the feed must go on within 3 s.
+What only that relay had is then left out. It is [a known issue](../../docs/known-issues.md#what-only-a-relay-that-loses-its-post-has-is-not-recorded).

@@ -1,4 +1,4 @@
-# A mixer that wakes can hold a feed for a relay that it does not need
+# A mixer that woke held a feed for a relay that it did not need
 
 **Found by** a tester of the feed's waits.
 
@@ -7,6 +7,10 @@
 **Cause.** A feed that is far behind waits for a posted relay until another offers a replay from long ago. This mixer had the packets in its sockets, and asked for none.
 
 **Attempt.** The wait was made to end when one relay had delivered the speakers of both. That also let a feed go on without the only archive, which loses speech, so it was undone.
-It is left to try a rewind whenever the feed is that far behind. The wait stays meanwhile, since the loss that it prevents is worse.
 
-**Test.** `TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff` in internal/mixer, which is expected to fail.
+**Fix.** A feed that is that far behind, and would wait for a relay, subscribes anew at the other, once. That then says where its replay goes on, and [vouches for no more than it has](a-standby-in-use-was-not-waited-for.md).
+A rewind of every feed that is far behind would have replayed each backlog after an outage for nothing.
+
+**Cost.** One more replay for each such room.
+
+**Test.** `TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff` in internal/mixer, whose primary now offers a replay when it is asked for one.

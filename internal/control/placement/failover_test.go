@@ -178,6 +178,21 @@ func TestRoomsLeaveAMixerThatWaitsForTheirRelayUntilItHearsThat(t *testing.T) {
 	}
 }
 
+func TestAStandbyForWhichFeedsHoldLosesTheRoomsThatDoNotSendToIt(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 1)
+	w.Open(10, api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"})
+	deaf := &w.Node("mixer-0").Report
+	deaf.Unreachable = []string{"relay-1"}
+	w.Pass(5 * time.Second)
+	deaf.Awaited = deaf.Unreachable
+	w.Pass(time.Second)
+	for _, r := range w.Mirror.Rooms() {
+		if !r.Placement.Standby.Vacant() {
+			t.Fatal("the feed holds for a standby that nobody uses")
+		}
+	}
+}
+
 func TestADegradedNodeIsBetterThanADeadOne(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(10, Pairs)

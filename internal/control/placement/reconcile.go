@@ -76,6 +76,10 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
 		return true
 	case standby.Health.Impaired && !shelters(standby, r):
+		if mixer != nil && slices.Contains(mixer.Report.Awaited, standby.Name) {
+			p.Standby = room.Post{} // Feeds hold for it, so this waits for no successor.
+			return true
+		}
 		return s.moveStandby(r, bestStandby(c, r)) || mixed
 	case primary.State == ledger.Draining:
 		return s.swapRelays(r, standby) || mixed

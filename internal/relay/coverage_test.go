@@ -1,0 +1,107 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// cutLink keeps a relay from hearing the other, until it is told to mend that or subscribes anew.
+func (r *testRelay) cutLink() (mend func()) {
+	s := r.core.stagesByRoom[testRoom]
+	s.needLink(r.cell.now, r.cell.now)
+	r.cell.run(500 * ms)
+	link := s.link.(*tap)
+	link.stalled = true
+	return func() { link.stalled = false }
+}
+
+// detour subscribes as a mixer that cannot hear the other relay.
+func (r *testRelay) detour(since clock.Time) *tap {
+	return r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, since)
+}
+
+// expectHeldAt fails unless a mixer is told that it has all up to about a time, and no further.
+func (t *tap) expectHeldAt(at clock.Time) {
+	c := t.relay.cell
+	c.Helper()
+	if t.current || t.reached.Sub(at).Abs() > longestMediaGap+spareEvery {
+		c.Errorf("the mixer may go on (%v), or as far as %v past where the relay lacks speech", t.current, t.reached.Sub(at))
+	}
+}
+
+func TestAPrimaryVouchesOnlyForWhatItHasOfTheStandby(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	guests[1].move(standby)
+	c.run(room.MoveTime)
+	c.relays[primary].cutLink()
+	cutAt := c.now
+	c.run(300 * ms)
+	mixer := c.relays[primary].detour(cutAt.Add(-time.Second))
+	c.run(300 * ms)
+	mixer.expectHeldAt(cutAt)
+	guests[1].move(primary)
+	c.run(2 * replayTime)
+	mixer.expectHeldAt(cutAt)
+	c.alone = true
+	c.announce()
+	if c.run(200 * ms); !mixer.current {
+		t.Error("it holds the feed for a standby that has lost its post")
+	}
+}
+
+func TestAPrimaryNeedsNoLinkWhileAllSendToIt(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.run(room.MoveTime)
+	c.relays[primary].cutLink()
+	mixer := c.relays[primary].detour(c.now)
+	c.run(2 * replayTime)
+	guests[1].active = nil
+	c.run(time.Second)
+	mixer.current = false
+	guests[1].move(primary)
+	if c.run(200 * ms); !mixer.current {
+		t.Error("it holds the feed for a guest whose link was out for a moment")
+	}
+	movedAt := c.now
+	guests[1].move(standby)
+	c.run(room.MoveTime)
+	mixer.current = false
+	guests[1].move(primary)
+	c.run(time.Second)
+	mixer.expectHeldAt(movedAt)
+}
+
+func TestAReplayFromLongAgoStopsWhereOnlyTheOtherRelayHasTheSpeech(t *testing.T) {
+	c, _ := withArchives(t, 1<<30)
+	r := c.relays[standby]
+	r.detour(c.now)
+	mend := r.cutLink()
+	cutAt := c.now
+	c.run(3 * replayTime)
+	mend()
+	c.run(time.Second)
+	mixer := r.detour(cutAt.Add(-time.Second))
+	c.run(time.Second)
+	mixer.expectHeldAt(cutAt)
+	c.lead = standby
+	c.announce()
+	if c.run(200 * ms); mixer.reached.Sub(cutAt) < replayTime {
+		t.Error("it holds the feed after a failover")
+	}
+}
+
+func TestAStandbyThatIsAskedAnewAfterTheEndVouchesOnlyForWhatItHad(t *testing.T) {
+	c, _ := start(t, clean, clean)
+	r := c.relays[standby]
+	r.cutLink()
+	cutAt := c.now
+	c.run(room.MoveTime)
+	r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+	mixer := r.detour(cutAt.Add(-time.Second))
+	c.run(time.Second)
+	mixer.expectHeldAt(cutAt)
+}
