@@ -39,7 +39,7 @@ type Stamp struct {
 	Capture clock.Time
 	Error   time.Duration
 	// Sender is the capture time on the sender's own clock, which is the same for all of a
-	// speaker's tracks and connections. It is 0 until a sender report has told it.
+	// speaker's tracks and connections. It is 0 until a sender report or a dated packet has told it.
 	Sender SenderTime
 	// Unbounded says that the packet may have been captured long before Capture. Otherwise
 	// it was captured no earlier than Capture-Error.

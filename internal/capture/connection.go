@@ -305,6 +305,14 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 // Packet returns an RTP packet's timestamp, widened so that it never wraps, and its stamp.
 // Each SSRC is a track, so the caller must bound their number.
 func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Stamp) {
+	return c.DatedPacket(now, kind, h, retransmitted, 0)
+}
+
+// DatedPacket is [Connection.Packet] for one that may say when it was captured, on the clock of its sender's reports.
+// Chromium says so in a track's first packet, in the first after its timestamps have slipped, and once a second.
+//
+// The date stands in for a sender report until one comes, which takes seconds if our request for it is lost.
+func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool, date rtc.NTP) (int64, Stamp) {
 	t := &c.tracks[kind]
 	if t.started && t.ssrc != h.SSRC {
 		t = c.layer(t.codec, h.SSRC)
@@ -312,14 +320,18 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 	first := !t.started
 	if first {
 		c.start(now, t, h)
-	} else if ticks := t.widen(h.Time); t == &c.tracks[rtc.Audio] && h.Seq > t.seq && !retransmitted && c.paused(now, t.codec.Time(ticks)) {
-		t.resume(now)
 	}
 	ticks := t.widen(h.Time)
+	media := t.codec.Time(ticks)
+	dated := date != 0 && !c.sendOnly && h.Seq > t.seq // An encoder may pass on the dates of another's clock.
+	if !first && t == &c.tracks[rtc.Audio] && h.Seq > t.seq && !retransmitted {
+		if slipped := dated && t.toDate != 0 && (date.Time()-media).Sub(t.toDate) > maxJump; slipped || c.paused(now, media) {
+			t.resume(now)
+		}
+	}
 	if h.Seq <= max(t.jumpedAfter, t.pausedAfter) {
 		return ticks, Stamp{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
 	}
-	media := t.codec.Time(ticks)
 	// Only a frame's first packet shows the path's delay. Later ones are paced, and a retransmission may be of any age.
 	if first || h.Seq > t.seq && ticks != t.ticks && !retransmitted {
 		t.seq = h.Seq - 1
@@ -327,6 +339,12 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 		t.seq, t.ticks = h.Seq, ticks
 	} else if now-media < t.offset.hi {
 		t.bound(interval{-unknown, now - media})
+	}
+	if dated {
+		t.toDate = date.Time() - media
+	}
+	if !t.reported && t.toDate != 0 {
+		t.toSender = t.toDate
 	}
 	return ticks, c.stamp(now, t, media)
 }
@@ -428,7 +446,7 @@ func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
 	if width < 0 || s.Capture > now {
 		return Stamp{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
 	}
-	if t.reported && (t.converged || t.keptSenderClock()) {
+	if (t.reported || t.toDate != 0) && (t.converged || t.keptSenderClock()) {
 		s.Sender = senderTimeAt(media + t.toSender)
 	}
 	return s

@@ -39,6 +39,7 @@ type track struct {
 	exact          bool       // the last sender report came with an echo
 	toSender       clock.Time // from media time to the sender's clock
 	pairedToSender clock.Time // that, when the frames last agreed with an echo
+	toDate         clock.Time // from media time to the date of the last packet that had one, or 0
 	senderBefore   interval   // senderOffset, as it was known before the last discontinuity
 
 	run    int        // how many frames in a row have had a transit near level
@@ -116,5 +117,5 @@ func (t *track) restart() {
 		t.senderBefore = t.senderOffset()
 	}
 	t.offset, t.jumpedAfter, t.wideAt = interval{-unknown, unknown}, t.seq, t.updated
-	t.converged, t.reported, t.exact, t.run = false, false, false, 0
+	t.converged, t.reported, t.exact, t.toDate, t.run = false, false, false, 0, 0
 }

@@ -298,6 +298,7 @@ type guest struct {
 	keyWanted       bool
 	encoding        time.Duration // of each video frame
 	slept           time.Duration // for so long its audio's timestamps have stood still
+	dater           *dater        // seals the audio, unless it is nil
 	onReportRequest func()
 	frames          [rtc.Kinds]uint32
 	captured        map[frameID]clock.Time
@@ -450,6 +451,9 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 			h.Time = g.audioTime()
 		}
 		e.sent[key] = e.cipher.SealRTP(nil, h, payload, 0)
+		if !s.Video && g.dater != nil {
+			e.sent[key] = g.dater.seal(e, h, payload)
+		}
 		e.send(e.sent[key])
 		e.seq[kind]++
 		if s.Video && g.protected {

@@ -253,7 +253,7 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 		}
 		packet.Level = c.audioLevel
 	}
-	packet.Time, packet.Stamp = c.capture.Packet(now, kind, p.Header, p.Retransmitted)
+	packet.Time, packet.Stamp = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
 
 	if kind == rtc.Audio {
 		c.lastAudio = packet.Stamp

@@ -84,3 +84,11 @@ func (p Packet) Extension(id uint8) []byte {
 	}
 	return nil
 }
+
+// CaptureTime returns the time on its sender's clock that a packet has in the extension abs-capture-time, or 0.
+func (p Packet) CaptureTime(id uint8) NTP {
+	if b := p.Extension(id); len(b) >= 8 {
+		return NTP(be.Uint64(b))
+	}
+	return 0
+}

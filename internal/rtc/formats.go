@@ -33,6 +33,8 @@ type Formats struct {
 	AudioLevel  uint8 // the header extension of audio levels
 	NoVideoNACK bool  // the sender does not retransmit video
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
+	// CaptureTime has, for each kind, the header extension that dates packets by the sender's clock.
+	CaptureTime [Kinds]uint8
 	// SlotOpus is the payload type in which the slots take Opus. They all take PCMU.
 	SlotOpus uint8
 	// These are for the slots: the payload type of RED for each audio codec, that of flexfec-03, and for each kind the

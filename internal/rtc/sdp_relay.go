@@ -18,6 +18,7 @@ const (
 	transportCCURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
+	captureTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
 
 	// RelaySSRC is the sender of the relay's feedback.
 	RelaySSRC = 0x4b4c00ff
@@ -122,6 +123,7 @@ func (o *Offer) add(m *sdp.MediaDescription, audio Codec) error {
 	if s.role == uplink {
 		o.Formats.TransportCC = cmp.Or(s.extensionID(transportCCURI), o.Formats.TransportCC)
 		o.Formats.AudioLevel = cmp.Or(s.extensionID(audioLevelURI), o.Formats.AudioLevel)
+		o.Formats.CaptureTime[s.kind] = s.extensionID(captureTimeURI)
 	} else if id := &o.Formats.SlotTransportCC[s.kind]; s.role == downlink {
 		*id = s.agree(*id, s.extensionID(transportCCURI))
 	}
@@ -331,6 +333,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 		}
 		if id := s.extensionID(audioLevelURI); id != 0 {
 			w.line("a=extmap:%d %s", id, audioLevelURI)
+		}
+		if id := o.Formats.CaptureTime[s.kind]; id != 0 {
+			w.line("a=extmap:%d %s", id, captureTimeURI)
 		}
 		return
 	}

@@ -16,12 +16,21 @@ Its track starts afresh, as after timestamps that stood still, and the next send
 
 **Test.** `TestABrowserThatReturnsWithNoDownlinkIsNotMisplaced` in internal/relay.
 
-## What is left
+## Until the next sender report
 
 Audio on a fresh track has only its arrival, which does not bound its age, until a round trip or a sender report comes. The relay's checks and requests need the downlink,
-and Chromium reports on audio about every 5 s of its own accord. Until then the audio is left out.
+and browsers report on audio about every 5 s of their own accord. Until then the audio was left out: 3.7 s and 1.1 s of a Chromium's, in two cuts of 5 s.
+A client cannot wait to hear from the standby before it moves, since it checks that only every 2.5 s, and a relay's death would cost as long.
 
-No fix has been tried. A client cannot wait to hear from the standby before it moves, since it checks that only every 2.5 s, and a relay's death would cost as long.
-The header extension abs-capture-time would put the sender's clock on the packets themselves, in browsers that can be made to offer it.
+**Fix.** The client offers the header extension abs-capture-time, and a relay takes a packet's date for a sender report until one comes. Chromium dates a track's first packet, and one a second.
+Its dates agreed with its reports to within 1 ms. The same two cuts then cost 20 and 9 ms at the move, as any move does.
+
+**Cost.** Up to 20 bytes a second for each track. If the first packet is lost, the next date comes a second later.
+
+**Test.** `TestABrowserThatDatesItsAudioIsRecordedWithNoDownlink` in internal/relay, and `TestChromiumIsRecordedWhileItsDownlinkIsDead`.
+
+## What is left
+
+Firefox has no such extension, and lost 3.5 s in one cut of two.
 
 `TestABrowserThatMovesWithNoDownlinkIsRecorded` shows it, and is expected to fail.

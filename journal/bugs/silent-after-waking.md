@@ -25,7 +25,17 @@ To stamp them as unbounded needs no mark, but gives up good bounds behind every 
 
 **Test.** `TestABrowserThatWakesLosesOnlyTwoPackets`, `TestNothingFromBeforeASleepIsPlacedAfterIt` and `TestAQueueThatFormsInASilenceMisplacesNothing` in internal/relay, and `TestAudioThatMayBeFreshWaitsToBePlaced` in internal/mixer/align.
 
+## A browser that dates its packets
+
+With [abs-capture-time](a-dead-downlink-costs-speech.md#until-the-next-sender-report), Chromium dates the first packet after its timestamps have slipped. In a trace, the first packet after a sleep of 4.6 s was dated before it, and the second after it.
+
+**Fix.** A date that shows a slip of over 150 ms starts the track afresh, and the mixer places that packet and the next by the sender's clock. None is then lost, after a short sleep either.
+
+**Test.** `TestABrowserThatDatesItsAudioLosesNothingOnWaking` and `TestDatedAudioFromBeforeASleepIsNotPlacedAfterIt` in internal/relay.
+
 ## What is left
+
+No fix is possible for a sender that dates nothing, or whose clock sleeps with it. That trace has both of the cases that follow, 20 ms apart.
 
 A packet that was captured just before the sleep, and sent after it, has the timestamp and the arrival of one that was captured on waking. To mix it would put it seconds late. So whatever comes within 25 ms of the first, or at over twice the pace of speech, stays old.
 That costs two packets. It rests on the premise that held packets come in a burst.

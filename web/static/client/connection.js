@@ -278,7 +278,16 @@ function add(peer, kind, init) {
   const h264 = codecs.filter((c) => c.mimeType === "video/H264" && c.sdpFmtpLine?.includes("packetization-mode=1"));
   const chosen = h264.find((c) => c.sdpFmtpLine?.includes("profile-level-id=42e0")) ?? h264[0];
   transceiver.setCodecPreferences(codecs.filter((c) => c === chosen || /^(audio\/(opus|PCMU|red)|video\/(VP8|rtx|flexfec-03))$/.test(c.mimeType)));
+  // A relay needs our clock to place what we send. It cannot ask for a sender report while our downlink is out.
+  if (init.direction === "sendonly") offerExtension(transceiver, "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time");
   return transceiver;
+}
+
+/** Offers a header extension that is off by default, if the browser has it. @param {any} transceiver @param {string} uri */
+function offerExtension(transceiver, uri) {
+  /** @type {{uri: string, direction: string}[] | undefined} */
+  const extensions = transceiver.getHeaderExtensionsToNegotiate?.();
+  if (extensions) transceiver.setHeaderExtensionsToNegotiate(extensions.map((e) => (e.uri === uri ? { uri, direction: "sendrecv" } : e)));
 }
 
 /** Resolves when a connection is up, or rejects with the step that failed. @param {RTCPeerConnection} peer @param {string} answer */
