@@ -151,7 +151,7 @@ func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Eve
 }
 
 func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {
-	c := room.Change{Op: in.Body.Op, Speaker: in.Body.Speaker, Name: in.Body.Name}
+	c := room.Change{Op: in.Body.Op, Speaker: in.Body.Speaker, Name: in.Body.Name, Stopped: in.Body.Stopped}
 	if c.Op != room.Spotlight {
 		c.Speaker = cmp.Or(c.Speaker, holder(ctx).Speaker)
 	}

@@ -85,3 +85,61 @@ func TestVideoThatIsTurnedOnWithNoMixerInAnOutageIsRecorded(t *testing.T) {
 		bug.Errorf("the feed lacks the guest's video")
 	}
 }
+
+// The guest stops at picture 6 and says so, sends on from picture 26, and may not reach control before 66.
+func TestVideoThatHadStoppedIsRecordedFromItsReturn(t *testing.T) {
+	for name, test := range map[string]struct {
+		mixed bool
+		then  room.Op
+	}{
+		"with a mixer":                    {true, room.CameraOn},
+		"with no mixer":                   {false, room.CameraOn},
+		"with a mixer before the word":    {false, room.MicOn},
+		"if a mute comes before the word": {false, room.Mute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := started(t)
+			pass, feed := s.wait, func() string { return s.takeOverLate(opening) }
+			if test.mixed {
+				pass, feed = s.mixFor, func() string { return strings.Join(s.commit(), "\n") }
+			}
+			s.sayStopped()
+			pass(600 * time.Millisecond) // Its encoder is slow to stop.
+			s.dark = true
+			pass(3400 * time.Millisecond)
+			s.dark = false
+			s.cameras[1].RequestKeyframe()
+			pass(8 * time.Second)
+			if test.then == room.Mute {
+				s.change(room.Mute, 2)
+			} else {
+				s.switchVideo(test.then)
+			}
+			pass(time.Second)
+			got := feed()
+			expectPictures(t, got, "[%d]", 7, 26)
+			expectPictures(t, got, "[%d %[1]d]", 26, 60)
+		})
+	}
+}
+
+func (s *show) sayStopped() {
+	next, _, _ := s.seats.Apply(room.Change{Op: room.VideoOff, Speaker: 2, By: 2, Stopped: true})
+	next.Date(&s.seats, s.now)
+	s.seats = next
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+}
+
+func TestVideoIsNotShownIfAnyVideoOffLackedTheWordThatItHasStopped(t *testing.T) {
+	for _, first := range []bool{false, true} {
+		s := started(t)
+		if first {
+			s.sayStopped()
+		}
+		if s.switchVideo(room.VideoOff); !first {
+			s.sayStopped()
+		}
+		s.mixFor(6 * time.Second)
+		expectPictures(t, strings.Join(s.commit(), "\n"), "[%d]", 7, 30)
+	}
+}

@@ -2,6 +2,7 @@ package room
 
 import (
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 )
@@ -54,6 +55,9 @@ func (d *Devices) apply(op Op) {
 	}
 }
 
+// StopTime is how long after a VideoOff that is [Change.Stopped] the speaker's last frames may seem to have been captured.
+const StopTime = time.Second
+
 // A VideoPause is a time for which a speaker's video was off. A feed that is behind shows none that they sent in it.
 type VideoPause struct {
 	Version uint64     `json:"version"` // of the change that ended it
@@ -75,7 +79,11 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 		if was := earlier.Seat[i]; seat.Video == NoVideo && was.Video != NoVideo {
 			s.VideoOffAt[i] = now
 		} else if was.resumesVideoIn(seat) {
-			s.VideoPauses = append(slices.Clip(s.VideoPauses), VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now})
+			pause := VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now}
+			if s.VideoStopped[i] {
+				pause.To = min(now, pause.From.Add(StopTime))
+			}
+			s.VideoPauses = append(slices.Clip(s.VideoPauses), pause)
 		}
 	}
 }

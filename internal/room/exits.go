@@ -38,11 +38,12 @@ type Exit struct {
 	Version uint64 `json:"version"` // of the change
 	Seat    int    `json:"seat"`
 	// These are as the seat had them.
-	Speaker    Speaker     `json:"speaker"`
-	Since      uint64      `json:"since"`
-	OnAirAt    clock.Time  `json:"on_air_at,omitempty"`
-	Video      VideoSource `json:"video,omitempty"`
-	VideoOffAt clock.Time  `json:"video_off_at,omitempty"`
+	Speaker      Speaker     `json:"speaker"`
+	Since        uint64      `json:"since"`
+	OnAirAt      clock.Time  `json:"on_air_at,omitempty"`
+	Video        VideoSource `json:"video,omitempty"`
+	VideoOffAt   clock.Time  `json:"video_off_at,omitempty"`
+	VideoStopped bool        `json:"video_stopped,omitempty"`
 
 	Position
 }
@@ -99,7 +100,8 @@ func count[T any](list []T, is func(T) bool) (n int) {
 func (s *Seats) noteExits(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, OnAirAt: earlier.OnAirAt[i], Video: was.Video, VideoOffAt: earlier.VideoOffAt[i]}
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
+				Video: was.Video, VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}

@@ -55,6 +55,7 @@ func (s Seats) Public() Seats {
 	s.Takeovers, s.VideoPauses = [MaxSeats]Takeover{}, nil
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
+	clear(s.VideoStopped[:])
 	for i := range s.Asking {
 		s.Asking[i].Origin = Origin{}
 	}

@@ -53,6 +53,8 @@ type Change struct {
 	Origin Origin
 	// Name is what to call whoever joins or asks. Other changes ignore it.
 	Name string
+	// Stopped, in a VideoOff, is the speaker's word that they send video only while it is on. Other changes ignore it.
+	Stopped bool
 	// Timeout is set if the cell itself makes the change. By is then Nobody.
 	Timeout Reason
 }
@@ -62,7 +64,11 @@ func (c Change) Digest() uint64 {
 	if c.Op == Invite || c.Op == Ask {
 		c.Speaker = Nobody
 	}
-	return xxhash.Sum64(fmt.Appendf(nil, "%s %d %s", c.Op, c.Speaker, c.GivenName()))
+	text := fmt.Appendf(nil, "%s %d %s", c.Op, c.Speaker, c.GivenName())
+	if c.Op == VideoOff && c.Stopped {
+		text = append(text, "stopped"...)
+	}
+	return xxhash.Sum64(text)
 }
 
 // GivenName returns the name that c gives someone. Only a join and an ask do.
@@ -158,6 +164,8 @@ type Seats struct {
 	OnAirAt [MaxSeats]clock.Time `json:"on_air_at,omitzero" hidden:"true"`
 	// VideoOffAt is when each seat's video was last turned off, for a feed that is behind. Whoever writes the change sets it.
 	VideoOffAt [MaxSeats]clock.Time `json:"video_off_at,omitzero" hidden:"true"`
+	// VideoStopped says of each seat that every VideoOff since then was Stopped. Any later video has then been turned on.
+	VideoStopped [MaxSeats]bool `json:"video_stopped,omitzero" hidden:"true"`
 	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 }
@@ -220,6 +228,9 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	}
 	if next.Find(next.Spotlight) < 0 {
 		next.Spotlight = Nobody
+	}
+	if c.Op == VideoOff {
+		next.VideoStopped[e.Seat] = c.Stopped && (s.Seat[e.Seat].Video != NoVideo || s.VideoStopped[e.Seat])
 	}
 	next.noteExits(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)

@@ -76,10 +76,11 @@ type endedSpell struct {
 type videoState struct {
 	source     room.VideoSource
 	shownUntil clock.Time
+	stopped    bool // the speaker sends video only while it is on, so any that is later needs no word from them
 }
 
-func newVideoState(now clock.Time, source room.VideoSource, offAt clock.Time) videoState {
-	return videoState{source, min(now, offAt).Add(-maxShift)}
+func newVideoState(now clock.Time, source room.VideoSource, offAt clock.Time, stopped bool) videoState {
+	return videoState{source, min(now, offAt).Add(-maxShift), stopped}
 }
 
 // at returns the source for the part that ends at a time.
@@ -127,7 +128,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		if exit.Version <= a.version {
 			continue
 		}
-		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt), min(now, exit.Relayed).Add(-maxShift)}
+		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt, exit.VideoStopped), min(now, exit.Relayed).Add(-maxShift)}
 		if ended.since != exit.Since {
 			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin), exit.OnAirAt} // Only a cursor can say that it began earlier.
 		}
@@ -143,7 +144,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		a.featured = seats.Featured()
 	}
 	for i, seat := range seats.Seat {
-		a.video[i] = newVideoState(now, seat.Video, seats.VideoOffAt[i])
+		a.video[i] = newVideoState(now, seat.Video, seats.VideoOffAt[i], seats.VideoStopped[i])
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {
@@ -286,6 +287,9 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		s.decode(g, &a.report)
 		end := at.Add(g.length())
 		video, from := state.at(end), a.videoFrom(s, end)
+		if video == room.NoVideo && state.stopped {
+			video, from = room.Camera, max(from, state.shownUntil.Add(maxShift+room.StopTime))
+		}
 		if video == room.NoVideo && s.resumes(state, at, cur.audio.Capture, a.outage) {
 			video, from = room.Camera, max(from, s.resumption.began)
 		}

@@ -137,10 +137,11 @@ export class Control {
    * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
    * @param {string} [name] What to call whoever joins.
    * @param {string} [client] As in an offer. It then cannot change a seat that a later client has joined.
+   * @param {boolean} [stopped] With video_off: no video is sent while it is off, so the feed may show any that comes.
    * @returns {Promise<SeatEvent>}
    */
-  change(op, speaker = this.speaker, name, client) {
-    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name, client });
+  change(op, speaker = this.speaker, name, client, stopped) {
+    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name, client, stopped });
   }
 
   /** @returns {Promise<SeatEvent>} */

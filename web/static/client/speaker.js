@@ -182,7 +182,7 @@ export class Speaker extends EventTarget {
 
   /** Changes our own seat, unless a later client has it. @param {"join" | "leave" | import("./control.js").DeviceOp} op @param {string} [name] */
   #change(op, name) {
-    return this.#control.change(op, undefined, name, this.#client);
+    return this.#control.change(op, undefined, name, this.#client, op === "video_off" || undefined);
   }
 
   /** The taken seats, in order. @returns {Seat[]} */
