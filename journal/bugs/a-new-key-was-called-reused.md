@@ -23,4 +23,5 @@ To trust a mark whose key has a young plan would be wrong: every retry of an old
 
 A plan that got no room still became a mark after a minute, and so did a rival in a handover. [Marks now tell those](a-key-with-no-room-was-called-reused.md) from a room in a removed cell.
 
-If no plan has a quorum, as when the first of two cells has lost its own, the key waits until the plans are forgotten. Replacing one sooner needs ballots, as in Paxos. That was not tried either.
+If no plan has a quorum, as when three tries have each reached another registrar, the key waits until the plans are forgotten. Replacing one sooner needs ballots, as in Paxos, through every handover too. That was not tried.
+A recovered arbiter [no longer causes it](a-recovered-arbiter-recorded-a-rival.md).

@@ -368,7 +368,6 @@ func TestNoCellCopiesMarksThatItWouldNotLookFor(t *testing.T) {
 }
 
 func TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce(t *testing.T) {
-	bug := knownbug.Expect(t, "A key that is tried while a registrar fails can wait a minute")
 	s := newTestService(t, 2)
 	s.interrupt("c0", "key", "c1", "c0")
 	s.interrupt("c1", "key", "c1", "c0")
@@ -377,6 +376,18 @@ func TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce(t *testing.T) {
 	_, _ = s.try(0, "key", "c0")
 	s.connect()
 	if _, err := s.try(0, "key", "c0"); err != nil {
+		t.Errorf("it gets: %v", err)
+	}
+}
+
+// Each of three tries reached one registrar, and another each time.
+func TestAKeyWhoseRegistrarsAllHaveOtherPlansOpensItsRoomAtOnce(t *testing.T) {
+	bug := knownbug.Expect(t, "A key that is tried while a registrar fails can wait a minute")
+	s := newTestService(t, 3)
+	for _, registrar := range []string{"c0", "c1", "c2"} {
+		s.interrupt(registrar, "key", registrar)
+	}
+	if _, err := s.try(0, "key", ""); err != nil {
 		bug.Errorf("it gets: %v", err)
 	}
 }

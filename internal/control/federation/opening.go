@@ -339,6 +339,14 @@ func (f *Federation) register(ctx context.Context, v *view, key string, proposal
 		return slices.ContainsFunc(findings, func(found finding) bool { return found.peer.ID == id && found.err == nil && found.peer.reachable() })
 	}
 	in, next := lookup{Key: []byte(key), Membership: v.membership}, 0
+	// The arbiter may have lost a plan that another still holds, and no rival of that could get a quorum.
+	if slices.ContainsFunc(v.registrars.registries, func(r registry) bool { return r.damaged }) && v.registrars.quorum(mayAnswer) {
+		held := slices.Clone(findings)
+		f.askEach(ctx, held, in)
+		if i := slices.IndexFunc(held, func(found finding) bool { return found.Plan.Cells != nil }); i >= 0 {
+			proposal = held[i].Plan
+		}
+	}
 	for ; next < len(findings) && in.Proposal.Cells == nil && v.registrars.quorum(mayAnswer); next++ {
 		f.askEach(ctx, findings[next:next+1], lookup{Key: in.Key, Membership: v.membership, Proposal: proposal})
 		if patient && errors.Is(findings[next].err, errMembership) {

@@ -25,6 +25,8 @@ type registry struct {
 	Covers [][]string
 	// usable are the covers that have only members.
 	usable [][]string
+	// damaged says that no quorum and no holder is among those.
+	damaged bool
 }
 
 // registrars are a service's registries, the smallest first.
@@ -51,7 +53,7 @@ func registrarsOf(d ledger.Directory) (r registrars) {
 		reg := registry{Registry: one, Covers: slices.Concat(holders, quorums, [][]string{roomCellsOf(d, one)})}
 		for i, cover := range reg.Covers {
 			if lastResort := i == len(reg.Covers)-1; every(cover, r.isMember) && (!lastResort || reg.usable == nil) {
-				reg.usable = append(reg.usable, cover)
+				reg.usable, reg.damaged = append(reg.usable, cover), lastResort
 			}
 		}
 		r.registries = append(r.registries, reg)
