@@ -95,8 +95,10 @@ type conn struct {
 
 	path     path
 	checkRTT time.Duration // of the last ICE check of ours to be answered
-	reports  reports
-	fir      fir
+	// checkedAt is when the latest check to be answered left, or 0. Whatever arrives now left the speaker after that.
+	checkedAt clock.Time
+	reports   reports
+	fir       fir
 	// requested is when our last keyframe request left, or 0 once a later round trip has ended.
 	requested clock.Time
 	answers   bool // a round trip has ended since we last waited for one in vain
@@ -280,7 +282,8 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 }
 
 // earliest returns the earliest time at which a packet may have been captured. A stamp alone does not say that if it is
-// Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took.
+// Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took,
+// unless the link has stalled since. Only an ICE check that was answered later rules that out: see [conn.probeOnAir].
 func (c *conn) earliest(s capture.Stamp) clock.Time {
 	rtt := c.path.least
 	switch {
@@ -290,7 +293,11 @@ func (c *conn) earliest(s capture.Stamp) clock.Time {
 	case s.Unbounded:
 		rtt = max(c.path.latest, c.path.smooth)
 	}
-	return min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
+	earliest := min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
+	if s.Unbounded && c.checkedAt != 0 {
+		return min(earliest, max(c.checkedAt, s.Capture.Add(-consentLife))) // No connection outlasts a longer stall.
+	}
+	return earliest
 }
 
 // receiveRTCP takes only the reports of a stale datagram. It is too late to act on its feedback.

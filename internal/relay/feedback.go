@@ -72,7 +72,7 @@ var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
 
 // reports remembers when each kind of feedback was last sent.
 type reports struct {
-	anything, receiver, sender, arrivals, resuming, probe clock.Time
+	anything, receiver, sender, arrivals, resuming, probe, onAir clock.Time
 }
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
@@ -131,6 +131,7 @@ func (c *conn) appendFeedback(now clock.Time, b []byte) []byte {
 		}
 	}
 	b = c.probeResumed(now, b)
+	c.probeOnAir(now)
 	if !c.listening {
 		return b
 	}
@@ -165,6 +166,17 @@ func (c *conn) probeResumed(now clock.Time, b []byte) []byte {
 	return b
 }
 
+// probeOnAir sends ICE checks until one from after the seat's unmute is answered. Until then a packet without bounds
+// may have waited in a stalled link since the mute. A standby needs that answer too, before the speaker moves to it.
+func (c *conn) probeOnAir(now clock.Time) {
+	if seat := &c.stage.seats[c.seat]; c.checkedAt != 0 && c.checkedAt < seat.onAirSince && seat.Live() {
+		if since := now.Sub(seat.onAirSince); since < consentLife && now.Sub(c.reports.onAir) >= min(max(firstRTTEvery, since/4), probeEvery) {
+			c.reports.onAir = now
+			c.sendCheck(now)
+		}
+	}
+}
+
 // sendCheck sends an ICE check, whose transaction id is the time. An ICE-lite agent has no need
 // of one, but it is the only round trip that every sender must complete, and at once.
 func (c *conn) sendCheck(now clock.Time) {
@@ -186,7 +198,7 @@ func (c *conn) receiveAnswer(now clock.Time, d rtc.Datagram) count {
 	if !c.admitFeedback(now) {
 		return countFlood
 	}
-	c.checkRTT = now.Sub(sent)
+	c.checkRTT, c.checkedAt = now.Sub(sent), max(c.checkedAt, sent)
 	c.confirmRequest(sent, c.checkRTT)
 	c.capture.Answered(now, c.checkRTT)
 	return countReceived

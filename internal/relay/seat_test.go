@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -168,5 +169,63 @@ func TestARelayDatesVideoByItsAudioAtAnUnmute(t *testing.T) {
 	leaked, shown := listener.share(talker, true, muted, unmuted, time.Minute), listener.share(talker, true, unmuted.Add(100*ms), c.now.Add(-time.Second), time.Second)
 	if leaked > 0 || shown < 1 {
 		t.Errorf("a listener got %.0f%% of the muted video, and %.0f%% of what followed", 100*leaked, 100*shown)
+	}
+}
+
+// stallThroughAnUnmute has a muted speaker's link stand still for 3 s, and lose nothing. They move to the standby meanwhile, and are
+// unmuted just before it runs again. It returns the shares of their muted speech, and of what followed, that a listener gets.
+func stallThroughAnUnmute(t *testing.T, answersChecks, visited bool) (leaked, heard float64) {
+	c := newCell(t)
+	listener, talker := c.join(clean), c.join(clean)
+	talker.noRTCP = answersChecks
+	if c.run(5 * time.Second); visited {
+		talker.move(standby)
+		c.run(3 * time.Second)
+		talker.move(primary)
+		c.run(5 * time.Second)
+	}
+	c.change(room.Mute, talker.id)
+	muted := c.now
+	c.run(2 * time.Second)
+	var unmuted clock.Time
+	c.after(300*ms, func() { talker.move(standby) })
+	c.after(2700*ms, func() { c.change(room.Unmute, talker.id); unmuted = c.now })
+	for end := c.now.Add(3 * time.Second); c.now < end; c.run(ms) {
+		talker.up.delay = end.Sub(c.now) + clean.delay - ms
+		talker.down.delay = talker.up.delay
+	}
+	talker.up, talker.down = clean, clean
+	c.run(5 * time.Second)
+	return listener.share(talker, false, muted, unmuted, time.Minute), listener.share(talker, false, unmuted.Add(500*ms), c.now.Add(-time.Second), time.Second)
+}
+
+func TestNothingSaidWhileMutedIsForwardedAfterAStall(t *testing.T) {
+	for _, visited := range []bool{false, true} {
+		if leaked, heard := stallThroughAnUnmute(t, true, visited); leaked > 0 || heard < 1 {
+			t.Errorf("visited %v: a listener got %.0f%% of the muted speech, and %.0f%% of what followed", visited, 100*leaked, 100*heard)
+		}
+	}
+}
+
+func TestAStallLetsOutNoMutedSpeechOfASenderThatIgnoresChecks(t *testing.T) {
+	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
+	if leaked, _ := stallThroughAnUnmute(t, false, false); leaked > 0 {
+		bug.Errorf("a listener got %.0f%% of the muted speech", 100*leaked)
+	}
+}
+
+func TestAMoveAfterAnUnmuteLosesNothingThoughTheDownlinkIsDead(t *testing.T) {
+	c, talker := withoutRTCP(t, false, clean)
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(5 * time.Second)
+	c.change(room.Unmute, talker.id)
+	c.run(time.Second)
+	talker.down.loss = 1
+	talker.move(standby)
+	moved := c.now
+	c.run(3 * time.Second)
+	if heard := c.guests[0].share(talker, false, moved, c.now.Add(-time.Second), time.Second); heard < 1 {
+		t.Errorf("a listener got %.0f%%", 100*heard)
 	}
 }
