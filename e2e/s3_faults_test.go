@@ -102,6 +102,49 @@ func TestALatePutDoesNotBringADeletedRecordingBack(t *testing.T) {
 	eventually(t, "the recording to be erased again", erased)
 }
 
+// A mixer dies between a PUT and its commit, so the pack becomes void. S3 carries out its DELETE after a recovery.
+//
+//e2e:cores 2
+func TestALateDeleteTakesNothingThatARecoveryHasFound(t *testing.T) {
+	bucket := startMemoryBucket(t)
+	var wanted atomic.Pointer[[]byte]
+	var orphan atomic.Value
+	saved, killed, held := make(chan struct{}), make(chan struct{}), make(chan *http.Request, 1)
+	c := startManualCell(t, "--s3", bucket.balance(t, func(w http.ResponseWriter, r *http.Request, body []byte) {
+		switch id := wanted.Load(); {
+		case id != nil && r.Method == http.MethodPut && len(body) > 10_000 && bytes.Contains(body, *id) && wanted.CompareAndSwap(id, nil):
+			orphan.Store(r.URL.Path)
+			bucket.ServeHTTP(httptest.NewRecorder(), r)
+			close(saved)
+			<-killed
+		case r.URL.Path != orphan.Load() || r.Method == http.MethodGet:
+			bucket.ServeHTTP(w, r)
+		case r.Method == http.MethodDelete:
+			select {
+			case held <- r.Clone(t.Context()):
+			default:
+			}
+			fallthrough
+		default:
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	id := c.openShow(1)
+	c.letRun(id, 2)
+	wanted.Store(new([]byte(id)))
+	<-saved
+	killNodes(c.ofRole(ledger.Mixer)...)
+	close(killed)
+	eventually(t, "the pack's DELETE", func() bool { return len(held) > 0 })
+
+	c.loseLedger()
+	must(c.recoverOnBucket(c.flags[1]))
+	bucket.ServeHTTP(httptest.NewRecorder(), <-held)
+	startNodes(slices.DeleteFunc(slices.Clone(c.nodes), (*manualNode).running)...)
+	awaitReady(c.nodes...)
+	download(t, c.file(id, "recording.mp4"))
+}
+
 //e2e:cores 3
 func TestUpRestartsTwoCellsOnS3(t *testing.T) {
 	c := startUp(t, &cell{t: t, dir: t.TempDir(), port: twoCellsPort, cells: 2, flags: []string{"--s3=" + startMemoryBucket(t).URL}})

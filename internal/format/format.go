@@ -61,6 +61,7 @@ import "fmt"
 //	   - in the name of an idempotency key's mark, how many removals of cells its plan has outlasted, and those that a cell knows of, in a handover.
 //	   - the lineage in a forwarded opening, and whether a registrar's plan is older than its directory.
 //	   - in the seats and their exits, a speaker's word that their video has stopped while it is off.
+//	   - in S3, the records of void packs, and stamps of stores.
 const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -205,7 +205,7 @@ func (h hearing) complete() bool {
 type witness struct {
 	name, addr   string
 	finisher     Finisher
-	bucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
+	bucketStamps func(ctx context.Context, owners []string) ([]Stamp, error)
 	bucketHost   string
 
 	mu sync.Mutex // One member's ledger is judged at a time.
@@ -361,10 +361,10 @@ func (w *witness) weigh(ctx context.Context, kv KV, h hearing, storage string) *
 
 // askBucket checks the ledger against the stamps in S3, and reports whether there are any.
 func (w *witness) askBucket(ctx context.Context, kv KV, h hearing) (stamped bool, _ *Doubt) {
-	var controls []string
+	var owners []string
 	for _, n := range h.nodes {
-		if n.Role == Control {
-			controls = append(controls, n.Name)
+		if n.Role == Control || n.Role == Store {
+			owners = append(owners, n.Name)
 		}
 	}
 	hosts, err := ReadBucketHosts(ctx, kv)
@@ -373,7 +373,7 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h hearing) (stamped bool
 	}
 	var stamps []Stamp
 	if err == nil {
-		stamps, err = w.bucketStamps(ctx, controls)
+		stamps, err = w.bucketStamps(ctx, owners)
 	}
 	for _, stamp := range stamps {
 		if err == nil {

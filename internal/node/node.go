@@ -58,7 +58,7 @@ type Node struct {
 	renewals       *rounds                 // of the node's own stamp
 	witnessed      *rounds                 // of other nodes' stamps, for a change of this node's
 	bucket         StampBucket             // of a node that has packs in S3
-	bucketTurn     sync.Mutex              // of the writes of a control node's own stamp there
+	bucketTurn     sync.Mutex              // of the writes of the node's own stamp there
 	soughtStandIns bool                    // It belongs to the goroutine that serves witnessed.
 	public         *http.Server            // of a control node or an edge
 	member         *member.Member          // of a control node, unless the ledger is in an etcd of the operator's

@@ -26,7 +26,7 @@ const (
 // A StampBucket keeps stamps in S3. The nodes of a cell on S3 may all have new disks, and the
 // bucket is then the only witness.
 type StampBucket interface {
-	// SaveStamp replaces the stamp that belongs to a control node, or with no owner the shared one.
+	// SaveStamp replaces the stamp that belongs to a control node or a store, or with no owner the shared one.
 	SaveStamp(ctx context.Context, owner string, stamp ledger.Stamp) error
 	// Stamps returns those of the shared stamp and of the owners' that exist.
 	Stamps(ctx context.Context, owners []string) ([]ledger.Stamp, error)
@@ -69,7 +69,7 @@ func (n *Node) callWitnesses(ctx context.Context) error {
 			clock.Sleep(waiting, witnessPause)
 		}
 	}
-	go keepCalling(func() bool { return n.callStores(ctx) })
+	go keepCalling(func() bool { return n.CallStores(ctx) })
 	go func() {
 		<-alone.Done()
 		keepCalling(standIns)
@@ -106,7 +106,8 @@ func (n *Node) awaitFirstStandIns(ctx context.Context) {
 	}
 }
 
-func (n *Node) callStores(ctx context.Context) (stamped bool) {
+// CallStores is one try of [Node.AwaitWitnesses], without the stand-ins.
+func (n *Node) CallStores(ctx context.Context) (stamped bool) {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
 		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
@@ -146,7 +147,7 @@ func (n *Node) keepStandIns(ctx context.Context) {
 
 func (n *Node) stepStandIns(ctx context.Context) {
 	running := func(standIns []string) bool { return n.callStandIns(ctx, standIns) }
-	stamped := func(standIns []string) bool { return running(standIns) || n.callStores(ctx) }
+	stamped := func(standIns []string) bool { return running(standIns) || n.CallStores(ctx) }
 	if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped, running); err != nil {
 		n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
 	}

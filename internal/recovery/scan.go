@@ -44,6 +44,8 @@ type inventory struct {
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
 	unreadable map[feed.PackID]bool
+	// void holds the packs that are still in a bucket, and whose DELETE may be under way. Nothing in them was announced.
+	void map[feed.PackID]bool
 	// copying says that the sources may be written to. secured then has a func() error for each proposed pack.
 	copying bool
 	secured sync.Map
@@ -59,7 +61,10 @@ type roomTraces struct {
 }
 
 func newInventory(sources []source) *inventory {
-	return &inventory{sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{}, unreadable: map[feed.PackID]bool{}}
+	return &inventory{
+		sources: sources, rooms: map[room.ID]*roomTraces{}, deleted: map[catalog.Key]bool{}, writers: map[uint64]*ledger.Writer{},
+		unreadable: map[feed.PackID]bool{}, void: map[feed.PackID]bool{},
+	}
 }
 
 // shelves returns the shelves of all the sources, in order.
@@ -83,11 +88,19 @@ func (inv *inventory) scan(ctx context.Context, shelf pack.Shelf) error {
 	holders := map[uint64][]source{}
 	for _, s := range inv.sources {
 		seqs, err := s.List(ctx, shelf)
+		var voids []ledger.Span
+		if s3, ok := s.(s3Source); ok && err == nil {
+			voids, err = s3.Voids(ctx, shelf)
+		}
 		if err != nil {
 			return err
 		}
 		for _, seq := range seqs {
-			holders[seq] = append(holders[seq], s)
+			if (ledger.Writer{Missing: voids}).Misses(seq) {
+				inv.void[shelf.Pack(seq)] = true
+			} else {
+				holders[seq] = append(holders[seq], s)
+			}
 		}
 	}
 	seqs := slices.Sorted(maps.Keys(holders))
@@ -246,6 +259,9 @@ func (inv *inventory) readNamings(ctx context.Context) (all []ledger.Naming, _ e
 
 // read returns the bytes that ref proves, from any source.
 func (inv *inventory) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	if inv.void[ref.Pack] {
+		return nil, fmt.Errorf("%w: pack %s is void", errUnreadable, ref.Pack)
+	}
 	return firstSound(inv.sources, func(s source) ([]byte, error) { return s.Read(ctx, ref) })
 }
 

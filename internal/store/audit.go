@@ -35,6 +35,7 @@ const (
 // and with the packs' homes, which say where.
 type auditor struct {
 	*store
+	witness   witness
 	pace      *rate.Limiter
 	downSince map[string]time.Time
 	present   []ledger.Node
@@ -43,8 +44,8 @@ type auditor struct {
 	last   bool // No audit follows this one.
 }
 
-func newAuditor(s *store) *auditor {
-	return &auditor{store: s, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Shelf]bool{}}
+func newAuditor(s *store, w witness) *auditor {
+	return &auditor{store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Shelf]bool{}}
 }
 
 // A shelfPlan is what an audit found to do on one shelf.
@@ -180,11 +181,16 @@ func (a *auditor) planShelf(ctx context.Context, w ledger.Writer, shelf pack.She
 		a.gapped[shelf] = true
 		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, shelf)))...)
 	})
+	collect := slices.ContainsFunc(voids, func(seq uint64) bool { return has(held, seq) })
+	if collect && a.witness.confirmVoids(ctx, a.kv, shelf.Writer, voids) != nil {
+		collect = false
+		a.stock.auditAgain(shelf)
+	}
 	for seq := shelf.First; seq < end; seq++ {
 		id := shelf.Pack(seq)
 		switch here := has(held, seq); {
 		case has(voids, seq):
-			if here {
+			if here && collect {
 				err = errors.Join(err, a.delete(id, a.metrics.collected))
 			}
 		case a.stock.isDamaged(id):

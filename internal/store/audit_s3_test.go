@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -202,6 +203,21 @@ func TestNoPackThatWasRightlyRemovedIsWanted(t *testing.T) {
 
 	c.change(func() { delete(c.objects, objectOf(1, 1)) })
 	c.wantLacking(a, 1, 1)
+}
+
+func TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst(t *testing.T) {
+	c := newS3Cell(t)
+	c.commit(1, 0, 2, "room")
+	c.check(ledger.Disown(t.Context(), c.kv, feed.PackID{Writer: 1}))
+	c.settle()
+	j := &janitor{kv: c.kv, s3: c.s3, witness: func(ctx context.Context) bool {
+		_, err := c.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.DeleteRange("packs/void/", ledger.PrefixEnd("packs/void/"))}})
+		return err == nil
+	}}
+	_ = j.collect(t.Context())
+	if held, err := c.s3.List(t.Context(), 1, 0, 2); len(held) != 2 {
+		t.Errorf("the bucket holds %v (%v)", held, err)
+	}
 }
 
 func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {

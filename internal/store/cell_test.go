@@ -78,6 +78,8 @@ func (c *cell) node(name, dir string) *node.Node {
 	}
 }
 
+func witnessed(context.Context) bool { return true }
+
 // start runs store i on dir, in place of its earlier run.
 func (c *cell) start(i int, dir string, cfg Config) {
 	if old := c.stores[i]; old != nil {
@@ -88,7 +90,7 @@ func (c *cell) start(i int, dir string, cfg Config) {
 	s, err := open(ctx, n, c.kv, cfg)
 	c.must(err)
 	go n.Mesh.Serve(ctx, c.listenAs(n.Name)) //nolint:errcheck // it ends only with ctx
-	c.stores[i] = &member{s, dir, stop, newSettler(c.kv, s.stock.reachOf), newAuditor(s)}
+	c.stores[i] = &member{s, dir, stop, newSettler(c.kv, s.stock.reachOf), newAuditor(s, witnessed)}
 }
 
 // silence leaves store i up in the ledger, at an address where nothing answers.

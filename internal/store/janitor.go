@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +32,7 @@ var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
 type janitor struct {
 	kv      ledger.KV
 	s3      *bucket.S3
+	witness witness
 	visits  map[uint64]*visit
 	started time.Time
 
@@ -53,7 +52,7 @@ func janitorDuties(n *node.Node) (duties, error) {
 	if err != nil {
 		return duties{}, err
 	}
-	j, recordings := &janitor{kv: n.Ledger, s3: s3, erased: map[time.Time][]feed.PackID{}}, catalog.New(s3.Read)
+	j, recordings := &janitor{kv: n.Ledger, s3: s3, witness: n.CallStores, erased: map[time.Time][]feed.PackID{}}, catalog.New(s3.Read)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
@@ -95,8 +94,15 @@ func (j *janitor) collect(ctx context.Context) error {
 	return err
 }
 
+// deleteVoids first records the packs as void in the bucket. S3 may carry out a DELETE late, and a recovery must not build on them meanwhile.
+// The ledger still answers after that, so none has begun before.
 func (j *janitor) deleteVoids(ctx context.Context, w ledger.Writer, v *visit) error {
 	voids, err := ledger.Voids(ctx, j.kv, w.ID, v.collected, w.Settled)
+	if err == nil && len(voids) > 0 {
+		if err = j.s3.NoteVoid(ctx, w.ID, voids); err == nil {
+			err = j.witness.confirmVoids(ctx, j.kv, w.ID, voids)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -146,16 +152,7 @@ func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) 
 
 // discard deletes packs once the bucket has a record of that, without which an audit would take them for lost.
 func (j *janitor) discard(ctx context.Context, spent []feed.PackID) error {
-	slices.SortFunc(spent, func(a, b feed.PackID) int { return cmp.Compare(a.Seq, b.Seq) })
-	shelves := map[pack.Shelf][]ledger.Span{}
-	for _, id := range spent {
-		if spans := shelves[pack.ShelfOf(id)]; len(spans) > 0 && spans[len(spans)-1].To == id.Seq {
-			spans[len(spans)-1].To++
-		} else {
-			shelves[pack.ShelfOf(id)] = append(spans, ledger.Span{From: id.Seq, To: id.Seq + 1})
-		}
-	}
-	for shelf, spans := range shelves {
+	for shelf, spans := range bucket.SpansOf(spent) {
 		if err := j.s3.NoteAbsent(ctx, shelf, spans); err != nil {
 			return err
 		}

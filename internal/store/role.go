@@ -119,7 +119,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
 	n.Unready = s.unready
-	auditor := newAuditor(s)
+	auditor := newAuditor(s, n.CallStores)
 	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	if n.Stamp().Lineage > 1 {
 		chores = append(chores, s.checkRecovery)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -47,6 +48,24 @@ func (s *settler) settle(ctx context.Context) error {
 		// writer has disowned it.
 		err = errors.Join(err, ledger.Settle(ctx, s.kv, w, seen[graceRounds-1], seen[0]))
 		s.sightings[w.ID] = append(seen[1:], reach)
+	}
+	return err
+}
+
+// A witness reports whether stamps are saved that refuse any copy of the ledger from before the call.
+type witness func(context.Context) bool
+
+var errUnwitnessed = errors.New("void packs are kept until the stamps show that they are void")
+
+// confirmVoids returns nil if some of a writer's packs, which were read as void, are so in every ledger that can still be served.
+// In a copy from a moment before, a mixer could commit them.
+func (stamped witness) confirmVoids(ctx context.Context, kv ledger.KV, writer uint64, seqs []uint64) error {
+	if !stamped(ctx) {
+		return errUnwitnessed
+	}
+	voids, err := ledger.Voids(ctx, kv, writer, seqs[0], seqs[len(seqs)-1]+1)
+	if err == nil && slices.ContainsFunc(seqs, func(seq uint64) bool { return !has(voids, seq) }) {
+		return errUnwitnessed
 	}
 	return err
 }

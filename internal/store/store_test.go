@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -151,6 +152,26 @@ func TestOnlyPacksThatCanNeverBeCommittedAreCollected(t *testing.T) {
 	c.converge(allButOrphan)
 }
 
+// In a copy of the ledger from a moment before, the pack's mixer could still commit it.
+func TestAVoidPackIsKeptUntilTheStampsShowThat(t *testing.T) {
+	c := newCell(t, 3)
+	stamped := false
+	for _, m := range c.stores {
+		m.auditor.witness = func(context.Context) bool { return stamped }
+	}
+	c.must(c.client.Write(t.Context(), c.nextPack()))
+	for c.holders(c.refs[0].Pack) < 3 {
+		time.Sleep(time.Millisecond)
+	}
+	c.converge(three)
+	c.converge(three)
+	if voids, err := ledger.Voids(t.Context(), c.kv, writer, 0, 1); len(voids) != 1 {
+		t.Fatalf("the pack is not void (%v)", err)
+	}
+	stamped = true
+	c.converge(func(uint64) int { return 0 })
+}
+
 func TestANewStoreTakesItsShare(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(30)
@@ -271,7 +292,7 @@ func TestANewStoreIsNotWholeBeforeItsMirrorListsIt(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)
 	s, err := open(t.Context(), c.node("store-3", t.TempDir()), c.kv, Config{})
-	c.must(errors.Join(err, newAuditor(s).audit(t.Context())))
+	c.must(errors.Join(err, newAuditor(s, witnessed).audit(t.Context())))
 	if s.unready() == nil || testutil.ToFloat64(s.metrics.wanting) == 0 {
 		t.Error("it says that it is")
 	}

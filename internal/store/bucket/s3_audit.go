@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -25,13 +26,53 @@ func (s *S3) absences(shelf pack.Shelf) string {
 	return path.Join(s.prefix, "absent", fmt.Sprintf("%016x/%020d-", shelf.Writer, shelf.First))
 }
 
+// voidInfix marks the records of packs that are absent because they are void. A recovery takes those for gone even if they are still there.
+const voidInfix = "void-"
+
+// SpansOf sorts some packs, and returns their runs on each shelf.
+func SpansOf(ids []feed.PackID) map[pack.Shelf][]ledger.Span {
+	slices.SortFunc(ids, func(a, b feed.PackID) int { return cmp.Compare(a.Seq, b.Seq) })
+	shelves := map[pack.Shelf][]ledger.Span{}
+	for _, id := range ids {
+		if spans := shelves[pack.ShelfOf(id)]; len(spans) > 0 && spans[len(spans)-1].To == id.Seq {
+			spans[len(spans)-1].To++
+		} else {
+			shelves[pack.ShelfOf(id)] = append(spans, ledger.Span{From: id.Seq, To: id.Seq + 1})
+		}
+	}
+	return shelves
+}
+
 // NoteAbsent records that the bucket need not hold some packs of a shelf.
 func (s *S3) NoteAbsent(ctx context.Context, shelf pack.Shelf, spans []ledger.Span) error {
+	return s.note(ctx, shelf, "", spans)
+}
+
+// NoteVoid records that some of a writer's packs are void, and about to be deleted.
+func (s *S3) NoteVoid(ctx context.Context, writer uint64, seqs []uint64) error {
+	var ids []feed.PackID
+	for _, seq := range seqs {
+		ids = append(ids, feed.PackID{Writer: writer, Seq: seq})
+	}
+	for shelf, spans := range SpansOf(ids) {
+		if err := s.note(ctx, shelf, voidInfix, spans); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *S3) note(ctx context.Context, shelf pack.Shelf, infix string, spans []ledger.Span) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
 	data, _ := json.Marshal(spans) // Numbers always encode.
-	key := fmt.Sprintf("%s%.16x", s.absences(shelf), sha256.Sum256(data))
+	key := fmt.Sprintf("%s%s%.16x", s.absences(shelf), infix, sha256.Sum256(data))
 	return s.explain("record the absence of", shelf.Pack(spans[0].From), s.put(ctx, key, data))
+}
+
+// Voids returns the packs of a shelf that are recorded as void.
+func (s *S3) Voids(ctx context.Context, shelf pack.Shelf) ([]ledger.Span, error) {
+	return s.noted(ctx, shelf, voidInfix)
 }
 
 // Lacks returns the packs on a shelf that the ledger keeps, and that the bucket neither holds nor has recorded as absent.
@@ -85,9 +126,17 @@ func among(sorted []uint64) func(uint64) bool {
 }
 
 func (s *S3) withoutAbsent(ctx context.Context, shelf pack.Shelf, seqs []uint64) ([]uint64, error) {
+	absent, err := s.noted(ctx, shelf, "")
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(seqs, ledger.Writer{Missing: absent}.Misses), nil
+}
+
+func (s *S3) noted(ctx context.Context, shelf pack.Shelf, infix string) (all []ledger.Span, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(shelf), Recursive: true}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(shelf) + infix, Recursive: true}) {
 		var spans []ledger.Span
 		err := object.Err
 		if err == nil {
@@ -96,7 +145,7 @@ func (s *S3) withoutAbsent(ctx context.Context, shelf pack.Shelf, seqs []uint64)
 		if err != nil {
 			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", shelf.Pack(shelf.First), s.bucket, err)
 		}
-		seqs = slices.DeleteFunc(seqs, ledger.Writer{Missing: spans}.Misses)
+		all = append(all, spans...)
 	}
-	return seqs, ctx.Err()
+	return all, ctx.Err()
 }
