@@ -47,6 +47,8 @@ type eraser struct {
 	// summaries holds a *shelfSummary for each shelf, so that a deletion costs reads only
 	// on the shelves that it touches.
 	summaries sync.Map
+	// strays are the shelves of a disk that a recovery has not seen, and to which no writer in the ledger leads.
+	strays atomic.Pointer[[]pack.Shelf]
 }
 
 // A shelfSummary is what an eraser remembers of a shelf from its last pass.
@@ -78,7 +80,6 @@ func (e *eraser) erase(ctx context.Context) error {
 	if last == 0 {
 		return err
 	}
-	// The packs of a writer that the ledger does not list are never touched.
 	writers, err := ledger.Writers(ctx, e.kv)
 	for _, w := range writers {
 		for first := uint64(0); first <= w.Reach() && ctx.Err() == nil; first += pack.ShelfSize {
@@ -95,6 +96,19 @@ func (e *eraser) erase(ctx context.Context) error {
 			}
 			if err = cmp.Or(err, failure); failure == nil {
 				d.checked, d.settled = last, settled
+			}
+		}
+	}
+	return cmp.Or(err, e.eraseStrays(ctx, last))
+}
+
+func (e *eraser) eraseStrays(ctx context.Context, last int64) (err error) {
+	for _, shelf := range *cmp.Or(e.strays.Load(), &[]pack.Shelf{}) {
+		entry, _ := e.summaries.LoadOrStore(shelf, &shelfSummary{})
+		if d := entry.(*shelfSummary); d.checked < last {
+			failure := e.eraseShelf(ctx, shelf, d, shelf.First, nil)
+			if err = cmp.Or(err, failure); failure == nil {
+				d.checked = last
 			}
 		}
 	}

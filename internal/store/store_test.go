@@ -393,6 +393,23 @@ func TestAFullStoreRepairsADamagedPack(t *testing.T) {
 	c.converge(three)
 }
 
+// The store was absent from a recovery, which has therefore not listed a mixer that saved only there.
+func TestADeletedRecordingLeavesThePacksThatNoRecoveryFound(t *testing.T) {
+	c := newCell(t, 3)
+	m, b := c.stores[0], pack.NewBuilder(feed.PackID{Writer: writer + 1})
+	b.Add(pack.Label{Room: "first"}, []byte("deleted"))
+	b.Add(pack.Label{Room: "unknown"}, []byte("kept"))
+	p := b.Finish()
+	c.must(m.disk.Put(p.ID, bytes.Join(p.Chunks, nil)))
+	c.must(m.checkRecovery(t.Context()))
+	c.delete("first")
+	c.must(m.eraser.erase(t.Context()))
+	buf, err := m.disk.Get(p.ID)
+	if c.must(err); bytes.Contains(buf.Data, []byte("deleted")) || !bytes.Contains(buf.Data, []byte("kept")) {
+		t.Errorf("the pack holds %q", buf.Data)
+	}
+}
+
 func TestADeletedRecordingLeavesEveryDiskEvenAnOldOne(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(4)

@@ -22,6 +22,7 @@ import (
 type findings struct {
 	segments map[room.ID]uint64 // how many of each room were committed
 	deleted  []catalog.Key
+	strays   []pack.Shelf // see eraser.strays
 }
 
 // checkRecovery is the chore that compares the disk with a rebuilt ledger, once in each run.
@@ -32,6 +33,7 @@ func (s *store) checkRecovery(ctx context.Context) error {
 	found, err := s.readUnrecovered(ctx)
 	var lacks string
 	if err == nil {
+		s.eraser.strays.Store(&found.strays)
 		lacks, err = s.firstLacking(ctx, found)
 	}
 	if err == nil {
@@ -62,6 +64,9 @@ func (s *store) readUnrecovered(ctx context.Context) (findings, error) {
 		}
 		if !w.Closed || len(w.Missing) == 0 && shelf.First+pack.ShelfSize <= w.Settled {
 			continue
+		}
+		if shelf.First >= w.Settled {
+			found.strays = append(found.strays, shelf)
 		}
 		seqs, err := s.disk.List(shelf)
 		for _, seq := range seqs {
