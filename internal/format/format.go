@@ -62,6 +62,7 @@ import "fmt"
 //	   - the lineage in a forwarded opening, and whether a registrar's plan is older than its directory.
 //	   - in the seats and their exits, a speaker's word that their video has stopped while it is off.
 //	   - in S3, the records of void packs, and stamps of stores.
+//	   - the epoch by which a recovery marks a head as complete.
 const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

@@ -75,6 +75,8 @@ type recovery struct {
 	force, dryRun bool
 	out           io.Writer
 
+	// fromBackup says that so many stores are empty that a pack may have been on those alone.
+	fromBackup bool
 	// untold are the rooms whose end the webhook is to be told of.
 	untold []room.ID
 	// namings came with the keys that other cells have handed over.
@@ -164,7 +166,7 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
 		if r.untold, err = untold(ctx, inv, recordings); err == nil {
-			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now())))
+			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), !r.force && !r.fromBackup && !r.remains.Lacking))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -233,6 +235,7 @@ func (r *recovery) countStores(ctx context.Context) error {
 	case lacking >= bucket.Copies:
 		return r.accept(fmt.Sprintf("%d of the cell's %d stores are empty, so restore more of their backups. %s", empty, latest.Stores, risk))
 	default:
+		r.fromBackup = true
 		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
 	}
 	return nil

@@ -860,3 +860,39 @@ func TestARecoveryCountsTheRetentionAnew(t *testing.T) {
 		t.Errorf("the uptime is %v at revision %d (%v)", u, rev, err)
 	}
 }
+
+// Two mixers in turn saved parts to one store each, and committed none. The first recovery lacks the store with the later ones.
+func TestASecondRecoveryKeepsWhatTheFirstHasServed(t *testing.T) {
+	for _, test := range []struct {
+		later  string
+		forced bool
+		want   string
+	}{{"CD", false, "abc"}, {"cd", false, "abc"}, {"CD", true, "abc"}, {"cd", true, "abcd"}} {
+		c := newCell(t)
+		c.publish("live", "ab")
+		saveOnly := func(letters string, store int, writer uint64) {
+			c.publisher = publish.New(writer)
+			c.publisher.Claim(ledger.Bid{Room: "live", Epoch: writer}, nil)
+			c.settle()
+			c.add("live", letters)
+			c.step()
+			id := feed.PackID{Writer: writer}
+			data := must(firstSound(c.sources, func(s source) ([]byte, error) { return s.Tail(t.Context(), id, pack.MaxSize) }))
+			c.lose(id, 3)
+			check(c.disks[store].Put(id, data))
+		}
+		saveOnly("c", 1, 2)
+		saveOnly(test.later, 0, 3)
+		c.replaceLedger(memory.New())
+		first := c.recovery()
+		first.sources, first.absent, first.force = first.sources[1:], []string{"one"}, test.forced
+		if check(first.run(t.Context())); c.feeds("live") != "live=abc" {
+			t.Fatalf("%+v: the first recovery gives %s", test, c.feeds("live"))
+		}
+		for range 2 {
+			if got := c.recovered("live"); got != test.want {
+				t.Errorf("%+v: a later recovery gives %q", test, got)
+			}
+		}
+	}
+}

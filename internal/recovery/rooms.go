@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -18,6 +19,9 @@ import (
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
+
+// finalEpoch is that of a head which has all that was announced. No proposal follows it, also if a store turns up with one.
+const finalEpoch = math.MaxUint32
 
 // A recording is the outcome of a recovery for one room that was not deleted.
 type recording struct {
@@ -66,7 +70,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		if err != nil {
 			return fmt.Errorf("read a head of room %s: %w", r.room, err)
 		}
-		if r.headless || head.Next > r.head.Next || head.Next == r.head.Next && head.Ended {
+		if r.headless || head.Next > r.head.Next || head.Next == r.head.Next && head.Ended && r.head.Epoch != finalEpoch {
 			r.head, r.headless = head, false
 		}
 		return nil
@@ -84,7 +88,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 			return err
 		}
 	}
-	// An earlier recovery may have ended the feed without the store that has its last proposal.
+	// An earlier recovery may have ended the feed without the stores that have its last proposal.
 	if !r.head.Ended || slices.ContainsFunc(traces.proposals, func(e pack.Entry) bool { return e.Part > r.head.Next }) {
 		if err := inv.followProposals(ctx, r, traces.proposals); err != nil {
 			return fmt.Errorf("read a proposed head of room %s: %w", r.room, err)
@@ -155,7 +159,11 @@ func (inv *inventory) followProposals(ctx context.Context, r *recording, entries
 	}
 	slices.SortFunc(proposals, latestFirst)
 	for _, p := range proposals {
-		switch err := inv.checkParts(ctx, p.Head, r.head); {
+		err := inv.checkContinues(ctx, p.Head, r.head)
+		if err == nil {
+			err = inv.checkParts(ctx, p.Head, r.head)
+		}
+		switch {
 		case err == nil:
 			r.head, r.headless = p.Head, false
 			return nil
@@ -164,6 +172,18 @@ func (inv *inventory) followProposals(ctx context.Context, r *recording, entries
 		}
 	}
 	return nil
+}
+
+// checkContinues returns errUnreadable if a proposal would change the last part of a feed that has ended. An earlier recovery may have served another mixer's.
+func (inv *inventory) checkContinues(ctx context.Context, proposal, head feed.Head) error {
+	if !head.Ended || head.Next == 0 {
+		return nil
+	}
+	ref, err := feed.Locate(&proposal, head.Next-1, func(page feed.Ref) ([]byte, error) { return inv.read(ctx, page) })
+	if last := head.Recent[len(head.Recent)-1]; err == nil && (ref.Size != last.Size || ref.CRC != last.CRC) {
+		return errUnreadable
+	}
+	return err
 }
 
 // checkParts reads those of a proposal's last parts that a committed head lacks. A pack may be saved before the one that it follows.
@@ -229,8 +249,11 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 
 // record returns the recording as the catalog will hold it. A live feed is ended after its last part.
 // A room with no segment gets a record too, which keeps its id from being used again.
-func (r *recording) record(now clock.Time) catalog.Record {
+func (r *recording) record(now clock.Time, complete bool) catalog.Record {
 	head := r.head
+	if complete {
+		head.Epoch = finalEpoch
+	}
 	if !head.Ended {
 		head.EndedAt = now
 	}
@@ -239,11 +262,11 @@ func (r *recording) record(now clock.Time) catalog.Record {
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that
-// neighbours share their pages and few are written twice.
-func (inv *inventory) records(recordings []*recording, now clock.Time) []catalog.Record {
+// neighbours share their pages and few are written twice. They are complete if no announced pack can have been missed.
+func (inv *inventory) records(recordings []*recording, now clock.Time, complete bool) []catalog.Record {
 	records := make([]catalog.Record, 0, len(recordings)+len(inv.deleted))
 	for _, r := range recordings {
-		records = append(records, r.record(now))
+		records = append(records, r.record(now, complete))
 	}
 	for key := range inv.deleted {
 		records = append(records, catalog.Record{Key: key})
