@@ -35,18 +35,31 @@ func (s *sweep) coreShare(n *cell.Node) float64 {
 			}
 		}
 	}
-	return min(n.Cores()/max(1, s.sharers[n.CoreSet()]), pacedCores)
+	return n.Cores() / max(1, s.sharers[n.CoreSet()])
+}
+
+// pacedShare returns the cores by which a node is given work that can wait.
+func (s *sweep) pacedShare(n *cell.Node) float64 { return min(s.coreShare(n), pacedCores) }
+
+// urgentShare returns the cores by which a relay is sent speakers who have no other. Their offers pass through control, at
+// about half the cost. So beyond pacedCores the relays together count for no more cores than control has.
+func (s *sweep) urgentShare(relay *cell.Node) float64 {
+	var control float64
+	for _, n := range s.cell.Available(ledger.Control) {
+		control += s.coreShare(n)
+	}
+	return min(s.coreShare(relay), max(pacedCores, control/float64(max(1, len(s.cell.Available(ledger.Relay))))))
 }
 
 // handoverRate returns how many rooms a second a node may be handed by moves that can wait.
 func (s *sweep) handoverRate(n *cell.Node) float64 {
 	ease := min(1, (busiest-n.Report.Busy/n.Cores())/(busiest-0.5))
-	return max(fewestHandovers, ease*handovers) * max(1, s.coreShare(n))
+	return max(fewestHandovers, ease*handovers) * max(1, s.pacedShare(n))
 }
 
 // idleRate returns how many connections a second a relay has time for because it carries less than the average.
 func (s *sweep) idleRate(relay *cell.Node) float64 {
-	return s.emptiness(relay, relay.Load) * emptyDuty * s.coreShare(relay) / connectCost.Seconds()
+	return s.emptiness(relay, relay.Load) * emptyDuty * s.pacedShare(relay) / connectCost.Seconds()
 }
 
 // emptiness is 1 for a node with no load, and 0 for one that the load makes as full as its role's average.
@@ -66,7 +79,7 @@ func (s *sweep) emptiness(n *cell.Node, load int64) float64 {
 func (s *sweep) refill() {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, n := range s.cell.Nodes(role) {
-			usual, idle := s.handoverRate(n), s.emptiness(n, n.Load+max(0, n.Pending))*emptyHandovers*s.coreShare(n)
+			usual, idle := s.handoverRate(n), s.emptiness(n, n.Load+max(0, n.Pending))*emptyHandovers*s.pacedShare(n)
 			if role == ledger.Mixer {
 				idle = min(idle, usual+float64(n.Rooms))
 			}
@@ -89,7 +102,7 @@ func (s *sweep) spend(n *cell.Node) bool {
 // Standbys can wait, and go faster than other handovers only at a relay that is idle.
 func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
 	if primary {
-		return s.coreShare(relay) / connectCost.Seconds()
+		return s.urgentShare(relay) / connectCost.Seconds()
 	}
 	return max(roomSpeakers*s.handoverRate(relay), s.idleRate(relay))
 }

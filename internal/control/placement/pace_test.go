@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -131,6 +132,25 @@ func TestAPromotionShortensTheTurnsOfThoseWhoStillConnect(t *testing.T) {
 	}
 	if shortened == 0 {
 		t.Error("no room was still connecting")
+	}
+}
+
+func TestLargeRelaysConnectDisplacedSpeakersAsFastAsControlCanPassTheirOffers(t *testing.T) {
+	for _, tt := range []struct {
+		relays                         int
+		relayCores, controlCores, want float64
+	}{{1, 24, 12, 12}, {2, 24, 12, 6}, {1, 8, 12, 8}, {1, 24, 1, placement.PacedCores}, {1, 2, 12, 2}} {
+		w := NewWorld(t, Config{Off: true}, 1, 1)
+		w.Equip(machine.Resources{Cores: tt.controlCores}, "control-0")
+		ids := openSeated(w, 100)
+		for i := range tt.relays {
+			w.Start(ledger.Relay, i, fmt.Sprint("z", i))
+			w.Equip(machine.Resources{Cores: tt.relayCores}, fmt.Sprint("relay-", i))
+		}
+		w.Pass(PlanInterval)
+		if cores := connectRate(w, ids, "relay-0") / placement.MostConnects; !(cores > 0.9*tt.want && cores < 1.01*tt.want) {
+			t.Errorf("%+v: a relay was sent connections for %.1f cores", tt, cores)
+		}
 	}
 }
 
