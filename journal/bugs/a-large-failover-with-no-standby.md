@@ -7,7 +7,7 @@
 **Cause.** There are two.
 
 1. *A relay counted for at most four cores.* That limit was meant for moves that can wait. 2,000 standard rooms need a relay of about 20 cores, and its survivor took 3 s for their 12,000 speakers with most of those idle.
-2. *A core connects only so many.* Both ends of `BenchmarkHandshake` take 0.77 ms, and the relay's share of a connection is [about 0.75](../cold-failover.md#what-a-connection-costs). The marked test gives 3,600 speakers to one core, which is 2.7 s of work. No order of turns makes that 1.7.
+2. *A core connects only so many.* Both ends of `BenchmarkHandshake` take 0.77 ms, and the relay's share of a connection is [about 0.75](../cold-failover.md#what-a-connection-costs). The marked test gives 5,400 speakers to one core, which is 4 s of work. No order of turns makes that 1.7.
 
 **Fix.** For the first: speakers with no relay get all of a large relay's cores. Their offers cost control about half as much, so past four cores each the relays together count for no more cores than control has.
 One survivor beside 12 cores of control now plans 1 s of turns for those 12,000. **That is the plan, as a unit test shows it. No failover of that size has been run with it.** Relays of up to four cores, or with no larger share of a machine, are paced as before, and so is `cold.yaml`.

@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
@@ -387,6 +388,34 @@ func TestCapacityIsNoneWhileARoleHasNoNodeUp(t *testing.T) {
 			if c := w.Admission.Capacity(); c.RoomsLeft != 0 || !slices.ContainsFunc(c.Resources, says) {
 				t.Errorf("with %+v and no %s, the capacity is %+v", config, role, c)
 			}
+		}
+	}
+}
+
+// These are the relays and the rooms of scenarios/stock.yaml, on the slowest cores that we have seen on a quiet host.
+func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
+	bug := knownbug.Expect(t, "Eight cores of relays may refuse some of 400 rooms of stock clients")
+	for _, roomsPerCore := range []float64{178, 171} {
+		w := NewWorld(t, Config{}, 4, 4)
+		for i := range 4 {
+			relay := fmt.Sprint("relay-", i)
+			w.Equip(machine.Resources{Cores: 2, RoomsPerCore: roomsPerCore}, relay)
+			w.Node(relay).Report.Listeners, w.Node(relay).Report.StockListeners = 1, 1
+		}
+		w.Pass(time.Second)
+		opened := 0
+		for range 40 {
+			for _, speakers := range []int{2, 4, 4, 6, 6, 6, 8, 8, 9, 9} {
+				opened += len(w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: speakers}))
+			}
+			w.Pass(500 * time.Millisecond)
+		}
+		switch {
+		case opened == 400:
+		case roomsPerCore == 171:
+			bug.Errorf("%d rooms opened", opened)
+		default:
+			t.Errorf("%d rooms opened, on cores that carry %.0f each", opened, roomsPerCore)
 		}
 	}
 }
