@@ -143,3 +143,53 @@ func TestVideoIsNotShownIfAnyVideoOffLackedTheWordThatItHasStopped(t *testing.T)
 		expectPictures(t, strings.Join(s.commit(), "\n"), "[%d]", 7, 30)
 	}
 }
+
+// missUnmute has the guest unmuted at picture 16, and returns the seats, of which the room has not been told.
+func (s *show) missUnmute() room.Seats {
+	s.change(room.Mute, 2)
+	s.dark = true
+	s.mixFor(2 * time.Second)
+	s.commit()
+	next, _, _ := s.seats.Apply(room.Change{Op: room.Unmute, Speaker: 2, By: room.Host})
+	next.Date(&s.seats, s.now)
+	s.seats, s.dark = next, false
+	s.cameras[1].RequestKeyframe()
+	return next
+}
+
+// obey cuts each part that is due, as a mixer's rounds do.
+func (s *show) obey(outage bool) {
+	for {
+		draft, r := order{post: &post{room: s.room}, due: s.now, outage: outage}.compose(s.now)
+		if !r.cut {
+			return
+		}
+		s.pending = append(s.pending, draft.Encode(nil))
+	}
+}
+
+// The mixer alone is cut off, and gets the packets back before the seats.
+func TestAnUnmuteThatTheMixerHearsOfLateIsRecorded(t *testing.T) {
+	s := started(t)
+	seats := s.missUnmute()
+	for range 5 {
+		s.wait(time.Second)
+		s.obey(true)
+	}
+	s.room.Seat(s.now, seats, int64(seats.Version))
+	s.obey(false)
+	if got := strings.Join(s.commit(), "\n"); !strings.Contains(got, "[18 18]") {
+		t.Errorf("the feed lacks the guest's first seconds:\n%s", got)
+	}
+}
+
+func TestAFeedWaitsOnlySoLongForSeatsThatTheLedgerLacks(t *testing.T) {
+	s := started(t)
+	s.missUnmute()
+	s.wait(time.Second)
+	s.obey(false)
+	s.wait(seatsWait)
+	if s.obey(false); len(s.pending) < 2*int(seatsWait.Seconds()) {
+		t.Errorf("it has cut %d parts", len(s.pending))
+	}
+}

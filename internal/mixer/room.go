@@ -24,6 +24,8 @@ const (
 	longestFill = 7 * time.Second
 	// keptInput is for how long before its next part a room keeps the input of parts that may yet be refused.
 	keptInput = feed.MaxBacklog + longestFill
+	// seatsWait is how long a room that has the ledger waits for seats that its relays have. A forced quorum may have lost them.
+	seatsWait = 4 * time.Second
 )
 
 // A Room cuts one room's feed into parts. It is a state machine that is handed
@@ -58,6 +60,8 @@ type Room struct {
 	droppedTo clock.Time
 	// replayedFrom is where the relays' replay goes on, while the room catches up by one from long ago. Otherwise it is 0.
 	replayedFrom clock.Time
+	// unseatedAt is since when it has had the ledger, and packets of a join or an unmute that its seats lack. Otherwise it is 0.
+	unseatedAt clock.Time
 
 	turn turn
 }
@@ -234,6 +238,19 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 		return min(now, cmp.Or(r.replayedFrom, now).Add(3*feed.SegmentDuration)).Add(-feed.SegmentDuration), true // There is nothing more to wait for.
 	}
 	return r.start(t.next + 1).Add(Deadline), true
+}
+
+// awaitsSeats reports whether the next part must wait for a change of which only the packets have told. A part that lacked
+// the speaker would be committed all the same. The relays keep the speech meanwhile, and in an outage nobody could watch it.
+func (r *Room) awaitsSeats(now clock.Time, outage bool) bool {
+	if r.seats.Ended || !r.aligner.Unseated() {
+		r.unseatedAt = 0
+		return false
+	}
+	if outage || r.unseatedAt == 0 {
+		r.unseatedAt = now
+	}
+	return now.Sub(r.unseatedAt).Abs() < seatsWait
 }
 
 // Owed returns when the first part that is not yet committed was due.

@@ -117,7 +117,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	skips := o.adrift && p.room.adrift(now)
-	if due, ok := p.room.Due(now); !ok || due > o.due && !skips {
+	if due, ok := p.room.Due(now); !ok || due > o.due && !skips || p.room.awaitsSeats(now, o.outage) {
 		return Draft{}, receipt{post: p}
 	}
 	p.room.aligner.Outage(o.outage)

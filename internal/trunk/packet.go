@@ -43,6 +43,11 @@ func NewStream(since, serial uint64) Stream {
 // a mute goes on with the old stream, and this keeps that out of the feed after the unmute, whatever any clock says.
 func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(s)) }
 
+// After reports whether the stream began with a join or an unmute shortly after a version of the seats.
+func (s Stream) After(version uint64) bool {
+	return (s-NewStream(version+1, 0))>>serialBits < 1<<12
+}
+
 // A Packet is one RTP packet as the relay understood it.
 type Packet struct {
 	Video  bool // otherwise audio

@@ -181,6 +181,19 @@ func (a *Aligner) Misses(end clock.Time) bool {
 	return false
 }
 
+// Unseated reports whether a stream has come that began with a join or an unmute of which we have not been told.
+func (a *Aligner) Unseated() bool {
+	a.sortArena()
+	for _, s := range a.speakers {
+		for _, st := range s.streams {
+			if st.id.After(a.version) && !slices.ContainsFunc(a.spells[:], func(sp spell) bool { return st.id.Within(sp.since) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // spellAt returns a seat's spell and the state of its video, for the part that ends at a time.
 func (a *Aligner) spellAt(seat int, end clock.Time) (spell, videoState) {
 	for _, e := range a.ended {
