@@ -63,6 +63,7 @@ import "fmt"
 //	   - in the seats and their exits, a speaker's word that their video has stopped while it is off.
 //	   - in S3, the records of void packs, and stamps of stores.
 //	   - the epoch by which a recovery marks a head as complete.
+//	   - on trunks, a relay's word that a gap in its replay is a time in which nobody sent.
 const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

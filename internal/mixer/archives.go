@@ -20,13 +20,15 @@ var explainWait = rate.Sometimes{Interval: time.Minute}
 //
 // A room has two relays if the cell has, and both keep all. So one that has not answered is worth a wait only if another is away too, or none is here.
 func (t *taps) missesArchive(due clock.Time) bool {
+	covered := false
 	for _, tp := range t.all() {
 		if resumes := tp.sub.Resumes(); resumes != 0 {
 			t.holds[tp.relay] = resumes <= t.progress.since.Add(progressStep+feed.SegmentDuration)
-			if t.holds[tp.relay] && (!tp.relay.silent() || tp.sub.UpTo() >= due) {
-				return false
-			}
+			covered = covered || t.holds[tp.relay] && (!tp.relay.silent() || tp.sub.UpTo() >= due) || t.inSilence(tp)
 		}
+	}
+	if covered {
+		return false
 	}
 	var here, offered bool
 	var unknown, lately int
@@ -51,4 +53,9 @@ func (t *taps) missesArchive(due clock.Time) bool {
 		})
 	}
 	return misses
+}
+
+// inSilence reports whether a relay that we hear knows that nobody sent from the room's next part until its replay goes on.
+func (t *taps) inSilence(tp *tap) bool {
+	return !tp.relay.silent() && tp.sub.Silence() != 0 && tp.sub.Silence() == tp.sub.Resumes()
 }

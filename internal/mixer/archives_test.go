@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -70,7 +69,6 @@ func TestAFeedThatIsFarBehindWaitsForRelaysThatMayHaveTheOnlyArchive(t *testing.
 
 // Both relays have the room's archive, in which nobody sends for half a minute. One dies before the feed has come to that time.
 func TestAFeedThatCatchesUpPassesASilenceWithoutADeadRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "A feed that catches up can wait for a dead relay at a long silence")
 	const since = clock.Time(time.Hour)
 	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
 		for _, end := range ends {
@@ -98,9 +96,37 @@ func TestAFeedThatCatchesUpPassesASilenceWithoutADeadRelay(t *testing.T) {
 		}
 		silent := since.Add(time.Minute)
 		taps.report(progress{silent, silent})
-		ends[0].set(func(f *farEnd) { f.oldest = silent.Add(30 * time.Second) })
+		ends[0].set(func(f *farEnd) { f.oldest, f.silence = silent.Add(30*time.Second), true })
 		if !passes(clock.At(time.Now().Add(time.Second))) {
-			bug.Errorf("the feed has waited for %v", 2*longestRestart)
+			t.Errorf("the feed has waited for %v", 2*longestRestart)
+		}
+	})
+}
+
+// As above, but the primary cannot say that nobody sent.
+func TestAFeedThatCatchesUpWaitsForADeadStandbyAtAGapOfThePrimary(t *testing.T) {
+	const since = clock.Time(time.Hour)
+	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		for _, end := range ends {
+			end.set(func(f *farEnd) { f.oldest = since })
+		}
+		live, dead := taps.primary.relay, taps.standby.relay
+		taps.replaying = true
+		taps.search([]*relay{live, dead}, since)
+		taps.report(progress{since, since})
+		wait()
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		taps.follow(live, nil, since)
+		for range 2 * longestWait / round {
+			time.Sleep(round)
+			dead.listen()
+		}
+		taps.follow(live, nil, since)
+		ends[0].set(func(f *farEnd) { f.oldest = since.Add(time.Minute) })
+		time.Sleep(time.Second)
+		defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		if waited := wait(); waited < time.Minute {
+			t.Errorf("after %v it skipped a time that the standby had offered", waited)
 		}
 	})
 }

@@ -385,7 +385,7 @@ func (t *taps) unheard() *relay {
 func (t *taps) offered() bool {
 	return slices.ContainsFunc(t.all(), func(tp *tap) bool {
 		from := tp.sub.Resumes()
-		return !tp.relay.silent() && from != 0 && from <= t.progress.since.Add(progressStep+feed.SegmentDuration)
+		return !tp.relay.silent() && from != 0 && from <= t.progress.since.Add(progressStep+feed.SegmentDuration) || t.inSilence(tp)
 	})
 }
 

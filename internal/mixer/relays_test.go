@@ -27,6 +27,7 @@ type farEnd struct {
 	queued  bool       // its replay has not been sent
 	unknown bool       // it does not know the room
 	oldest  clock.Time // of its archive, if it is to say so
+	silence bool       // it knows that nobody sent before that
 	archive clock.Time // what oldest becomes at the next subscription
 	linked  clock.Time // how far it has the other relay's speakers, if that is not up to the present
 	id      uint32
@@ -65,7 +66,9 @@ func (f *farEnd) batch() (b []byte) {
 	if f.talking {
 		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
 	}
-	if f.oldest != 0 {
+	if f.silence {
+		b = trunk.Message{Kind: trunk.Silence, ID: f.id, UpTo: f.oldest}.Append(b)
+	} else if f.oldest != 0 {
 		b = trunk.Message{Kind: trunk.Resumes, ID: f.id, UpTo: f.oldest}.Append(b)
 	}
 	if f.unknown {

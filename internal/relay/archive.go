@@ -244,12 +244,15 @@ func (s *subscription) advance(now, since clock.Time, to *subscriber) {
 		return
 	}
 	first := s.stage.firstSince(now, since)
-	skips := first.Sub(since) > lookahead
+	skips, kind := first.Sub(since) > lookahead, trunk.Resumes
 	if skips {
+		if s.stage.hasAll(since, first) {
+			kind = trunk.Silence
+		}
 		since = first
 	}
 	if skips || s.until == 0 {
-		to.say(trunk.Message{Kind: trunk.Resumes, ID: s.id, UpTo: since.Add(s.stage.core.lead)})
+		to.say(trunk.Message{Kind: kind, ID: s.id, UpTo: since.Add(s.stage.core.lead)})
 	}
 	if s.since, s.until = max(s.since, since), max(s.until, since.Add(lookahead)); s.until >= now {
 		s.until = never

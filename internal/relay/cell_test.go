@@ -155,7 +155,7 @@ type tap struct {
 	relay            *testRelay
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
-	stalled          bool
+	stalled, silence bool
 	current          bool
 	upTo             clock.Time
 	resumes, reached clock.Time // as a mixer was last told them
@@ -219,8 +219,8 @@ func (t *tap) send(batch []byte) []byte {
 				t.deliver(m.Run)
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
-			case m.Kind == trunk.Resumes:
-				t.resumes = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Resumes || m.Kind == trunk.Silence:
+				t.resumes, t.silence = m.UpTo.Add(-t.relay.core.lead), m.Kind == trunk.Silence
 			case m.Kind == trunk.Reached:
 				t.reached = m.UpTo.Add(-t.relay.core.lead)
 			default:

@@ -42,6 +42,12 @@ func (c *coverage) reach(since clock.Time) clock.Time {
 	return c.upTo
 }
 
+// hasAll reports whether all of a span has come here, and none of it has left the memory. Its last moment may still be on the link.
+func (s *stage) hasAll(from, to clock.Time) bool {
+	c := &s.coverage
+	return from >= s.archive.whole && (from >= c.gapTo || to <= c.gapFrom) && to.Add(-2*spareEvery) <= c.upTo
+}
+
 // skipTo goes on from a time, and leaves a gap before it.
 func (s *stage) skipTo(t clock.Time) {
 	c := &s.coverage
@@ -63,7 +69,9 @@ func (s *stage) coverTo(t clock.Time) {
 func (s *stage) repost(now clock.Time, from, to *assignment) {
 	switch c := &s.coverage; {
 	case to.shelved && !from.shelved:
-		c.current = now.Sub(c.upTo) <= linkOverdue
+		if c.current = now.Sub(c.upTo) <= linkOverdue; c.current && from.ended {
+			c.upTo = never
+		}
 	case to.shelved:
 	case to.peer != from.peer || to.primary && !from.primary || from.shelved:
 		s.coverTo(now)
@@ -89,9 +97,10 @@ func (s *stage) cover(now clock.Time) {
 	if c.gathered != never && c.gathered > max(c.upTo, c.regroupBy) && now.Sub(c.upTo) >= replayTime {
 		s.skipTo(c.gathered)
 	}
-	alone := s.assignment.peer == "" || primary && now.Sub(c.failedOver) < room.MoveTime
+	alone := primary && (s.assignment.peer == "" || now.Sub(c.failedOver) < room.MoveTime)
 	if c.current = alone || c.gathered <= max(c.upTo, c.regroupBy); c.current {
-		c.upTo, c.regroupBy = now, now.Add(regroupTime)
+		s.coverTo(now) // We may have been paused.
+		c.regroupBy = now.Add(regroupTime)
 	}
 }
 

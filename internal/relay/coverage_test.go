@@ -105,3 +105,57 @@ func TestAStandbyThatIsAskedAnewAfterTheEndVouchesOnlyForWhatItHad(t *testing.T)
 	c.run(time.Second)
 	mixer.expectHeldAt(cutAt)
 }
+
+// Nobody sends to the primary for a while, and then the standby dies.
+func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
+	for name, test := range map[string]struct {
+		befall  func(c *cell, r *testRelay)
+		silence bool
+	}{
+		"it has heard all":     {func(*cell, *testRelay) {}, true},
+		"its link was cut":     {func(_ *cell, r *testRelay) { r.cutLink() }, false},
+		"it was paused":        {func(_ *cell, r *testRelay) { r.dead = true }, false},
+		"it had lost its post": {func(c *cell, r *testRelay) { r.core.carry(c.now, assignment{room: testRoom, shelved: true}) }, false},
+		"it has dropped some":  {func(c *cell, r *testRelay) { r.core.stagesByRoom[testRoom].archive.whole = c.now.Add(time.Second) }, false},
+	} {
+		c, guests := withArchives(t, 1<<30)
+		r := c.relays[primary]
+		for _, g := range guests {
+			g.active = nil
+		}
+		c.run(time.Second)
+		since := c.now
+		test.befall(c, r)
+		c.run(2 * lookahead)
+		r.dead, c.alone, c.relays[standby].dead = false, true, true
+		c.announce()
+		for _, g := range guests {
+			g.connect(primary)
+			g.move(primary)
+		}
+		c.run(time.Second)
+		mixer := r.mixer(1, since)
+		if c.run(100 * ms); mixer.resumes.Sub(since) < lookahead || mixer.silence != test.silence {
+			t.Errorf("%s, and it skips %v, as silence: %v", name, mixer.resumes.Sub(since), mixer.silence)
+		}
+	}
+}
+
+func TestARelayKnowsThatNobodySendsAfterAnEnd(t *testing.T) {
+	for _, ended := range []bool{true, false} {
+		c, guests := withArchives(t, 1<<30)
+		r := c.relays[primary]
+		for _, g := range guests {
+			g.active = nil
+		}
+		c.run(time.Second)
+		since := c.now
+		r.core.stagesByRoom[testRoom].assignment.ended = ended
+		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+		c.run(2 * lookahead)
+		mixer := r.mixer(1, since)
+		if c.run(100 * ms); mixer.silence != ended {
+			t.Errorf("the room has ended: %v; the time since is silence: %v", ended, mixer.silence)
+		}
+	}
+}

@@ -307,7 +307,7 @@ func (r *relay) update(id room.ID) *loop {
 func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours bool) {
 	n, placement := r.node, state.Placement
 	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
-	ch.unknown = placement.Relay.Vacant()
+	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
 	for i, t := range state.Seats.Takeovers {

@@ -36,6 +36,7 @@ type assignment struct {
 	epoch   uint64 // of our post, if we hold one
 	real    bool   // its engine is
 	thin    bool   // its profile is
+	ended   bool   // the room has
 	shelved bool   // the room has ended or moved, and we keep only its archive
 	unknown bool   // the ledger no longer tells us of the room
 	peer    string // the mesh address of the room's other relay, if it has one

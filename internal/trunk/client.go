@@ -59,6 +59,7 @@ type Subscription struct {
 	deliver func(Run)
 	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended, or waits for progress
 	resumes atomic.Int64
+	silence atomic.Int64 // the end of the last
 	refused atomic.Bool
 	// progress is the last that was reported, if its Verb is set. client.mu guards it.
 	progress Request
@@ -131,6 +132,9 @@ func (s *Subscription) Refused() bool { return s.refused.Load() }
 
 // Resumes returns the time from which the relay last said that a replay from long ago goes on, or 0.
 func (s *Subscription) Resumes() clock.Time { return clock.Time(s.resumes.Load()) }
+
+// Silence returns up to when the relay last said that nobody had sent, from the mixer's progress on, or 0.
+func (s *Subscription) Silence() clock.Time { return clock.Time(s.silence.Load()) }
 
 // Progress tells the relay that the mixer's next part needs the packets since one time, and that no mixer will need those before safe.
 func (s *Subscription) Progress(since, safe clock.Time) {
@@ -315,6 +319,9 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		s.standAt(s.UpTo())
 	case m.Kind == Reached:
 		s.standAt(m.UpTo)
+	case m.Kind == Silence:
+		s.silence.Store(int64(m.UpTo))
+		fallthrough
 	case m.Kind == Resumes:
 		s.resumes.Store(int64(m.UpTo))
 		s.refused.Store(false)

@@ -105,6 +105,8 @@ const (
 	// Reached says that the replay for ID has had all that the relay had at time UpTo, and waits for Progress.
 	// For the scope Everything it also says how far the relay has the other's speakers. Either way, no tick covers ID until Current.
 	Reached
+	// Silence is Resumes from a relay that knows that the room's other relay has nothing of that time either.
+	Silence
 )
 
 const (
@@ -165,7 +167,7 @@ func (m *Message) Read(b []byte) (int, error) {
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
 		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[messageHeader:size]}
-	case Tick, Resumes, Reached:
+	case Tick, Resumes, Reached, Silence:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:
 	default:
