@@ -54,3 +54,9 @@ The close of a stream crosses the same bad link as its news, and a client waits 
 
 One of the three broke `hold`, `live`, `seat_order` and `calm` in another way. In one spell the ledger committed nothing for 6.6 s, and its leader did not hand over. That run alone had
 its folders on a disk that other work was using. We did not trace it.
+
+## A trace
+
+We then logged each stream's events, pings, closes and openings through eight runs of that scenario on three cores, two of them beside 3 and 9 busy loops. All passed. Of 21,500 events, one reached a speaker over 0.5 s after
+the first in their room, by 513 ms. In the streams that we read, the close came about 50 ms after the node had found itself behind, and the next stream was open 0.3 to 0.6 s later. So in this scenario the close does not cross the bad link, and our guess does not explain it.
+Beside nine busy loops the nodes were short of CPU now and then, and no event was late all the same. We changed nothing.
