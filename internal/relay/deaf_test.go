@@ -6,7 +6,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -67,12 +66,5 @@ func TestABrowserThatReturnsWithNoDownlinkIsNotMisplaced(t *testing.T) {
 	lost, off := deafMove{returns: true, reportAfter: time.Second}.run(t)
 	if lost > 1100*ms || off > 40*ms {
 		t.Errorf("%v of audio is left out, and the rest is mixed up to %v from its place", lost, off)
-	}
-}
-
-func TestABrowserThatMovesWithNoDownlinkIsRecorded(t *testing.T) {
-	bug := knownbug.Expect(t, "A browser that loses only its downlink is missing from the feed for seconds")
-	if lost, _ := (deafMove{reportAfter: 3 * time.Second}).run(t); lost > 0 {
-		bug.Errorf("%v of audio is left out", lost)
 	}
 }

@@ -29,8 +29,19 @@ Its dates agreed with its reports to within 1 ms. The same two cuts then cost 20
 
 **Test.** `TestABrowserThatDatesItsAudioIsRecordedWithNoDownlink` in internal/relay, and `TestChromiumIsRecordedWhileItsDownlinkIsDead`.
 
-## What is left
+## A browser that dates nothing
 
 Firefox has no such extension, and lost 3.5 s in one cut of two.
 
-`TestABrowserThatMovesWithNoDownlinkIsRecorded` shows it, and is expected to fail.
+**Fix.** A speaker sends on one stream at a time, so the new stream's first packet was captured after the old one's last. With its arrival, that bounds it. The mixer has both streams, and places the new one by those bounds
+if they are under 250 ms apart. In three cuts of 2 to 7 s, Firefox then lost at most 12 ms at the move.
+
+**Cost.** That audio is early by half the pause between the two streams, until a report or a round trip comes.
+
+**Test.** `TestABrowserThatMovesWithNoDownlinkIsRecorded` in internal/mixer/align.
+
+## What is left
+
+The bound is wrong for a packet of an earlier stay at the new relay, which a stalled path has held until now. So the old stream must have run without a gap for 4 s, and the rule rests on
+the premise that no longer stall ends within 250 ms of a move and then drains at just the pace of speech. After a shorter stay, or a silence under DTX, the packet that came just now
+and one that was held look alike. `TestABrowserThatMovesAgainWithNoDownlinkIsRecorded` shows that, and is expected to fail.

@@ -131,8 +131,7 @@ func TestASenderThatIgnoresChecksIsMixedNearItsCapture(t *testing.T) {
 }
 
 func TestASenderThatIgnoresChecksLosesLittleAtAMove(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
 	if lost := worstMove(t, false); lost > 400*ms {
-		bug.Errorf("without sender reports, a move costs %v of audio", lost)
+		t.Errorf("without sender reports, a move costs %v of audio", lost)
 	}
 }

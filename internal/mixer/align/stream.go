@@ -126,6 +126,9 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, co
 	}
 	if !p.Video {
 		from.estimator.Observe(rtc.Audio, p.Stamp)
+		if len(p.Payload) > 0 {
+			s.audio.run.add(*p)
+		}
 		return s.audio.add(p, composed)
 	}
 	from.estimator.Observe(rtc.Video, p.Stamp)

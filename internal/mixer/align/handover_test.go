@@ -1,0 +1,48 @@
+package align
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
+)
+
+// deafMove has a browser that dates no packet move at these times. Its downlink is dead for 5 s from just before the last.
+// It returns how much audio that costs, and how far from its capture anything is mixed.
+func deafMove(t *testing.T, seed uint64, moves ...time.Duration) (lost, worst time.Duration) {
+	random, last := rand.New(rand.NewPCG(seed, 11)), moves[len(moves)-1]
+	s := &sender{client: browser, answers: true, offset: time.Hour, delay: upTo(random, 40*ms), moves: moves}
+	s.down = episodes{{from: last - 400*ms, to: last + 5*second, depth: time.Hour}}
+	s.rig = newRig(t, feed.Standard, &s.guest)
+	s.rig.random = random
+	var conns []*connection
+	from := time.Duration(0)
+	for _, to := range append(moves, showLength) {
+		conns, from = append(conns, s.connect(from, to)), to
+	}
+	s.link = func(p *sending, _ *rand.Rand) { s.carry(p, conns) }
+	s.rig.runTo(last - 500*ms)
+	before, _ := s.missed()
+	s.rig.runTo(showLength)
+	after, _ := s.missed()
+	return time.Duration(after-before) * 20 * ms, s.worst
+}
+
+func TestABrowserThatMovesWithNoDownlinkIsRecorded(t *testing.T) {
+	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
+		if lost, worst := deafMove(t, seed, 12*second); lost > 40*ms || worst > 80*ms {
+			t.Errorf("%v of audio is left out, and the rest is mixed up to %v from its capture", lost, worst)
+		}
+	})
+}
+
+func TestABrowserThatMovesAgainWithNoDownlinkIsRecorded(t *testing.T) {
+	bug := knownbug.Expect(t, "A browser that loses only its downlink is missing from the feed for seconds")
+	for seed := range uint64(5) {
+		if lost, _ := deafMove(t, seed, 10*second, 12*second); lost > 400*ms {
+			bug.Errorf("%v of audio is left out", lost)
+		}
+	}
+}
