@@ -287,6 +287,8 @@ type guest struct {
 	ends     [2]*end
 	active   *end
 	phase    time.Duration
+	client   string // of its next connections
+	port     uint16 // they begin above this
 
 	camera          *camera // sends the video, unless it is nil
 	silent          bool
@@ -349,7 +351,7 @@ func (g *guest) connect(relay int) {
 	c, r := g.cell, g.cell.relays[relay]
 	e := &end{guest: g, relay: r, credentials: rtc.NewCredentials(), sent: map[rtc.Header][]byte{}, seen: map[rtc.Header][]byte{}}
 	e.seq = [rtc.Kinds]rtc.Seq{30000, 65500} // the pictures' numbers soon wrap
-	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id}, c.offer(), e.credentials); err != nil {
+	if _, err := r.core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: g.id, Client: g.client}, c.offer(), e.credentials); err != nil {
 		c.Fatal(err)
 	}
 	if c.stock {
@@ -358,6 +360,7 @@ func (g *guest) connect(relay int) {
 	client, server := rtc.NewCiphers(rtc.Secret{byte(g.id), byte(relay)})
 	conn := r.core.byUfrag[e.credentials.Ufrag]
 	g.ends[relay], e.cipher, conn.greeted = e, client, c.now.Add(-2*g.up.delay)
+	e.addr = netip.AddrPortFrom(netip.Addr{}, g.port)
 	e.rebind()
 	r.core.receive(c.now, rtc.Datagram{Addr: e.addr, Data: e.check()})
 	r.core.secure(c.now, conn, server)

@@ -34,6 +34,9 @@ const (
 	// keysDoubt is how long we wait for SRTP from the speaker, which shows that their DTLS handshake has finished too.
 	// Keyframes that reach them before it has are discarded.
 	keysDoubt = 500 * time.Millisecond
+	// overlapLife is how long at most we take media from a connection that its own client has replaced. The client
+	// goes on with it until the last flight of our handshake has come, which may have to be sent again.
+	overlapLife = 3 * time.Second
 )
 
 // A handshake is a connection's DTLS handshake. It is an *rtc.Handshake.
@@ -69,6 +72,8 @@ type conn struct {
 	cipher      *rtc.Cipher
 	proven      bool // the speaker has used the keys
 	closed      bool
+	predecessor *conn // the client's last connection, until this one has had RTP
+	replaced    bool  // it is a predecessor, of which we take only RTP
 
 	heard     clock.Time // the last authenticated datagram
 	rtpAt     clock.Time // the last RTP packet, even while muted
@@ -186,6 +191,13 @@ func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
 	}
 }
 
+func (c *conn) closePredecessor() {
+	if c.predecessor != nil {
+		c.core().close(c.predecessor)
+		c.predecessor = nil
+	}
+}
+
 func (c *conn) moveTo(addr netip.AddrPort) {
 	if addr.Addr() != c.addr.Addr() {
 		c.path.forget()
@@ -199,6 +211,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		return countGarbage
 	}
 	c.authentic(now, d.Addr)
+	c.closePredecessor()
 	kind, ok := c.formats.KindOf(p.Type)
 	if !c.admitMedia(now, kind, p.Header, len(d.Data)) {
 		return countFlood

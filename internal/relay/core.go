@@ -183,7 +183,12 @@ func (c *core) secure(now clock.Time, conn *conn, cipher *rtc.Cipher) {
 		return
 	}
 	seat := &conn.stage.seats[conn.seat]
-	c.close(seat.conn)
+	if old := seat.conn; old != nil && old.client != "" && old.client == conn.client && now.Sub(old.rtpAt) < capture.MaxFrameGap {
+		conn.predecessor, old.replaced = old, true
+		delete(c.byUfrag, old.credentials.Ufrag)
+	} else {
+		c.close(old)
+	}
 	seat.conn, seat.pending = conn, nil
 	conn.cipher, conn.secured = cipher, now
 	conn.capture = capture.NewConnection(now, conn.formats.AudioCodec, now.Sub(conn.greeted))
@@ -204,10 +209,11 @@ func (c *core) close(conn *conn) {
 		return
 	}
 	conn.closed = true
+	conn.closePredecessor()
 	if seat := &conn.stage.seats[conn.seat]; seat.pending == conn {
 		seat.pending = nil
 		c.pending--
-	} else {
+	} else if !conn.replaced {
 		seat.conn = nil
 	}
 	if conn.handshake != nil {
@@ -236,7 +242,7 @@ func (c *core) route(now clock.Time, d rtc.Datagram) count {
 		return countGarbage
 	case protocol == rtc.STUN:
 		return c.receiveCheck(now, d)
-	case conn == nil:
+	case conn == nil, conn.replaced && protocol != rtc.RTP:
 		return countGarbage
 	case protocol == rtc.DTLS:
 		return conn.receiveDTLS(now, d)
@@ -257,7 +263,7 @@ func (c *core) salvage(arrived clock.Time, d rtc.Datagram) {
 	switch protocol, conn := rtc.Classify(d.Data), c.byAddr[d.Addr]; {
 	case protocol == rtc.RTP:
 		c.route(arrived, d)
-	case protocol == rtc.RTCP && conn != nil && conn.cipher != nil && len(d.Data) <= rtc.MaxDatagram:
+	case protocol == rtc.RTCP && conn != nil && conn.cipher != nil && !conn.replaced && len(d.Data) <= rtc.MaxDatagram:
 		conn.receiveRTCP(arrived, d, true)
 	}
 }

@@ -346,6 +346,8 @@ func (s *stage) tidy(now clock.Time) {
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
 		if c := seat.conn; c != nil && (now.Sub(c.heard) > consentLife || c.superseded(now)) {
 			s.core.close(c)
+		} else if c != nil && now.Sub(c.secured) > overlapLife {
+			c.closePredecessor()
 		}
 		if c := seat.pending; c != nil && now.Sub(c.heard) > deliveryLife {
 			c.abandon()
