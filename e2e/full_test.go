@@ -215,6 +215,49 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 	}
 }
 
+// Two disks fill, so a feed's last parts are on one store when the cell stops. The reserves take their second copies.
+// Once those are gone too, every node says that the cell waits for space.
+//
+//e2e:cores 2
+func TestACellThatStopsWithFullStoresStarts(t *testing.T) {
+	c := planCell(t)
+	stores := c.ofRole(ledger.Store)
+	disks := onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 20_000}, stores[1:])
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := c.openShow(1)
+	stopFull := func(spoil func(store *manualNode)) {
+		c.awaitProgress(id, 2)
+		killNodes(stores[1:]...)
+		packs := packsIn(stores[0].dir)
+		eventually(t, "a pack with one copy", func() bool { return packsIn(stores[0].dir) > packs })
+		time.Sleep(time.Second) // That may have been a third copy.
+		killNodes(c.nodes...)
+		for i, d := range disks {
+			spoil(stores[1+i])
+			d.fillBytes(0)
+		}
+		startNodes(c.nodes...)
+	}
+	makeSpace := func() {
+		for _, d := range disks {
+			d.clear()
+		}
+		awaitReady(c.nodes...)
+	}
+
+	stopFull(func(*manualNode) {})
+	c.awaitOutput("room recordings", string(id))
+	makeSpace()
+
+	stopFull(func(store *manualNode) { shell(t, "rm -r %s/reserve", store.dir) })
+	for _, n := range c.ofRole(ledger.Store, ledger.Control) {
+		n.awaitUnready("waits for space")
+	}
+	makeSpace()
+	c.awaitProgress(id, 2)
+}
+
 //e2e:cores 4
 func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	c := planCell(t)

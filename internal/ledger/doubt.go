@@ -58,6 +58,8 @@ type Doubt struct {
 
 func (d *Doubt) Error() string { return d.Why }
 
+func (d *Doubt) needsOperator() bool { return d.Disputed || *d == *ErrUncopied }
+
 var unheard = Doubt{Why: "the ledger has just started, and waits for the stores to vouch for it"}
 
 // Refused reports whether err says that a ledger is the wrong one for the node.
@@ -294,8 +296,8 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 		return found.doubt
 	}
 	defer w.mu.Unlock()
-	if found.doubt.Disputed && time.Since(w.disputedAt) < objectionGrace/2 {
-		return found.doubt // That waits for an operator, and S3 charges for each request.
+	if found.doubt.needsOperator() && time.Since(w.disputedAt) < objectionGrace/2 {
+		return found.doubt // S3 charges for each request, and packs are large.
 	}
 	h, err := readHearing(ctx, kv)
 	if err != nil || h.doubt.Rev == 0 {
@@ -310,13 +312,13 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 		if errors.Is(err, ErrChanged) {
 			return found.doubt
 		}
-		if doubt, _ = errors.AsType[*Doubt](err); doubt == nil || !doubt.Disputed {
+		if doubt, _ = errors.AsType[*Doubt](err); doubt == nil || !doubt.needsOperator() {
 			return err
 		}
 	default:
 		return &unheard
 	}
-	if doubt.Disputed {
+	if doubt.needsOperator() {
 		w.disputedAt = time.Now()
 	}
 	if *doubt != *found.doubt && ctx.Err() == nil {

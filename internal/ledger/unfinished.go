@@ -23,6 +23,10 @@ var finishedMark = []byte("finished")
 // It returns a disputed [Doubt] if the packs are older than the ledger.
 type Finisher func(ctx context.Context, kv KV, stores []string) error
 
+// ErrUncopied is a [Finisher]'s error for a pack that can get no second copy.
+var ErrUncopied = &Doubt{Why: "the ledger has started from its disks, and waits for space: parts that may have been announced are on one store, " +
+	"and no other takes a copy; free some space on the full stores, start those that are down, or add one"}
+
 // A StoreFailure says that the store at an address did not answer.
 type StoreFailure struct {
 	Addr string
@@ -82,7 +86,7 @@ func (d inDoubt) Do(ctx context.Context, t Txn) (Result, error) {
 
 // finishCommits runs the node's Finisher. It leaves out a store that fails, and returns a doubt if the others are too few.
 func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage string) error {
-	for w.finisher != nil && h.hasRooms {
+	for all := true; w.finisher != nil && h.hasRooms; all = false {
 		var stores []string
 		for _, v := range h.vouchers {
 			if v.Role == Store && v.Storage == storage {
@@ -90,7 +94,7 @@ func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage s
 			}
 		}
 		err := w.finisher(ctx, kv, stores)
-		if err == nil || errors.Is(err, ErrChanged) || Refused(err) {
+		if err == nil || errors.Is(err, ErrChanged) || Refused(err) || all && errors.Is(err, ErrUncopied) {
 			return err
 		}
 		slog.Warn("cannot read the packs that were saved as the ledger stopped", "err", err)

@@ -248,7 +248,7 @@ func serveDisk(mux *http.ServeMux, dir string) {
 		if err != nil {
 			return nil, err
 		}
-		return nil, d.Put(r.pack(), data)
+		return nil, d.PutUrgent(r.pack(), data)
 	})
 }
 

@@ -92,7 +92,6 @@ type unfinished struct {
 	// stores is how many the cell has. Those that are no source are away.
 	stores int
 	sound  sync.Map // a func() error for each pack that has been checked
-	stamps sync.Map // a func() (ledger.Stamp, error) for each source that has been asked
 }
 
 // An offer is a proposal, with the terms of its commit.
@@ -244,18 +243,15 @@ func (u *unfinished) extension(ctx context.Context, head *ledger.Head, p proposa
 	}
 	for _, id := range packs {
 		secure, _ := u.sound.LoadOrStore(id, sync.OnceValue(func() error { return u.secure(ctx, id) }))
-		if err := secure.(func() error)(); errors.Is(err, errUncopied) {
-			return nil, u.neverDurable(ctx, id, head.Rev)
-		} else if err != nil {
+		if err := secure.(func() error)(); err != nil {
 			return nil, err
 		}
 	}
 	return packs, nil
 }
 
-var errUncopied = errors.New("no store takes a second copy")
-
-// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the error is errUncopied.
+// secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the ledger must wait.
+// The pack may have been announced, with its second copy on a disk that has come back old, and no stamp is recent enough to rule that out.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	holders := u.holders[id]
 	if len(holders) == 0 {
@@ -272,27 +268,7 @@ func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 		}
 	}
 	if err == nil && copies < needed {
-		return errUncopied
+		return ledger.ErrUncopied
 	}
 	return err
-}
-
-// neverDurable returns errUnreadable if a pack that can get no second copy has not had one, and so was not announced. That is so if every store
-// that lacks it has stamped the ledger since headRev, when the feed last moved. Any other may be away, wiped or old, and the ledger must wait.
-func (u *unfinished) neverDurable(ctx context.Context, id feed.PackID, headRev int64) error {
-	current := 0
-	for _, s := range u.sources {
-		fetch, _ := u.stamps.LoadOrStore(s, sync.OnceValues(func() (ledger.Stamp, error) { return s.Stamp(ctx) }))
-		stamp, err := fetch.(func() (ledger.Stamp, error))()
-		if err != nil {
-			return err
-		}
-		if stamp.Mark.Rev > headRev || slices.Contains(u.holders[id], s) {
-			current++
-		}
-	}
-	if current < u.stores {
-		return fmt.Errorf("pack %s is on one of the stores that have vouched, and no other of them takes a copy; make space on those, or start the rest, on an empty folder if a disk is lost", id)
-	}
-	return fmt.Errorf("%w: pack %s has never been durable", errUnreadable, id)
 }

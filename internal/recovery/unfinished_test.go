@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -213,11 +212,11 @@ func TestAColdStartWaitsForSpaceOnAnOldDisk(t *testing.T) {
 }
 
 func TestAColdStartWaitsForSpaceOnADiskThatIsOnePartOld(t *testing.T) {
-	bug := knownbug.Expect(t, "A ledger and a full store that are both a moment old lose a part")
 	c := newCell(t)
 	if err := finishCommits(t.Context(), c.kv, c.rollBack(1)); err == nil {
-		bug.Errorf("the ledger is served without a part that was announced")
+		t.Error("the ledger is served without a part that was announced")
 	}
+	c.wantLive("red", "ab")
 }
 
 func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
@@ -238,7 +237,9 @@ func TestAPackThatCanGetNoSecondCopyIsNotAnnounced(t *testing.T) {
 	if err := finishCommits(t.Context(), c.kv, answering); err == nil {
 		t.Error("the ledger does not wait for a store that may have the second copy")
 	}
-	c.wantLive("red", "a")
+	if err := finishCommits(t.Context(), c.kv, all); !errors.Is(err, ledger.ErrUncopied) || c.announced("red") != 1 {
+		t.Errorf("with all stores full, %d parts are announced (%v)", c.announced("red"), err)
+	}
 }
 
 func TestAMixerKeepsItsBacklogWhenItsCommitsAreFinishedForIt(t *testing.T) {

@@ -9,7 +9,7 @@
 **Fix.** It does not. If every store has answered, the pack was never durable, so no lost commit has announced it, and it is left out. If a store is away, that may have the second copy, and the ledger may be a copy that lacks the commit.
 Neither choice is then safe, so the cell waits, and says for what.
 
-That first conclusion fails if the ledger lacks the commit and a full store has gone back too, so [the stores' stamps are checked](a-cold-start-dropped-a-part-of-an-old-disk.md).
+That first conclusion fails if the ledger lacks the commit and a full store has gone back too, so the cell now [waits in both cases](a-cold-start-dropped-a-part-of-an-old-disk.md).
 
 `kiteline recover` had the same fault, and now copies such a pack too, among the stores that answer. At first it left out one that no store took, and a tester of the runbooks lost an announced part so, whose second disk had come back old and full.
 It now refuses, and with `--force` uses the pack, which the audits then copy.

@@ -6,13 +6,13 @@
 
 **Cause.** A pack that had one copy and could get no second was [taken never to have been durable](a-cold-start-announced-one-copy.md) once all stores had answered. An old or wiped disk may have had it.
 
-**Fix.** That is concluded only if each store that lacks the pack has stamped the ledger since the room's last commit. Otherwise the cell waits for space, and says so.
+**Fix.** It is never concluded. The cell waits until the pack has a second copy, and says so at every node's `/readyz`. That copy may use `--keep-free` and a quarter of the store's reserve, so that a cell with full stores still starts, and its recordings can be deleted.
 
-**Cost.** Availability: a cell also waits if it stopped within a second of its disks filling, or if a full store had been down. That takes disks with no byte free, since the copy may use `--keep-free`.
+At first the cell waited only if a store that lacked the pack had not stamped the ledger since the room's last commit. A disk that was copied just after that commit passed. If it is then filled, all the disks are
+just as if it had been full when the pack came. In that case the part need not be announced, and in this one it must, so only a second copy or a wait is right in both.
 
-**Test.** `TestAColdStartWaitsForSpaceOnAnOldDisk` in `internal/recovery`.
+The wait was at first reported as one for the stores' vouchers, which were asked for again at each try. An operator might have wiped two sound stores for it.
 
-## What is left
+**Cost.** Availability: if the held feeds' last packs are over 8 MB or about 60 files, and no second store has a byte free, the cell waits for space or for another store. Until the reserve is refilled, it takes half as many tombstones.
 
-A store's disk that was copied after the room's last commit in the ledger, and before the next pack, passes. If it is then filled, all the disks are just as if it had been full when that pack came.
-In that case the part must not be announced, and in this one it must. Only waiting is right in both. But then no cell that stopped with full stores would start, and their recordings could not be deleted to make space.
+**Test.** `TestAColdStartWaitsForSpaceOnAnOldDisk` and `TestAColdStartWaitsForSpaceOnADiskThatIsOnePartOld` in `internal/recovery`, and `TestACellThatStopsWithFullStoresStarts` in `e2e`.

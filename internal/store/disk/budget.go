@@ -24,6 +24,8 @@ type priority int
 const (
 	// media stops while the share of --keep-free is still free.
 	media priority = iota
+	// urgent is media that a cold start or a recovery waits for. It may use all free space, and a quarter of the reserve.
+	urgent
 	// metadata is a small pack without media: a tombstone, a checkpoint or the catalog's pages.
 	// It may use all free space, and half of the reserve.
 	metadata
@@ -133,8 +135,12 @@ func (b *budget) useReserve(bytes int, p priority, write func() error) error {
 	defer b.writing.Unlock()
 	defer b.refill()
 	available := b.reserve.Held()
-	if p == metadata {
+	switch p {
+	case urgent:
+		available = available.Minus(b.reserveSize.Times(0.75))
+	case metadata:
 		available = available.Minus(b.reserveSize.Times(0.5))
+	default:
 	}
 	// The slack is for the shelf's folder, blocks that are partly used, and the file system's own records.
 	need := space.Amount{Bytes: int64(bytes+bytes/4) + 256<<10, Inodes: 2}

@@ -70,13 +70,18 @@ func (d *Disk) Path(id feed.PackID) string {
 
 // Put returns nil once the pack would survive a loss of power. A copy that is
 // already there is left as it is. If there is no space, the error is [ErrFull].
-func (d *Disk) Put(id feed.PackID, data []byte) error {
+func (d *Disk) Put(id feed.PackID, data []byte) error { return d.put(id, data, media) }
+
+// PutUrgent is Put for a pack without which the cell cannot start. It may use some of the reserve.
+func (d *Disk) PutUrgent(id feed.PackID, data []byte) error { return d.put(id, data, urgent) }
+
+func (d *Disk) put(id feed.PackID, data []byte, least priority) error {
 	_, err, _ := d.puts.Do(id.String(), func() (any, error) {
 		if _, err := os.Stat(d.Path(id)); err == nil || d.isEmptied(id) {
 			// Whoever named it may have died before the name was synced.
 			return nil, d.syncShelf(pack.ShelfOf(id))
 		}
-		return nil, d.write(id, data, priorityOf(id, data))
+		return nil, d.write(id, data, max(least, priorityOf(id, data)))
 	})
 	return err
 }
