@@ -64,6 +64,7 @@ import "fmt"
 //	   - in S3, the records of void packs, and stamps of stores.
 //	   - the epoch by which a recovery marks a head as complete.
 //	   - on trunks, a relay's word that a gap in its replay is a time in which nobody sent.
+//	   - the roster of the stores, in stamps.
 const Version = 5
 
 // OldestPeer is the oldest format of a node that this binary works with. The older nodes

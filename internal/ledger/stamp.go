@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"hash/crc32"
+	"strings"
 
 	"kiteline.dev/kiteline/internal/format"
 )
@@ -80,12 +82,33 @@ type Stamp struct {
 	// Name and Storage are from the node's flags. Storage says where the packs are: [OnDisks], or in a bucket. A relay has none.
 	Name    string `json:"name,omitempty"`
 	Storage string `json:"storage,omitempty"`
-	// Salts, Service and Stores, the number of the cell's stores, are what a recovery must know of a ledger that is lost.
+	// Salts, Service, and the number and the roster of the cell's stores, are what a recovery must know of a ledger that is lost.
 	Service Service `json:"service,omitempty"`
 	Salts   Salts   `json:"salts,omitempty"`
 	Stores  int     `json:"stores,omitempty"`
+	Roster  Roster  `json:"roster,omitempty"`
 	// Peer is, in a store's stamp, another store of the cell.
 	Peer StorePeer `json:"peer,omitzero"`
+}
+
+// A Roster has a short hash of each store's name. It is empty in an older stamp, and in one that has no space for it.
+type Roster string
+
+func rosterEntry(name string) string {
+	return fmt.Sprintf("%04x ", uint16(crc32.ChecksumIEEE([]byte(name))))
+}
+
+// RosterOf returns the roster of a cell's stores.
+func RosterOf(stores []Node) (r Roster) {
+	for _, s := range stores {
+		r += Roster(rosterEntry(s.Name))
+	}
+	return r
+}
+
+// Excludes reports whether the cell surely had no store of that name.
+func (r Roster) Excludes(name string) bool {
+	return r != "" && !strings.Contains(string(r), rosterEntry(name))
 }
 
 // A StorePeer is what a recovery needs to list a store that does not answer.

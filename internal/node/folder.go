@@ -142,6 +142,9 @@ func (f *folder) stamp() ledger.Stamp { return f.saved.Load().Stamp }
 // save makes a stamp durable. After an error, stamp returns the new one all the same.
 func (f *folder) save(stamp ledger.Stamp) error {
 	next := slot{Stamp: stamp, Lock: f.lock, Serial: f.saved.Load().Serial + 1}
+	if len(next.line()) >= slotSize-len("4294967295") { // The CRC is still to come.
+		next.Roster = ""
+	}
 	f.saved.Store(&next)
 	err := writeSynced(f.stampPath(), 0, next.encode(), int64(next.Serial%2)*slotSize)
 	if !errors.Is(err, fs.ErrNotExist) {

@@ -115,9 +115,9 @@ func (n *Node) keepStamp(ctx context.Context) {
 	log := newStampLog(n)
 	n.renewals.serve(ctx, time.Tick(stampInterval), func(ctx context.Context) error {
 		stamp, err := n.Ledger.RenewStamp(ctx)
-		stamp.Stores, stamp.Peer = n.Stamp().Stores, n.Stamp().Peer
+		stamp.Stores, stamp.Roster, stamp.Peer = n.Stamp().Stores, n.Stamp().Roster, n.Stamp().Peer
 		if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
-			stamp.Stores, stamp.Peer = len(stores), n.peerAmong(stores)
+			stamp.Stores, stamp.Roster, stamp.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
 		}
 		var unsaved error
 		if log.verdict(err); stamp != n.Stamp() {

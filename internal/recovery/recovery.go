@@ -516,13 +516,13 @@ func (r *recovery) listStores(ctx context.Context) error {
 }
 
 // unlistStores removes the stores of a restored ledger that the cell has replaced since, for which every cold start would wait.
-// It can tell them from those that are away only if as many have answered as the cell last had.
+// It tells them from those that are away by the latest roster, or because as many have answered as the cell last had.
 func (r *recovery) unlistStores(ctx context.Context) error {
-	had := r.latestStamp().Stores
+	latest := r.latestStamp()
 	for _, store := range r.remains.Stores {
 		switch {
 		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.stamps, func(s ledger.Stamp) bool { return s.Name == store.Name || s.Name == "" }):
-		case had == 0 || len(r.sources) < had:
+		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
 			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
 		default:
 			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)

@@ -17,7 +17,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -831,22 +830,22 @@ func TestARecoveryUnlistsTheStoresThatWereReplaced(t *testing.T) {
 }
 
 func TestARecoveryWithAStoreAwayUnlistsOneThatWasReplaced(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovery with a store away keeps retired stores listed")
 	c := newCell(t)
 	c.publish("red", "ab")
-	for _, name := range []string{"store-0", "store-1", "retired"} {
+	for _, name := range []string{"store-0", "store-1", "store-2", "retired"} {
 		check(ledger.ListStore(t.Context(), c.kv, name, "elsewhere:7000"))
 	}
 	c.replaceLedger(c.backUp())
 	r := c.recovery()
 	r.sources, r.absent, r.stamps = r.sources[:2], []string{"store-2"}, nil
+	c.stamp.Roster = ledger.RosterOf([]ledger.Node{{Name: "store-0"}, {Name: "store-1"}, {Name: "store-2"}})
 	for i := range r.sources {
 		c.stamp.Name, c.stamp.Stores = fmt.Sprint("store-", i), 3
 		r.stamps = append(r.stamps, c.stamp)
 	}
 	check(r.run(t.Context()))
-	if slices.ContainsFunc(must(ledger.Nodes(t.Context(), c.kv, ledger.Store)), func(n ledger.Node) bool { return n.Name == "retired" }) {
-		bug.Errorf("the ledger lists the retired store")
+	if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); ledger.RosterOf(stores) != c.stamp.Roster {
+		t.Errorf("the ledger lists %v", stores)
 	}
 }
 
