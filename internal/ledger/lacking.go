@@ -19,6 +19,23 @@ const (
 
 // AuditedWriters returns those of [Writers] whose every kept pack is in the bucket, or recorded there as absent.
 func AuditedWriters(ctx context.Context, kv KV) ([]Writer, error) {
+	return writersByAudit(ctx, kv, true)
+}
+
+// UnauditedWriters returns the others that have any pack.
+func UnauditedWriters(ctx context.Context, kv KV) ([]Writer, error) {
+	return writersByAudit(ctx, kv, false)
+}
+
+// AuditAllWriters records that no writer is unaudited any more.
+func AuditAllWriters(ctx context.Context, kv KV) error {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{PutJSON(unauditedKey, []uint64{})}}); err != nil {
+		return fmt.Errorf("note that all writers are audited: %w", err)
+	}
+	return nil
+}
+
+func writersByAudit(ctx context.Context, kv KV, audited bool) ([]Writer, error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{Get(unauditedKey), Get(deletionsKey)}})
 	if err != nil {
 		return nil, fmt.Errorf("read which writers are audited: %w", err)
@@ -41,7 +58,7 @@ func AuditedWriters(ctx context.Context, kv KV) ([]Writer, error) {
 	}
 	return slices.DeleteFunc(writers, func(w Writer) bool {
 		_, listed := slices.BinarySearch(unaudited, w.ID)
-		return listed || w.Reach() == 0
+		return listed == audited || w.Reach() == 0
 	}), nil
 }
 

@@ -18,8 +18,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/node"
@@ -233,16 +233,46 @@ func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {
 	c.wantLacking(a, 1, 1)
 }
 
+// record saves a feed of 20 parts, each in a pack of its own from a writer's pack 2 on, and its index page in pack 22.
+func (c *s3Cell) record(writer uint64, id room.ID) {
+	c.commit(writer, 2, 23, id)
+	head := feed.Head{Profile: feed.Standard, Next: 20, Ended: true, Anchors: []feed.Anchor{{At: 1}}}
+	for seq := range uint64(head.Next) {
+		head.Recent = append(head.Recent, feed.Ref{Pack: feed.PackID{Writer: writer, Seq: 2 + seq}, Size: 4})
+	}
+	b := pack.NewBuilder(feed.PackID{Writer: writer, Seq: 22})
+	head.Fold(b.Add(pack.Label{Room: id, Kind: pack.IndexPage}, head.NextPage()))
+	c.check(c.s3.Write(c.t.Context(), b.Finish()))
+	_, err := c.kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}})
+	c.check(err)
+}
+
 func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
-	bug := knownbug.Expect(t, "Packs of older formats that the bucket loses may go unreported")
-	c := newS3Cell(t)
-	c.commit(1, 0, 2, "deleted")
-	c.commit(1, 2, 5, "kept")
-	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
-	c.change(func() { delete(c.objects, objectOf(1, 4)) })
-	a := c.auditor()
-	if c.check(a.audit(t.Context())); a.report(t.Context()) == nil {
-		bug.Errorf("the bucket lacks a pack of a recording, and the store is ready")
+	for _, cataloged := range []bool{false, true} {
+		for _, lost := range []uint64{4, 21, 22} {
+			c := newS3Cell(t)
+			c.commit(1, 0, 2, "deleted")
+			c.record(1, "kept")
+			c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
+			if cataloged {
+				c.check(newArchivist(c.kv, c.s3, catalog.New(c.s3.Read), clock.New().Now).archive(t.Context()))
+			}
+			var saved []byte
+			c.change(func() {
+				saved = c.objects[objectOf(1, lost)]
+				for _, seq := range []uint64{0, 1, lost} {
+					delete(c.objects, objectOf(1, seq))
+				}
+			})
+			a := c.auditor()
+			_ = a.baseline(t.Context())
+			if c.check(a.audit(t.Context())); a.report(t.Context()) == nil {
+				t.Errorf("the bucket lacks pack %d of a recording, and the store is ready", lost)
+			}
+			c.change(func() { c.objects[objectOf(1, lost)] = saved })
+			c.check(a.baseline(t.Context()))
+			c.wantLacking(a, 1, 0)
+		}
 	}
 }
 

@@ -64,6 +64,7 @@ func janitorDuties(n *node.Node) (duties, error) {
 		chores: []chore{
 			tidy, eraser.erase, func(ctx context.Context) error { return j.lookAgain(ctx, eraser) },
 			auditor.report, chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery),
+			chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
 		},
 		bucket: s3, catalog: recordings,
 		report: func() heartbeat.Report { return heartbeat.Report{} },

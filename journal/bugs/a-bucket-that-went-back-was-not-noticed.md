@@ -17,6 +17,6 @@ A recording may be deleted meanwhile, so the eraser looks at all shelves again w
 We weighed a counter that the ledger and the bucket both hold. It misses a replica that is less than its period behind, or copies out of order. A floor in the ledger below which packs may be gone would hide all before a deleted recording.
 
 **Cost.** One or two listings a second, and one more every 2 s for each mixer. A cold start on S3 waits for one more round of listings. A deletion leaves a small object for each shelf from which it removes packs.
-Packs of formats 2 and 3 are not audited in a cell that had erased any. Format: the objects `absent/`, and the keys `packs/lacking/` and `packs/unaudited`.
+Packs of formats 2 and 3 need [a baseline](old-packs-were-not-audited.md) in a cell that had erased any. Format: the objects `absent/`, and the keys `packs/lacking/` and `packs/unaudited`.
 
 **Test.** `TestAFailoverOfTheBucketsHostIsNoticed` in `e2e`, and internal/store/audit_s3_test.go.
