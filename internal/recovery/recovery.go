@@ -103,7 +103,7 @@ func (r *recovery) run(ctx context.Context) error {
 	var inv *inventory
 	var root feed.Ref
 	if err == nil {
-		inv, root, err = r.survey(ctx)
+		inv, root, err = r.survey(ctx, identity.Lineage)
 	}
 	if err != nil && !r.dryRun && !haltedBefore {
 		err = errors.Join(err, r.write(context.WithoutCancel(ctx), r.halt.Resume))
@@ -145,8 +145,8 @@ func (r *recovery) beginHalt(ctx context.Context, next ledger.Identity) (ledger.
 	return r.nextIdentity(ctx)
 }
 
-// survey reads the packs and reports. Unless this is a dry run it saves the new catalog, and returns its root.
-func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, err error) {
+// survey reads the packs and reports. Unless this is a dry run it saves the new lineage's catalog, and returns its root.
+func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, root feed.Ref, err error) {
 	if inv, err = r.takeInventory(ctx); err != nil {
 		return nil, root, err
 	}
@@ -166,7 +166,7 @@ func (r *recovery) survey(ctx context.Context) (inv *inventory, root feed.Ref, e
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
 		if r.untold, err = untold(ctx, inv, recordings); err == nil {
-			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), !r.force && !r.fromBackup && !r.remains.Lacking))
+			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage, !r.force && !r.fromBackup && !r.remains.Lacking))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -416,7 +416,7 @@ func (r *recovery) catalogIsLost(ctx context.Context) bool {
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 	inv := newInventory(r.sources)
-	inv.copying = !r.dryRun
+	inv.copying, inv.lineage = !r.dryRun, max(r.latestStamp().Lineage, r.remains.Identity.Lineage)
 	shelves, err := inv.shelves(ctx)
 	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()
 	for i := 0; err == nil && i < len(shelves); i++ {

@@ -889,9 +889,33 @@ func TestASecondRecoveryKeepsWhatTheFirstHasServed(t *testing.T) {
 			t.Fatalf("%+v: the first recovery gives %s", test, c.feeds("live"))
 		}
 		for range 2 {
+			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 			if got := c.recovered("live"); got != test.want {
 				t.Errorf("%+v: a later recovery gives %q", test, got)
 			}
+		}
+	}
+}
+
+// A recovery saves its catalog, with a part that was never committed. The real ledger is then put back, and ends the feed otherwise.
+func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
+	for ending, want := range map[string]string{".": "ab", "CD.": "abCD"} {
+		c := newCell(t)
+		c.publish("live", "ab")
+		c.add("live", "cd")
+		c.step()
+		genuine := c.kv
+		c.recovered("live")
+		time.Sleep(time.Second) // A lineage is a time in seconds.
+		c.kv, c.publisher = genuine, publish.New(2)
+		c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
+		c.settle()
+		c.publish("live", ending)
+		for range 2 {
+			if got := c.recovered("live"); got != want {
+				t.Errorf("%q was announced, and %q is recovered", want, got)
+			}
+			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 		}
 	}
 }

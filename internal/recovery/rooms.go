@@ -75,7 +75,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		}
 		return nil
 	}
-	for _, ref := range traces.cataloged {
+	for _, ref := range traces.served(inv.lineage) {
 		if err := consider(ref, decodeCataloged); err != nil {
 			return err
 		}
@@ -249,7 +249,7 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 
 // record returns the recording as the catalog will hold it. A live feed is ended after its last part.
 // A room with no segment gets a record too, which keeps its id from being used again.
-func (r *recording) record(now clock.Time, complete bool) catalog.Record {
+func (r *recording) record(now clock.Time, lineage uint64, complete bool) catalog.Record {
 	head := r.head
 	if complete {
 		head.Epoch = finalEpoch
@@ -258,15 +258,15 @@ func (r *recording) record(now clock.Time, complete bool) catalog.Record {
 		head.EndedAt = now
 	}
 	head.Ended, head.Cursors, head.Profile = true, nil, cmp.Or(head.Profile, feed.Standard)
-	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now)}
+	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now), Lineage: lineage}
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that
 // neighbours share their pages and few are written twice. They are complete if no announced pack can have been missed.
-func (inv *inventory) records(recordings []*recording, now clock.Time, complete bool) []catalog.Record {
+func (inv *inventory) records(recordings []*recording, now clock.Time, lineage uint64, complete bool) []catalog.Record {
 	records := make([]catalog.Record, 0, len(recordings)+len(inv.deleted))
 	for _, r := range recordings {
-		records = append(records, r.record(now, complete))
+		records = append(records, r.record(now, lineage, complete))
 	}
 	for key := range inv.deleted {
 		records = append(records, catalog.Record{Key: key})

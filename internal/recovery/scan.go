@@ -33,6 +33,8 @@ const (
 // An inventory is what the tables of all the packs say. Its size follows the number of rooms.
 type inventory struct {
 	sources []source
+	// lineage is the latest that the cell has had.
+	lineage uint64
 
 	mu              sync.Mutex
 	rooms           map[room.ID]*roomTraces
@@ -57,7 +59,7 @@ type inventory struct {
 type roomTraces struct {
 	checkpoints []pack.Entry // the furthest first
 	proposals   []pack.Entry // those that no checkpoint has passed
-	cataloged   []feed.Ref   // its entries in any version of the catalog
+	cataloged   []pack.Entry // its entries in any version of the catalog
 }
 
 func newInventory(sources []source) *inventory {
@@ -218,7 +220,8 @@ func (inv *inventory) room(id room.ID) *roomTraces {
 func (t *roomTraces) note(e pack.Entry) {
 	switch {
 	case e.Kind == pack.Head:
-		t.cataloged = append(t.cataloged, e.Ref)
+		e.Room = ""
+		t.cataloged = append(t.cataloged, e)
 	case e.Kind == pack.Checkpoint:
 		e.Room = "" // Each entry has a copy of the name, which need not stay in memory.
 		t.checkpoints = append(t.checkpoints, e)
@@ -229,6 +232,23 @@ func (t *roomTraces) note(e pack.Entry) {
 		e.Room = ""
 		t.proposals = append(t.proposals, e)
 	}
+}
+
+// served returns those of a room's entries in the catalog that may have been served by a cell that has reached a lineage.
+// A recovery may have been given up after it had saved its own, for the real ledger. So only those of the last one that took effect count.
+func (t *roomTraces) served(lineage uint64) (refs []feed.Ref) {
+	var last feed.Part
+	for _, e := range t.cataloged {
+		if uint64(e.Part) <= lineage {
+			last = max(last, e.Part)
+		}
+	}
+	for _, e := range t.cataloged {
+		if e.Part == 0 || e.Part == last {
+			refs = append(refs, e.Ref)
+		}
+	}
+	return refs
 }
 
 func (t *roomTraces) passed(proposal pack.Entry) bool {

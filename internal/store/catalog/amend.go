@@ -22,6 +22,8 @@ type Record struct {
 	Head feed.Head
 	// Ended is the time from which the retention counts.
 	Ended clock.Time
+	// Lineage is that of the recovery which has made the head, or 0 if a mixer has committed it.
+	Lineage uint64
 }
 
 // Amend adds to b all that is new in a catalog with these feeds, and returns its root.
@@ -41,7 +43,7 @@ func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b 
 	for i, r := range records {
 		if changes[i] = (slot{Key: r.Key, Ended: math.MaxInt64}); r.Room != "" {
 			// The entry bears the room's name, so it is erased with the recording.
-			changes[i].Ref = b.Add(pack.Label{Room: r.Room, Kind: pack.Head}, encodeEntry(r.Room, &r.Head))
+			changes[i].Ref = b.Add(pack.Label{Room: r.Room, Kind: pack.Head, Part: feed.Part(r.Lineage)}, encodeEntry(r.Room, &r.Head))
 			changes[i].Ended = r.Ended
 		}
 	}

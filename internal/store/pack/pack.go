@@ -53,7 +53,7 @@ const (
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, a Fence's revision, or the time of an Untold end
+	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, a Fence's revision, the time of an Untold end, or the lineage of a recovery's Head
 }
 
 // An Entry is one row of the table of contents.
