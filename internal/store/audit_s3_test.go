@@ -218,6 +218,9 @@ func TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst(t *testing.T) {
 	if held, err := c.s3.List(t.Context(), 1, 0, 2); len(held) != 2 {
 		t.Errorf("the bucket holds %v (%v)", held, err)
 	}
+	if voids, err := c.s3.Voids(t.Context(), pack.Shelf{Writer: 1}); err != nil || len(voids) > 0 {
+		t.Errorf("the bucket records %v as void (%v)", voids, err)
+	}
 }
 
 func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {

@@ -96,11 +96,14 @@ func (j *janitor) collect(ctx context.Context) error {
 }
 
 // deleteVoids first records the packs as void in the bucket. S3 may carry out a DELETE late, and a recovery must not build on them meanwhile.
-// The ledger still answers after that, so none has begun before.
+// They are confirmed before that, since the record is final, and again after it, which shows that no recovery has begun without it.
 func (j *janitor) deleteVoids(ctx context.Context, w ledger.Writer, v *visit) error {
 	voids, err := ledger.Voids(ctx, j.kv, w.ID, v.collected, w.Settled)
 	if err == nil && len(voids) > 0 {
-		if err = j.s3.NoteVoid(ctx, w.ID, voids); err == nil {
+		if err = j.witness.confirmVoids(ctx, j.kv, w.ID, voids); err == nil {
+			err = j.s3.NoteVoid(ctx, w.ID, voids)
+		}
+		if err == nil {
 			err = j.witness.confirmVoids(ctx, j.kv, w.ID, voids)
 		}
 	}

@@ -9,11 +9,13 @@ the pack was gone and no longer void, and a mixer that had been cut off could co
 
 **Fix.** A store deletes a void pack only after these steps.
 
-1. On S3 it records the pack as void in the bucket. A recovery takes such a pack for gone, and so does the audit.
-2. It has two stores stamp the ledger, or on S3 saves a stamp of its own there, which a cold start now reads. No copy from before then passes.
-3. It reads again that the pack is void. So no recovery had begun before the record, and the ledger has not gone back before the stamp.
+1. It has two stores stamp the ledger, or on S3 saves a stamp of its own there, which a cold start now reads. No copy from before then passes.
+2. It reads again that the pack is void, so the ledger has not gone back before the stamp.
+3. On S3 it records the pack as void in the bucket. A recovery takes such a pack for gone, and so does the audit. It then repeats the first two steps, so no recovery has begun before the record.
 
-**Cost.** Void packs stay while fewer than two stores answer. On S3 each batch of them takes two more PUTs and leaves a small object, a recovery makes one more listing for each shelf, and a cold start one more GET for each store.
+At first the record came before the stamp. A ledger that went back between the two adopted the pack, and a later recovery called it lost.
+
+**Cost.** Void packs stay while fewer than two stores answer. On S3 each batch of them takes three more PUTs and leaves a small object, a recovery makes one more listing for each shelf, and a cold start one more GET for each store.
 Format: the objects `absent/WRITER/SEQ-void-HASH` and `stamp-STORE`.
 
 **Test.** `TestALateDeleteTakesNothingThatARecoveryHasFound` in `e2e`, and `TestAVoidPackIsKeptUntilTheStampsShowThat` and `TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst` in `internal/store`.
