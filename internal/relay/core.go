@@ -128,6 +128,10 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	if !ok {
 		return none, trunk.ErrNotSeated
 	}
+	admitted := admission{o.Speaker, xxhash.Sum64String(o.Key), xxhash.Sum64String(o.SDP), fresh}
+	if credentials, ok := s.admissions.replaced(admitted); ok {
+		return credentials, nil
+	}
 	seat := &s.seats[i]
 	began := now.Add(-o.Age)
 	if conn := seat.conn; conn.alive(now) && conn.client != o.Client && began < conn.clientBegan || seat.yieldedTo(now, o.Client, began) {
@@ -137,8 +141,8 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	if !s.assignment.primary && began < seat.takenOver && now.Sub(seat.takenOver) < deliveryLife {
 		return none, fmt.Errorf("%w: an encoder is taking the seat over", trunk.ErrBusy)
 	}
-	digest, earlier := xxhash.Sum64String(o.SDP), seat.offeredUnder(o.Key)
-	if earlier != nil && earlier.offerDigest != digest {
+	earlier := seat.offeredUnder(o.Key)
+	if earlier != nil && earlier.offerDigest != admitted.sdp {
 		return none, trunk.ErrKeyReused
 	}
 	// An encoder's join may have waited for a relay that hung, while the encoder gave up and posted again.
@@ -156,7 +160,10 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
-	seat.pending.clientBegan, seat.pending.offerDigest = began, digest
+	seat.pending.clientBegan, seat.pending.offerDigest = began, admitted.sdp
+	if o.Key != "" {
+		s.admissions.add(admitted)
+	}
 	c.payloadTypes.Add(offer.Formats)
 	c.pending++
 	return fresh, nil

@@ -73,6 +73,7 @@ type stage struct {
 	assignment    assignment
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
+	admissions    admissions
 	subscriptions []*subscription
 	archive       archive
 	coverage      coverage
