@@ -22,4 +22,6 @@ A live room that is upgraded from format 3 has no trace of its viewers' earlier 
 the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A host's change reads three more keys. A viewer's answer writes 512 bytes more, and the crowd's filter takes up to 256 KB, and that of an asker, or of a guest who was one, 512 bytes. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
 and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated), and no choice of keys hastens it. Another key gets through. Speed was not measured. Format 4.
 
+No attempt has been made on those refusals. A larger filter would only put them off.
+
 **Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.

@@ -19,4 +19,6 @@ A count in each store's memory would start again at each restart, and a long ret
 **Cost.** A deletion is late by the time for which no store ran, and by up to 30 s for a restart of one. After a recovery nothing expires for one retention. Recordings from before the key's first write have only their dates, which are believed once, at that moment.
 One small read a second for each store, and two writes a minute. Format: the key `uptime`.
 
+No attempt has been made on that lateness, which is the price of never being early.
+
 **Test.** `TestClocksThatArePutRightAtARestartShortenNoRetention` in `e2e`, and internal/store/retain_test.go. `TestARecordingExpiresOnTime` is expected to fail.

@@ -12,7 +12,7 @@
 2. *The ledger has not been in doubt since the key was last written.* A ledger can lack a write only after a cold start, and each of those ends in the lifting of a doubt. So in a copy that lacks some of a key's writes,
    no new process renews that key. Nor does the one that runs, which is the key's last writer, and whose fence sees what is lacking.
 
-A key is thus added for each reboot, new folder or cold start that a node meets, and none for a crash. No key is deleted, and the fence is as it was. These designs were rejected:
+A key is thus added for each reboot, new folder or cold start that a node meets, and none for a crash. No key is deleted, and the fence is as it was. No attempt was made on the keys that are left. These designs were rejected on paper:
 
 | design | what goes wrong |
 |---|---|

@@ -9,4 +9,25 @@
 **Attempts.** [Fewer flushes, fuller packs and rarer pings](../a-starved-ledger.md) are kept, and a window, pausing edges and resting rooms are not. We then suspected [the read before a pack of several parts](recover-dropped-the-last-announced-parts.md),
 and left it out, which is unsafe, to see the most that any design could gain there. Three runs gave 3.7, 8.1 and 15.4 s. So that read is not what keeps the test from its 3 s, and we put it back.
 
+**The 13.6 s of `sluggish.yaml`.** That run was invalid, but its figure need not be the lab's doing: a small copy shows as much in valid runs. It has 80 thin rooms, and all three control nodes on one core, of which 80% is taken for 15 s.
+Control has about 0.07 cores a node, so its fixed costs weigh more there than at full size. The builds mostly ran in turn, on a host that other work was using.
+
+| build | announcements apart in each run, s |
+|---|---|
+| dacb141, from before format 3 | 2.1, 2.9 |
+| **as it is** | 2.9, 4.4, 5.6, 5.7, 6.2, 6.4, 8.8, 10.7, 12.3 |
+| no wait for a change's witnesses (unsafe) | 10.4, 16.5 |
+| no call to the stores' stand-ins | 5.2, and 11.3 in an invalid run |
+| no read before a pack of several parts (unsafe) | 2.9, 2.9 |
+| neither (unsafe) | 1.9 |
+| only full packs while such a read is unanswered | 3.3, 3.6, 4.4, 4.6, 4.6 |
+| a pack takes only the parts that a seat check has cleared and one more, and checks run beside commits | 3.6, 4.4 |
+| both of the last two | 2.4, 3.6, 5.2 |
+
+So under this milder starve the read does matter. Once a commit takes longer than a part lasts, every pack has several parts, and a room needs three calls in a row for each announcement: the read, the commit, and the edge's read.
+In the run of 10.7 s those took 1.3, 0.7 and 1.0 s at the median, and up to 3.0, 2.7 and 3.2. A mixer also goes on sealing small packs while a read is unanswered, which it does not for a commit, and each adds two calls.
+
+We kept neither of the safe changes, since neither reaches 3 s. The first also lets a room that catches up hold the others back for its read, which `TestARoomThatCatchesUpGathersItsPartsAndHoldsUpNoOther` forbids.
+The second slows every catch-up to the pace of the checks. Neither has been run at full size, nor has `sluggish.yaml` been run again.
+
 **Test.** `TestStarvedControlNodesAnnounceEvery3s` in e2e, expected to fail by chance.

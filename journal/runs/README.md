@@ -17,7 +17,7 @@ One run each at e533476, on 28 cores while builds ran on the other four, with th
 | zombies | passed | 10,281 apart | 9% |
 | disks | passed | 3,962 apart | 9% |
 | squeeze | **failed** `speaker_delay` | Of 234 rooms, the newer had 98.65% of their video in time. It was shed under the starve of a quarter. | 3% |
-| sluggish | **invalid**: the lab had 6 cores where the file leaves it 10, and lagged 35 ms | 13,584 apart with all of control starved. 165 speakers missed `speaker_delay` just after that. | 12% |
+| sluggish | **invalid**: the lab had 6 cores where the file leaves it 10, and lagged 35 ms | [13,584 apart](../bugs/starved-control-nodes-hold-the-feeds.md) with all of control starved. 165 speakers missed `speaker_delay` just after that. | 12% |
 | stock | passed | p99 167 / 364 | 5% |
 | lossy | passed | p99 257 / 265 | 8% |
 | crowd | passed, with no hold | 1,508 apart | 18% |
@@ -29,7 +29,7 @@ After the later fixes, three were run again with the same seeds, on all 32 cores
 |---|---|---|---|
 | squeeze | passed | 241 rooms; video p99 318 | 5% |
 | cold | passed | 2,835 apart, and a stall of 829; a speaker's longest gap 2,945 | 11% |
-| stock | **failed** `capacity` | One of its 400 rooms was refused, since [relays are booked less far](../bugs/a-full-cell-left-too-little-slack.md). All else held; p99 174 / 366. | 16% |
+| stock | **failed** `capacity` | One of its 400 rooms was refused, since [its relays were full](../bugs/stock-rooms-fill-their-relays.md). All else held; p99 174 / 366. | 16% |
 
 ## Format 3
 
