@@ -72,7 +72,7 @@ var emptyReport = rtc.AppendReceiverReport(nil, rtc.RelaySSRC)
 
 // reports remembers when each kind of feedback was last sent.
 type reports struct {
-	anything, receiver, sender, arrivals, resuming, probe, onAir clock.Time
+	anything, receiver, sender, arrivals, resuming, probe, check clock.Time
 }
 
 // tick sends the speaker what has gathered for them, and any feedback that is due.
@@ -168,18 +168,24 @@ func (c *conn) probeResumed(now clock.Time, b []byte) []byte {
 
 // probeOnAir sends ICE checks until one from after the seat's unmute is answered. Until then a packet without bounds
 // may have waited in a stalled link since the mute. A standby needs that answer too, before the speaker moves to it.
+// A new connection is checked until its first answer, which shows that it is one to wait for.
 func (c *conn) probeOnAir(now clock.Time) {
-	if seat := &c.stage.seats[c.seat]; c.checkedAt != 0 && c.checkedAt < seat.onAirSince && seat.Live() {
-		if since := now.Sub(seat.onAirSince); since < consentLife && now.Sub(c.reports.onAir) >= min(max(firstRTTEvery, since/4), probeEvery) {
-			c.reports.onAir = now
-			c.sendCheck(now)
-		}
+	var due bool
+	seat, waited := &c.stage.seats[c.seat], now.Sub(c.reports.check)
+	if since := now.Sub(seat.onAirSince); c.checkedAt == 0 {
+		due = now.Sub(c.secured) < firstRTTTimeout && waited >= 2*probeEvery
+	} else if c.checkedAt < seat.onAirSince && seat.Live() && since < consentLife {
+		due = c.reports.check < seat.onAirSince || waited >= min(max(firstRTTEvery, since/4), probeEvery)
+	}
+	if due {
+		c.sendCheck(now)
 	}
 }
 
 // sendCheck sends an ICE check, whose transaction id is the time. An ICE-lite agent has no need
 // of one, but it is the only round trip that every sender must complete, and at once.
 func (c *conn) sendCheck(now clock.Time) {
+	c.reports.check = now
 	var id rtc.Transaction
 	binary.BigEndian.PutUint64(id[:], uint64(now))
 	o := &c.core().outbox

@@ -229,3 +229,16 @@ func TestAMoveAfterAnUnmuteLosesNothingThoughTheDownlinkIsDead(t *testing.T) {
 		t.Errorf("a listener got %.0f%%", 100*heard)
 	}
 }
+
+// A sender of exact reports needs no checks for its bounds, so only the first might have been sent.
+func TestANewConnectionIsCheckedUntilItAnswers(t *testing.T) {
+	c := newCell(t)
+	g := c.join(clean)
+	g.obeys = true
+	conn := c.relays[standby].core.byUfrag[g.ends[standby].credentials.Ufrag]
+	c.run(time.Second)
+	g.noRTCP = true // Only now does it answer.
+	if c.run(time.Second); conn.checkedAt == 0 {
+		t.Error("no check was answered")
+	}
+}

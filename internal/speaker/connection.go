@@ -268,6 +268,10 @@ func (c *connection) receive(now clock.Time, datagram []byte) {
 	case protocol == rtc.STUN:
 		if id, ok := rtc.Checked(datagram, c.relay.Credentials); ok {
 			c.checked(now, clock.Time(binary.BigEndian.Uint64(id[:])))
+		} else if check, ok := rtc.ParseBinding(datagram); ok {
+			if answer, ok := check.Answer(c.ours, c.relay.Addr); ok {
+				c.send(answer)
+			}
 		}
 	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
 		c.handshake.Feed(datagram)

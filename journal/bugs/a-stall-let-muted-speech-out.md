@@ -14,7 +14,16 @@ or 30 s after the unmute, which no stalled connection outlasts. Both relays send
 
 **Test.** `TestNothingSaidWhileMutedIsForwardedAfterAStall` and `TestAMoveAfterAnUnmuteLosesNothingThoughTheDownlinkIsDead` in internal/relay.
 
+## Our own client
+
+The rule holds only for a sender that has answered a check. A tester found that our client in Go answered none, so all its muted speech still got out, in 12 rooms of 12.
+And a sender of exact reports was sent just one check, which might be lost.
+
+**Fix.** That client answers checks, as ICE requires. A relay repeats a new connection's check every 400 ms until one is answered, for 3 s. The same 12 rooms then let nothing out.
+
+**Test.** `TestASpeakerAnswersItsRelaysChecks` in internal/speaker, and `TestANewConnectionIsCheckedUntilItAnswers` in internal/relay.
+
 ## What is left
 
-The rule holds only for a sender that has answered a check. A first version also counted echoes, and held for all. But a sender that ignores checks may echo nothing on an idle connection, as our own load
-generator does, and could then lose the keyframe of any move in the 30 s after an unmute. `TestAStallLetsOutNoMutedSpeechOfASenderThatIgnoresChecks` is expected to fail.
+A first version also counted echoes, and held for all. But a sender that ignores checks may echo nothing on an idle connection,
+and could then lose the keyframe of any move in the 30 s after an unmute. `TestAStallLetsOutNoMutedSpeechOfASenderThatIgnoresChecks` is expected to fail.
