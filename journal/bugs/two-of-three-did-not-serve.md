@@ -40,10 +40,10 @@ Since then changes have got [such witnesses](a-short-rollback-undid-a-kick.md), 
 vouch for. With one old disk, it would lose no acknowledged change and no announced part. It is still not safe, since other writes of the last second have effects that no witness waits for:
 
 - A change is told to speakers, to the webhook and to relays as soon as it is committed, before any witness has it. If it is lost, its version is given to another, and two followers have two orders of the seats.
-- A store deletes a pack as soon as it reads that the pack is void. If that is lost, a mixer's repeated commit succeeds, and announces parts that are gone.
+- A store deleted a pack as soon as it read that the pack was void. If that was lost, a mixer's repeated commit succeeded, and announced parts that were gone. It now [waits for the witnesses](a-void-pack-was-deleted-after-its-adoption.md).
 - The stores are asked only once the new era has begun. If they then object, the one sound log is of an earlier era, and its member is refused when it returns. Today the cell would have gone on by itself, with nothing lost.
 
-The third could be mended by asking before the pledge. The first two need every watch and every read to wait for the witnesses, which is a second round of consensus for each write, and stops the ledger whenever the stores
+The third could be mended by asking before the pledge. The first needs every watch and every read to wait for the witnesses, which is a second round of consensus for each write, and stops the ledger whenever the stores
 and their stand-ins are away. The cell survives the rollback of all its control disks only as a mistake that is caught as far as may be. One old disk is a fault that it promises to survive with no wrong answer. So the rule stays.
 
 ## What went wrong on the way
