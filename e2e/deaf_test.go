@@ -2,10 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -42,5 +46,31 @@ func TestChromiumIsRecordedWhileItsDownlinkIsDead(t *testing.T) {
 		if !c.hasAudio(id, n) {
 			t.Errorf("second %d of the cut is silent in the feed, after %d moves", n-first, eval[int](b, "return speaker.moves"))
 		}
+	}
+}
+
+// The cell has one relay, so the browser stays on a connection that has had feedback.
+//
+//e2e:cores 2
+func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A Chromium whose downlink is dead sends little video")
+	camera := filepath.Join(t.TempDir(), "camera.y4m")
+	ffmpegFrom(t, nil, "-f", "lavfi", "-i", "testsrc2=320x180:r=15,noise=alls=25:allf=t", "-t", "2", "-pix_fmt", "yuv420p", camera, "-t", "0", "-f", "null")
+	c := startOpenManualCell(t).cell
+	id := c.openRoomOfThree(room.Synthetic).ID
+	var out atomic.Bool
+	link := c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
+	link.downlink = func([]byte) func() bool { return func() bool { return !out.Load() } }
+	b := openBrowser(t, c.API[0]+"/openapi.json", chromedp.Flag("use-file-for-fake-video-capture", camera))
+	c.joinWith(c.reroute(b, link, false), must(c.operator.Invite(t.Context(), id)).Token).until("speaker.relay")
+	time.Sleep(3 * time.Second)
+
+	const frames = `return (await speaker.stats()).reduce((sum, s) => sum + (s.type === "outbound-rtp" && s.framesSent || 0), 0)`
+	out.Store(true)
+	time.Sleep(1500 * time.Millisecond)
+	before := eval[int](b, frames)
+	time.Sleep(2 * time.Second)
+	if sent := eval[int](b, frames) - before; sent < 8 { // It sends about 15 with feedback.
+		bug.Errorf("it sent %d frames in 2 s", sent)
 	}
 }

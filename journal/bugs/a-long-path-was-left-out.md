@@ -25,10 +25,12 @@ The two give the same RTTs until then, so no count of echoes shortens the wait, 
 `TestASpeakerOnAVeryLongPathIsInTheFeed` and `TestASpeakerOnALongPathIsInTheFeedFromTheStart` show both, and are expected to fail.
 
 Video must also meet a feed frame within those bounds. At 15 frames/s a camera keeps its phase, so from about 510 ms one may miss them all: `TestAVideoOfAnyPhaseOnALongPathIsInTheFeed`.
+Each feed frame is then over 290 ms from one of the bounds, and the capture may have been at either. Packets that are dated by the sender's clock change none of this, as that clock's offset is what is unknown.
 
 ## The encoder's time
 
 A tester of this fix had stock pion take 50 ms to encode, behind 520 ms of uplink. Every frame was mixed 311 ms late, as the bounds allow for the path alone. Its sender reports are dated by the sending, so a frame
 that took 50 ms longer to encode looks like one that was captured 50 ms later, and nothing bounds that time. A fixed margin would only move the limit, and come off the longest path: one of over 33 ms already takes video from an RTT of 480 ms.
 A margin of only what the path leaves over is nothing at the 520 ms that showed it. Nor does the audio help: only a report that is dated by the capture ties the two tracks' timestamps.
-So there is none. `TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture` shows it, and is expected to fail.
+A margin of 100 ms for undated video was tried. It brought an encoder of 100 ms behind 450 ms from 333 to 267 ms, but one of 200 ms behind 350 was still 333 ms late,
+and a prompt one behind 450 ms lost all its video. So there is none. `TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture` shows it, and is expected to fail.

@@ -16,6 +16,15 @@ a bandwidth estimate that fell under starvation, and had only audio to grow on.
 
 The first guess was that a track which resumes starts afresh, and stays unbounded for `settleTime`. In the 30 rounds that were searched for that, no resumed frame was unbounded.
 
-**Fix.** None has been tried. A part cannot wait for one speaker. The client might watch its pacer's delay, and lower the screen's frame rate.
+**No fix is possible within the promises.** "Frames from a late speaker are dropped from the mix rather than delaying it", and only such frames are. In the aligner's model one speaker's video was held for 5 s (75 frames), on a path of 40 ms:
+
+| held for | 300 ms | 400 | 500 | 700 | 900 |
+|---|---|---|---|---|---|
+| frames left out | 0 | 10 | 20 | 50 | 82 |
+
+So nothing is lost that meets the deadline of 340 ms, and the loss grows with the frames that miss their part, or wait behind one that does. Their audio, and the other speaker, lost nothing in any run.
+
+A deadline of 1 s was tried, and lost no frame. But it puts every viewer of every room 660 ms further from live, and only moves the limit: the starved browser also sent nothing for 3.7 s. To show a late frame late
+would break the 300 ms from its capture, and a saved part is never changed. A frame that the browser discards reaches no node at all.
 
 **Test.** `TestVideoThatABrowserHoldsBackIsInTheFeed` in internal/mixer/align shows what such a queue costs, and is expected to fail.
