@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -488,6 +489,22 @@ func TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn(t *testing.T
 			if i < 20 && !kept || i >= 20 && kept && strings.HasPrefix(name, "a drain") && !w.Node("relay-0").Report.Shelters.Has(id) {
 				t.Fatalf("after %s, room %d is on %s", name, i, ByPair(r.Placement))
 			}
+		}
+	}
+}
+
+func TestADrainDoesNotWaitForAnotherRelaysEncoder(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay's drain can wait for another relay's encoder")
+	w := NewWorld(t, Config{}, 3, 1)
+	ids := w.Open(6, api.NewRoom{Engine: room.Synthetic, Speakers: 2, Relay: "relay-0"})
+	shelter(w, "relay-0")
+	for _, name := range []string{"relay-0", "relay-1"} {
+		w.Drain(name)
+		w.Pass(time.Minute)
+	}
+	for _, id := range ids {
+		if r, _ := w.Mirror.Room(id); r.Placement.Relay.Node != "relay-2" || r.Placement.Standby.Node != "relay-0" {
+			bug.Errorf("room %s is on %s", id, ByPair(r.Placement))
 		}
 	}
 }
