@@ -10,6 +10,7 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,6 +30,7 @@ const (
 // A codec is one running kitecodec.
 type codec struct {
 	cmd     *exec.Cmd
+	stop    func()
 	jobs    *gob.Encoder
 	replies io.Reader
 	stderr  *stderrHead
@@ -61,7 +63,8 @@ func startCodec(program string, args ...string) (*codec, error) {
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, c.cmd.Process.Pid, niceness) // it works without
 	c.jobs, c.replies = gob.NewEncoder(stdin), bufio.NewReader(stdout)
 	// A codec whose room has gone exits by itself, and is reaped when we let go of it.
-	runtime.AddCleanup(c, func(cmd *exec.Cmd) { go reap(cmd) }, c.cmd)
+	c.stop = reaper(c.cmd)
+	runtime.AddCleanup(c, func(stop func()) { go stop() }, c.stop)
 	return c, nil
 }
 
@@ -132,12 +135,12 @@ func (t *transcript) add(reply job.Reply) error {
 	return nil
 }
 
-func (c *codec) stop() { reap(c.cmd) }
-
-// reap ends a process, which may have exited or been reaped already.
-func reap(cmd *exec.Cmd) {
-	_ = cmd.Process.Kill()
-	_ = cmd.Wait()
+// reaper returns a function that ends a process, and that any goroutine may call.
+func reaper(cmd *exec.Cmd) func() {
+	return sync.OnceFunc(func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+	})
 }
 
 // stderrHead keeps the start of what is written to it, and then closes the pipe by failing.

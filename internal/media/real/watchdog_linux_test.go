@@ -29,7 +29,7 @@ func TestACodecThatIsStarvedIsNotTakenForHung(t *testing.T) {
 		must(0, hog.Start())
 		must(0, unix.SchedSetaffinity(hog.Process.Pid, &one))
 		time.AfterFunc(5*time.Second, func() { _ = hog.Process.Kill() })
-		defer reap(hog)
+		defer reaper(hog)()
 	}
 	for _, thread := range must(os.ReadDir(fmt.Sprintf("/proc/%d/task", codec.cmd.Process.Pid))) {
 		id := must(strconv.Atoi(thread.Name()))
