@@ -153,12 +153,21 @@ func TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects(t *testing.T)
 
 //e2e:cores 2
 func TestAnEncoderIsRecordedThroughAPauseOfItsRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "An encoder is not recorded while its relay is thought dead")
+	pauseAnEncodersRelay(t, 3*time.Second, t.Errorf)
+}
+
+//e2e:cores 2
+func TestAnEncoderIsRecordedThroughALongPauseOfItsRelay(t *testing.T) {
+	pauseAnEncodersRelay(t, 5*time.Second, knownbug.Expect(t, "An encoder is not recorded while its relay is thought dead").Errorf)
+}
+
+// pauseAnEncodersRelay reports each gap that a pause leaves in the encoder's recording.
+func pauseAnEncodersRelay(t *testing.T, pause time.Duration, errorf func(string, ...any)) {
 	c := startOpenManualCell(t, ledger.Relay)
 	s := c.openEncoderShow()
 	c.letRun(s.id, 3)
 	r := must(c.operator.Room(t.Context(), s.id))
-	suspendFor(3*time.Second, c.node(r.Relay))
+	suspendFor(pause, c.node(r.Relay))
 	time.Sleep(2 * room.MoveTime)
 	eventually(t, "the encoder to be back", func() bool { return s.listener.audioIn(s.whip, time.Second) >= 25 })
 	c.letRun(s.id, 3)
@@ -171,7 +180,7 @@ func TestAnEncoderIsRecordedThroughAPauseOfItsRelay(t *testing.T) {
 				continue
 			}
 			if gap := span.At.Sub(last); last != 0 && gap > 500*time.Millisecond {
-				bug.Errorf("the recording lacks the encoder for %v", gap)
+				errorf("the recording lacks the encoder for %v", gap)
 			}
 			last = span.At
 		}

@@ -62,7 +62,7 @@ import "fmt"
 //	   - the lineage in a forwarded opening, and whether a registrar's plan is older than its directory.
 //	   - in the seats and their exits, a speaker's word that their video has stopped while it is off.
 //	   - in S3, the records of void packs, and stamps of stores.
-//	   - on trunks, a relay's word that a gap in its replay is a time in which nobody sent.
+//	   - on trunks, a relay's word that a gap in its replay is a time in which nobody sent, and a mark on an encoder's packets.
 //	   - the epoch by which a recovery marks a head as complete, and its lineage beside that head.
 //	   - the roster of the stores, in stamps.
 const Version = 5

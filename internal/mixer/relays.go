@@ -35,6 +35,11 @@ const (
 	// lastWords is how late a part may become for the sake of a relay that was primary,
 	// and may have lost that post for being slow. A viewer's buffer is a little longer.
 	lastWords = 1100 * time.Millisecond
+	// encoderWait is how late a part may become for the sake of an encoder whose relay has lost its post, and may only be
+	// paused. With the part's own length, that is within the 3 s for which a failover may hold the feed.
+	encoderWait = 2200 * time.Millisecond
+	// encoderPause is for how long a feed stays that late. It costs a viewer no further stall, and saves the end of a longer pause.
+	encoderPause = 5 * time.Second
 )
 
 // A relay is our trunk to one life of a relay.
@@ -83,11 +88,12 @@ type tap struct {
 	sub     *trunk.Subscription
 	scope   trunk.Scope
 	since   clock.Time
-	resumes clock.Time  // see trunk.Subscription.Resumes
-	asked   time.Time   // when it was subscribed
-	used    atomic.Bool // a speaker has sent through it
-	rewound bool        // it was subscribed with the feed far behind, so its relay says where the replay goes on
-	led     bool        // its relay is the primary, or has been
+	resumes clock.Time   // see trunk.Subscription.Resumes
+	asked   time.Time    // when it was subscribed
+	used    atomic.Bool  // a speaker has sent through it
+	encoder atomic.Int64 // the relay's latest tick when it last passed on an encoder's packets
+	rewound bool         // it was subscribed with the feed far behind, so its relay says where the replay goes on
+	led     bool         // its relay is the primary, or has been
 }
 
 // owes reports whether a relay that holds no post is to be waited for. One that has not answered may be dead, or never have had the room.
@@ -97,6 +103,12 @@ func (tp *tap) owes(due clock.Time) bool {
 		patience = longestCatchUp - silence
 	}
 	return !tp.sub.Refused() && tp.sub.UpTo() < due && tp.relay.quiet <= patience
+}
+
+// owesEncoder reports whether an encoder, which has no other relay, was sending to this one as far as it has delivered, and may have gone on.
+func (tp *tap) owesEncoder(due clock.Time) bool {
+	upTo, last := tp.sub.UpTo(), clock.Time(tp.encoder.Load())
+	return last != 0 && upTo < due && upTo.Sub(last) < time.Second && !tp.sub.Refused() && !tp.relay.trunk.Gone()
 }
 
 // away reports whether a tap, which may be nil, owes packets and is at a relay that we do not hear and expect back.
@@ -162,7 +174,7 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 		t.primary.led = true
 	}
 	t.former = slices.DeleteFunc(old, func(tp *tap) bool {
-		over := tp != nil && (tp.sub.Refused() || tp.relay.quiet > failoverTime)
+		over := tp != nil && (tp.sub.Refused() || tp.relay.quiet > failoverTime && tp.encoder.Load() == 0 || tp.relay.quiet > encoderPause)
 		if over {
 			tp.sub.Close()
 		}
@@ -248,6 +260,9 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 		if !run.Spare {
 			tp.used.Store(true)
 		}
+		if run.Encoder {
+			tp.encoder.Store(int64(tp.sub.Heard()))
+		}
 		t.deliver(run)
 	})
 	if t.progress.since != 0 {
@@ -295,6 +310,9 @@ func (t *taps) reroute(now, since clock.Time) {
 func (t *taps) delivered(now, due clock.Time) bool {
 	if len(t.searched) > 0 && t.missesArchive(due) {
 		t.waited = 0
+		return false
+	}
+	if now.Sub(due) < encoderWait && slices.ContainsFunc(t.former, func(tp *tap) bool { return tp.owesEncoder(due) }) {
 		return false
 	}
 	heard, behind, patience := false, false, longestWait

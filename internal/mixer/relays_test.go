@@ -24,6 +24,7 @@ type farEnd struct {
 	cut     bool
 	behind  time.Duration
 	talking bool
+	encoder bool       // its speaker is one
 	queued  bool       // its replay has not been sent
 	unknown bool       // it does not know the room
 	oldest  clock.Time // of its archive, if it is to say so
@@ -64,7 +65,7 @@ func (f *farEnd) batch() (b []byte) {
 		return nil
 	}
 	if f.talking {
-		b = trunk.Message{Kind: trunk.Packets, ID: f.id}.Append(b)
+		b = trunk.Message{Kind: trunk.Packets, ID: f.id, Run: trunk.Run{Encoder: f.encoder}}.Append(b)
 	}
 	if f.silence {
 		b = trunk.Message{Kind: trunk.Silence, ID: f.id, UpTo: f.oldest}.Append(b)
@@ -248,6 +249,24 @@ func TestARelayThatLosesItsPostIsTappedUntilItLetsTheRoomGo(t *testing.T) {
 			t.Error("it is still tapped")
 		}
 	})
+}
+
+func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsPost(t *testing.T) {
+	for _, test := range []struct {
+		encoder     bool
+		pause, want time.Duration
+	}{{true, 2 * time.Second, 2 * time.Second}, {true, time.Minute, encoderWait}, {false, 2 * time.Second, 0}} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			ends[0].set(func(f *farEnd) { f.encoder = test.encoder })
+			time.Sleep(time.Second)
+			ends[0].set(func(f *farEnd) { f.cut = true })
+			defer time.AfterFunc(test.pause, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+			taps.follow(taps.standby.relay, nil, 0)
+			if waited := wait(); waited < test.want || waited > test.want+5*round {
+				t.Errorf("it waited %v in %+v", waited, test)
+			}
+		})
+	}
 }
 
 func TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsPost(t *testing.T) {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 func TestWhatIsPolicedIsNeverNACKed(t *testing.T) {
@@ -47,5 +49,15 @@ func TestAKeyframeIsFoundBehindAnAccessUnitDelimiter(t *testing.T) {
 	c.run(60 * ms)
 	if got := c.relays[primary].core.stages[0].seats[1].conn.stream.layers[0].chain.key; uint16(got) != uint16(h.Seq+1) {
 		t.Errorf("a new listener would start at packet %d, and the last keyframe's SPS is packet %d", uint16(got), uint16(h.Seq+1))
+	}
+}
+
+func TestAMixerIsToldWhichPacketsAreAnEncoders(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.relays[primary].core.stages[0].seats[1].conn.downlink.slots = [rtc.Kinds]int{}
+	marked := map[room.Speaker]bool{}
+	c.relays[primary].mixer(1, c.now).deliver = func(run trunk.Run) { marked[run.Speaker] = run.Encoder }
+	if c.run(time.Second); marked[guests[0].id] || !marked[guests[1].id] {
+		t.Errorf("the marks are %v, and the encoder is %d", marked, guests[1].id)
 	}
 }

@@ -174,6 +174,7 @@ type Run struct {
 	Replay  bool   // from the relay's history, rather than just arrived
 	Spare   bool   // a second copy, in case the speaker's relay dies together with the mixer
 	States  bool   // the records are LayerStates, and not packets
+	Encoder bool   // tells a mixer that the speaker is one, and so has no other relay
 	Records []byte // see Packet.Append
 }
 

@@ -119,6 +119,7 @@ const (
 	replayBit     = 0x80
 	spareBit      = 0x40
 	statesBit     = 0x20
+	encoderBit    = 0x10
 )
 
 // A Message goes from a relay to a subscriber.
@@ -145,6 +146,9 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.States {
 		kind |= statesBit
 	}
+	if m.Run.Encoder {
+		kind |= encoderBit
+	}
 	if m.Kind >= Tick {
 		value = uint64(m.UpTo)
 	}
@@ -163,10 +167,10 @@ func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit)), Loop: b[1], ID: le.Uint32(b[4:])}
+	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit | encoderBit)), Loop: b[1], ID: le.Uint32(b[4:])}
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
-		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[messageHeader:size]}
+		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[0]&encoderBit != 0, b[messageHeader:size]}
 	case Tick, Resumes, Reached, Silence:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:

@@ -13,8 +13,8 @@ A tester of this fix found three holes. After 4 s the ledger no longer tells the
 A second such relay found no post: it now takes the primary's, if nobody depends on that. And a later encoder's offer closed the earlier one on the standby, though it never connected:
 that is now left to [the relays' comparison](two-clients-on-two-relays.md), or to the earlier one's silence just then (`TestOnlyAnEncoderThatFallsSilentAtATakeoverIsClosed`).
 
-**What is left.** The time until then is not recorded. To keep the relay's post would leave the other speakers with no standby after a real death, and to hold the feed for it would break the 3 s of a failover.
+**What is left.** The time until then is recorded only [after a short pause](a-short-pause-left-an-encoder-out.md). To keep the relay's post would leave the other speakers with no standby after a real death.
 
 **Cost.** A field in the heartbeat. A relay gets 16 rooms back in a second, and their other speakers connect to a new standby once more.
 
-**Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` and `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` and `TestTwoRelaysGetBackARoomWhoseEncodersSendToThem` in internal/control/placement. `TestAnEncoderIsRecordedThroughAPauseOfItsRelay` shows what is left.
+**Test.** `TestAnEncoderOutlivesAPauseOfItsRelay` and `TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects` in e2e, and `TestARelayGetsBackARoomWhoseEncoderStillSendsToIt` and `TestTwoRelaysGetBackARoomWhoseEncodersSendToThem` in internal/control/placement. `TestAnEncoderIsRecordedThroughALongPauseOfItsRelay` shows what is left.
