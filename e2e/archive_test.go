@@ -299,3 +299,27 @@ func TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased(t *testing.T) {
 	c.expectNoHole(id)
 	eventually(t, "the archive to be erased", func() bool { return archivesOf(relay) == 0 })
 }
+
+// The room gets a new standby, which holds nothing of the pause's first half. Which relay the mixer reads first is a race, so there are several rooms.
+//
+//e2e:cores 2
+func TestAMixerThatWakesToANewStandbySkipsNothing(t *testing.T) {
+	c, id, mixer := showOnRelays(t, 3, 1)
+	standby := c.node(must(c.operator.Room(t.Context(), id)).Standby)
+	shows := []room.ID{id}
+	for range 7 {
+		shows = append(shows, c.openShow(2))
+	}
+	for _, id := range shows {
+		c.expectSpeakers(id, 2)
+	}
+	c.letRun(id, 2)
+	defer time.AfterFunc(10*time.Second, func() { killNodes(standby) }).Stop()
+	suspendFor(20*time.Second, mixer)
+	c.awaitProgress(id, 16)
+	for _, id := range shows {
+		if skipped := skippedTime(c, id); skipped > 0 {
+			t.Errorf("room %s skips %v", id, skipped)
+		}
+	}
+}

@@ -340,8 +340,8 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 			p.punctual = time.Now()
 			p.taps.search(nil, 0)
 		} else if p.room.Replaying() || p.adrift && time.Since(p.punctual) > feed.Replayable {
-			if !p.room.Replaying() {
-				p.taps.rewind(p.since)
+			if p.adrift {
+				p.taps.rewind(p.since, p.room.Replaying())
 			}
 			p.taps.search(slices.Collect(maps.Values(m.relays)), p.since)
 		}

@@ -94,6 +94,8 @@ type tap struct {
 	encoder atomic.Int64 // the relay's latest tick when it last passed on an encoder's packets
 	rewound bool         // it was subscribed with the feed far behind, so its relay says where the replay goes on
 	led     bool         // its relay is the primary, or has been
+	// waited is for how long the feed has waited for it since it was last up to date. It is counted in rounds, so that a pause of our own is not.
+	waited time.Duration
 }
 
 // owes reports whether a relay that holds no post is to be waited for. One that has not answered may be dead, or never have had the room.
@@ -103,6 +105,19 @@ func (tp *tap) owes(due clock.Time) bool {
 		patience = longestCatchUp - silence
 	}
 	return !tp.sub.Refused() && tp.sub.UpTo() < due && tp.relay.quiet <= patience
+}
+
+// tooSlow reports whether a live feed is to go on without a standby's own speakers. It is asked once in a round.
+//
+// One that nobody uses is worth no more waiting than a silent one. But after a takeover every part is overdue, and only its replay can show who uses it.
+func (tp *tap) tooSlow(now, due clock.Time) bool {
+	if upTo := tp.sub.UpTo(); upTo < due {
+		tp.waited += round
+	} else if now.Sub(upTo) < silence {
+		tp.waited = 0
+	}
+	late := min(now.Sub(due), tp.waited)
+	return !tp.used.Load() && late > silence && time.Since(tp.asked) > 2*silence || tp.led && late > lastWords
 }
 
 // owesEncoder reports whether an encoder, which has no other relay, was sending to this one as far as it has delivered, and may have gone on.
@@ -270,10 +285,10 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 	}
 }
 
-// rewind has the relays replay from a time, unless they have been asked to.
-func (t *taps) rewind(since clock.Time) {
+// rewind has the relays replay from a time, unless they have been asked to. If one's replay is under way, only those are asked that have not answered.
+func (t *taps) rewind(since clock.Time, underWay bool) {
 	for _, tp := range t.all() {
-		if tp.since != since {
+		if tp.since != since && (!underWay || tp.sub.Resumes() == 0) {
 			t.subscribe(tp, tp.scope, since)
 		}
 	}
@@ -318,10 +333,7 @@ func (t *taps) delivered(now, due clock.Time) bool {
 	heard, behind, patience := false, false, longestWait
 	for _, tp := range [...]*tap{t.primary, t.standby} {
 		if tp != nil && !tp.relay.silent() {
-			// A slow standby that nobody uses is worth no more waiting than a silent one. But
-			// after a takeover every part is overdue, and only its replay can show who uses it.
-			idle := !tp.used.Load() && now.Sub(due) > silence && time.Since(tp.asked) > 2*silence
-			spared := tp == t.standby && tp.scope == trunk.Local && (idle || tp.led && now.Sub(due) > lastWords)
+			spared := tp == t.standby && tp.scope == trunk.Local && (!t.replaying || tp.sub.Refused()) && tp.tooSlow(now, due)
 			heard, behind = true, behind || tp.sub.UpTo() < due && !spared
 			if (tp == t.primary || tp.scope == trunk.Everything) && tp.sub.Queued() {
 				patience = longestReplay

@@ -557,3 +557,31 @@ func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) 
 		}
 	}
 }
+
+// The standby's trunk has brought all that its speakers sent, and we have yet to read it.
+func TestAPauseOfOurOwnIsNotCountedAgainstTheStandby(t *testing.T) {
+	for name, test := range map[string]struct {
+		led, used, replaying bool
+		reading              time.Duration
+	}{
+		"one that was primary":              {led: true, used: true, reading: 800 * time.Millisecond},
+		"one that nobody had used":          {reading: 200 * time.Millisecond},
+		"one that may have the archive":     {replaying: true, reading: 3 * time.Second},
+		"a former primary with the archive": {led: true, used: true, replaying: true, reading: 3 * time.Second},
+	} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+			taps.standby.used.Store(test.used)
+			taps.standby.led, taps.replaying = test.led, test.replaying
+			ends[1].set(func(f *farEnd) { f.behind = time.Minute })
+			due := clock.At(time.Now())
+			time.Sleep(3 * time.Second)
+			for range test.reading / round {
+				if taps.delivered(clock.At(time.Now()), due) {
+					t.Errorf("a part is cut without %s", name)
+					return
+				}
+				time.Sleep(round)
+			}
+		})
+	}
+}
